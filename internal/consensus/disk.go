@@ -1,0 +1,55 @@
+package consensus
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// Position names one batch, which is one Raft entry.
+type Position struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// HardState is what Raft must remember besides its log.
+type HardState struct{ Term, Vote, Commit uint64 }
+
+// Saved is what a disk holds when a replica starts.
+type Saved struct {
+	HardState
+	// Blank marks a disk that was found empty, and has not been proven since.
+	Blank bool
+	// Base is the position just before the first batch kept.
+	Base Position
+	// Terms holds, for each term in the log, its first batch after Base.
+	Terms []Position
+	// Last is the index of the last batch, or Base.Index if there is none.
+	Last uint64
+}
+
+// Write is one atomic change to a disk. Its parts apply in the order below.
+type Write struct {
+	// Reset discards the whole log, and makes this position its base.
+	Reset *Position
+	// Entries replace everything from the first one's index on.
+	Entries []*raftpb.Entry
+	// Hard replaces the hard state.
+	Hard *HardState
+	// Proven clears the blank mark.
+	Proven bool
+	// Trim discards the log up to and including this position, the new base.
+	Trim *Position
+}
+
+// SnapshotMeta says which state a snapshot holds.
+type SnapshotMeta struct {
+	// Position is the last batch in the state.
+	Position
+	// Decided is a term by which that batch was known to be final. A leader of
+	// an earlier term may hold another batch there.
+	Decided uint64 `json:"decided"`
+	// Command is the index of the last command in the state.
+	Command uint64 `json:"command"`
+	// Version is the version of the rules that comes next.
+	Version uint32 `json:"version"`
+	// Unconverted counts the records that a migration has yet to convert. Its
+	// cursor is in the state itself.
+	Unconverted uint64 `json:"unconverted"`
+}

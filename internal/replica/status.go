@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"time"
+
+	"example.com/rulebook/internal/machine"
+)
+
+// Role is a replica's part in ordering commands.
+type Role string
+
+// The roles.
+const (
+	Leader   Role = "leader"
+	Follower Role = "follower"
+)
+
+// State says whether a replica answers.
+type State string
+
+// The states.
+const (
+	Serving State = "serving"
+	Joining State = "joining"
+	Halted  State = "halted"
+)
+
+// Status is one replica's account of itself and of its peers. Its index,
+// version and digest are ones that a majority has attested.
+type Status struct {
+	Name   string `json:"name"`
+	Site   string `json:"site"`
+	Role   Role   `json:"role"`
+	State  State  `json:"state"`
+	Reason string `json:"reason,omitempty"` // why it is not serving, and what to do
+	PID    int    `json:"pid"`
+	Leader string `json:"leader,omitempty"`
+	Term   uint64 `json:"term"`
+
+	Index     uint64     `json:"index"`
+	Version   uint32     `json:"version"`
+	Time      time.Time  `json:"time"` // the cluster's
+	Digest    Digest     `json:"digest"`
+	Migration *Migration `json:"migration"`
+	// Layouts counts this replica's records by layout.
+	Layouts  map[uint32]uint64 `json:"layouts"`
+	Bytes    uint64            `json:"bytes"`
+	Receipts uint64            `json:"receipts"`
+	Snapshot *Snapshot         `json:"snapshot"`
+
+	Peers  []Peer   `json:"peers"`
+	Alarms []string `json:"alarms"`
+}
+
+// Digest is the state's digest at one index.
+type Digest struct {
+	Index uint64         `json:"index"`
+	Value machine.Digest `json:"value"`
+}
+
+// Migration is the progress of a change of layout.
+type Migration struct {
+	Version   uint32 `json:"version"`
+	From      uint32 `json:"from_layout"`
+	To        uint32 `json:"to_layout"`
+	Total     uint64 `json:"total"`
+	Converted uint64 `json:"converted"`
+	Stuck     uint64 `json:"stuck"`
+}
+
+// Snapshot describes the latest snapshot on a replica's disk.
+type Snapshot struct {
+	Index       uint64 `json:"index"`
+	Version     uint32 `json:"version"`
+	Unconverted uint64 `json:"unconverted"`
+}
+
+// Agreement is the outcome of comparing two replicas' digests.
+type Agreement string
+
+// The outcomes. Digests that were never compared do not agree.
+const (
+	NotCompared Agreement = "not compared"
+	Agreed      Agreement = "agreed"
+	Differs     Agreement = "differs"
+)
+
+// Peer is what a replica last heard from another.
+type Peer struct {
+	Name      string `json:"name"`
+	Site      string `json:"site"`
+	Reachable bool   `json:"reachable"`
+	State     State  `json:"state,omitempty"`
+	Index     uint64 `json:"index"`
+	// Digests is the outcome at DigestIndex, the last digest that both hold.
+	Digests     Agreement `json:"digests"`
+	DigestIndex uint64    `json:"digest_index"`
+	RoundTripMS float64   `json:"round_trip_ms"`
+}
+
+// Unserved says why a command got no receipt here. It is always safe to send
+// the command again under the same id, to this replica or another.
+type Unserved struct {
+	Code    string // "no_majority", "joining", "halted", "overloaded" or "stopping"
+	Message string
+	// Unknown is set if the command may have run, or may yet.
+	Unknown bool
+}
+
+func (u *Unserved) Error() string { return u.Message }
