@@ -1,0 +1,117 @@
+package machine
+
+import (
+	"encoding/hex"
+)
+
+// Catalog describes the versions, the staged modules and the migration. It is immutable.
+type Catalog struct {
+	Versions  []Version // oldest first; the last is active
+	Staged    []Staged  // oldest first
+	Migration *Migration
+	Limits    Limits
+}
+
+// Active returns the version that runs the next command.
+func (c *Catalog) Active() *Version { return &c.Versions[len(c.Versions)-1] }
+
+// Find returns the staged module with the given hash, or nil.
+func (c *Catalog) Find(module Hash) *Staged {
+	for i := range c.Staged {
+		if c.Staged[i].Module == module {
+			return &c.Staged[i]
+		}
+	}
+	return nil
+}
+
+// Version is a module and the range of indexes that it ruled.
+type Version struct {
+	Number      uint32 // from 1
+	Module      Hash
+	Size        uint32
+	First, Last uint64 // Last is 0 while it is active
+	ActivatedAt int64
+	By          string
+	Repair      bool
+	// MigratedAt is the index at which the migration that this version started
+	// or repaired ended. It is 0 until then, and for a version that did neither.
+	MigratedAt uint64
+}
+
+// Staged is a module on its way to becoming a version.
+type Staged struct {
+	Module         Hash
+	Size, Received uint32 // in bytes
+	Complete       bool
+	Votes          []Vote // one for each voter; voter 1 comes first
+}
+
+// Vote is one voter's verdict on a staged module. It is zero until the voter has given one.
+type Vote struct {
+	Ready     bool
+	Refusal   string
+	Incapable bool
+}
+
+// Cast reports whether the voter has given a verdict.
+func (v Vote) Cast() bool { return v != Vote{} }
+
+// MaxStuckKeys bounds the keys that a Migration lists.
+const MaxStuckKeys = 1000
+
+// Migration is a change of layout that has records left to convert.
+type Migration struct {
+	Version   uint32 // whose conversion runs: the one that changed the layout, or its latest repair
+	From, To  uint32 // layouts
+	StartedAt int64  // the time that conversions see
+	Total     uint64 // records at the start
+	Left      uint64 // records in the old layout at the last sweep step, the stuck ones included
+	Stuck     uint64 // records whose conversion failed
+	StuckKeys []string
+	Swept     bool // only stuck records are left, so more sweep steps would do nothing
+}
+
+// Digest sums up the whole replicated state.
+type Digest [16]byte
+
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// MarshalText writes the digest in hexadecimal.
+func (d Digest) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, d[:]), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (d *Digest) UnmarshalText(text []byte) error { return unhex(d[:], text) }
+
+// Checkpoint is the digest as it was after the command at Index.
+type Checkpoint struct {
+	Index  uint64
+	Digest Digest
+}
+
+// Usage says how much the state holds.
+type Usage struct {
+	Layout  uint32 // the active one
+	Records uint64 // in all
+	// Unconverted of the records are still in the layout before, the stuck ones included.
+	Unconverted  uint64
+	Bytes        uint64 // of keys and records
+	Receipts     uint64
+	ReceiptBytes uint64
+}
+
+// Layouts counts the records by layout.
+func (u Usage) Layouts() map[uint32]uint64 {
+	counts := map[uint32]uint64{u.Layout: u.Records - u.Unconverted}
+	if u.Unconverted > 0 {
+		counts[u.Layout-1] = u.Unconverted
+	}
+	return counts
+}
+
+// Step is what one command did on this replica: evidence of where a fork began.
+type Step struct {
+	Index uint64
+	Chain [16]byte // after the command
+	Keys  []string // the first few that it wrote
+}

@@ -1,0 +1,84 @@
+package machine
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// decoder reads fields from bytes that it does not trust. After a bad field
+// it returns zeros, so that callers need check only once, with done.
+type decoder struct {
+	rest []byte
+	bad  bool
+}
+
+func (d *decoder) require(ok bool) {
+	if !ok {
+		d.rest, d.bad = nil, true
+	}
+}
+
+// done reports whether every field was good and nothing is left over.
+func (d *decoder) done() bool { return !d.bad && len(d.rest) == 0 }
+
+func (d *decoder) take(n int) []byte {
+	if d.require(n <= len(d.rest)); d.bad || n == 0 {
+		return nil
+	}
+	b := d.rest[:n:n]
+	d.rest = d.rest[n:]
+	return b
+}
+
+func (d *decoder) all() []byte { return d.take(len(d.rest)) }
+
+func (d *decoder) uint64() uint64 {
+	v, n := binary.Uvarint(d.rest)
+	if d.require(n > 0); d.bad {
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return v
+}
+
+func (d *decoder) uint32() uint32 {
+	v := d.uint64()
+	d.require(v <= math.MaxUint32)
+	return uint32(v)
+}
+
+// count reads the number of items that follow, each at least a byte long.
+func (d *decoder) count() int {
+	n := d.uint64()
+	if d.require(n <= uint64(len(d.rest))); d.bad {
+		return 0
+	}
+	return int(n)
+}
+
+func (d *decoder) bytes() []byte { return d.take(d.count()) }
+
+func (d *decoder) byte() byte {
+	if b := d.take(1); b != nil {
+		return b[0]
+	}
+	return 0
+}
+
+func (d *decoder) flag() bool {
+	b := d.byte()
+	d.require(b <= 1)
+	return b == 1
+}
+
+func (d *decoder) hash() (h Hash) {
+	copy(h[:], d.take(len(h)))
+	return h
+}
+
+func flag(b bool) byte {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,175 @@
+package machine
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+)
+
+// Kind says what a command does.
+type Kind uint8
+
+// The kinds. A host that meets any other halts.
+const (
+	Call     Kind = iota + 1 // runs a method of the rules
+	Ping                     // orders nothing but itself: a read barrier
+	Stage                    // uploads one chunk of a module
+	Ready                    // a voter's verdict on a staged module
+	Activate                 // makes a staged module the next version
+	Sweep                    // converts the next records of a migration
+)
+
+var kindNames = [...]string{Call: "call", Ping: "ping", Stage: "stage", Ready: "ready", Activate: "activate", Sweep: "sweep"}
+
+func (k Kind) String() string {
+	if k < Call || k > Sweep {
+		return fmt.Sprintf("kind %d", uint8(k))
+	}
+	return kindNames[k]
+}
+
+// ChunkSize is the length of every chunk of a module but the last.
+const ChunkSize = 64 << 10
+
+// ID names a command, so that a resend of it does not run again. A command
+// with the zero ID keeps no receipt.
+type ID [16]byte
+
+// Hash is the SHA-256 of a module.
+type Hash [32]byte
+
+// HashOf returns the hash of a module.
+func HashOf(module []byte) Hash { return sha256.Sum256(module) }
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText writes the hash in hexadecimal.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
+
+func unhex(dst, text []byte) error {
+	if len(text) != 2*len(dst) {
+		return fmt.Errorf("%q is not %d hexadecimal digits", text, 2*len(dst))
+	}
+	_, err := hex.Decode(dst, text)
+	return err
+}
+
+// Command is one entry of the ordered history. Only the fields of its Kind count.
+type Command struct {
+	Kind Kind
+	ID   ID
+	// Deadline goes with an ID. The receipt is kept until then, and the command
+	// does not run later. It is rounded down to the millisecond.
+	Deadline int64
+
+	// Call.
+	Method string
+	Args   []byte
+
+	// Stage, Ready and Activate.
+	Module Hash
+
+	// Stage. Chunks may come in any order, and more than once. An empty chunk only
+	// announces the module, which is all it takes if some version has used it.
+	Size, Offset uint32
+	Chunk        []byte
+
+	// Ready. A voter's latest verdict replaces its earlier ones.
+	Voter     uint8  // from 1
+	Refusal   string // why the voter cannot run the module; empty if it can
+	Incapable bool   // the fault lies with the voter's host, not with the module
+
+	// Activate.
+	Replaces uint32 // the version that must be active
+	Repair   bool   // replace the running migration's conversion, and retry its stuck records
+	By       string
+
+	// Sweep.
+	Records uint32 // at most this many; Limits bound a step too
+}
+
+const (
+	hasID       = 0x80 // in the first byte, beside the kind
+	millisecond = 1_000_000
+	// A deadline travels as six bytes of milliseconds, and must fit in nanoseconds.
+	deadlineBytes = 6
+	lastDeadline  = (1<<63 - 1) / millisecond
+	idHeaderBytes = 1 + len(ID{}) + deadlineBytes
+)
+
+// Append appends the command's encoding to dst: the kind, the id and deadline
+// if there is an id, and then the fields of that kind.
+func (c *Command) Append(dst []byte) []byte {
+	if c.ID == (ID{}) {
+		dst = append(dst, byte(c.Kind))
+	} else {
+		dst = append(append(dst, byte(c.Kind)|hasID), c.ID[:]...)
+		ms := uint64(max(c.Deadline, 0) / millisecond)
+		dst = binary.LittleEndian.AppendUint32(dst, uint32(ms))
+		dst = binary.LittleEndian.AppendUint16(dst, uint16(ms>>32))
+	}
+	switch c.Kind {
+	case Call:
+		dst = binary.AppendUvarint(dst, uint64(len(c.Method)))
+		dst = append(append(dst, c.Method...), c.Args...)
+	case Stage:
+		dst = binary.AppendUvarint(append(dst, c.Module[:]...), uint64(c.Size))
+		dst = append(binary.AppendUvarint(dst, uint64(c.Offset)), c.Chunk...)
+	case Ready:
+		dst = append(append(dst, c.Module[:]...), c.Voter, flag(c.Incapable))
+		dst = append(dst, c.Refusal...)
+	case Activate:
+		dst = binary.AppendUvarint(append(dst, c.Module[:]...), uint64(c.Replaces))
+		dst = append(append(dst, flag(c.Repair)), c.By...)
+	case Sweep:
+		dst = binary.AppendUvarint(dst, uint64(c.Records))
+	}
+	return dst
+}
+
+// Parse reads what Append wrote. Args and Chunk share memory with b.
+func (c *Command) Parse(b []byte) error {
+	method, err := c.parse(b)
+	c.Method = string(method)
+	return err
+}
+
+// parse leaves out Method, and returns it apart, so as not to allocate.
+func (c *Command) parse(b []byte) (method []byte, err error) {
+	if len(b) == 0 {
+		return nil, errors.New("the command is empty")
+	}
+	*c = Command{Kind: Kind(b[0] &^ hasID)}
+	d := decoder{rest: b[1:]}
+	if b[0]&hasID != 0 {
+		var ms [8]byte
+		copy(c.ID[:], d.take(len(c.ID)))
+		copy(ms[:], d.take(deadlineBytes))
+		c.Deadline = int64(min(binary.LittleEndian.Uint64(ms[:]), lastDeadline)) * millisecond
+		d.require(c.ID != ID{})
+	}
+	switch c.Kind {
+	case Call:
+		method, c.Args = d.bytes(), d.all()
+	case Ping:
+	case Stage:
+		c.Module, c.Size, c.Offset, c.Chunk = d.hash(), d.uint32(), d.uint32(), d.all()
+	case Ready:
+		c.Module, c.Voter, c.Incapable, c.Refusal = d.hash(), d.byte(), d.flag(), string(d.all())
+	case Activate:
+		c.Module, c.Replaces, c.Repair, c.By = d.hash(), d.uint32(), d.flag(), string(d.all())
+	case Sweep:
+		c.Records = d.uint32()
+	default:
+		return nil, fmt.Errorf("this binary does not know commands of %v; install a newer rulebook", c.Kind)
+	}
+	if !d.done() {
+		return nil, fmt.Errorf("the %v command is malformed", c.Kind)
+	}
+	return method, nil
+}
