@@ -1,0 +1,143 @@
+package cluster
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// Certificates hold for ten years either side of their issue, so that a
+// replica whose clock is far out still knows its peers.
+const validYears = 10
+
+// Authority signs the certificates of one cluster. Whoever holds it can admit
+// anyone, and no replica needs it: keep it offline.
+type Authority struct {
+	cert *x509.Certificate
+	key  any
+}
+
+// NewAuthority makes the authority of a new cluster.
+func NewAuthority(clusterID string) (*Authority, error) {
+	template := &x509.Certificate{
+		Subject:               pkix.Name{Organization: []string{clusterID}, CommonName: "Rulebook authority"},
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}
+	cert, key, err := certify(template, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{cert, key}, nil
+}
+
+// LoadAuthority reads an authority that Save wrote.
+func LoadAuthority(folder string) (*Authority, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(folder, AuthorityFile), filepath.Join(folder, KeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("%s does not hold a cluster's authority: %w", folder, err)
+	}
+	return &Authority{pair.Leaf, pair.PrivateKey}, nil
+}
+
+// Save writes the authority's certificate and key into a folder.
+func (a *Authority) Save(folder string) error {
+	return writePair(folder, AuthorityFile, a.cert, a.key)
+}
+
+// Issue makes credentials for one holder. A voter must be in the file.
+func (a *Authority) Issue(f File, name string, role Role) (*Credentials, error) {
+	if err := checkName("name", name); err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{Organization: []string{f.ID}, OrganizationalUnit: []string{string(role)}, CommonName: name},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if role.IsReplica() {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+		addHosts(template, anyReplica, "localhost", "127.0.0.1", "::1")
+		if number, ok := f.Number(name); ok {
+			// Tools such as curl know nothing of roles, and check the host.
+			host, _, _ := net.SplitHostPort(f.Voter(number).Client)
+			addHosts(template, host)
+		}
+	}
+	cert, key, err := certify(template, a)
+	if err != nil {
+		return nil, err
+	}
+	return newCredentials(f, a.cert, tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: key, Leaf: cert})
+}
+
+func addHosts(template *x509.Certificate, hosts ...string) {
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+}
+
+// certify makes a key and its certificate, self-signed if signer is nil. P-256
+// is the one curve that every TLS client accepts.
+func certify(template *x509.Certificate, signer *Authority) (*x509.Certificate, *ecdsa.PrivateKey, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if signer == nil {
+		signer = &Authority{template, key}
+	}
+	now := time.Now()
+	template.NotBefore, template.NotAfter = now.AddDate(-validYears, 0, 0), now.AddDate(validYears, 0, 0)
+	der, err := x509.CreateCertificate(rand.Reader, template, signer.cert, key.Public(), signer.key)
+	if err != nil {
+		return nil, nil, fmt.Errorf("sign the certificate of %s: %w", template.Subject.CommonName, err)
+	}
+	cert, err := x509.ParseCertificate(der)
+	return cert, key, err
+}
+
+func writePair(folder, certName string, cert *x509.Certificate, key any) error {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	if err := makeFolder(folder); err != nil {
+		return err
+	}
+	if err := writeFile(filepath.Join(folder, KeyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600); err != nil {
+		return err
+	}
+	return writeCertificate(filepath.Join(folder, certName), cert)
+}
+
+func writeCertificate(path string, cert *x509.Certificate) error {
+	return writeFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw}), 0o644)
+}
+
+func readCertificate(path string) (*x509.Certificate, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return nil, fmt.Errorf("%s holds no certificate", path)
+	}
+	return x509.ParseCertificate(block.Bytes)
+}

@@ -1,0 +1,168 @@
+package cluster
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"path/filepath"
+)
+
+// Role says what a certificate's holder may do.
+type Role string
+
+// The roles.
+const (
+	Voter    Role = "voter"    // a replica that votes and attests
+	Observer Role = "observer" // a replica that only follows
+	Caller   Role = "caller"   // may call methods
+	Operator Role = "operator" // may also change the rules
+)
+
+// IsReplica reports whether the role may use the peer port, and serve clients.
+func (r Role) IsReplica() bool { return r == Voter || r == Observer }
+
+// anyReplica is a host name in every replica's certificate. We dial under it,
+// so that the standard checks run whatever the address, and then check the holder.
+const anyReplica = "replica.rulebook.invalid"
+
+// Member is the holder of a certificate.
+type Member struct {
+	Name string
+	Role Role
+}
+
+// Credentials let one member prove itself, and recognise the others.
+type Credentials struct {
+	File File
+	Member
+
+	authority *x509.Certificate
+	roots     *x509.CertPool
+	pair      tls.Certificate
+}
+
+// LoadCredentials reads a credentials folder, and checks that its four files
+// belong together.
+func LoadCredentials(folder string) (*Credentials, error) {
+	f, fileErr := Load(filepath.Join(folder, FileName))
+	authority, authorityErr := readCertificate(filepath.Join(folder, AuthorityFile))
+	pair, pairErr := tls.LoadX509KeyPair(filepath.Join(folder, CertificateFile), filepath.Join(folder, KeyFile))
+	if err := cmp.Or(fileErr, authorityErr, pairErr); err != nil {
+		return nil, fmt.Errorf("%s is not a credentials folder from `rulebook init`: %w", folder, err)
+	}
+	c, err := newCredentials(f, authority, pair)
+	if err != nil {
+		return nil, fmt.Errorf("the files in %s do not belong together: %w", folder, err)
+	}
+	return c, nil
+}
+
+func newCredentials(f File, authority *x509.Certificate, pair tls.Certificate) (*Credentials, error) {
+	c := &Credentials{File: f, authority: authority, roots: x509.NewCertPool(), pair: pair}
+	c.roots.AddCert(authority)
+	_, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	if err != nil {
+		return nil, err
+	}
+	if c.Member, err = c.holder(pair.Leaf); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Save writes a credentials folder.
+func (c *Credentials) Save(folder string) error {
+	if err := writePair(folder, CertificateFile, c.pair.Leaf, c.pair.PrivateKey); err != nil {
+		return err
+	}
+	if err := writeCertificate(filepath.Join(folder, AuthorityFile), c.authority); err != nil {
+		return err
+	}
+	return c.File.Save(filepath.Join(folder, FileName))
+}
+
+// ServerTLS returns a new configuration for the client port. It admits every
+// member; the server then asks RoleOf what each may do.
+func (c *Credentials) ServerTLS() *tls.Config {
+	return c.listening(func(Member) error { return nil })
+}
+
+// PeerTLS returns a new configuration for the peer port. It admits only replicas.
+func (c *Credentials) PeerTLS() *tls.Config { return c.listening(mustBeReplica) }
+
+// ClientTLS returns a new configuration for dialling either port of the named
+// replica, or of any replica if the name is empty.
+func (c *Credentials) ClientTLS(replica string) *tls.Config {
+	config := c.config(func(m Member) error {
+		if replica != "" && m.Name != replica {
+			return fmt.Errorf("dialled %s but reached %s: check the addresses in %s", replica, m.Name, FileName)
+		}
+		return mustBeReplica(m)
+	})
+	config.RootCAs, config.ServerName = c.roots, anyReplica
+	return config
+}
+
+// MemberOf returns who is at the other end of a connection made with one of
+// these credentials' configurations.
+func (c *Credentials) MemberOf(state tls.ConnectionState) (Member, error) {
+	if len(state.VerifiedChains) == 0 {
+		return Member{}, errors.New("the connection has no verified certificate")
+	}
+	return c.holder(state.VerifiedChains[0][0])
+}
+
+// RoleOf returns the role at the other end of a connection, or "" for a stranger.
+func (c *Credentials) RoleOf(state tls.ConnectionState) Role {
+	m, _ := c.MemberOf(state)
+	return m.Role
+}
+
+func (c *Credentials) listening(admit func(Member) error) *tls.Config {
+	config := c.config(admit)
+	config.ClientCAs, config.ClientAuth = c.roots, tls.RequireAndVerifyClientCert
+	config.SessionTicketsDisabled = true // connections are long; every one shows its certificate
+	return config
+}
+
+func (c *Credentials) config(admit func(Member) error) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{c.pair},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			m, err := c.MemberOf(state)
+			if err != nil {
+				return err
+			}
+			return admit(m)
+		},
+	}
+}
+
+// holder reads a certificate that our authority signed.
+func (c *Credentials) holder(cert *x509.Certificate) (Member, error) {
+	s := cert.Subject
+	if len(s.Organization) != 1 || s.Organization[0] != c.File.ID || len(s.OrganizationalUnit) != 1 {
+		return Member{}, fmt.Errorf("the certificate of %s is not for cluster %s", s.CommonName, c.File.ID)
+	}
+	m := Member{Name: s.CommonName, Role: Role(s.OrganizationalUnit[0])}
+	switch m.Role {
+	case Voter:
+		if _, ok := c.File.Number(m.Name); !ok {
+			return Member{}, fmt.Errorf("voter %s is not in %s", m.Name, FileName)
+		}
+	case Observer, Caller, Operator:
+	default:
+		return Member{}, fmt.Errorf("%s has the unknown role %q", m.Name, m.Role)
+	}
+	return m, nil
+}
+
+func mustBeReplica(m Member) error {
+	if !m.Role.IsReplica() {
+		return fmt.Errorf("%s has the role %s, and is not a replica", m.Name, m.Role)
+	}
+	return nil
+}

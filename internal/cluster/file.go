@@ -1,0 +1,165 @@
+// Package cluster owns who belongs to a cluster: the cluster file, the
+// certificate authority, and the credentials that it issues.
+//
+// Each cluster has its own authority, and every certificate names its cluster,
+// its holder and a role. Identity comes from the certificate alone, never from
+// the address dialled, so proxies and new addresses change nothing, and a
+// member of one cluster is a stranger to every other.
+package cluster
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// FileName is the cluster file's name in every folder that holds one.
+const FileName = "cluster.json"
+
+// MaxVoters bounds a cluster, so that a set of voters fits in one word.
+const MaxVoters = 63
+
+// File lists a cluster's voters. A voter's number is its position, from 1, so
+// the order must never change. Addresses may, and may differ between copies.
+type File struct {
+	ID       string    `json:"id"`
+	Replicas []Replica `json:"replicas"`
+}
+
+// Replica is one voter, and where to reach it.
+type Replica struct {
+	Name   string `json:"name"`
+	Site   string `json:"site"`
+	Client string `json:"client"` // host:port for callers and operators
+	Peer   string `json:"peer"`   // host:port for other replicas
+}
+
+// New returns the file of a new cluster, with a fresh id.
+func New(replicas []Replica) (File, error) {
+	var id [16]byte
+	rand.Read(id[:])
+	f := File{ID: hex.EncodeToString(id[:]), Replicas: replicas}
+	return f, f.Validate()
+}
+
+// Load reads and validates a cluster file.
+func Load(path string) (File, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return File{}, fmt.Errorf("read the cluster file: %w", err)
+	}
+	var f File
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&f); err != nil {
+		return File{}, fmt.Errorf("%s is not a cluster file: %w", path, err)
+	}
+	if err := f.Validate(); err != nil {
+		return File{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return f, nil
+}
+
+// Save validates the file, and replaces path with it atomically.
+func (f File) Save(path string) error {
+	if err := f.Validate(); err != nil {
+		return err
+	}
+	data, err := json.MarshalIndent(f, "", "  ")
+	if err != nil {
+		return err
+	}
+	return writeFile(path, append(data, '\n'), 0o644)
+}
+
+// Number returns the voter number of the named replica.
+func (f File) Number(name string) (number int, ok bool) {
+	i := slices.IndexFunc(f.Replicas, func(r Replica) bool { return r.Name == name })
+	return i + 1, i >= 0
+}
+
+// Voter returns the replica with a voter number, which must exist.
+func (f File) Voter(number int) Replica { return f.Replicas[number-1] }
+
+// Validate reports the first thing wrong with the file.
+func (f File) Validate() error {
+	if err := checkName("cluster id", f.ID); err != nil {
+		return err
+	}
+	if n := len(f.Replicas); n == 0 || n > MaxVoters {
+		return fmt.Errorf("a cluster needs 1 to %d replicas, and this one has %d", MaxVoters, n)
+	}
+	names := map[string]bool{}
+	users := map[string]string{} // by address
+	for _, r := range f.Replicas {
+		if err := r.validate(); err != nil {
+			return err
+		}
+		// Each name becomes a folder, and some file systems ignore case.
+		folder := strings.ToLower(r.Name)
+		if names[folder] {
+			return fmt.Errorf("two replicas are named %s: give each its own name", r.Name)
+		}
+		names[folder] = true
+		for _, address := range []string{r.Client, r.Peer} {
+			if other, taken := users[address]; taken {
+				return fmt.Errorf("%s is used by %s and again by %s: each replica needs two ports of its own", address, other, r.Name)
+			}
+			users[address] = r.Name
+		}
+	}
+	return nil
+}
+
+// ParseReplica reads a replica written as NAME@SITE=HOST:CLIENTPORT:PEERPORT.
+func ParseReplica(s string) (Replica, error) {
+	who, where, hasWhere := strings.Cut(s, "=")
+	name, site, hasSite := strings.Cut(who, "@")
+	last := strings.LastIndexByte(where, ':')
+	host, _, err := net.SplitHostPort(where[:max(last, 0)])
+	if !hasWhere || !hasSite || err != nil {
+		return Replica{}, fmt.Errorf("replica %q: write NAME@SITE=HOST:CLIENTPORT:PEERPORT, such as a1@A=10.0.0.1:7100:7200", s)
+	}
+	r := Replica{Name: name, Site: site, Client: where[:last], Peer: net.JoinHostPort(host, where[last+1:])}
+	return r, r.validate()
+}
+
+func (r Replica) validate() error {
+	if err := checkName("replica name", r.Name); err != nil {
+		return err
+	}
+	if slices.Contains([]string{AuthorityFolder, string(Operator), string(Caller), FileName}, strings.ToLower(r.Name)) {
+		return fmt.Errorf("the name %s is reserved: give the replica another", r.Name)
+	}
+	if err := errors.Join(checkName("site", r.Site), checkAddress(r.Client), checkAddress(r.Peer)); err != nil {
+		return fmt.Errorf("replica %s: %w", r.Name, err)
+	}
+	return nil
+}
+
+var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+func checkName(what, name string) error {
+	if !plainName.MatchString(name) {
+		return fmt.Errorf("%s %q: use 1 to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit", what, name)
+	}
+	return nil
+}
+
+func checkAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	number, portErr := strconv.ParseUint(port, 10, 16)
+	if err != nil || portErr != nil || host == "" || number == 0 {
+		return fmt.Errorf("address %q: write HOST:PORT, with a port from 1 to 65535", address)
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// The names in a cluster's folder. A credentials folder holds FileName and the
+// three files; a replica's also holds DataFolder.
+const (
+	AuthorityFile   = "ca.pem"
+	CertificateFile = "cert.pem"
+	KeyFile         = "key.pem"
+	AuthorityFolder = "authority"
+	DataFolder      = "data"
+)
+
+// Init lays out a new cluster in dir, which must be empty or absent:
+//
+//	cluster.json
+//	authority/           the key that admits members
+//	operator/, caller/   a credentials folder for each role
+//	NAME/                a credentials folder for each replica
+//
+// The caller then creates each replica's first disk in DataDir.
+func Init(dir string, f File) error {
+	if err := f.Validate(); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("%s is not empty, and nothing in it was changed: choose a new folder", dir)
+	}
+	authority, err := NewAuthority(f.ID)
+	if err != nil {
+		return err
+	}
+	if err := authority.Save(filepath.Join(dir, AuthorityFolder)); err != nil {
+		return err
+	}
+	members := []Member{{string(Operator), Operator}, {string(Caller), Caller}}
+	for _, r := range f.Replicas {
+		members = append(members, Member{r.Name, Voter})
+	}
+	for _, m := range members {
+		c, err := authority.Issue(f, m.Name, m.Role)
+		if err != nil {
+			return err
+		}
+		if err := c.Save(filepath.Join(dir, m.Name)); err != nil {
+			return err
+		}
+	}
+	return f.Save(filepath.Join(dir, FileName))
+}
+
+// DataDir returns where a replica's disk lies in a cluster's folder.
+func DataDir(dir, replica string) string { return filepath.Join(dir, replica, DataFolder) }
+
+// makeFolder makes a folder that only its owner can read.
+func makeFolder(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(path))
+}
+
+// writeFile replaces a file atomically and durably.
+func writeFile(path string, data []byte, mode fs.FileMode) error {
+	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(path))
+}
+
+func syncFolder(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
