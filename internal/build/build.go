@@ -1,0 +1,57 @@
+// Package build turns rules into a module, with the Go toolchain alone.
+//
+// A build is reproducible: the same sources and the same version of Go give the same bytes, whatever
+// the folder, the machine or the state of version control. So a module's hash names its rules.
+package build
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+)
+
+// Module returns the module for rules, which is the folder of a Go main package or a .wasm file.
+func Module(ctx context.Context, rules string) ([]byte, error) {
+	info, err := os.Stat(rules)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("rules must be a Go package folder or a .wasm file: %w", err)
+	case info.IsDir():
+		return compile(ctx, rules)
+	case filepath.Ext(rules) == ".wasm":
+		return os.ReadFile(rules)
+	default:
+		return nil, fmt.Errorf("rules must be a Go package folder or a .wasm file, and %s is neither", rules)
+	}
+}
+
+func compile(ctx context.Context, folder string) ([]byte, error) {
+	temp, err := os.MkdirTemp("", "rulebook-build-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(temp)
+
+	module := filepath.Join(temp, "rules.wasm")
+	cmd := exec.CommandContext(ctx, "go", "build", "-o", module, "-buildmode=c-shared",
+		"-trimpath", "-buildvcs=false", "-race=false", "-cover=false", "-ldflags=-s -w -buildid=", ".")
+	cmd.Dir = folder
+	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "GOWASM=", "CGO_ENABLED=0")
+	output, err := cmd.CombinedOutput()
+	switch {
+	case err == nil:
+		return os.ReadFile(module)
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case errors.Is(err, exec.ErrNotFound):
+		return nil, fmt.Errorf("building %s needs Go on the PATH; install it, or pass a .wasm file built elsewhere", folder)
+	case len(output) == 0:
+		return nil, fmt.Errorf("building %s: %w", folder, err)
+	default:
+		return nil, fmt.Errorf("the rules in %s do not build:\n%s", folder, bytes.TrimSpace(output))
+	}
+}

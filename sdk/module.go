@@ -1,0 +1,42 @@
+package sdk
+
+import (
+	"reflect"
+	"unsafe"
+)
+
+// registered is what this module runs, or nil before Register.
+var registered *module
+
+// A module is a set of Rules with its type parameters erased.
+type module struct {
+	name, label string
+	layout      uint32
+	record      reflect.Type
+	methods     []method
+	conversion
+	mistake string // why the module must be refused
+}
+
+type method struct {
+	name, doc   string
+	readOnly    bool
+	args, reply reflect.Type
+	replyAt     unsafe.Pointer // where run leaves its reply; allocated once, before the image is taken
+	run         func(args unsafe.Pointer, now int64) error
+}
+
+func newMethod[Args, Reply any](name, doc string, reply *Reply) method {
+	return method{
+		name:    name,
+		doc:     doc,
+		args:    reflect.TypeFor[Args](),
+		reply:   reflect.TypeFor[Reply](),
+		replyAt: unsafe.Pointer(reply),
+	}
+}
+
+type conversion struct {
+	previous reflect.Type
+	convert  func(key string, old unsafe.Pointer, activated int64) unsafe.Pointer
+}

@@ -1,0 +1,147 @@
+// Package sdk is what rules import.
+//
+// Rules are a main package that calls [Register] from init: one record type, typed methods, and,
+// when the layout changes, a conversion from the previous one. The folder sdk/example holds a
+// complete rulebook, and package sdktest runs rules under go test.
+//
+// # Types
+//
+// Records, arguments and replies are structs of exported fields. A field may be a bool, an integer,
+// a float64, a string, a []byte, a struct, or a slice or array of those. Its name in JSON is its json
+// tag, or else its Go name in snake_case. The fields of an embedded struct count as the outer
+// struct's own, and a field tagged json:"-" is left out. Fields are stored by position, so add new
+// arguments at the end, and give a changed record a new layout.
+//
+// # Memory
+//
+// Every command starts from the memory as init left it. Package variables make good tariff tables,
+// and whatever a command changes in them is forgotten when it ends.
+//
+// Arguments and records arrive without touching the heap, and each slice in them has room for a few
+// more elements, so append does not touch it either. [Slice] starts a new slice in the same way.
+// Code that allocates, or ranges over a map, gives the same answer on every replica, only slower.
+package sdk
+
+import (
+	"reflect"
+	"unsafe"
+)
+
+// Rules are one version of a rulebook whose records have the type R.
+type Rules[R any] struct {
+	Name    string // the same in every version, such as "lanterna"
+	Label   string // this version, for people, such as "v3"
+	Layout  uint32 // starts at 1, and rises by one whenever R or its meaning changes
+	Methods []Method[R]
+	Convert Conversion[R] // from the layout before; needed by a version that raises Layout
+}
+
+// Register makes rules the ones that this module runs. Call it once, from init.
+// A mistake in them, such as a field of an unsupported type, refuses the module when it is loaded.
+func Register[R any](rules Rules[R]) {
+	if registered != nil {
+		registered.mistake = "sdk.Register was called twice, and a module holds one version of the rules"
+		return
+	}
+	registered = &module{
+		name:       rules.Name,
+		label:      rules.Label,
+		layout:     rules.Layout,
+		record:     reflect.TypeFor[R](),
+		conversion: rules.Convert.conversion,
+	}
+	for _, m := range rules.Methods {
+		registered.methods = append(registered.methods, m.method)
+	}
+}
+
+// A Method is something that clients can call. [Write] and [Read] make one.
+type Method[R any] struct{ method }
+
+// Write makes a method that may change records. Its changes take effect together, or not at all.
+//
+// If run returns an error, the command is declined: its changes are discarded, and the client gets
+// the error's text along with the reply. If run panics or meets a limit, the command fails, and
+// changes nothing either.
+func Write[R, Args, Reply any](name, doc string, run func(tx Tx[R], args Args) (Reply, error)) Method[R] {
+	reply := new(Reply)
+	m := newMethod[Args](name, doc, reply)
+	if run != nil {
+		m.run = func(args unsafe.Pointer, now int64) (err error) {
+			*reply, err = run(Tx[R]{View[R]{now}}, *(*Args)(args))
+			return err
+		}
+	}
+	return Method[R]{m}
+}
+
+// Read makes a method that only reads. It is ordered like any other, but needs no id to be retried.
+func Read[R, Args, Reply any](name, doc string, run func(view View[R], args Args) (Reply, error)) Method[R] {
+	reply := new(Reply)
+	m := newMethod[Args](name, doc, reply)
+	m.readOnly = true
+	if run != nil {
+		m.run = func(args unsafe.Pointer, now int64) (err error) {
+			*reply, err = run(View[R]{now}, *(*Args)(args))
+			return err
+		}
+	}
+	return Method[R]{m}
+}
+
+// A Conversion turns a record of the previous layout into an R. [From] makes one.
+type Conversion[R any] struct{ conversion }
+
+// From makes the conversion from the previous layout, whose record type was Old.
+//
+// A record is converted once, by the first command that touches it or else by the sweep. So that it
+// cannot matter which, convert sees only the record, its key, and the time at which this layout was
+// activated, in Unix nanoseconds. If it panics, the record keeps its bytes and is listed as stuck.
+func From[Old, R any](convert func(key string, old *Old, activated int64) R) Conversion[R] {
+	record := new(R)
+	return Conversion[R]{conversion{
+		previous: reflect.TypeFor[Old](),
+		convert: func(key string, old unsafe.Pointer, activated int64) unsafe.Pointer {
+			*record = convert(key, (*Old)(old), activated)
+			return unsafe.Pointer(record)
+		},
+	}}
+}
+
+// A View reads the records during one command.
+type View[R any] struct{ now int64 }
+
+// Now returns the command's logged time in Unix nanoseconds. It is the same on every replica, and
+// never earlier than that of the command before.
+func (v View[R]) Now() int64 { return v.now }
+
+// Get returns a copy of the record under key, or an empty record and false if there is none.
+// Changes to the copy count only once it is passed to [Tx.Put].
+func (View[R]) Get(key string) (record *R, found bool) {
+	at, found := getRecord(key)
+	return (*R)(at), found
+}
+
+// A Tx reads and changes the records during one command. It sees its own changes.
+type Tx[R any] struct{ View[R] }
+
+// Put stores record under key, as it is now.
+func (Tx[R]) Put(key string, record *R) {
+	if record == nil {
+		panic("sdk: Put of a nil record; use Delete to remove one")
+	}
+	putRecord(key, unsafe.Pointer(record))
+}
+
+// Delete removes the record under key, if there is one.
+func (Tx[R]) Delete(key string) { deleteRecord(key) }
+
+// Slice is make([]T, 0, capacity) without the heap, for a slice in a reply or a converted record.
+// Appending past the capacity works as it always does.
+func Slice[T any](capacity int) []T {
+	var element T
+	if at := borrow(capacity, unsafe.Sizeof(element)); at != nil {
+		return unsafe.Slice((*T)(at), capacity)[:0]
+	}
+	return make([]T, 0, capacity)
+}
