@@ -1,0 +1,61 @@
+// Package api holds the gRPC service that every replica offers, generated from
+// rulebook.proto, and the few facts that both of its ends must share. Go
+// programs will find package client easier to use.
+package api
+
+//go:generate go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// DefaultLife is how far ahead a deadline lies when the caller sets none.
+	DefaultLife = time.Minute
+	// MaxMessageBytes bounds a gRPC message or an HTTP body that a replica accepts.
+	MaxMessageBytes = 1 << 20
+	// WindowBytes is the flow-control window of both ends. A static window turns
+	// off bandwidth probing, which follows nearly every message with a ping.
+	WindowBytes = 1 << 20
+)
+
+// The codes of refusals that a replica makes before a command is ordered.
+const (
+	CodeBadRequest     = "bad_request"
+	CodeForbidden      = "forbidden"
+	CodeNotFound       = "not_found"
+	CodeTooLarge       = "too_large"
+	CodeUnknownVersion = "unknown_version"
+
+	// These are retryable.
+	CodeHalted     = "halted"
+	CodeJoining    = "joining"
+	CodeNoMajority = "no_majority"
+	CodeOverloaded = "overloaded"
+	CodeStopping   = "stopping"
+	CodeTimeout    = "timeout"
+)
+
+func (r *Refusal) Error() string { return r.GetMessage() }
+
+// Status returns the refusal as a gRPC error with the given code.
+func (r *Refusal) Status(code codes.Code) error {
+	plain := status.New(code, r.Code+": "+r.Message)
+	if detailed, err := plain.WithDetails(r); err == nil {
+		return detailed.Err()
+	}
+	return plain.Err()
+}
+
+// RefusalOf returns the refusal in a gRPC error, or nil if the error is the transport's.
+func RefusalOf(err error) *Refusal {
+	for _, detail := range status.Convert(err).Details() {
+		if r, ok := detail.(*Refusal); ok {
+			return r
+		}
+	}
+	return nil
+}
