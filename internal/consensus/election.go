@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// TickInterval is how often Tick should be called. Ticks that were missed are
+// not made up, so a process that was itself held up blames nobody.
+const TickInterval = 10 * time.Millisecond
+
+const (
+	heartbeatTicks = 3
+	leaseTicks     = 20  // a leader is believed for this long after it was heard
+	marginTicks    = 3   // more, so that the other voters' leases have ended too
+	turnTicks      = 4   // between one rank's campaign and the next
+	stallTicks     = 100 // without a commit, before a leader calls an election
+	snapshotTicks  = 10  // between reminders to a voter that needs a snapshot
+)
+
+// timer decides when to campaign. The library's own timer picks a candidate at
+// random; ours lets the best placed voter go first, and splits fewer votes.
+type timer struct {
+	ticks    int
+	quiet    int // ticks since a leader was heard
+	rank     int
+	attempts int // campaigns since then
+	retryAt  int // the value of quiet for the next one
+}
+
+// SetRank says how many voters should get their turn to campaign before this one.
+func (n *Node) SetRank(rank int) { n.rank = rank }
+
+// Tick moves time on by one TickInterval.
+func (n *Node) Tick() {
+	if n.ticks++; n.Leads() {
+		n.tickLeader()
+	} else {
+		n.tickFollower()
+	}
+	n.deliverLocal()
+}
+
+// Lost reports that a voter's connection was closed. If it led, there is no
+// need to sit out its lease.
+func (n *Node) Lost(voter int) {
+	if voter == n.leader {
+		n.quiet = max(n.quiet, leaseTicks)
+	}
+}
+
+// HandOver asks another voter to lead.
+func (n *Node) HandOver(to int) {
+	if n.Leads() {
+		n.raft.TransferLeader(uint64(to))
+		n.drain()
+		n.deliverLocal()
+	}
+}
+
+func (n *Node) tickLeader() {
+	n.raft.Tick()
+	if n.drain(); !n.Leads() {
+		n.cfg.Log.Warn("no longer leading: a majority has gone quiet", "term", n.hard.Term)
+		return
+	}
+	for id := range n.office.acks {
+		n.office.acks[id].paced = false
+	}
+	if n.ticks%snapshotTicks == 0 {
+		n.remindOfSnapshots()
+	}
+	n.callRoll()
+	n.watchCommits()
+}
+
+// remindOfSnapshots makes the library ask again, since a voter answers its
+// snapshot message only once it has fetched the state.
+func (n *Node) remindOfSnapshots() {
+	var waiting []uint64
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if p.State == tracker.StateSnapshot {
+			waiting = append(waiting, id)
+		}
+	})
+	for _, id := range waiting {
+		n.raft.ReportSnapshot(id, raft.SnapshotFailure)
+	}
+}
+
+func (n *Node) tickFollower() {
+	if n.quiet++; n.quiet >= leaseTicks && n.leader != 0 {
+		n.cfg.Log.Warn("the leader has gone quiet", "leader", n.leader, "term", n.hard.Term)
+		_ = n.raft.ForgetLeader() // cannot fail
+		n.drain()
+	}
+	if n.quiet < max(n.retryAt, leaseTicks+marginTicks+n.rank*turnTicks) {
+		return
+	}
+	// Later attempts wait longer, in case votes take long to save, and at
+	// random, in case two voters keep colliding.
+	wait := leaseTicks << min(n.attempts/2, 3)
+	n.attempts, n.retryAt = n.attempts+1, n.quiet+wait+n.cfg.Rand.IntN(wait)
+	_ = n.raft.Campaign() // cannot fail
+	n.drain()
+}
+
+// resetTimer notes a packet from the leader, or a vote for one to be.
+func (n *Node) resetTimer(p Packet) {
+	if p.Raft.GetTerm() != n.hard.Term {
+		return
+	}
+	switch p.Raft.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		n.heardLeader()
+	case raftpb.MsgVote:
+		if n.hard.Vote == uint64(p.From) {
+			n.postpone()
+		}
+	case raftpb.MsgTimeoutNow:
+		n.postpone()
+	}
+}
+
+func (n *Node) heardLeader() { n.quiet, n.attempts, n.retryAt = 0, 0, 0 }
+
+// postpone gives an election that is under way the time to finish.
+func (n *Node) postpone() {
+	wait := leaseTicks << min(n.attempts/2, 3)
+	n.retryAt = max(n.retryAt, n.quiet+wait+n.rank*turnTicks)
+}
