@@ -1,0 +1,121 @@
+package tariff
+
+import "errors"
+
+// The reasons for which a command is declined.
+var (
+	errBadAccount         = errors.New("bad_account")
+	errUnknownAccount     = errors.New("unknown_account")
+	errAccountExists      = errors.New("account_exists")
+	errSameAccount        = errors.New("same_account")
+	errBadAmount          = errors.New("bad_amount")
+	errBadUnits           = errors.New("bad_units")
+	errBadRange           = errors.New("bad_range")
+	errUnknownService     = errors.New("unknown_service")
+	errUnknownZone        = errors.New("unknown_zone")
+	errUnknownOffer       = errors.New("unknown_offer")
+	errInsufficientFunds  = errors.New("insufficient_funds")
+	errRefundExceedsSpent = errors.New("refund_exceeds_spent")
+	errLimitReached       = errors.New("limit_reached")
+)
+
+// Limits. Money is in millionths.
+const (
+	maxName   = 32
+	maxUnits  = 1e9
+	maxAmount = 1e12
+	maxTotal  = 1e15 // all that an account may ever take in
+)
+
+// Times are in seconds.
+const (
+	hour = 3600
+	day  = 24 * hour
+
+	peakStarts, peakEnds = 8 * hour, 20 * hour
+)
+
+func seconds(unixNano int64) int64 { return unixNano / 1e9 }
+
+// midnight returns the first midnight, in UTC, that is not before t.
+func midnight(t int64) int64 { return (t + day - 1) / day * day }
+
+// The services, by the codes that records store.
+const (
+	voice = iota + 1
+	sms
+	data
+	services
+)
+
+// The offers, in the order in which they are spent.
+const (
+	dataDay = iota + 1
+	dataWeek
+	dataMonth
+	talkMonth
+	textMonth
+)
+
+// Records store an offer as codeStep times its place, which leaves room to rank new ones between.
+const codeStep = 10
+
+// An offer is a bundle on sale. Its price is the tariff's to set.
+type offer struct {
+	name    string
+	service uint8
+	units   int64
+	days    int64
+}
+
+var offers = [...]offer{
+	dataDay:   {"data-day", data, 500_000, 1},
+	dataWeek:  {"data-week", data, 1_000_000, 7},
+	dataMonth: {"data-month", data, 4_000_000, 30},
+	talkMonth: {"talk-month", voice, 12_000, 30},
+	textMonth: {"text-month", sms, 500, 30},
+}
+
+// onSale returns the place in offers of the one with this name.
+func (t *Tariff) onSale(name string) (int, error) {
+	for i := range offers {
+		if t.prices[i] > 0 && offers[i].name == name {
+			return i, nil
+		}
+	}
+	return 0, errUnknownOffer
+}
+
+// A rating is how one service is charged in one zone at one time.
+type rating struct {
+	service uint8
+	bundles bool  // they apply here
+	rate    int64 // billionths for a unit
+}
+
+func (t *Tariff) rate(service, zone string, now int64) (rating, error) {
+	var code uint8
+	switch service {
+	case "voice":
+		code = voice
+	case "sms":
+		code = sms
+	case "data":
+		code = data
+	default:
+		return rating{}, errUnknownService
+	}
+	rates := &t.rates[code]
+	switch zone {
+	case "", "home":
+		if clock := now % day; clock < peakStarts || clock >= peakEnds {
+			return rating{code, true, rates.offPeak}, nil
+		}
+		return rating{code, true, rates.peak}, nil
+	case "europe":
+		return rating{code, true, rates.europe}, nil
+	case "world":
+		return rating{code, false, rates.world}, nil
+	}
+	return rating{}, errUnknownZone
+}

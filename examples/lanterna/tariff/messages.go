@@ -1,0 +1,99 @@
+package tariff
+
+// Arguments and replies. Their money is in millionths, and their times are Unix seconds.
+
+// A Lookup names an account.
+type Lookup struct{ Account string }
+
+// A Payment puts money into an account.
+type Payment struct {
+	Account string
+	Amount  int64
+}
+
+// An Event is one use of a service.
+type Event struct {
+	Account, Service string
+	Units            int64
+	Zone             string
+}
+
+// A Report is what a session has used since its last one, and what it wants next.
+type Report struct {
+	Account    string
+	ID         uint64
+	Service    string
+	Used, Want int64
+	Zone       string
+}
+
+// An Order asks for a bundle.
+type Order struct{ Account, Offer string }
+
+// A Transfer moves money between accounts.
+type Transfer struct {
+	Account, To string
+	Amount      int64
+}
+
+// A Range is a run of accounts to make up from a seed.
+type Range struct {
+	First       uint64
+	Count       uint32
+	Seed        uint64
+	LowPPM      uint32 // how many in a million are nearly empty
+	PooledEvery uint64 // the multiples of this are pooled
+}
+
+// The replies, named for what they tell.
+type (
+	Balance     struct{ Balance int64 }
+	Credited    struct{ Credited, Balance int64 }
+	Charged     struct{ Charged, Balance int64 }
+	Granted     struct{ Granted, Charged, Balance int64 }
+	Bought      struct{ Charged, Expires, Balance int64 }
+	Sent        struct{ Sent, Balance int64 }
+	Quoted      struct{ Cost, Balance int64 }
+	Provisioned struct{ Opened, Credited int64 }
+)
+
+// A Statement is every field of an account, in any layout.
+type Statement struct {
+	Layout                       uint32
+	Balance, BalanceFraction     int64 // a fraction is in billionths
+	Credited, Received, Refunded int64
+	Spent, SpentFraction         int64
+	Sent, Overrun                int64
+	VoiceUsed, SMSUsed, DataUsed int64
+	ToppedUpAt                   int64
+	Subscriber
+	loyalty
+	Bundles, Rollover []Bundle
+	Reservations      []Reservation
+}
+
+// statement spoils the account: it rounds the reservations in place.
+func (a *account) statement(layout uint32) Statement {
+	for i := range a.Reservations {
+		a.Reservations[i].Held = a.down(a.Reservations[i].Held)
+	}
+	s := Statement{
+		Layout:  layout,
+		Balance: a.down(a.Balance), BalanceFraction: a.Balance % a.micro,
+		Spent: a.down(a.Spent), SpentFraction: a.Spent % a.micro,
+		Credited: a.down(a.Credited), Received: a.down(a.Received), Refunded: a.down(a.Refunded),
+		Sent: a.down(a.Sent), Overrun: a.down(a.Overrun),
+		VoiceUsed: a.VoiceUsed, SMSUsed: a.SMSUsed, DataUsed: a.DataUsed,
+		ToppedUpAt:   a.ToppedUpAt,
+		Subscriber:   a.Subscriber,
+		Bundles:      a.Bundles,
+		Reservations: a.Reservations,
+	}
+	if a.rollover != nil {
+		s.Rollover = *a.rollover
+	}
+	if a.loyalty != nil {
+		s.loyalty = *a.loyalty
+	}
+	return s
+}
