@@ -1,0 +1,146 @@
+package schema
+
+// Decode places wire bytes in the arena as a struct of type t, and returns its address.
+func (g *Guest) Decode(t *Type, wire []byte) (uint32, error) {
+	at, err := g.take(uint64(t.Size))
+	if err != nil {
+		return 0, err
+	}
+	if err := g.pay(t.values * fuelPerValue); err != nil {
+		return 0, err
+	}
+	return at, g.decodeStruct(t, g.Memory[at:], wire)
+}
+
+// decodeStruct walks the fields in order, so a tag is only ever compared with the one that is due.
+func (g *Guest) decodeStruct(t *Type, memory, wire []byte) (err error) {
+	for i := range t.plan {
+		s := &t.plan[i]
+		rest, present := s.tag.cut(wire)
+		switch {
+		case s.kind.scalar():
+			if !present {
+				continue
+			}
+			var u uint64
+			if u, wire, err = s.Type.cutScalar(rest); err == nil {
+				store(memory[s.offset:], s.kind, u)
+			}
+		case s.kind.list():
+			wire, err = g.decodeList(s, memory[s.offset:], wire)
+		case present:
+			var chunk []byte
+			if chunk, wire, err = cutChunk(rest); err == nil {
+				err = g.decodeChunk(s.Type, memory[s.offset:], chunk)
+			}
+		case s.Type.hasSlices:
+			err = g.decodeChunk(s.Type, memory[s.offset:], nil)
+		}
+		if err != nil {
+			return inField(s.Name, err)
+		}
+	}
+	if len(wire) > 0 {
+		return t.leftOver(wire)
+	}
+	return nil
+}
+
+// decodeChunk decodes a struct, a string or bytes.
+func (g *Guest) decodeChunk(t *Type, memory, chunk []byte) error {
+	switch t.Kind {
+	case Struct:
+		return g.decodeStruct(t, memory, chunk)
+	case String:
+		at, err := g.write(chunk, 0)
+		le.PutUint64(memory, uint64(at))
+		le.PutUint64(memory[8:], uint64(len(chunk)))
+		return err
+	default:
+		at, err := g.write(chunk, spareElements)
+		putSlice(memory, at, len(chunk), len(chunk)+spareElements)
+		return err
+	}
+}
+
+func (g *Guest) decodeList(s *step, memory, wire []byte) (rest []byte, err error) {
+	if s.Type.packed() {
+		return g.decodePacked(s, memory, wire)
+	}
+	count := 0
+	for next, more := s.tag.cut(wire); more; next, more = s.tag.cut(next) {
+		if _, next, err = cutChunk(next); err != nil {
+			return nil, err
+		}
+		count++
+	}
+	if memory, err = g.elements(s.Type, memory, count); err != nil {
+		return nil, err
+	}
+	elem := s.Type.Elem
+	for i := range max(count, int(s.Type.Len)) {
+		var chunk []byte
+		if i < count {
+			wire, _ = s.tag.cut(wire)
+			chunk, wire, _ = cutChunk(wire) // checked while counting
+		} else if !elem.hasSlices {
+			break
+		}
+		if err := g.decodeChunk(elem, memory[i*int(elem.Size):], chunk); err != nil {
+			return nil, inElement(i, err)
+		}
+	}
+	return wire, nil
+}
+
+func (g *Guest) decodePacked(s *step, memory, wire []byte) (rest []byte, err error) {
+	var chunk []byte
+	rest, present := s.tag.cut(wire)
+	if present {
+		if chunk, rest, err = cutChunk(rest); err != nil {
+			return nil, err
+		}
+	}
+	elem, count := s.Type.Elem, 0
+	if elem.Kind == Float64 {
+		count = len(chunk) / 8
+	} else {
+		for _, b := range chunk {
+			count += int(^b >> 7) // the last byte of a varint
+		}
+	}
+	if memory, err = g.elements(s.Type, memory, count); err != nil {
+		return nil, err
+	}
+	for i := 0; len(chunk) > 0; i++ {
+		var u uint64
+		if u, chunk, err = elem.cutScalar(chunk); err != nil {
+			return nil, inElement(i, err)
+		}
+		store(memory[i*int(elem.Size):], elem.Kind, u)
+	}
+	return rest, nil
+}
+
+// elements returns where count elements go, for the list at the start of memory.
+func (g *Guest) elements(list *Type, memory []byte, count int) ([]byte, error) {
+	if list.Kind == Array {
+		if count > int(list.Len) {
+			return nil, errTooLong
+		}
+		return memory, nil
+	}
+	capacity := count + int(min(max(spareBytes/list.Elem.Size, 1), spareElements))
+	at, err := g.take(uint64(capacity) * uint64(list.Elem.Size))
+	if err != nil {
+		return nil, err
+	}
+	putSlice(memory, at, count, capacity)
+	return g.Memory[at:], g.pay(int64(count) * list.Elem.values * fuelPerValue)
+}
+
+func putSlice(memory []byte, at uint32, length, capacity int) {
+	le.PutUint64(memory, uint64(at))
+	le.PutUint64(memory[8:], uint64(length))
+	le.PutUint64(memory[16:], uint64(capacity))
+}

@@ -1,0 +1,103 @@
+package schema
+
+// Encode appends the wire form of the struct of type t at an address that the guest chose.
+// The fuel bounds the length of the result, even if the guest's slices overlap.
+func (g *Guest) Encode(dst []byte, t *Type, at uint64) ([]byte, error) {
+	memory, err := g.span(at, 1, t.Size)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.pay(t.values * fuelPerValue); err != nil {
+		return nil, err
+	}
+	return g.encodeStruct(dst, t, memory)
+}
+
+func (g *Guest) encodeStruct(dst []byte, t *Type, memory []byte) (_ []byte, err error) {
+	for i := range t.plan {
+		s := &t.plan[i]
+		switch {
+		case s.kind.scalar():
+			if u := load(memory[s.offset:], s.kind); u != 0 {
+				dst = s.Type.appendScalar(s.tag.append(dst), u)
+			}
+			continue
+		case s.kind.list():
+			dst, err = g.encodeList(dst, s, memory[s.offset:])
+		default:
+			before := len(dst)
+			var empty bool
+			if dst, empty, err = g.encodeChunk(dst, s.tag, s.Type, memory[s.offset:]); empty {
+				dst = dst[:before]
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return dst, nil
+}
+
+// encodeChunk appends a struct, a string or bytes, with its tag and length.
+func (g *Guest) encodeChunk(dst []byte, tag tag, t *Type, memory []byte) (_ []byte, empty bool, err error) {
+	dst = tag.openChunk(dst)
+	start := len(dst)
+	if t.Kind == Struct {
+		dst, err = g.encodeStruct(dst, t, memory)
+	} else {
+		memory, err = g.Read(le.Uint64(memory), le.Uint64(memory[8:]))
+		if err == nil {
+			dst = append(dst, memory...)
+		}
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	return closeChunk(dst, start), len(dst) == start, nil
+}
+
+func (g *Guest) encodeList(dst []byte, s *step, memory []byte) (_ []byte, err error) {
+	elem := s.Type.Elem
+	if s.kind == Array {
+		memory = memory[:s.Type.Size]
+	} else {
+		count := le.Uint64(memory[8:])
+		if memory, err = g.span(le.Uint64(memory), count, elem.Size); err != nil {
+			return nil, err
+		}
+		if err := g.pay(int64(count) * elem.values * fuelPerValue); err != nil {
+			return nil, err
+		}
+	}
+	if elem.Kind.scalar() {
+		return encodePacked(dst, s, memory), nil
+	}
+	keep := len(dst)
+	for ; len(memory) > 0; memory = memory[elem.Size:] {
+		var empty bool
+		if dst, empty, err = g.encodeChunk(dst, s.tag, elem, memory); err != nil {
+			return nil, err
+		}
+		if !empty || s.kind == Slice {
+			keep = len(dst)
+		}
+	}
+	return dst[:keep], nil
+}
+
+func encodePacked(dst []byte, s *step, memory []byte) []byte {
+	elem, before := s.Type.Elem, len(dst)
+	dst = s.tag.openChunk(dst)
+	start, keep := len(dst), len(dst)
+	for ; len(memory) > 0; memory = memory[elem.Size:] {
+		u := load(memory, elem.Kind)
+		dst = elem.appendScalar(dst, u)
+		if u != 0 || s.kind == Slice {
+			keep = len(dst)
+		}
+	}
+	if keep == start {
+		return dst[:before]
+	}
+	return closeChunk(dst[:keep], start)
+}
