@@ -1,0 +1,51 @@
+package meter
+
+// The functions that replace memory.grow, memory.copy and memory.fill. Each charges before it works.
+
+var (
+	growSignature = Signature{Params: string(rune(i32)), Results: string(rune(i32))}
+	bulkSignature = Signature{Params: string([]byte{i32, i32, i32})}
+)
+
+func (w *rewriter) guestPages(b *buf) *buf {
+	return b.op(opMemorySize, 0).i32(w.base / PageSize).op(opI32Sub)
+}
+
+// growBody is grow(pages). It never asks the engine for more than the limit, so the engine has no say.
+func (w *rewriter) growBody() *buf {
+	const pages = 0
+	b := new(buf).op(0)
+	w.guestPages(b.get(pages).i32(w.maxPages)).op(opI32Sub, opI32GtU, opIf, void)
+	b.i32(1).idx(opGlobalSet, w.denied).i32(1<<32-1).op(opReturn, opEnd)
+	b.idx(opGlobalGet, w.fuel).get(pages).op(opI64ExtendU).i64(pagePrice).op(opI64Mul, opI64Sub).idx(opGlobalSet, w.fuel)
+	w.checkFuel(b)
+	return b.get(pages).op(opMemoryGrow, 0).i32(w.base / PageSize).op(opI32Sub)
+}
+
+// bulkBody is copy(to, from, n) or fill(to, value, n).
+func (w *rewriter) bulkBody(op byte) *buf {
+	const to, from, n = 0, 1, 2
+	b := new(buf).op(0)
+
+	// Below outOfBounds, adding the base cannot wrap, and the engine's own check is exact.
+	b.get(to).get(n).op(opI32Or)
+	if op == opMemoryCopy {
+		b.get(from).op(opI32Or)
+	}
+	b.i32(outOfBounds).op(opI32GeU).trapIf()
+	b.idx(opGlobalGet, w.fuel).get(n).i32(bulkShift).op(opI32ShrU, opI64ExtendU, opI64Sub).idx(opGlobalSet, w.fuel)
+	w.checkFuel(b)
+
+	b.get(to).i32(w.base).op(opI32Add).get(from)
+	if op == opMemoryCopy {
+		b.i32(w.base).op(opI32Add).get(n).op(opPrefix, op-prefixed, 0, 0)
+	} else {
+		b.get(n).op(opPrefix, op-prefixed, 0)
+	}
+
+	// Mark the last byte, and one in every chunk before it.
+	b.get(n).op(opI32Eqz, opBrIf, 0)
+	mark(b.get(to).get(n).op(opI32Add).i32(1).op(opI32Sub).idx(opLocalTee, n))
+	mark(b.op(opLoop, void).get(to))
+	return b.get(to).i32(ChunkSize).op(opI32Add).idx(opLocalTee, to).get(n).op(opI32LtU, opBrIf, 0, opEnd)
+}

@@ -1,0 +1,138 @@
+package meter
+
+import "encoding/binary"
+
+// scratch numbers the locals that are added to a function.
+type scratch uint32
+
+func (s scratch) depth() uint32         { return uint32(s) }
+func (s scratch) address() uint32       { return uint32(s) + 1 }
+func (s scratch) value(typ byte) uint32 { return uint32(s) + 2 + uint32(i32-typ) }
+
+var scratchTypes = []byte{i64, i32, i32, i64, f32, f64}
+
+// instrument returns the new body of f, which is valid until the next call.
+func (w *rewriter) instrument(f *function) []byte {
+	w.body = w.body[:0]
+	b, s := &w.body, scratch(len(f.locals))
+	declare(b, append(f.locals[f.params:], scratchTypes...))
+	w.costs = charges(f, w.costs)
+	w.marks.begin(f)
+	for i := range f.code {
+		in := &f.code[i]
+		if cost := w.costs[i]; cost > 0 {
+			b.idx(opGlobalGet, w.fuel).i64(cost).op(opI64Sub).idx(opGlobalSet, w.fuel)
+		}
+		// No code can repeat without passing one of these two checks.
+		if i == 0 {
+			w.checkEntry(b, s, frameSize(f))
+		} else if f.code[i-1].op == opLoop {
+			w.checkFuel(b)
+		}
+		if w.marks.step(in) {
+			w.markedStore(b, s, in)
+		} else {
+			w.instruction(b, s, in)
+		}
+	}
+	return *b
+}
+
+func declare(b *buf, locals []byte) {
+	var groups vector
+	for len(locals) > 0 {
+		n := 1
+		for n < len(locals) && locals[n] == locals[0] {
+			n++
+		}
+		groups.add().u32(uint32(n)).op(locals[0])
+		locals = locals[n:]
+	}
+	b.u32(groups.n).op(groups.entries...)
+}
+
+// checkEntry traps if the fuel or the stack has run out. A function keeps the stack that it has
+// left in a local and publishes it before each call, so a return needs no code.
+func (w *rewriter) checkEntry(b *buf, s scratch, frame int64) {
+	b.idx(opGlobalGet, w.stack).i64(frame).op(opI64Sub).idx(opLocalTee, s.depth())
+	b.idx(opGlobalGet, w.fuel).op(opI64Or).i64(0).op(opI64LtS, opIf, void)
+	b.get(s.depth()).idx(opGlobalSet, w.stack).op(opUnreachable, opEnd)
+}
+
+func (w *rewriter) checkFuel(b *buf) {
+	b.idx(opGlobalGet, w.fuel).i64(0).op(opI64LtS).trapIf()
+}
+
+// offset moves a static offset up by the base. One that is out of bounds stays so.
+func (w *rewriter) offset(in *instr) uint32 { return min(in.index, outOfBounds) + w.base }
+
+// markedStore marks after it stores, when the address is known to be in bounds.
+func (w *rewriter) markedStore(b *buf, s scratch, in *instr) {
+	value := s.value(accesses[in.op-opI32Load].typ)
+	b.idx(opLocalSet, value).idx(opLocalTee, s.address()).get(value).access(in.op, w.offset(in))
+	b.get(s.address())
+	if in.index != 0 {
+		b.i32(in.index).op(opI32Add)
+	}
+	mark(b)
+}
+
+// mark marks the chunk of the address on top of the operand stack.
+func mark(b *buf) { b.i32(chunkShift).op(opI32ShrU).i32(1).access(opI32Store8, 0) }
+
+func (w *rewriter) instruction(b *buf, s scratch, in *instr) {
+	switch op := in.op; {
+	case op == opCall:
+		b.get(s.depth()).idx(opGlobalSet, w.stack).idx(op, in.index)
+	case op == opCallIndirect:
+		b.get(s.depth()).idx(opGlobalSet, w.stack).idx(op, in.index).op(0)
+	case isLoad(op), isStore(op):
+		b.access(op, w.offset(in))
+	case op == opMemorySize:
+		w.guestPages(b)
+	case op == opMemoryGrow:
+		b.idx(opCall, w.grow)
+	case op == opMemoryCopy:
+		b.idx(opCall, w.copy)
+	case op == opMemoryFill:
+		b.idx(opCall, w.fill)
+	case makesNaN(op):
+		canonicalise(b.op(op), s, arithmetics[op].to)
+	default:
+		encode(b, in)
+	}
+}
+
+// canonicalise replaces any NaN on top of the operand stack with the one that has no payload.
+func canonicalise(b *buf, s scratch, typ byte) {
+	x := s.value(typ)
+	b.idx(opLocalTee, x)
+	if typ == f32 {
+		b.op(opF32Const, 0, 0, 0xc0, 0x7f).get(x).get(x).op(opF32Eq, opSelect)
+	} else {
+		b.op(opF64Const, 0, 0, 0, 0, 0, 0, 0xf8, 0x7f).get(x).get(x).op(opF64Eq, opSelect)
+	}
+}
+
+// encode emits an instruction that needs no change.
+func encode(b *buf, in *instr) {
+	switch op := in.op; {
+	case opens(op), op == opI32Const, op == opI64Const:
+		b.op(op).signed(in.value)
+	case op == opF32Const:
+		*b = binary.LittleEndian.AppendUint32(*b.op(op), uint32(in.value))
+	case op == opF64Const:
+		*b = binary.LittleEndian.AppendUint64(*b.op(op), uint64(in.value))
+	case op == opBr, op == opBrIf, op >= opLocalGet && op <= opGlobalSet:
+		b.idx(op, in.index)
+	case op == opBrTable:
+		b.idx(op, uint32(len(in.labels)-1))
+		for _, label := range in.labels {
+			b.u32(label)
+		}
+	case op >= prefixed:
+		b.op(opPrefix, op-prefixed)
+	default:
+		b.op(op)
+	}
+}

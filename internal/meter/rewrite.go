@@ -1,0 +1,102 @@
+package meter
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A rewriter assembles the new module.
+type rewriter struct {
+	*source
+	base uint32
+
+	// The globals and functions that are added.
+	fuel, stack, denied uint32
+	grow, copy, fill    uint32
+
+	// Kept from one function to the next, to save allocations.
+	costs []int64
+	marks marker
+	body  buf
+}
+
+func newRewriter(s *source) *rewriter {
+	globals, functions := uint32(len(s.globals)), uint32(len(s.functions))
+	marks := s.maxPages * (PageSize / ChunkSize)
+	return &rewriter{
+		source: s,
+		base:   max(1, (marks+PageSize-1)/PageSize) * PageSize,
+		fuel:   globals, stack: globals + 1, denied: globals + 2,
+		grow: functions, copy: functions + 1, fill: functions + 2,
+	}
+}
+
+func (w *rewriter) rewrite() *Module {
+	m := &Module{Memory: w.memory, Base: w.base, MaxPages: w.maxPages, Imports: w.imports, Exports: w.exports}
+	w.rewriteCode()
+	w.rewriteExports(m)
+
+	// One page more than the guest may have is declared, for the host to resize the memory with.
+	pages := w.base / PageSize
+	w.sections[secMemory] = *new(buf).op(1, 1).u32(pages + uint32(len(w.memory)/PageSize)).u32(pages + w.maxPages + 1)
+
+	out := new(buf).op([]byte(header)...)
+	for _, id := range sectionOrder {
+		if w.sections[id] != nil && !slices.Contains([]byte{secStart, secData, secDataCount}, id) {
+			out.op(id).sized(w.sections[id])
+		}
+	}
+	m.Wasm = *out
+	return m
+}
+
+// extend returns a section's entries, to be added to.
+func (w *rewriter) extend(id byte) *vector {
+	r := &reader{b: w.sections[id]}
+	if !r.more() {
+		return &vector{}
+	}
+	n := r.u32()
+	return &vector{n, slices.Clone(r.b[r.pos:])}
+}
+
+func (w *rewriter) rewriteCode() {
+	types, functions, code := w.extend(secType), w.extend(secFunction), &vector{}
+	v := &validator{source: w.source}
+	for i, body := range w.bodies {
+		code.add().sized(w.instrument(v.validate(body, w.functions[len(w.imports)+i])))
+	}
+	define := func(s Signature, body *buf) {
+		functions.add().u32(types.n)
+		types.add().op(funcType).sized([]byte(s.Params)).sized([]byte(s.Results))
+		code.add().sized(*body.op(opEnd))
+	}
+	define(growSignature, w.growBody())
+	define(bulkSignature, w.bulkBody(opMemoryCopy))
+	define(bulkSignature, w.bulkBody(opMemoryFill))
+	w.sections[secType], w.sections[secFunction], w.sections[secCode] = types.bytes(), functions.bytes(), code.bytes()
+}
+
+// rewriteExports adds the counters, and exports all that a host must set or restore.
+func (w *rewriter) rewriteExports(m *Module) {
+	globals, exports := w.extend(secGlobal), w.extend(secExport)
+	export := func(name string, kind byte, index uint32) { exports.add().sized([]byte(name)).idx(kind, index) }
+	for i, g := range w.globals {
+		if g.mutable {
+			name := fmt.Sprint(reserved, "global", i)
+			m.Globals = append(m.Globals, name)
+			export(name, kindGlobal, uint32(i))
+		}
+	}
+	globals.add().op(i64, 1).i64(0).op(opEnd)
+	globals.add().op(i64, 1).i64(0).op(opEnd)
+	globals.add().op(i32, 1).i32(0).op(opEnd)
+	export(ExportFuel, kindGlobal, w.fuel)
+	export(ExportStack, kindGlobal, w.stack)
+	export(ExportDenied, kindGlobal, w.denied)
+	if w.sections[secStart] != nil {
+		export(ExportStart, kindFunction, w.start)
+		m.Exports[ExportStart] = Signature{}
+	}
+	w.sections[secGlobal], w.sections[secExport] = globals.bytes(), exports.bytes()
+}

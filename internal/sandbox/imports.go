@@ -1,0 +1,86 @@
+package sandbox
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tetratelabs/wazero/api"
+
+	"example.com/rulebook/internal/meter"
+)
+
+const (
+	rulebookModule = "rulebook"
+	wasiModule     = "wasi_snapshot_preview1"
+
+	hostCallFuel = 100 // for leaving the guest and coming back
+)
+
+// A hostFunc is a function that a module may import. Its arguments come in stack, and its results
+// go there. Only the low half of a 32-bit argument is defined.
+type hostFunc struct {
+	signature meter.Signature
+	call      func(in *Instance, stack []uint64)
+}
+
+// signature builds one from letters: i is a 32-bit integer, and I a 64-bit one.
+func signature(params, results string) meter.Signature {
+	types := func(letters string) string {
+		b := []byte(letters)
+		for i, letter := range b {
+			b[i] = api.ValueTypeI32
+			if letter == 'I' {
+				b[i] = api.ValueTypeI64
+			}
+		}
+		return string(b)
+	}
+	return meter.Signature{Params: types(params), Results: types(results)}
+}
+
+// findImport is the allowlist.
+func findImport(module, name string) (f hostFunc, ok bool) {
+	switch module {
+	case rulebookModule:
+		f, ok = rulebookCalls[name]
+	case wasiModule:
+		f, ok = wasiCalls[name]
+	}
+	return f, ok
+}
+
+func checkImports(imports []meter.Import) error {
+	for _, im := range imports {
+		f, ok := findImport(im.Module, im.Name)
+		switch {
+		case !ok:
+			return refusef("it imports %.64q from %.64q, which rules may not use: they have no files, network or processes", im.Name, im.Module)
+		case f.signature != im.Signature:
+			return refusef("it imports %s.%s as %v, which must be %v", im.Module, im.Name, im.Signature, f.signature)
+		}
+	}
+	return nil
+}
+
+// link gives the runtime the functions that the module imports.
+func (p *Program) link(ctx context.Context) error {
+	for _, module := range []string{rulebookModule, wasiModule} {
+		builder := p.runtime.NewHostModuleBuilder(module)
+		for _, im := range p.module.Imports {
+			if im.Module != module {
+				continue
+			}
+			f, _ := findImport(module, im.Name)
+			call := api.GoFunc(func(ctx context.Context, stack []uint64) {
+				in := ctx.(*callContext).instance
+				in.charge(hostCallFuel)
+				f.call(in, stack)
+			})
+			builder.NewFunctionBuilder().WithGoFunction(call, []byte(im.Params), []byte(im.Results)).Export(im.Name)
+		}
+		if _, err := builder.Instantiate(ctx); err != nil {
+			return fmt.Errorf("linking %s: %w", module, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,214 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"runtime"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/experimental"
+
+	"example.com/rulebook/internal/meter"
+)
+
+// The fixed codes of a call that failed. They are replicated, so they never change.
+const (
+	OutOfFuel     = "out_of_fuel"
+	OutOfMemory   = "out_of_memory" // it stopped after it was denied more memory
+	StackOverflow = "stack_overflow"
+	BadPointer    = "bad_pointer" // it gave the host an address outside its memory
+	Trapped       = "trap"        // it panicked, exited, divided by zero, read outside its memory...
+)
+
+// An Instance runs a program's calls, one at a time. It serves one goroutine.
+type Instance struct {
+	instanceRules
+
+	program *Program
+	ctx     context.Context
+	module  api.Module
+	memory  memory
+	stack   [16]uint64 // arguments going in, results coming out
+
+	fuel, depth, denied api.MutableGlobal
+	globals             []api.MutableGlobal
+
+	// Of the current call.
+	printed []byte
+	failure string // set by fail
+	err     error  // set by abort
+}
+
+// callContext takes the instance to its host functions, without the search of context.Value.
+type callContext struct {
+	context.Context
+	instance *Instance
+}
+
+// NewInstance returns an instance that holds a copy of the image. It is safe for concurrent use.
+func (p *Program) NewInstance() (*Instance, error) {
+	in := &Instance{program: p}
+	in.ctx = &callContext{Context: context.Background(), instance: in}
+	in.memory.init(p.module, len(p.image.memory))
+	ctx := experimental.WithMemoryAllocator(in.ctx, &in.memory)
+	var err error
+	in.module, err = p.runtime.InstantiateModule(ctx, p.compiled, wazero.NewModuleConfig().WithName("").WithStartFunctions())
+	if err != nil {
+		return nil, fmt.Errorf("instantiating the module: %w", err)
+	}
+	global := func(name string) api.MutableGlobal { return in.module.ExportedGlobal(name).(api.MutableGlobal) }
+	in.fuel, in.depth, in.denied = global(meter.ExportFuel), global(meter.ExportStack), global(meter.ExportDenied)
+	for _, name := range p.module.Globals {
+		in.globals = append(in.globals, global(name))
+	}
+	copy(in.memory.all[in.memory.base:], p.image.memory)
+	if err := in.reset(); err != nil {
+		in.Close()
+		return nil, err
+	}
+	return in, nil
+}
+
+// Close frees the instance's memory.
+func (in *Instance) Close() { in.module.Close(in.ctx) }
+
+// export finds an exported function. A module that lacks it, or gives it another type, is refused.
+func (in *Instance) export(name string, want meter.Signature) (api.Function, error) {
+	got, ok := in.program.module.Exports[name]
+	switch {
+	case !ok:
+		return nil, refusef("it does not export the function %s", name)
+	case got != want:
+		return nil, refusef("its export %s is %v, and must be %v", name, got, want)
+	}
+	return in.module.ExportedFunction(name), nil
+}
+
+// An ending says how a call into the guest ended.
+type ending struct {
+	failure string // a fixed code; empty if the call returned
+	fuel    int64  // a call that fails forfeits all that it was given
+	result  uint64 // the function's first result
+}
+
+// invoke calls f from a clean image. The guest's memory stays readable until the next reset.
+func (in *Instance) invoke(f api.Function, fuel int64, args ...uint64) (ending, error) {
+	if err := in.reset(); err != nil {
+		return ending{}, err
+	}
+	return in.run(f, fuel, args...)
+}
+
+// run calls f on the memory as it stands.
+func (in *Instance) run(f api.Function, fuel int64, args ...uint64) (ending, error) {
+	in.begin(fuel)
+	in.enter(f, args...)
+	return in.finish(fuel)
+}
+
+// begin starts the accounts of a call. Any number of enter and host steps may follow, then finish.
+func (in *Instance) begin(fuel int64) {
+	in.printed, in.failure, in.err = in.printed[:0], "", nil
+	in.fuel.Set(uint64(fuel))
+	in.denied.Set(0)
+}
+
+// enter runs f, unless the call has already ended. The results are left in in.stack.
+func (in *Instance) enter(f api.Function, args ...uint64) {
+	if in.ended() {
+		return
+	}
+	copy(in.stack[:], args)
+	in.depth.Set(meter.StackLimit)
+	if err := f.CallWithStack(in.ctx, in.stack[:]); err != nil && !in.ended() {
+		in.classify(err)
+	}
+}
+
+// host runs a step of the host's own, outside the guest, that may charge, fail or abort.
+func (in *Instance) host(step func()) {
+	if in.ended() {
+		return
+	}
+	defer func() {
+		if r := recover(); r != nil && r != errStopped {
+			panic(r)
+		}
+	}()
+	step()
+}
+
+func (in *Instance) ended() bool { return in.failure != "" || in.err != nil }
+
+// finish closes the accounts of a call that began with the given fuel.
+func (in *Instance) finish(fuel int64) (ending, error) {
+	left := int64(in.fuel.Get())
+	switch {
+	case in.err != nil:
+		return ending{}, in.err
+	case left < 0:
+		return ending{failure: OutOfFuel, fuel: fuel}, nil
+	case in.failure != "":
+		return ending{failure: in.failure, fuel: fuel}, nil
+	}
+	return ending{fuel: fuel - left, result: in.stack[0]}, nil
+}
+
+// classify names a trap from the module's own counters. All that it takes from the engine is
+// whether there was a trap: the engines may differ on which one an instruction raises first.
+func (in *Instance) classify(err error) {
+	switch {
+	case !isTrap(err):
+		in.err = fmt.Errorf("the engine failed: %w", err)
+	case int64(in.depth.Get()) < 0:
+		in.failure = StackOverflow
+	default:
+		in.failure = in.stopCode()
+	}
+}
+
+// stopCode is the code of a guest that stopped itself.
+func (in *Instance) stopCode() string {
+	if in.denied.Get() != 0 {
+		return OutOfMemory
+	}
+	return Trapped
+}
+
+// isTrap tells the traps of WebAssembly from a panic in the host or the engine. wazero does not
+// export their type. Its own stack overflow has that type too, but is the engine's limit and not
+// the module's, which is lower.
+func isTrap(err error) bool {
+	cause := errors.Unwrap(err)
+	if _, bug := cause.(runtime.Error); bug || cause == nil {
+		return false
+	}
+	return reflect.TypeOf(cause).String() == "*wasmruntime.Error" && cause.Error() != "stack overflow"
+}
+
+// errStopped unwinds the guest. The reason is in the instance.
+var errStopped = errors.New("stopped by the host")
+
+// fail ends the call as the guest's fault, with a fixed code. It does not return.
+func (in *Instance) fail(code string) {
+	in.failure = code
+	panic(errStopped)
+}
+
+// abort ends the call with an error instead of a result. It does not return.
+func (in *Instance) abort(err error) {
+	in.err = err
+	panic(errStopped)
+}
+
+// charge takes fuel for the host's work, and fails the call if there is not enough.
+func (in *Instance) charge(fuel int64) {
+	left := int64(in.fuel.Get()) - fuel
+	in.fuel.Set(uint64(left))
+	if left < 0 {
+		in.fail(OutOfFuel)
+	}
+}

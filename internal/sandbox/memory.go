@@ -1,0 +1,113 @@
+package sandbox
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/tetratelabs/wazero/experimental"
+
+	"example.com/rulebook/internal/meter"
+)
+
+// An image is the state that every call starts from.
+type image struct {
+	memory  []byte
+	globals []uint64
+}
+
+// memory backs an instance's linear memory, laid out as package meter describes. It is allocated
+// whole and never moves, so growing it cannot fail on one host and succeed on another.
+type memory struct {
+	all   []byte // the marks, then all that the guest could ever have
+	guest []byte // what the guest has now
+	base  int    // where guest starts in all
+	back  []byte // if not nil, what the next Reallocate returns
+}
+
+func (m *memory) init(module *meter.Module, size int) {
+	m.base = int(module.Base)
+	m.all = make([]byte, m.base+int(module.MaxPages)*meter.PageSize)
+	m.guest = m.all[m.base:][:size:size]
+}
+
+// Allocate, Reallocate and Free serve the engine.
+func (m *memory) Allocate(_, _ uint64) experimental.LinearMemory { return m }
+func (m *memory) Free()                                          { m.all, m.guest = nil, nil }
+
+func (m *memory) Reallocate(size uint64) []byte {
+	if m.back != nil {
+		size, m.back = uint64(m.base+len(m.back)), nil
+	}
+	m.guest = m.all[m.base:size:size]
+	return m.all[:size]
+}
+
+// read returns n bytes of the guest's memory, not to be written, or fails the call.
+func (in *Instance) read(at, n uint64) []byte {
+	size := uint64(len(in.memory.guest))
+	if at > size || n > size-at {
+		in.fail(BadPointer)
+	}
+	return in.memory.guest[at : at+n : at+n]
+}
+
+// write returns n bytes of the guest's memory for the host to write, or fails the call.
+func (in *Instance) write(at, n uint64) []byte {
+	b := in.read(at, n)
+	if n > 0 {
+		for chunk := at / meter.ChunkSize; chunk <= (at+n-1)/meter.ChunkSize; chunk++ {
+			in.memory.all[chunk] = 1
+		}
+	}
+	return b
+}
+
+// capture returns the instance's present state.
+func (in *Instance) capture() image {
+	im := image{memory: bytes.Clone(in.memory.guest)}
+	for _, g := range in.globals {
+		im.globals = append(im.globals, g.Get())
+	}
+	return im
+}
+
+// reset returns the instance to its program's image.
+func (in *Instance) reset() error {
+	im, m := &in.program.image, &in.memory
+	if m.all == nil {
+		return errClosed
+	}
+	for i, value := range im.globals {
+		in.globals[i].Set(value)
+	}
+	m.restore(im.memory)
+	if len(m.guest) == len(im.memory) {
+		return nil
+	}
+	// WebAssembly cannot shrink a memory, but the engine takes whatever its allocator hands it.
+	// The rewritten module declares one spare page, so that there is always room to ask.
+	m.back = m.all[:len(im.memory)]
+	engine := in.module.Memory()
+	if _, ok := engine.Grow(1); !ok || int(engine.Size()) != m.base+len(im.memory) {
+		return errors.New("the engine did not return the memory to the size of the image")
+	}
+	return nil
+}
+
+// restore undoes the writes in and around each run of marked chunks.
+func (m *memory) restore(image []byte) {
+	marks := m.all[:len(m.guest)/meter.ChunkSize]
+	for chunk := 0; ; {
+		skip := bytes.IndexByte(marks[chunk:], 1)
+		if skip < 0 {
+			return
+		}
+		chunk += skip
+		from := max(chunk*meter.ChunkSize-meter.ReachBelow, 0)
+		for ; chunk < len(marks) && marks[chunk] != 0; chunk++ {
+			marks[chunk] = 0
+		}
+		dirty := m.guest[from:min(chunk*meter.ChunkSize+meter.ReachAbove, len(m.guest))]
+		clear(dirty[copy(dirty, image[min(from, len(image)):]):])
+	}
+}

@@ -1,0 +1,191 @@
+// Package sandbox runs one call into a module, from a clean image.
+//
+// A result depends only on the module and on the call. Package meter puts every limit into the
+// module's own bytecode, so neither the engine nor a timer decides where a call is cut off. Memory
+// and globals return to the image before each call, so nothing survives from the last one. All
+// that a module can import is answered here, with no clock, randomness or files behind it.
+//
+// What a guest does wrong is a result, with a fixed code. The host's own trouble is an error, and
+// never a result.
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/experimental"
+
+	"example.com/rulebook/internal/meter"
+)
+
+// HostLevel names everything about this host that can change a result: the limits below, the
+// prices of fuel, the imports and the way that a module is rewritten.
+const HostLevel = 1
+
+const (
+	callFuel    = 1_000_000  // for one command or conversion
+	startFuel   = 30_000_000 // for each call that leads up to the image
+	memoryPages = 256        // 16 MiB
+
+	levelPrefix = "rulebook_level_"
+)
+
+// Options choose how a module is run. They never change a result.
+type Options struct {
+	Interpreter bool // interpret the module, instead of compiling it to machine code
+	Workers     int  // goroutines that compile; 0 means one for each core
+}
+
+// A Refusal says why no host will run a module.
+type Refusal struct{ Reason string }
+
+func (r *Refusal) Error() string { return "module refused: " + r.Reason }
+
+func refusef(format string, args ...any) error {
+	return &Refusal{Reason: fmt.Sprintf(format, args...)}
+}
+
+// A LevelError says that a module needs a newer host. It is no judgement of the module.
+type LevelError struct{ Needs, Has int }
+
+func (e *LevelError) Error() string {
+	return fmt.Sprintf("the module needs host level %d, and this binary has level %d: install a newer rulebook", e.Needs, e.Has)
+}
+
+// A Program is a compiled module, and the image that each of its calls starts from.
+type Program struct {
+	programRules
+
+	module   *meter.Module
+	runtime  wazero.Runtime
+	compiled wazero.CompiledModule
+	image    image
+}
+
+// Load validates, rewrites, compiles and starts a module, and takes its image. The error is a
+// *Refusal if the module is at fault, and a *LevelError if it needs a newer host. Any other error
+// is this host's trouble, and says nothing about the module.
+func Load(wasm []byte, o Options) (*Program, error) {
+	if err := checkLevel(wasm); err != nil {
+		return nil, err
+	}
+	return load(wasm, o, (*Instance).prepare)
+}
+
+// checkLevel comes before any other judgement, since a newer level may allow what this one refuses.
+func checkLevel(wasm []byte) error {
+	names, err := meter.ExportNames(wasm)
+	if err != nil {
+		return refusef("%v", err)
+	}
+	needs := 0
+	for _, name := range names {
+		if digits, ok := strings.CutPrefix(name, levelPrefix); ok {
+			if level, err := strconv.ParseUint(digits, 10, 16); err == nil {
+				needs = max(needs, int(level))
+			}
+		}
+	}
+	switch {
+	case needs == 0:
+		return refusef("it does not export %s%d: build it with the SDK", levelPrefix, HostLevel)
+	case needs > HostLevel:
+		return &LevelError{Needs: needs, Has: HostLevel}
+	}
+	return nil
+}
+
+// load runs prepare on the started module, just before its image is taken.
+func load(wasm []byte, o Options, prepare func(*Instance) error) (*Program, error) {
+	module, err := meter.Rewrite(wasm, memoryPages)
+	if err != nil {
+		return nil, refusef("%v", err)
+	}
+	if err := checkImports(module.Imports); err != nil {
+		return nil, err
+	}
+	p := &Program{module: module, image: image{memory: module.Memory}}
+	if err = p.compile(o); err == nil {
+		err = p.start(prepare)
+	}
+	if err != nil {
+		p.Close()
+		return nil, err
+	}
+	module.Wasm, module.Memory = nil, nil // megabytes that are of no more use
+	return p, nil
+}
+
+func (p *Program) compile(o Options) (err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("the compiler failed: %v", r)
+		}
+	}()
+	config := wazero.NewRuntimeConfig()
+	if o.Interpreter {
+		config = wazero.NewRuntimeConfigInterpreter()
+	}
+	if o.Workers <= 0 {
+		o.Workers = runtime.GOMAXPROCS(0)
+	}
+	ctx := experimental.WithCompilationWorkers(context.Background(), o.Workers)
+	p.runtime = wazero.NewRuntimeWithConfig(ctx, config.WithDebugInfoEnabled(false))
+	if p.compiled, err = p.runtime.CompileModule(ctx, p.module.Wasm); err != nil {
+		return fmt.Errorf("compiling the module: %w", err)
+	}
+	return p.link(ctx)
+}
+
+// start runs the module's own initialisation, metered like any call, and takes the image.
+func (p *Program) start(prepare func(*Instance) error) error {
+	in, err := p.NewInstance()
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	for _, name := range []string{meter.ExportStart, "_initialize"} {
+		if _, ok := p.module.Exports[name]; ok {
+			if err := in.setUp(name, meter.Signature{}); err != nil {
+				return err
+			}
+		}
+	}
+	if err := prepare(in); err != nil {
+		return err
+	}
+	p.image = in.capture()
+	return nil
+}
+
+// setUp calls an export on the way to the image, which keeps what the call writes. A call that
+// fails refuses the module.
+func (in *Instance) setUp(name string, signature meter.Signature, args ...uint64) error {
+	f, err := in.export(name, signature)
+	if err != nil {
+		return err
+	}
+	end, err := in.run(f, startFuel, args...)
+	if err != nil || end.failure == "" {
+		return err
+	}
+	reason := fmt.Sprintf("it did not finish starting: %s in %s", end.failure, name)
+	if line, _, _ := strings.Cut(string(in.printed), "\n"); line != "" {
+		reason += ": " + strings.ToValidUTF8(line[:min(len(line), 500)], "?")
+	}
+	return &Refusal{Reason: reason}
+}
+
+// Close frees the compiled code. No instance of the program may be running, or run again.
+func (p *Program) Close() {
+	if p.runtime != nil {
+		p.runtime.Close(context.Background())
+	}
+}
+
+var errClosed = errors.New("the sandbox is closed")
