@@ -1,0 +1,183 @@
+package model
+
+import (
+	"slices"
+	"strings"
+)
+
+// account is safe to copy: neither its origin nor its list of reservations is ever changed in place.
+type account struct {
+	figures
+	origin       *origin // where its subscriber comes from; nil if it was opened empty
+	reservations []reservation
+}
+
+// figures are the parts of an account that == can compare.
+type figures struct {
+	balance, credited, received, refunded, spent, sent, overrun int64
+
+	used                 [3]int64 // by service code, less one
+	openedAt, toppedUpAt int64
+	points               int64
+	bundles, rollover    shelf
+	layout               uint8
+	pooled               bool
+}
+
+// A shelf is a list of bundles, with a place for each of the offers.
+type shelf [len(offers)]bundle
+
+// The zero bundle is an empty place: a real one expires after 1970.
+type bundle struct{ units, expires int64 }
+
+func (b bundle) exists() bool { return b != bundle{} }
+
+type reservation struct {
+	id                     uint64
+	service                uint8
+	bundled, held, expires int64
+}
+
+func (a *account) equal(b *account) bool {
+	sameSubscriber := a.origin == b.origin || a.origin != nil && b.origin != nil && a.origin.Seed == b.origin.Seed
+	return sameSubscriber && a.figures == b.figures && slices.Equal(a.reservations, b.reservations)
+}
+
+// release removes the reservations that match.
+func (a *account) release(match func(reservation) bool) {
+	if slices.ContainsFunc(a.reservations, match) {
+		a.reservations = slices.DeleteFunc(slices.Clone(a.reservations), match)
+	}
+}
+
+func (a *account) tidy(now int64) {
+	a.release(func(r reservation) bool { return r.expires <= now })
+	for i, b := range a.bundles {
+		if b.expires <= now {
+			a.bundles[i] = bundle{}
+			if a.layout >= 2 && b.units > 0 {
+				a.rollover[i] = bundle{b.units, b.expires + 30*day}
+			}
+		}
+		if a.rollover[i].expires <= now {
+			a.rollover[i] = bundle{}
+		}
+	}
+}
+
+// available is the money, in millionths, that no reservation holds.
+func (a *account) available() int64 {
+	var held int64
+	for _, r := range a.reservations {
+		held += r.held
+	}
+	return max(0, down(a.balance)-down(held))
+}
+
+// free is the number of bundled units that no reservation holds.
+func (a *account) free(t terms) int64 {
+	if !t.bundles {
+		return 0
+	}
+	var units int64
+	for i := range offers {
+		if offers[i].service == t.service {
+			units += a.rollover[i].units + a.bundles[i].units
+		}
+	}
+	for _, r := range a.reservations {
+		if r.service == t.service {
+			units -= r.bundled
+		}
+	}
+	return max(0, units)
+}
+
+// use takes what units it can from rollover and bundles, and returns what is due for the rest.
+func (a *account) use(t terms, units int64) (due int64) {
+	a.used[t.service-1] += units
+	covered := min(units, a.free(t))
+	left := covered
+	for _, s := range [...]*shelf{&a.rollover, &a.bundles} {
+		for i := range s {
+			if offers[i].service == t.service {
+				taken := min(left, s[i].units)
+				s[i].units -= taken
+				left -= taken
+			}
+		}
+	}
+	return t.cost(units - covered)
+}
+
+// pay spends x billionths, and returns the millionths by which the visible balance fell.
+func (a *account) pay(x int64) (charged int64) {
+	before := down(a.balance)
+	a.balance -= x
+	a.spent += x
+	return before - down(a.balance)
+}
+
+func (a *account) hasRoom(millionths int64) bool {
+	return down(a.credited+a.received+a.refunded)+millionths <= maxIncome
+}
+
+func (a *account) maxReservations() int {
+	if a.pooled {
+		return 64
+	}
+	return 4
+}
+
+// convert moves the account to its next layout, which was activated at t.
+func (a *account) convert(t int64) {
+	a.layout++
+	switch a.layout {
+	case 2:
+		a.tidy(t)
+		if i := slices.IndexFunc(a.bundles[:], bundle.exists); i >= 0 && a.rollover == (shelf{}) {
+			a.rollover[i] = bundle{a.bundles[i].units / 10, t + 30*day}
+		}
+	case 3: // The address is split in describe, since nothing else reads it.
+		a.points = down(a.spent)/100000 + max(0, t-a.openedAt)/day
+		for i := range offers { // An empty place stays empty, since midnight(0) is 0.
+			a.bundles[i].expires = midnight(a.bundles[i].expires)
+			a.rollover[i].expires = midnight(a.rollover[i].expires)
+		}
+	}
+}
+
+// describe gives every field of the account of this name.
+func (a *account) describe(name string) *AccountReply {
+	r := &AccountReply{
+		Layout:  uint32(a.layout),
+		Balance: down(a.balance), BalanceFraction: a.balance % micro,
+		Credited: down(a.credited), Received: down(a.received), Refunded: down(a.refunded),
+		Spent: down(a.spent), SpentFraction: a.spent % micro,
+		Sent: down(a.sent), Overrun: down(a.overrun),
+		VoiceUsed: a.used[voice-1], SMSUsed: a.used[sms-1], DataUsed: a.used[data-1],
+		Points: a.points, OpenedAt: a.openedAt, ToppedUpAt: a.toppedUpAt, Pooled: a.pooled,
+		Bundles: a.bundles.list(), Rollover: a.rollover.list(),
+	}
+	for _, v := range a.reservations {
+		r.Reservations = append(r.Reservations, Reservation{v.id, v.service, v.bundled, down(v.held), v.expires})
+	}
+	if a.origin != nil {
+		n, _ := number(name)
+		a.origin.subscriber(n, r)
+	}
+	if i := strings.LastIndex(r.Address, ", "); i >= 0 && a.layout >= 3 {
+		r.Address, r.Postcode = r.Address[:i], r.Address[i+len(", "):]
+	}
+	return r
+}
+
+func (s *shelf) list() []Bundle {
+	var list []Bundle
+	for i, b := range s {
+		if b.exists() {
+			list = append(list, Bundle{offers[i].code, b.units, b.expires})
+		}
+	}
+	return list
+}
