@@ -568,13 +568,10 @@ func (*PingRequest) Descriptor() ([]byte, []int) {
 }
 
 type PingReply struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Version uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Time    int64                  `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
-	// The name and site of the replica that answered.
-	Replica       string `protobuf:"bytes,4,opt,name=replica,proto3" json:"replica,omitempty"`
-	Site          string `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Time          int64                  `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,20 +625,6 @@ func (x *PingReply) GetTime() int64 {
 		return x.Time
 	}
 	return 0
-}
-
-func (x *PingReply) GetReplica() string {
-	if x != nil {
-		return x.Replica
-	}
-	return ""
-}
-
-func (x *PingReply) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
 }
 
 // DescribeRequest names a version by its number, or by an index that it ruled.
@@ -1809,13 +1792,11 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x1d\n" +
 	"\x05Pulse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\r\n" +
-	"\vPingRequest\"}\n" +
+	"\vPingRequest\"O\n" +
 	"\tPingReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x10R\x04time\x12\x18\n" +
-	"\areplica\x18\x04 \x01(\tR\areplica\x12\x12\n" +
-	"\x04site\x18\x05 \x01(\tR\x04site\"A\n" +
+	"\x04time\x18\x03 \x01(\x10R\x04time\"A\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\x01\n" +

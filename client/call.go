@@ -1,0 +1,263 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+)
+
+// stage is where a call is on its way.
+type stage uint8
+
+const (
+	preparing stage = iota // its arguments are not yet encoded
+	held                   // it waits for a search to end
+	queued                 // it waits for its link's writer
+	sent
+	resting // it backs off
+	finished
+)
+
+// call is a command on its way. Once started, it is guarded by the client's lock.
+type call struct {
+	command Command
+	done    func(Answer, error)
+	expires time.Time
+	// message does not change once it has been queued, so every attempt is the same command.
+	message api.Command
+
+	stage    stage
+	link     *link // while it is queued or sent
+	sentAt   time.Time
+	refusals int
+	unknown  bool // some attempt may have been ordered
+
+	answer Answer
+	err    error
+}
+
+func (c *Client) start(k *call) {
+	encoded := c.descriptions.encode(k) == nil
+	k.expires = time.Now().Add(c.config.Timeout)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastTag++
+	k.message.Tag = c.lastTag
+	if err := c.admit(k); err != nil {
+		k.stage, k.err = finished, err
+		go k.done(Answer{}, err)
+		return
+	}
+	c.calls[k.message.Tag] = k
+	if encoded && !c.learnedAt.IsZero() {
+		c.launch(k)
+	} else {
+		go c.prepare(k)
+	}
+}
+
+func (c *Client) admit(k *call) *Error {
+	switch {
+	case c.ctx.Err() != nil:
+		return c.interrupted(c.ctx)
+	case len(c.calls) >= c.config.MaxOutstanding:
+		message := fmt.Sprintf("the client already has %d commands outstanding: wait for some answers", len(c.calls))
+		return &Error{Code: api.CodeOverloaded, Message: message, Retryable: true}
+	case k.command.Replica != "":
+		_, err := c.replica(k.command.Replica)
+		return err
+	}
+	return nil
+}
+
+// prepare is the slow way to start a call: it first learns what the call needs.
+func (c *Client) prepare(k *call) {
+	err := c.learnAndEncode(k)
+	c.mu.Lock()
+	defer c.unlock()
+	switch {
+	case k.stage == finished:
+	case err != nil:
+		c.fail(k, err)
+	default:
+		c.launch(k)
+	}
+}
+
+// launch fixes the deadline of an encoded call, and makes its first attempt.
+func (c *Client) launch(k *call) {
+	if k.message.Id != nil {
+		k.message.Deadline = c.now() + int64(c.config.Timeout)
+		if !k.command.Deadline.IsZero() {
+			k.message.Deadline = k.command.Deadline.UnixNano()
+		}
+	}
+	if k.command.Replica == "" {
+		c.dispatch(k)
+		return
+	}
+	replica, _ := c.replica(k.command.Replica)
+	c.linkTo(replica).enqueue(k)
+}
+
+func (c *Client) dispatch(k *call) {
+	if c.search != nil || c.current == nil {
+		k.stage = held
+		c.startSearch()
+		return
+	}
+	c.current.enqueue(k)
+}
+
+// release dispatches the held calls, oldest first.
+func (c *Client) release() {
+	var calls []*call
+	for _, k := range c.calls {
+		if k.stage == held {
+			calls = append(calls, k)
+		}
+	}
+	slices.SortFunc(calls, func(a, b *call) int { return cmp.Compare(a.message.Tag, b.message.Tag) })
+	for _, k := range calls {
+		c.dispatch(k)
+	}
+}
+
+// answered ends an attempt with what its replica said.
+func (c *Client) answered(k *call, a *api.Answer) {
+	l := k.link
+	if a.Refusal == nil {
+		c.endAttempt(k, nil)
+		c.finish(k, c.answerOf(k, a, l.replica.Name), nil)
+		return
+	}
+	err := refused(a.Refusal)
+	c.endAttempt(k, err)
+	k.refusals++
+	if err.unserved() {
+		c.refusedBy(l, err, k.refusals)
+	}
+	switch {
+	case k.command.Once || !err.unserved() && err.Code != machine.ReceiptsFull:
+		c.fail(k, err)
+	case k.refusals == 1 && (c.search != nil || l != c.current):
+		c.dispatch(k)
+	default:
+		c.rest(k)
+	}
+}
+
+func (c *Client) answerOf(k *call, a *api.Answer, replica string) Answer {
+	answer := Answer{
+		Index: a.Index, Version: a.Version, Time: timeOf(a.Time), Reason: a.Reason, Replica: replica,
+		method: k.command.Method, description: c.descriptions.get(a.Version), reply: a.Reply,
+	}
+	if a.Outcome >= 0 && int(a.Outcome) < len(outcomes) {
+		answer.Outcome = outcomes[a.Outcome]
+	}
+	return answer
+}
+
+// rest tries a refused call again later.
+func (c *Client) rest(k *call) {
+	k.stage = resting
+	time.AfterFunc(backoff(k.refusals), func() {
+		c.mu.Lock()
+		defer c.unlock()
+		if k.stage == resting {
+			c.dispatch(k)
+		}
+	})
+}
+
+// backoff is about 40 ms after the first refusal, and doubles up to 2.5 s.
+func backoff(refusals int) time.Duration {
+	return jitter(20 * time.Millisecond << min(refusals, 7))
+}
+
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
+
+// cutOff ends an attempt that will get no answer. If it had left, it may run.
+func (c *Client) cutOff(k *call, why *Error) {
+	err := *why
+	err.Unknown = k.stage == sent && k.message.Id != nil
+	c.endAttempt(k, &err)
+}
+
+func (c *Client) endAttempt(k *call, err *Error) {
+	if c.config.OnAttempt != nil {
+		c.attempts = append(c.attempts, Attempt{
+			Tag: k.command.Tag, ID: k.id(), Replica: k.link.replica.Name, Sent: k.sentAt, Ended: time.Now(), Err: err,
+		})
+	}
+	k.unknown = k.unknown || err != nil && err.Unknown && k.message.Id != nil
+	k.link.waiting--
+	k.link = nil
+}
+
+// abandon stops trying a call, wherever it is.
+func (c *Client) abandon(k *call, why *Error) {
+	if k.stage == finished {
+		return
+	}
+	if k.link != nil {
+		c.cutOff(k, why)
+	}
+	c.fail(k, why)
+}
+
+func (c *Client) fail(k *call, why *Error) {
+	err := *why
+	err.Unknown = k.unknown
+	if k.stage != preparing && k.message.Id != nil {
+		err.ID, err.Deadline = k.id(), timeOf(k.message.Deadline)
+	}
+	c.finish(k, Answer{}, &err)
+}
+
+func (c *Client) finish(k *call, answer Answer, err error) {
+	delete(c.calls, k.message.Tag)
+	k.stage, k.answer, k.err = finished, answer, err
+	c.finished = append(c.finished, k)
+}
+
+func (k *call) id() (id ID) {
+	copy(id[:], k.message.Id)
+	return id
+}
+
+// expire gives up on the calls that have had their time.
+func (c *Client) expire(now time.Time) {
+	for _, k := range c.calls {
+		if now.After(k.expires) {
+			c.abandon(k, c.timedOut(nil))
+		}
+	}
+}
+
+// interrupted explains the end of a context.
+func (c *Client) interrupted(ctx context.Context) *Error {
+	switch {
+	case c.ctx.Err() != nil:
+		return &Error{Code: CodeClosed, Message: "the client is closed"}
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return c.timedOut(ctx.Err())
+	}
+	return &Error{Code: CodeCanceled, Message: "the call was canceled", Retryable: true, cause: ctx.Err()}
+}
+
+func (c *Client) timedOut(cause error) *Error {
+	message := "no answer came in time"
+	if c.trouble != nil {
+		message += "; last, " + c.trouble.Message
+	}
+	return &Error{Code: api.CodeTimeout, Message: message, Retryable: true, cause: cause}
+}

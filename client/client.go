@@ -1,0 +1,227 @@
+// Package client calls a Rulebook cluster.
+//
+// A Client sends every command down one stream, to a replica at its own site.
+// Each write carries an id and a deadline in the cluster's time, and the cluster
+// keeps its receipt until then, so the client can send it again, anywhere,
+// without its running twice.
+//
+// When its replica breaks, refuses or falls silent, the client holds its
+// commands and asks others to order a ping. It moves only to one that succeeds.
+// A cluster that is merely slow therefore never gets a command twice.
+//
+// An answer means that the command was ordered and saved. An error means that it
+// did not happen, unless Error.Unknown is set.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/cluster"
+)
+
+// Replica is a place to send commands.
+type Replica struct {
+	Name    string // defaults to the address
+	Site    string
+	Address string // host:port
+}
+
+// Credentials prove who the client is, and recognise its cluster.
+type Credentials = cluster.Credentials
+
+// Config says where the cluster is. Any number of clients may share one.
+type Config struct {
+	Replicas []Replica
+	// Credentials are nil only for a cluster started by `rulebook dev`.
+	Credentials *Credentials
+	// Site is where this client is. It picks one replica there at random, uses
+	// others only while that one does not serve, and then returns.
+	Site string
+
+	// Timeout is how long a command is tried, and how long the cluster keeps its
+	// receipt. The default is a minute.
+	Timeout time.Duration
+	// MaxOutstanding bounds the unanswered commands. Those beyond it fail at once,
+	// as "overloaded". The default is 65,536.
+	MaxOutstanding int
+	// Dial replaces the plain TCP dialler.
+	Dial func(ctx context.Context, to Replica) (net.Conn, error)
+	// OnAttempt hears of every attempt at a command as it ends. It must be quick,
+	// and may be called from several goroutines at once.
+	OnAttempt func(Attempt)
+}
+
+// Addresses returns the configuration for replicas known only by host:port.
+func Addresses(addresses ...string) Config {
+	var config Config
+	for _, address := range addresses {
+		config.Replicas = append(config.Replicas, Replica{Address: address})
+	}
+	return config
+}
+
+// Load returns the configuration in a credentials folder, or in a cluster file,
+// which gives the replicas but no credentials.
+func Load(path string) (Config, error) {
+	if info, err := os.Stat(path); err == nil && !info.IsDir() {
+		file, err := cluster.Load(path)
+		return Config{Replicas: replicasOf(file)}, err
+	}
+	credentials, err := cluster.LoadCredentials(path)
+	if err != nil {
+		return Config{}, err
+	}
+	return Config{Replicas: replicasOf(credentials.File), Credentials: credentials}, nil
+}
+
+func replicasOf(file cluster.File) []Replica {
+	var replicas []Replica
+	for _, r := range file.Replicas {
+		replicas = append(replicas, Replica{Name: r.Name, Site: r.Site, Address: r.Client})
+	}
+	return replicas
+}
+
+// Client is safe for use by many goroutines, and one is enough for a program.
+type Client struct {
+	config       Config
+	preferred    []Replica // best first
+	descriptions descriptions
+	ctx          context.Context // ends with Close
+	stop         context.CancelFunc
+
+	mu      sync.Mutex
+	calls   map[uint64]*call // the unfinished ones, by tag
+	lastTag uint64
+	links   map[string]*link // by replica
+	// Commands go to current, unless a search is on. Then they wait for its end.
+	current    *link
+	search     *search
+	lastSearch time.Time
+	trouble    *Error // the latest reason why a replica did not serve
+	// The cluster's time was clusterTime when the local clock read learnedAt.
+	clusterTime int64
+	learnedAt   time.Time
+	// What unlock has yet to report.
+	finished []*call
+	attempts []Attempt
+}
+
+// New returns a client, which connects when it is first used.
+func New(config Config) (*Client, error) {
+	if len(config.Replicas) == 0 {
+		return nil, errors.New("the client has no replicas: give it addresses, or load a credentials folder")
+	}
+	config.Replicas = slices.Clone(config.Replicas)
+	for i, r := range config.Replicas {
+		if _, _, err := net.SplitHostPort(r.Address); err != nil {
+			return nil, fmt.Errorf("replica address %q is not HOST:PORT", r.Address)
+		}
+		config.Replicas[i].Name = cmp.Or(r.Name, r.Address)
+	}
+	config.Timeout = cmp.Or(config.Timeout, api.DefaultLife)
+	config.MaxOutstanding = cmp.Or(config.MaxOutstanding, 1<<16)
+	if config.Dial == nil {
+		config.Dial = func(ctx context.Context, to Replica) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", to.Address)
+		}
+	}
+	c := &Client{
+		config:    config,
+		preferred: preference(config.Replicas, config.Site),
+		calls:     map[uint64]*call{},
+		links:     map[string]*link{},
+	}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	go c.watch()
+	return c, nil
+}
+
+// preference puts the given site first. Each site's replicas are shuffled, so
+// that clients spread over them.
+func preference(replicas []Replica, site string) []Replica {
+	var own, others []Replica
+	for _, i := range rand.Perm(len(replicas)) {
+		if replicas[i].Site == site {
+			own = append(own, replicas[i])
+		} else {
+			others = append(others, replicas[i])
+		}
+	}
+	return append(own, others...)
+}
+
+// Connect waits until a replica has shown that it serves. Calling it is optional.
+func (c *Client) Connect(ctx context.Context) error {
+	return c.invoke(ctx, false, func(context.Context, api.RulebookClient) error { return nil })
+}
+
+// Close fails every unanswered command, and closes the connections.
+func (c *Client) Close() {
+	c.stop()
+	c.mu.Lock()
+	defer c.unlock()
+	for _, k := range c.calls {
+		c.abandon(k, c.interrupted(c.ctx))
+	}
+}
+
+// Replicas returns the replicas, in the order of the configuration.
+func (c *Client) Replicas() []Replica { return slices.Clone(c.config.Replicas) }
+
+// Current names the replica that commands go to, or is empty while there is none.
+func (c *Client) Current() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current == nil {
+		return ""
+	}
+	return c.current.replica.Name
+}
+
+// Now returns the cluster's time, as learned from its answers. The local clock
+// only measures how long ago that was. Before the client has connected, it is zero.
+func (c *Client) Now() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.learnedAt.IsZero() {
+		return time.Time{}
+	}
+	return timeOf(c.now())
+}
+
+func (c *Client) now() int64 { return c.clusterTime + int64(time.Since(c.learnedAt)) }
+
+func timeOf(nanoseconds int64) time.Time { return time.Unix(0, nanoseconds).UTC() }
+
+func (c *Client) replica(name string) (Replica, *Error) {
+	for _, r := range c.config.Replicas {
+		if r.Name == name {
+			return r, nil
+		}
+	}
+	return Replica{}, &Error{Code: api.CodeBadRequest, Message: fmt.Sprintf("the client knows no replica named %q", name)}
+}
+
+// unlock releases the lock, and then runs the callbacks that fell due under it.
+func (c *Client) unlock() {
+	attempts, finished := c.attempts, c.finished
+	c.attempts, c.finished = nil, nil
+	c.mu.Unlock()
+	for _, attempt := range attempts {
+		c.config.OnAttempt(attempt)
+	}
+	for _, k := range finished {
+		k.done(k.answer, k.err)
+	}
+}

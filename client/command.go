@@ -1,0 +1,213 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/rulebook/api"
+)
+
+// ID names a command, so that it runs at most once however often it is sent.
+type ID [16]byte
+
+// NewID returns a random id.
+func NewID() (id ID) {
+	rand.Read(id[:])
+	return id
+}
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// Command asks for one method of the rules to be run. Only Method is required.
+type Command struct {
+	Method string
+	// Args is a struct or a pointer to one, whose fields are bound by their JSON
+	// names, or a json.RawMessage. It must not change until the command is done.
+	Args any
+
+	// ID and Deadline are chosen by the client if they are zero. To send a command
+	// again, repeat both. The deadline is in the cluster's time: see Client.Now.
+	ID       ID
+	Deadline time.Time
+	// Replica names where the first attempt goes, in place of the current replica.
+	Replica string
+	// Once allows no second attempt.
+	Once bool
+	// Tag is handed to Config.OnAttempt.
+	Tag any
+}
+
+// Outcome says what the rules made of a command.
+type Outcome string
+
+// The outcomes. Only OK changes any record.
+const (
+	OK       Outcome = "ok"
+	Declined Outcome = "declined" // the rules said no
+	Failed   Outcome = "failed"   // the rules trapped, or met a limit
+)
+
+var outcomes = [...]Outcome{
+	api.Outcome_OUTCOME_OK:       OK,
+	api.Outcome_OUTCOME_DECLINED: Declined,
+	api.Outcome_OUTCOME_FAILED:   Failed,
+}
+
+// Answer is the result of a command that was ordered, saved and attested.
+type Answer struct {
+	Index   uint64
+	Version uint32 // that ran the command
+	Time    time.Time
+	Outcome Outcome
+	Reason  string // why it was declined, or failed
+	Replica string // that answered
+
+	method      string
+	description *Description
+	reply       []byte
+}
+
+// Decode puts the reply into the struct that reply points to, by JSON names, or
+// into a json.RawMessage. A failed command has no reply, and nothing is decoded.
+func (a Answer) Decode(reply any) error {
+	if a.Outcome == Failed {
+		return nil
+	}
+	if raw, ok := reply.(*json.RawMessage); ok {
+		var err error
+		*raw, err = a.JSON()
+		return err
+	}
+	method, err := a.described()
+	if err != nil {
+		return err
+	}
+	return method.Reply.Unmarshal(a.reply, reply)
+}
+
+// JSON returns the reply with every field, or {} if the command failed.
+func (a Answer) JSON() (json.RawMessage, error) {
+	if a.Outcome == Failed {
+		return json.RawMessage("{}"), nil
+	}
+	method, err := a.described()
+	if err != nil {
+		return nil, err
+	}
+	return method.Reply.ToJSON(nil, a.reply)
+}
+
+// Description returns that of the version that ran the command.
+func (a Answer) Description() *Description { return a.description }
+
+func (a Answer) described() (*Method, error) {
+	if method := methodOf(a.description, a.method); method != nil {
+		return method, nil
+	}
+	return nil, fmt.Errorf("the replica did not describe method %q of version %d", a.method, a.Version)
+}
+
+// Error says why a command has no answer.
+type Error struct {
+	Code    string `json:"code"` // docs/api.md lists them
+	Message string `json:"message"`
+	// Retryable is set if the same command may succeed later.
+	Retryable bool `json:"retryable"`
+	// Unknown is set if the command may have run, or may yet. Sending it again
+	// under the same id before its deadline tells which. If it is not set, nothing
+	// that this call sent has changed anything, or ever will.
+	Unknown bool `json:"unknown"`
+	// Index is set if the command was ordered and then refused.
+	Index uint64 `json:"index,omitempty"`
+	// ID and Deadline are those that the command was sent with, if it had any.
+	ID       ID        `json:"-"`
+	Deadline time.Time `json:"-"`
+
+	cause error
+}
+
+// The codes of errors that arise in the client.
+const (
+	CodeUnreachable = "unreachable" // the connection failed
+	CodeSilent      = "silent"      // the replica did not even send a pulse
+	CodeStalled     = "stalled"     // the replica lives, but answers nothing
+	CodeCanceled    = "canceled"
+	CodeClosed      = "closed"
+	CodeBadReply    = "bad_reply" // the command ran, but its reply does not fit the struct
+)
+
+func (e *Error) Error() string {
+	if e.Unknown {
+		return e.Message + " (the command may have run)"
+	}
+	return e.Message
+}
+
+// Unwrap returns the context's error, if that ended the command.
+func (e *Error) Unwrap() error { return e.cause }
+
+// Unknown reports whether err leaves it open whether the command ran.
+func Unknown(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Unknown
+}
+
+func refused(r *api.Refusal) *Error {
+	return &Error{Code: r.Code, Message: r.Message, Retryable: r.Retryable, Unknown: r.Unknown, Index: r.Index}
+}
+
+// unserved reports whether another replica might do better.
+func (e *Error) unserved() bool { return e.Retryable && e.Index == 0 }
+
+// Attempt is one sending of a command to one replica.
+type Attempt struct {
+	Tag         any // the command's
+	ID          ID  // zero for a read
+	Replica     string
+	Sent, Ended time.Time // by the local clock
+	Err         *Error    // nil if it was answered
+}
+
+// Call runs a method, and decodes its reply into reply unless that is nil. A
+// command that the rules decline is answered, not an error: look at the Outcome.
+func (c *Client) Call(ctx context.Context, method string, args, reply any) (Answer, error) {
+	answer, err := c.Do(ctx, Command{Method: method, Args: args})
+	if err != nil || reply == nil {
+		return answer, err
+	}
+	if err := answer.Decode(reply); err != nil {
+		message := fmt.Sprintf("%s ran at index %d, but its reply cannot be decoded: %v", method, answer.Index, err)
+		return answer, &Error{Code: CodeBadReply, Message: message, Unknown: true, cause: err}
+	}
+	return answer, nil
+}
+
+// Do runs a command and waits for its answer. Any error is an *Error.
+func (c *Client) Do(ctx context.Context, command Command) (Answer, error) {
+	finished := make(chan struct{})
+	k := &call{command: command, done: func(Answer, error) { close(finished) }}
+	if ctx.Err() == nil {
+		c.start(k)
+	}
+	select {
+	case <-finished:
+	case <-ctx.Done():
+		c.mu.Lock()
+		c.abandon(k, c.interrupted(ctx))
+		c.unlock()
+		<-finished
+	}
+	return k.answer, k.err
+}
+
+// Go starts a command and never blocks. It calls done exactly once, from one of
+// the client's goroutines, so done must be quick. Any error is an *Error.
+// Commands that are outstanding together may run in any order.
+func (c *Client) Go(command Command, done func(Answer, error)) {
+	c.start(&call{command: command, done: done})
+}

@@ -1,0 +1,238 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/schema"
+)
+
+type (
+	// Description is a module's account of itself. It is shared, and must not be changed.
+	Description = schema.Description
+	// Method is one entry point of the rules.
+	Method = schema.Method
+)
+
+// parsed maps an encoded description to its *Description, for the whole process,
+// so that many clients share one copy and its plans for binding structs.
+var parsed sync.Map
+
+// descriptions holds those of the versions that a client has met.
+type descriptions struct {
+	mu    sync.Mutex                  // held to replace known
+	known atomic.Pointer[[]described] // newest first
+}
+
+type described struct {
+	version     uint32
+	description *Description
+}
+
+func (d *descriptions) all() []described {
+	if known := d.known.Load(); known != nil {
+		return *known
+	}
+	return nil
+}
+
+func (d *descriptions) get(version uint32) *Description {
+	for _, known := range d.all() {
+		if known.version == version {
+			return known.description
+		}
+	}
+	return nil
+}
+
+func (d *descriptions) add(version uint32, encoded []byte) (*Description, error) {
+	shared, ok := parsed.Load(string(encoded))
+	if !ok {
+		description, err := schema.Parse(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("the description of version %d cannot be read: %w", version, err)
+		}
+		shared, _ = parsed.LoadOrStore(string(encoded), description)
+	}
+	added := described{version, shared.(*Description)}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	known := slices.DeleteFunc(slices.Clone(d.all()), func(k described) bool { return k.version == version })
+	known = append(known, added)
+	slices.SortFunc(known, func(a, b described) int { return int(b.version) - int(a.version) })
+	d.known.Store(&known)
+	return added.description, nil
+}
+
+func methodOf(d *Description, name string) *Method {
+	if d != nil {
+		if i, ok := d.Method(name); ok {
+			return &d.Methods[i]
+		}
+	}
+	return nil
+}
+
+// encode fills in a call's message, but for its tag and deadline. Any version
+// that takes the arguments will do, since an argument never changes its number
+// or its kind. If none does, the error is the newest one's.
+func (d *descriptions) encode(k *call) *Error {
+	var failure *Error
+	for _, known := range d.all() {
+		if method := methodOf(known.description, k.command.Method); method != nil {
+			err := k.encode(method)
+			if err == nil {
+				return nil
+			}
+			if failure == nil {
+				failure = err
+			}
+		}
+	}
+	if failure != nil {
+		return failure
+	}
+	message := fmt.Sprintf("the rules have no method %q", k.command.Method)
+	return &Error{Code: machine.UnknownMethod, Message: message}
+}
+
+func (k *call) encode(method *Method) *Error {
+	var arguments []byte
+	var err error
+	switch args := k.command.Args.(type) {
+	case nil:
+	case json.RawMessage:
+		arguments, err = method.Args.FromJSON(nil, args)
+	default:
+		arguments, err = method.Args.Marshal(make([]byte, 0, 64), args)
+	}
+	if err != nil {
+		return &Error{Code: machine.BadArguments, Message: fmt.Sprintf("the arguments do not fit %s: %v", method.Name, err)}
+	}
+	if len(arguments) > maxCommandBytes {
+		return &Error{Code: api.CodeTooLarge, Message: fmt.Sprintf("the arguments take %d bytes: send less at a time", len(arguments))}
+	}
+	k.message.Method, k.message.Arguments = method.Name, arguments
+	if k.command.ID == (ID{}) && !method.ReadOnly {
+		k.command.ID = NewID()
+	}
+	if k.command.ID != (ID{}) {
+		k.message.Id = k.command.ID[:]
+	}
+	return nil
+}
+
+// learnAndEncode encodes a call that the descriptions at hand do not fit. It may
+// be meant for a newer version, or be a resend of one that an older version ran.
+func (c *Client) learnAndEncode(k *call) *Error {
+	ctx, cancel := context.WithDeadline(c.ctx, k.expires)
+	defer cancel()
+	if err := c.Connect(ctx); err != nil {
+		return err.(*Error)
+	}
+	encode := func() *Error {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if k.stage == finished {
+			return nil // Its arguments are the caller's again.
+		}
+		return c.descriptions.encode(k)
+	}
+	if encode() == nil {
+		return nil
+	}
+	var failure *Error
+	err := c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
+		version, err := c.ping(ctx, rpc)
+		for err == nil {
+			if failure = encode(); failure == nil || k.command.ID == (ID{}) || version == 1 {
+				break
+			}
+			version--
+			err = c.fetch(ctx, rpc, version)
+		}
+		return err
+	})
+	if err != nil {
+		return err.(*Error)
+	}
+	return failure
+}
+
+// fetch makes sure that the client holds the description of a version.
+func (c *Client) fetch(ctx context.Context, rpc api.RulebookClient, version uint32) error {
+	if c.descriptions.get(version) != nil {
+		return nil
+	}
+	reply, err := rpc.Describe(ctx, &api.DescribeRequest{Version: version})
+	if err == nil {
+		_, err = c.descriptions.add(version, reply.Encoded)
+	}
+	return err
+}
+
+// Describe returns the description of a version, and its number. Version 0 means the active one.
+func (c *Client) Describe(ctx context.Context, version uint32) (*Description, uint32, error) {
+	if description := c.descriptions.get(version); description != nil {
+		return description, version, nil
+	}
+	return c.describe(ctx, &api.DescribeRequest{Version: version})
+}
+
+// DescribeAt returns the description and number of the version that ruled an index.
+func (c *Client) DescribeAt(ctx context.Context, index uint64) (*Description, uint32, error) {
+	return c.describe(ctx, &api.DescribeRequest{Index: max(index, 1)})
+}
+
+func (c *Client) describe(ctx context.Context, request *api.DescribeRequest) (description *Description, version uint32, err error) {
+	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
+		reply, err := rpc.Describe(ctx, request)
+		if err == nil {
+			version = reply.Version
+			description, err = c.descriptions.add(version, reply.Encoded)
+		}
+		return err
+	})
+	return description, version, err
+}
+
+// Version is a module and the range of indexes that it ruled.
+type Version struct {
+	Number      uint32    `json:"version"`
+	Name        string    `json:"name"`
+	Label       string    `json:"label"`
+	Layout      uint32    `json:"layout"`
+	Module      string    `json:"module"` // its SHA-256
+	Size        uint32    `json:"size"`
+	First       uint64    `json:"first_index"`
+	Last        uint64    `json:"last_index"` // 0 while it is active
+	ActivatedAt time.Time `json:"activated_at"`
+	By          string    `json:"by"`
+	Repair      bool      `json:"repair"`
+	// Migrated is the index at which the migration that it started or repaired ended, or 0.
+	Migrated uint64 `json:"migrated_index"`
+}
+
+// Versions lists every version, oldest first. The last is active.
+func (c *Client) Versions(ctx context.Context) (versions []Version, err error) {
+	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
+		list, err := rpc.Versions(ctx, &api.VersionsRequest{})
+		for _, v := range list.GetVersions() {
+			versions = append(versions, Version{
+				Number: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
+				First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: timeOf(v.ActivatedAt), By: v.By,
+				Repair: v.Repair, Migrated: v.MigratedIndex,
+			})
+		}
+		return err
+	})
+	return versions, err
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/replica"
+)
+
+// Status is one replica's account of itself and of its peers.
+type Status = replica.Status
+
+// Status asks the named replica, once. It needs no majority, so it works when
+// nothing else does. With no name it asks every replica, and returns the first reply.
+func (c *Client) Status(ctx context.Context, name string) (Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	if name == "" {
+		return c.firstStatus(ctx)
+	}
+	var status Status
+	replica, err := c.replica(name)
+	if err == nil {
+		_, err = c.ask(ctx, replica, func(ctx context.Context, rpc api.RulebookClient) error {
+			reply, err := rpc.Status(ctx, &api.StatusRequest{})
+			if err != nil {
+				return err
+			}
+			return json.Unmarshal([]byte(reply.Json), &status)
+		})
+	}
+	if err != nil {
+		return Status{}, err
+	}
+	return status, nil
+}
+
+func (c *Client) firstStatus(ctx context.Context) (Status, error) {
+	type result struct {
+		status Status
+		err    error
+	}
+	results := make(chan result, len(c.preferred))
+	for _, r := range c.preferred {
+		go func() {
+			status, err := c.Status(ctx, r.Name)
+			results <- result{status, err}
+		}()
+	}
+	var last result
+	for range c.preferred {
+		if last = <-results; last.err == nil {
+			break
+		}
+	}
+	return last.status, last.err
+}

@@ -1,0 +1,329 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+)
+
+const (
+	chunksInFlight = 32
+	// Each look at the progress also takes a round of consensus.
+	votePoll      = 10 * time.Millisecond
+	migrationPoll = 100 * time.Millisecond
+	namedKeys     = 10
+)
+
+// CodeRecordsStuck is the code of an upgrade that ends, or cannot begin, because
+// some records could not be converted.
+const CodeRecordsStuck = "records_stuck"
+
+// UpgradeOptions adjust an upgrade. The zero value is the usual one.
+type UpgradeOptions struct {
+	// Replaces is the version to replace. The default is the one active when the
+	// upgrade begins. If it is still to come, the upgrade waits for it.
+	Replaces uint32
+	// Repair replaces the running migration's conversion, and retries its stuck records.
+	Repair bool
+	// Grace is how long to wait for the other voters once a majority has compiled
+	// the module. One that is late delays its own clients. The default is 300 ms.
+	Grace time.Duration
+}
+
+// Phase is a step of an upgrade.
+type Phase string
+
+// The phases, in order. Waiting and Migrating are skipped when they are not needed.
+const (
+	Staging   Phase = "staging"
+	Compiling Phase = "compiling"
+	Waiting   Phase = "waiting" // for an earlier upgrade, whose migration the counts then show
+	Active    Phase = "active"  // reported once, as soon as the activation is answered
+	Migrating Phase = "migrating"
+	Done      Phase = "done"
+)
+
+// Progress is how far an upgrade has got. Fields keep their values in later phases.
+type Progress struct {
+	Phase  Phase  `json:"phase"`
+	Module string `json:"module"` // its SHA-256
+	Size   int    `json:"size"`
+	Staged int    `json:"staged"` // bytes
+	Voters int    `json:"voters"`
+	Ready  int    `json:"ready"` // voters that have compiled it
+
+	// From Active on. Every command after Index runs the new Version.
+	Version     uint32    `json:"version"`
+	Index       uint64    `json:"index"`
+	ActivatedAt time.Time `json:"activated_at"` // in the cluster's time
+
+	// Records.
+	Total     uint64   `json:"total"`
+	Converted uint64   `json:"converted"`
+	Stuck     uint64   `json:"stuck"`
+	StuckKeys []string `json:"stuck_keys,omitempty"` // the first 1,000
+}
+
+// Upgrade makes a module the next version, and returns once its migration has
+// ended. It calls report, unless that is nil, as it goes, never twice at once.
+//
+// Every step is an ordinary command that is safe to repeat, so an upgrade
+// survives failovers. Stopping it before activation changes nothing, and after
+// activation the cluster finishes the migration by itself. Any error is an
+// *Error, and the Progress beside it tells whether the version is active.
+func (c *Client) Upgrade(ctx context.Context, module []byte, options UpgradeOptions, report func(Progress)) (Progress, error) {
+	if report == nil {
+		report = func(Progress) {}
+	}
+	options.Grace = cmp.Or(options.Grace, 300*time.Millisecond)
+	u := &upgrade{client: c, module: module, options: options, report: report}
+	u.Module, u.Size = machine.HashOf(module).String(), len(module)
+	err := u.run(ctx)
+	return u.Progress, err
+}
+
+type upgrade struct {
+	client  *Client
+	module  []byte
+	options UpgradeOptions
+	report  func(Progress)
+	Progress
+}
+
+func (u *upgrade) enter(phase Phase) {
+	u.Phase = phase
+	u.report(u.Progress)
+}
+
+func (u *upgrade) run(ctx context.Context) error {
+	if u.Size == 0 {
+		return &Error{Code: api.CodeBadRequest, Message: "the module is empty"}
+	}
+	u.enter(Staging)
+	state, err := u.look(ctx)
+	if err != nil {
+		return err
+	}
+	u.options.Replaces = cmp.Or(u.options.Replaces, state.Active.GetNumber())
+	for u.Version == 0 {
+		if err := u.approach(ctx); err != nil {
+			return err
+		}
+	}
+	u.Total, u.Converted, u.Stuck, u.StuckKeys = 0, 0, 0, nil
+	u.enter(Active)
+	return u.follow(ctx)
+}
+
+// approach goes as far as an attempt to activate, or waits for what is in its way.
+func (u *upgrade) approach(ctx context.Context) error {
+	state, err := u.awaitVotes(ctx)
+	if err != nil {
+		return err
+	}
+	if state.Active.GetNumber() < u.options.Replaces {
+		return u.awaitTurn(ctx, func(s *api.ProgressReply) bool { return s.Active.GetNumber() >= u.options.Replaces })
+	}
+	err = u.activate(ctx)
+	refusal, ok := errors.AsType[*Error](err)
+	switch {
+	case !ok || refusal.Index == 0:
+		return err
+	case refusal.Code == machine.MigrationRunning:
+		return u.awaitTurn(ctx, func(s *api.ProgressReply) bool { return s.Migration == nil })
+	case refusal.Code == machine.WrongPredecessor || refusal.Code == machine.NotStaged:
+		return u.recognise(ctx, refusal)
+	case refusal.Retryable:
+		sleep(ctx, migrationPoll)
+		return nil
+	}
+	return err
+}
+
+func (u *upgrade) look(ctx context.Context) (state *api.ProgressReply, err error) {
+	err = u.client.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) (err error) {
+		state, err = rpc.Progress(ctx, &api.ProgressRequest{Module: u.Module})
+		return err
+	})
+	return state, err
+}
+
+// stage uploads the module's chunks, many at a time.
+func (u *upgrade) stage(ctx context.Context) error {
+	var mu sync.Mutex
+	u.Staged = 0
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(chunksInFlight)
+	offset := 0
+	for data := range slices.Chunk(u.module, machine.ChunkSize) {
+		chunk := &api.Chunk{Module: u.Module, Size: uint32(u.Size), Offset: uint32(offset), Data: data}
+		offset += len(data)
+		group.Go(func() error {
+			err := u.client.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
+				_, err := rpc.Stage(ctx, chunk)
+				return err
+			})
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				u.Staged += len(data)
+				u.enter(Staging)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// awaitVotes stages the module if need be, and returns once the votes decide its fate.
+func (u *upgrade) awaitVotes(ctx context.Context) (*api.ProgressReply, error) {
+	var majorityAt time.Time
+	for began := time.Now(); ; sleep(ctx, votePoll) {
+		state, err := u.look(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if !state.Staged.GetComplete() {
+			if err := u.stage(ctx); err != nil {
+				return nil, err
+			}
+			began = time.Now()
+			continue
+		}
+		ready, against := tally(state.Staged.Votes)
+		if u.Phase == Staging || ready != u.Ready {
+			u.Staged, u.Voters, u.Ready = u.Size, len(state.Staged.Votes), ready
+			u.enter(Compiling)
+		}
+		majority := u.Voters/2 + 1
+		if ready >= majority && majorityAt.IsZero() {
+			majorityAt = time.Now()
+		}
+		switch {
+		case against >= majority, ready >= majority && (ready+against == u.Voters || time.Since(majorityAt) >= u.options.Grace):
+			return state, nil
+		case ready < majority && time.Since(began) > u.client.config.Timeout:
+			return nil, notReady(state.Staged.Votes)
+		}
+	}
+}
+
+func tally(votes []*api.Vote) (ready, against int) {
+	for _, vote := range votes {
+		if vote.Ready {
+			ready++
+		} else if vote.Refusal != "" {
+			against++
+		}
+	}
+	return ready, against
+}
+
+func notReady(votes []*api.Vote) *Error {
+	message := "no majority has compiled the module, and nothing has changed"
+	for _, vote := range votes {
+		if !vote.Ready {
+			message += fmt.Sprintf("; %s: %s", vote.Replica, cmp.Or(vote.Refusal, "no verdict"))
+		}
+	}
+	return &Error{Code: machine.NotReady, Message: message, Retryable: true}
+}
+
+func (u *upgrade) activate(ctx context.Context) error {
+	id := NewID()
+	activation := &api.Activation{
+		Module: u.Module, Replaces: u.options.Replaces, Repair: u.options.Repair,
+		Id: id[:], Deadline: u.client.Now().Add(u.client.config.Timeout).UnixNano(),
+	}
+	return u.client.invoke(ctx, true, func(ctx context.Context, rpc api.RulebookClient) error {
+		activated, err := rpc.Activate(ctx, activation)
+		if err == nil {
+			u.Version, u.Index, u.ActivatedAt = activated.Version, activated.Index, timeOf(activated.Time)
+		}
+		return err
+	})
+}
+
+// recognise asks whether the version that got in first is this very module, as
+// it is when a stray copy of an earlier attempt has been ordered after all.
+func (u *upgrade) recognise(ctx context.Context, refusal *Error) error {
+	versions, err := u.client.Versions(ctx)
+	if err != nil || len(versions) <= int(u.options.Replaces) {
+		return err
+	}
+	next := versions[u.options.Replaces]
+	if next.Module != u.Module {
+		return refusal
+	}
+	u.Version, u.Index, u.ActivatedAt = next.Number, next.First-1, next.ActivatedAt
+	return nil
+}
+
+func (u *upgrade) awaitTurn(ctx context.Context, turn func(*api.ProgressReply) bool) error {
+	for ; ; sleep(ctx, migrationPoll) {
+		state, err := u.look(ctx)
+		if err != nil || turn(state) {
+			return err
+		}
+		u.count(state.Migration)
+		u.enter(Waiting)
+		if state.Migration.GetSwept() && state.Active.GetNumber() >= u.options.Replaces {
+			return u.stuck("an earlier migration cannot end, so nothing was activated")
+		}
+	}
+}
+
+// follow watches the migration that this version started or repaired, if there is one.
+func (u *upgrade) follow(ctx context.Context) error {
+	description, _, err := u.client.Describe(ctx, u.Version)
+	if err != nil {
+		return err
+	}
+	for ; ; sleep(ctx, migrationPoll) {
+		state, err := u.look(ctx)
+		if err != nil {
+			return err
+		}
+		m := state.Migration
+		if m == nil || m.Version < u.Version || m.ToLayout != description.Layout {
+			u.Converted, u.Stuck, u.StuckKeys = u.Total, 0, nil
+			u.enter(Done)
+			return nil
+		}
+		u.count(m)
+		u.enter(Migrating)
+		if m.Swept {
+			return u.stuck(fmt.Sprintf("version %d is active, but its migration cannot end", u.Version))
+		}
+	}
+}
+
+func (u *upgrade) count(m *api.Migration) {
+	u.Total, u.Converted, u.Stuck, u.StuckKeys = m.GetTotal(), m.GetTotal()-m.GetLeft(), m.GetStuck(), nil
+	for _, key := range m.GetStuckKeys() {
+		u.StuckKeys = append(u.StuckKeys, string(key))
+	}
+}
+
+func (u *upgrade) stuck(what string) *Error {
+	var names []string
+	for _, key := range u.StuckKeys[:min(len(u.StuckKeys), namedKeys)] {
+		names = append(names, fmt.Sprintf("%q", key))
+	}
+	if more := u.Stuck - uint64(len(names)); more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	message := fmt.Sprintf("%s: the conversion failed for %s. Those records are intact, and only commands on them are refused. "+
+		"Correct the conversion, and upgrade to it as a repair", what, strings.Join(names, ", "))
+	return &Error{Code: CodeRecordsStuck, Message: message}
+}
