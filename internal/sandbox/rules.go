@@ -1,13 +1,213 @@
 package sandbox
 
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tetratelabs/wazero/api"
+
+	"example.com/rulebook/internal/schema"
+)
+
+// This file and call.go are the host's end of docs/module-interface.md.
+
+// NotAllowed is the fixed code of a call that used an import at the wrong time, such as a write from
+// a read-only method. Result.Printed says which.
+const NotAllowed = "not_allowed"
+
+const (
+	exportStart   = levelPrefix + "1"
+	exportCall    = "rulebook_call"
+	exportConvert = "rulebook_convert"
+
+	recordFuel    = 1000 // for finding a record, which misses the cache
+	maxRefusal    = 1000 // bytes of a module's reason for refusing itself
+	arenaAlign    = 8
+	foundBit      = 1 // set in the address that get returns, if the record exists
+	maxArenaBytes = 4 << 20
+)
+
+var (
+	callSignature    = signature("iiI", "i")
+	convertSignature = signature("iiiI", "i")
+)
+
 // programRules is what a Program knows of the module interface.
-type programRules struct{}
+type programRules struct {
+	description          *schema.Description
+	arenaStart, arenaEnd uint32
+}
 
 // instanceRules is what an Instance keeps for the module interface.
-type instanceRules struct{}
+type instanceRules struct {
+	call, convert api.Function
+	reasons       map[string]string // those given before, so that a decline allocates nothing
+	encoded       []byte            // the last record or reply
+
+	// Of the current call.
+	guest    schema.Guest
+	records  Records // nil outside a method
+	readOnly bool
+	starting *introduction // nil once the image is taken
+}
+
+// An introduction is what a module says about itself while it starts.
+type introduction struct {
+	description      []byte
+	arena, arenaSize uint64
+}
 
 // rulebookCalls are the functions of the import module "rulebook".
-var rulebookCalls = map[string]hostFunc{}
+var rulebookCalls = map[string]hostFunc{
+	"describe": {signature("iiii", ""), (*Instance).describe},
+	"refuse":   {signature("ii", ""), (*Instance).refuse},
+	"get":      {signature("ii", "i"), (*Instance).get},
+	"put":      {signature("iii", ""), (*Instance).put},
+	"delete":   {signature("ii", ""), (*Instance).delete},
+}
+
+// Description returns what the module says about itself.
+func (p *Program) Description() *schema.Description { return p.description }
 
 // prepare runs once the module has started, just before its image is taken.
-func (in *Instance) prepare() error { return nil }
+func (in *Instance) prepare() (err error) {
+	said, p := &introduction{}, in.program
+	in.starting = said
+	if err := in.setUp(exportStart, signature("", "")); err != nil {
+		return err
+	}
+	if said.description == nil {
+		return refusef("its export %s did not call describe", exportStart)
+	}
+	if p.description, err = schema.Parse(said.description); err != nil {
+		return refusef("%s", printable([]byte(err.Error()), maxRefusal))
+	}
+	if said.arena%arenaAlign != 0 || said.arenaSize%arenaAlign != 0 || said.arenaSize > maxArenaBytes {
+		return refusef("its arena must start and end at multiples of %d, and hold at most %d bytes", arenaAlign, maxArenaBytes)
+	}
+	if arena := in.memory.guest[said.arena:][:said.arenaSize]; bytes.Count(arena, []byte{0}) != len(arena) {
+		return refusef("its arena is not all zero once it has started")
+	}
+	p.arenaStart, p.arenaEnd = uint32(said.arena), uint32(said.arena+said.arenaSize)
+	return in.findExports()
+}
+
+func (in *Instance) findExports() (err error) {
+	if in.call, err = in.export(exportCall, callSignature); err == nil && in.program.description.Previous != nil {
+		in.convert, err = in.export(exportConvert, convertSignature)
+	}
+	return err
+}
+
+func (in *Instance) describe(stack []uint64) {
+	in.allow(in.starting != nil && in.starting.description == nil, "describe may be called once, from "+exportStart)
+	text := in.read(low(stack[0]), low(stack[1]))
+	in.charge(int64(len(text)))
+	in.read(low(stack[2]), low(stack[3]))
+	*in.starting = introduction{append([]byte{}, text...), low(stack[2]), low(stack[3])}
+}
+
+func (in *Instance) refuse(stack []uint64) {
+	in.allow(in.starting != nil, "refuse may be called only from "+exportStart)
+	in.abort(&Refusal{Reason: printable(in.read(low(stack[0]), low(stack[1])), maxRefusal)})
+}
+
+func (in *Instance) get(stack []uint64) {
+	key := in.key(stack, false)
+	value, found, err := in.records.Get(key)
+	if err != nil {
+		in.abort(err)
+	}
+	if !found {
+		value = nil
+	}
+	stack[0] = in.decode(in.program.description.Record, value, errDamagedRecord)
+	if found {
+		stack[0] |= foundBit
+	}
+}
+
+func (in *Instance) put(stack []uint64) {
+	key := in.key(stack, true)
+	if err := in.records.Put(key, in.encode(in.program.description.Record, low(stack[2]))); err != nil {
+		in.abort(err)
+	}
+}
+
+func (in *Instance) delete(stack []uint64) {
+	key := in.key(stack, true)
+	if err := in.records.Delete(key); err != nil {
+		in.abort(err)
+	}
+}
+
+// key admits a call on a record, and returns the key in its first two arguments.
+func (in *Instance) key(stack []uint64, write bool) []byte {
+	in.allow(in.records != nil, "only a method may use records")
+	in.allow(!write || !in.readOnly, "a read-only method may not put or delete")
+	key := in.read(low(stack[0]), low(stack[1]))
+	in.charge(recordFuel + int64(len(key)))
+	return key
+}
+
+// allow fails the call unless ok, and tells the operator the rule that it broke.
+func (in *Instance) allow(ok bool, rule string) {
+	if !ok {
+		in.printed = append(in.printed[:0], rule...)
+		in.fail(NotAllowed)
+	}
+}
+
+// codec returns the codec, with the memory and the fuel as they are now. settle must follow its use.
+func (in *Instance) codec() *schema.Guest {
+	in.guest.Memory, in.guest.Fuel = in.memory.guest, int64(in.fuel.Get())
+	return &in.guest
+}
+
+// settle takes the codec's fuel, marks the arena from the given address as written, and fails the call
+// if err is the guest's fault. It returns any other error.
+func (in *Instance) settle(from uint32, err error) error {
+	in.write(uint64(from), uint64(in.guest.Next-from))
+	in.fuel.Set(uint64(in.guest.Fuel))
+	switch {
+	case err == nil:
+	case errors.Is(err, schema.ErrOutOfFuel):
+		in.fail(OutOfFuel)
+	case errors.Is(err, schema.ErrArenaFull):
+		in.fail(OutOfMemory)
+	case errors.Is(err, schema.ErrBadPointer):
+		in.fail(BadPointer)
+	}
+	return err
+}
+
+// decode places a value in the arena and returns its address. Bytes that do not fit the type are not
+// the guest's fault, so they abort the call with an error that wraps misfit.
+func (in *Instance) decode(t *schema.Type, wire []byte, misfit error) uint64 {
+	from := in.guest.Next
+	at, err := in.codec().Decode(t, wire)
+	if in.settle(from, err) != nil {
+		in.abort(fmt.Errorf("%w: %w", misfit, err))
+	}
+	return uint64(at)
+}
+
+// encode returns the wire form of a value in the guest's memory. It is valid until the next encode.
+func (in *Instance) encode(t *schema.Type, at uint64) []byte {
+	wire, err := in.codec().Encode(in.encoded[:0], t, at)
+	in.settle(in.guest.Next, err)
+	in.encoded = wire
+	return wire
+}
+
+// printable returns at most limit bytes of a guest's text, as UTF-8 that is safe to show.
+func printable(text []byte, limit int) string {
+	return strings.Map(func(r rune) rune {
+		if r < ' ' || 0x7f <= r && r < 0xa0 {
+			return ' '
+		}
+		return r
+	}, strings.ToValidUTF8(string(text[:min(len(text), limit)]), "?"))
+}

@@ -7,7 +7,7 @@ import (
 
 // What the codec's work costs, in fuel. The prices are part of the host level.
 const (
-	fuelPerValue      = 8
+	fuelPerValue      = 4
 	bytesPerFuel      = 4  // of strings and bytes that are copied
 	arenaBytesPerFuel = 16 // of arena, which must be reset afterwards
 )
@@ -44,12 +44,11 @@ type step struct {
 	offset uint32
 	tag    tag
 	kind   Kind
-	size   uint8 // of a scalar
 	*Field
 }
 
 func newStep(f *Field) step {
-	return step{limit: f.Type.limit, offset: f.Offset, tag: f.tag, kind: f.Type.Kind, size: uint8(kindSizes[f.Type.Kind]), Field: f}
+	return step{limit: f.Type.limit, offset: f.Offset, tag: f.tag, kind: f.Type.Kind, Field: f}
 }
 
 func (g *Guest) pay(fuel int64) error {

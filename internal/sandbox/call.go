@@ -1,0 +1,140 @@
+package sandbox
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+const (
+	answerSize     = 24  // the address of the reply, then the address and the length of the reason
+	maxReason      = 256 // bytes kept of the reason for a decline
+	maxKeptReasons = 256
+)
+
+// ErrBadArguments is wrapped by the error of a call whose arguments do not fit its method. Nothing ran.
+var ErrBadArguments = errors.New("bad arguments")
+
+// The host stores only what it has encoded itself, so a record that does not decode is its own trouble.
+var errDamagedRecord = errors.New("a stored record does not fit its type")
+
+// Records are what a method reads and changes. A slice that is passed or returned is valid only until
+// the next call of any of these. An error aborts the guest, and [Instance.Call] returns that very error.
+// They must not call back into the same instance: a conversion on touch needs one of its own.
+type Records interface {
+	Get(key []byte) (value []byte, found bool, err error)
+	Put(key, value []byte) error
+	Delete(key []byte) error
+}
+
+// An Outcome is how a call ended. Unless it is OK, the caller must discard the call's writes.
+type Outcome uint8
+
+// The outcomes.
+const (
+	OK       Outcome = iota
+	Declined         // the rules said no
+	Failed           // the guest trapped or met a limit
+)
+
+func (o Outcome) String() string { return [...]string{"ok", "declined", "failed"}[o] }
+
+// A Result is what a call did. Its slices are valid until the instance's next call.
+type Result struct {
+	Outcome Outcome
+	Reason  string // the rules' reason if Declined, and a fixed code if Failed
+	Reply   []byte // empty if Failed
+	Fuel    int64
+	Printed []byte // such as a panic's message; for the operator, and never replicated
+}
+
+// Call runs the method at the given position in the description. An error means that there is no
+// result: it wraps [ErrBadArguments], or comes from r, or is the host's own trouble.
+func (in *Instance) Call(method int, args []byte, now int64, r Records) (Result, error) {
+	methods := in.program.description.Methods
+	if method < 0 || method >= len(methods) {
+		return Result{}, fmt.Errorf("the module has no method %d", method)
+	}
+	m := &methods[method]
+	if err := in.open(r, m.ReadOnly); err != nil {
+		return Result{}, err
+	}
+	var result Result
+	var argsAt uint64
+	in.host(func() { argsAt = in.decode(m.Args, args, ErrBadArguments) })
+	in.enter(in.call, uint64(method), argsAt, uint64(now))
+	in.host(func() {
+		answer, le := in.read(low(in.stack[0]), answerSize), binary.LittleEndian
+		result.Reply = in.encode(m.Reply, le.Uint64(answer))
+		if size := le.Uint64(answer[16:]); size > 0 {
+			result.Outcome, result.Reason = Declined, in.reason(in.read(le.Uint64(answer[8:]), size))
+		}
+	})
+	return in.conclude(result)
+}
+
+// Convert turns a record of the previous layout into one of this layout, which is the result's Reply.
+// The outcome is OK or Failed.
+func (in *Instance) Convert(key, old []byte, activated int64) (Result, error) {
+	d := in.program.description
+	if d.Previous == nil {
+		return Result{}, errors.New("the module has no conversion")
+	}
+	if err := in.open(nil, true); err != nil {
+		return Result{}, err
+	}
+	var result Result
+	var keyAt, oldAt uint64
+	in.host(func() {
+		at, err := in.codec().Write(key)
+		in.settle(in.program.arenaStart, err)
+		keyAt, oldAt = uint64(at), in.decode(d.Previous, old, errDamagedRecord)
+	})
+	in.enter(in.convert, keyAt, uint64(len(key)), oldAt, uint64(activated))
+	in.host(func() { result.Reply = in.encode(d.Record, low(in.stack[0])) })
+	return in.conclude(result)
+}
+
+// open begins a call from the clean image, with all of the arena and the fuel.
+func (in *Instance) open(r Records, readOnly bool) error {
+	if err := in.reset(); err != nil {
+		return err
+	}
+	if in.call == nil {
+		if err := in.findExports(); err != nil {
+			return err
+		}
+	}
+	in.records, in.readOnly = r, readOnly
+	in.guest.Next, in.guest.End = in.program.arenaStart, in.program.arenaEnd
+	in.begin(callFuel)
+	return nil
+}
+
+// conclude ends a call that has produced result, unless it failed on the way.
+func (in *Instance) conclude(result Result) (Result, error) {
+	in.records = nil
+	end, err := in.finish(callFuel)
+	if err != nil {
+		return Result{}, err
+	}
+	if end.failure != "" {
+		result = Result{Outcome: Failed, Reason: end.failure}
+	}
+	result.Fuel, result.Printed = end.fuel, in.printed
+	return result, nil
+}
+
+// reason returns the text of a decline, bounded and printable.
+func (in *Instance) reason(text []byte) string {
+	text = text[:min(len(text), maxReason)]
+	reason, ok := in.reasons[string(text)]
+	if !ok {
+		if in.reasons == nil || len(in.reasons) == maxKeptReasons {
+			in.reasons = map[string]string{}
+		}
+		reason = printable(text, maxReason)
+		in.reasons[string(text)] = reason
+	}
+	return reason
+}
