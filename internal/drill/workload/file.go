@@ -1,0 +1,265 @@
+// Package workload reads a workload file and turns it into Lanterna commands.
+//
+// The commands and the times at which they are due follow from the file and its
+// seed alone, never from an answer. So a slow cluster is offered exactly what a
+// fast one is, and cannot hide its waits by slowing the load.
+package workload
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+// File is a workload. docs/drill.md describes each field.
+type File struct {
+	Name            string  `json:"name"`
+	Seed            int64   `json:"seed"`
+	Accounts        int     `json:"accounts"`
+	Clients         int     `json:"clients"`
+	Duration        Seconds `json:"duration_s"`
+	Rate            []Step  `json:"rate"`
+	Mix             Mix     `json:"mix"`
+	Keys            Keys    `json:"keys"`
+	LowBalanceShare float64 `json:"low_balance_share"`
+	ResendShare     float64 `json:"resend_share"`
+	Events          []Event `json:"events"`
+}
+
+// Seconds is a time since the start of the load, or a length of time.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Step is a rate that holds until the next step.
+type Step struct {
+	At        Seconds `json:"at_s"`
+	PerSecond float64 `json:"per_s"`
+	Mix       *Mix    `json:"mix,omitempty"` // nil: the file's
+}
+
+// Mix weighs the kinds of command.
+type Mix struct {
+	Usage    float64 `json:"usage"`
+	Charge   float64 `json:"charge"`
+	Topup    float64 `json:"topup"`
+	Buy      float64 `json:"buy"`
+	Transfer float64 `json:"transfer"`
+	Balance  float64 `json:"balance"`
+}
+
+func (m Mix) weights() [6]float64 {
+	return [6]float64{m.Usage, m.Charge, m.Topup, m.Buy, m.Transfer, m.Balance}
+}
+
+// Keys says which accounts the commands go to.
+type Keys struct {
+	Zipf           float64 `json:"zipf"`
+	ZipfShare      float64 `json:"zipf_share"`
+	HotAccounts    int     `json:"hot_accounts"`
+	HotShare       float64 `json:"hot_share"`
+	ReshuffleEvery Seconds `json:"reshuffle_every_s"`
+}
+
+// Event is an upgrade or a fault.
+type Event struct {
+	At           Seconds  `json:"at_s"`
+	WhenMigrated *float64 `json:"when_migrated,omitempty"`
+	Upgrade      string   `json:"upgrade,omitempty"`
+	Fault        Fault    `json:"fault,omitempty"`
+	Target       Target   `json:"target,omitempty"`
+	For          Seconds  `json:"for_s,omitempty"`
+}
+
+// Fault is something that goes wrong with a replica.
+type Fault string
+
+// The faults.
+const (
+	Kill     Fault = "kill"
+	Pause    Fault = "pause"
+	Isolate  Fault = "isolate"
+	Wipe     Fault = "wipe"
+	Rewind   Fault = "rewind"
+	SlowDisk Fault = "slow_disk"
+	OldHost  Fault = "old_host"
+	Diverge  Fault = "diverge"
+)
+
+// Target names the replicas that a fault strikes, as they are when it starts.
+type Target string
+
+// The targets.
+const (
+	Leader     Target = "leader"
+	Follower   Target = "follower"
+	LeaderSite Target = "leader_site"
+	OtherSite  Target = "other_site"
+	All        Target = "all"
+)
+
+var (
+	faults   = []Fault{Kill, Pause, Isolate, Wipe, Rewind, SlowDisk, OldHost, Diverge}
+	targets  = []Target{Leader, Follower, LeaderSite, OtherSite, All}
+	upgrades = []string{"v1", "v2", "v3", "v4", "v5", "bad"}
+)
+
+// maxAccounts keeps an account's number within 32 bits.
+const maxAccounts = 1_000_000_000
+
+// Read reads and validates the workload file at path.
+func Read(path string) (*File, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	f, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return f, nil
+}
+
+// Parse validates a workload, and puts its steps and events in order of time.
+func Parse(text []byte) (*File, error) {
+	var f File
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&f); err != nil {
+		return nil, fmt.Errorf("not a workload (see docs/drill.md): %w", err)
+	}
+	slices.SortStableFunc(f.Rate, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(f.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	return &f, f.Validate()
+}
+
+// ScaleRate multiplies the rate of every step.
+func (f *File) ScaleRate(factor float64) {
+	for i := range f.Rate {
+		f.Rate[i].PerSecond *= factor
+	}
+}
+
+// HasFaults reports whether any event is a fault.
+func (f *File) HasFaults() bool {
+	return slices.ContainsFunc(f.Events, func(e Event) bool { return e.Fault != "" })
+}
+
+// Validate says what is wrong with f, if anything.
+func (f *File) Validate() error {
+	k := f.Keys
+	switch {
+	case f.Accounts < 1 || f.Accounts > maxAccounts:
+		return fmt.Errorf("accounts must be from 1 to %d", maxAccounts)
+	case f.Clients < 1:
+		return errors.New("clients must be at least 1")
+	case f.Duration <= 0:
+		return errors.New("duration_s must be above 0")
+	case len(f.Rate) == 0:
+		return errors.New("rate needs at least one step")
+	case !isShare(f.LowBalanceShare), !isShare(f.ResendShare), !isShare(k.ZipfShare), !isShare(k.HotShare):
+		return errors.New("every share must be from 0 to 1")
+	case k.ZipfShare+k.HotShare > 1+1e-9:
+		return errors.New("zipf_share and hot_share must not add up to more than 1")
+	case k.Zipf < 0 || k.ReshuffleEvery < 0 || k.HotAccounts < 0:
+		return errors.New("zipf, hot_accounts and reshuffle_every_s must not be negative")
+	case k.HotShare > 0 && k.HotAccounts == 0:
+		return errors.New("hot_share needs at least one of hot_accounts")
+	}
+	for i, step := range f.Rate {
+		if err := step.validate(f.mixOf(step)); err != nil {
+			return fmt.Errorf("rate step %d: %w", i+1, err)
+		}
+	}
+	for _, event := range f.Events {
+		if err := event.validate(); err != nil {
+			return fmt.Errorf("the event at %v s: %w", event.At, err)
+		}
+	}
+	return f.validateUpgrades()
+}
+
+func isShare(x float64) bool { return x >= 0 && x <= 1 }
+
+func (f *File) mixOf(s Step) Mix {
+	if s.Mix != nil {
+		return *s.Mix
+	}
+	return f.Mix
+}
+
+func (s Step) validate(mix Mix) error {
+	weights := mix.weights()
+	switch {
+	case s.At < 0 || !(s.PerSecond >= 0):
+		return errors.New("at_s and per_s must not be negative")
+	case slices.Min(weights[:]) < 0:
+		return errors.New("the mix has a negative weight")
+	case s.PerSecond > 0 && slices.Max(weights[:]) == 0:
+		return errors.New("the mix needs a weight above 0")
+	}
+	return nil
+}
+
+func (e Event) validate() error {
+	switch {
+	case e.At < 0 || e.For < 0:
+		return errors.New("at_s and for_s must not be negative")
+	case e.WhenMigrated != nil && !isShare(*e.WhenMigrated):
+		return errors.New("when_migrated must be from 0 to 1")
+	case (e.Upgrade == "") == (e.Fault == ""):
+		return errors.New("give either upgrade or fault")
+	case e.Upgrade != "" && !slices.Contains(upgrades, e.Upgrade):
+		return fmt.Errorf("upgrade %q is not one of %v", e.Upgrade, upgrades)
+	case e.Fault != "" && !slices.Contains(faults, e.Fault):
+		return fmt.Errorf("fault %q is not one of %v", e.Fault, faults)
+	case e.Fault != "" && !slices.Contains(targets, e.Target):
+		return fmt.Errorf("target %q is not one of %v", e.Target, targets)
+	}
+	return nil
+}
+
+// Upgrade is an upgrade event, with what follows from the upgrades before it.
+type Upgrade struct {
+	Event
+	Label    string // of its module: "v3", or "v3-bad" for a "bad" that follows v3
+	Layout   uint32
+	Rewrites bool // it changes the layout
+}
+
+var layouts = map[string]uint32{"v1": 1, "v2": 1, "v3": 2, "v4": 2, "v5": 3}
+
+// Upgrades lists the upgrades in the order in which they activate.
+func (f *File) Upgrades() []Upgrade {
+	var list []Upgrade
+	active := "v1"
+	for _, event := range f.Events {
+		switch event.Upgrade {
+		case "":
+		case "bad":
+			list = append(list, Upgrade{Event: event, Label: active + "-bad", Layout: layouts[active]})
+		default:
+			layout := layouts[event.Upgrade]
+			list = append(list, Upgrade{Event: event, Label: event.Upgrade, Layout: layout, Rewrites: layout != layouts[active]})
+			active = event.Upgrade
+		}
+	}
+	return list
+}
+
+func (f *File) validateUpgrades() error {
+	layout := layouts["v1"]
+	for _, u := range f.Upgrades() {
+		if u.Layout != layout && u.Layout != layout+1 {
+			return fmt.Errorf("upgrade %s goes from layout %d to %d: a workload may skip a version, but must take the layouts in order", u.Upgrade, layout, u.Layout)
+		}
+		layout = u.Layout
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package workload
+
+import (
+	"iter"
+	"math"
+	"strconv"
+
+	"example.com/rulebook/examples/lanterna/model"
+)
+
+// Kind is a method of Lanterna's rules.
+type Kind uint8
+
+// The kinds. The first six are in the order of a Mix.
+const (
+	Usage Kind = iota
+	Charge
+	Topup
+	Buy
+	Transfer
+	Balance
+	Provision
+	Account
+)
+
+// ReadOnly reports whether the method stores nothing.
+func (k Kind) ReadOnly() bool { return k == Balance || k == Account }
+
+// Op is a method and its arguments, small and free of pointers. Population.Args spells it out.
+type Op struct {
+	Kind                 Kind
+	Service, Zone, Offer uint8
+	Session              uint8
+	Account, To          uint32 // numbered from 0
+	Amount               uint32 // money, units, or a count of accounts
+	Want                 uint32
+}
+
+const (
+	voice = iota
+	sms
+	data
+)
+
+const (
+	home = iota
+	europe
+	world
+)
+
+var (
+	services = [...]string{voice: "voice", sms: "sms", data: "data"}
+	zones    = [...]string{home: "", europe: "europe", world: "world"}
+	offers   = [...]string{"data-day", "data-week", "data-month", "talk-month", "text-month"}
+)
+
+// provisionBatch is the most accounts that one command may open.
+const provisionBatch = 32
+
+// Population is a workload's accounts.
+type Population struct {
+	Accounts    uint32
+	PooledEvery uint32
+	first       uint64 // the name of account 0
+	seed        uint64
+	lowPPM      uint32
+}
+
+// Population returns f's accounts. One in 1,000 is pooled, or more if the hot
+// accounts need more to move among.
+func (f *File) Population() Population {
+	every := uint64(min(max(f.Accounts/max(2*f.Keys.HotAccounts, 1), 1), 1000))
+	return Population{
+		Accounts:    uint32(f.Accounts),
+		PooledEvery: uint32(every),
+		first:       447_100_000_000 / every * every,
+		seed:        uint64(f.Seed),
+		lowPPM:      uint32(math.Round(f.LowBalanceShare * 1e6)),
+	}
+}
+
+// Name returns an account's name.
+func (p Population) Name(account uint32) string {
+	return strconv.FormatUint(p.first+uint64(account), 10)
+}
+
+// Pooled reports whether an account is pooled.
+func (p Population) Pooled(account uint32) bool { return account%p.PooledEvery == 0 }
+
+// Provision yields the operations that open every account.
+func (p Population) Provision() iter.Seq[Op] {
+	return func(yield func(Op) bool) {
+		for first := uint32(0); first < p.Accounts; first += provisionBatch {
+			if !yield(Op{Kind: Provision, Account: first, Amount: min(provisionBatch, p.Accounts-first)}) {
+				return
+			}
+		}
+	}
+}
+
+// Audit yields the operations that read every field of the accounts in [from, to).
+func (p Population) Audit(from, to uint32) iter.Seq[Op] {
+	return func(yield func(Op) bool) {
+		for account := from; account < min(to, p.Accounts); account++ {
+			if !yield(Op{Kind: Account, Account: account}) {
+				return
+			}
+		}
+	}
+}
+
+// Accounts yields the accounts that op reads or writes.
+func (op Op) Accounts(yield func(uint32) bool) {
+	count := uint32(1)
+	if op.Kind == Provision {
+		count = op.Amount
+	}
+	for i := range count {
+		if !yield(op.Account + i) {
+			return
+		}
+	}
+	if op.Kind == Transfer && op.To != op.Account {
+		yield(op.To)
+	}
+}
+
+// Args returns op's arguments.
+func (p Population) Args(op Op) model.Args {
+	account, amount := p.Name(op.Account), int64(op.Amount)
+	service, zone := services[op.Service], zones[op.Zone]
+	switch op.Kind {
+	case Usage:
+		return &model.UsageArgs{Account: account, ID: uint64(op.Session), Service: service, Used: amount, Want: int64(op.Want), Zone: zone}
+	case Charge:
+		return &model.ChargeArgs{Account: account, Service: service, Units: amount, Zone: zone}
+	case Topup:
+		return &model.TopupArgs{Account: account, Amount: amount}
+	case Buy:
+		return &model.BuyArgs{Account: account, Offer: offers[op.Offer]}
+	case Transfer:
+		return &model.TransferArgs{Account: account, To: p.Name(op.To), Amount: amount}
+	case Balance:
+		return &model.BalanceArgs{Account: account}
+	case Provision:
+		return &model.ProvisionArgs{First: p.first + uint64(op.Account), Count: op.Amount, Seed: p.seed, LowPPM: p.lowPPM, PooledEvery: uint64(p.PooledEvery)}
+	}
+	return &model.AccountArgs{Account: account}
+}
