@@ -1,0 +1,44 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+)
+
+// A frame is a big-endian 32-bit length and that many bytes.
+const (
+	headerSize = 4
+	// keepalive, in place of a length, is a sign of life with nothing to deliver.
+	keepalive = math.MaxUint32
+)
+
+var errOversized = errors.New("oversized frame")
+
+// writeHeader leaves any error for the writer's Flush to report.
+func writeHeader(w *bufio.Writer, length uint32) {
+	w.Write(binary.BigEndian.AppendUint32(w.AvailableBuffer(), length))
+}
+
+// readFrame returns the next frame, or nil for a keepalive. It reads no further.
+func readFrame(r io.Reader, limit uint32) ([]byte, error) {
+	var header [headerSize]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint32(header[:])
+	if length == keepalive {
+		return nil, nil
+	}
+	if length > limit {
+		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", errOversized, length, limit)
+	}
+	frame := make([]byte, length)
+	if _, err := io.ReadFull(r, frame); err != nil {
+		return nil, err
+	}
+	return frame, nil
+}

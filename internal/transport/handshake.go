@@ -1,0 +1,211 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/rulebook/internal/cluster"
+)
+
+const (
+	protocol    = 1
+	maxGreeting = 1 << 10
+	// maxWaiting bounds the connections that have yet to prove themselves.
+	maxWaiting = 256
+	// complainEvery keeps strangers from filling the log.
+	complainEvery = 10 * time.Second
+)
+
+// greeting is a connection's first frame, and verdict is the answer to it.
+type greeting struct {
+	Protocol int    `json:"protocol"`
+	Cluster  string `json:"cluster"`
+	From     int    `json:"from"`
+	To       int    `json:"to"`
+	Purpose  string `json:"purpose,omitempty"` // empty: the connection carries frames
+}
+
+type verdict struct {
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// dial connects to a peer, and returns once the peer has admitted us.
+func (m *Mesh) dial(ctx context.Context, to int, purpose string) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", m.config.File.Voter(to).Peer)
+	if err != nil {
+		return nil, err
+	}
+	c := m.newConn(socket)
+	if credentials := m.config.Credentials; credentials != nil {
+		config := credentials.ClientTLS(m.name(to))
+		config.DynamicRecordSizingDisabled = true // each record is a system call
+		c.Conn = tls.Client(socket, config)
+	}
+	inTime := context.AfterFunc(ctx, c.abandon)
+	err = greet(c, greeting{protocol, m.config.File.ID, m.config.Self, to, purpose})
+	if !inTime() {
+		return nil, ctx.Err()
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func greet(c io.ReadWriter, g greeting) error {
+	if err := writeJSON(c, g); err != nil {
+		return err
+	}
+	var v verdict
+	if err := readJSON(c, &v); err != nil {
+		return err
+	}
+	if v.Refusal != "" {
+		return fmt.Errorf("refused: %s", v.Refusal)
+	}
+	return nil
+}
+
+func (m *Mesh) accept() {
+	for {
+		socket, err := m.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) || m.ctx.Err() != nil {
+			if err == nil {
+				socket.Close()
+			}
+			return
+		}
+		if err != nil { // out of file descriptors, most likely
+			m.complain("cannot accept a connection on the peer port", "error", err)
+			time.Sleep(redialAfter)
+			continue
+		}
+		c := m.newConn(socket)
+		m.lobby.enter(c)
+		m.running.Go(func() { m.serve(c) })
+	}
+}
+
+func (m *Mesh) serve(c *conn) {
+	g, err := m.admit(c)
+	m.lobby.leave(c)
+	switch {
+	case err != nil:
+		c.Close()
+		if !errors.Is(err, io.EOF) && m.ctx.Err() == nil {
+			m.complain("refused a connection to the peer port", "from", c.RemoteAddr().String(), "error", err)
+		}
+	case g.Purpose == "":
+		m.receive(g.From, c)
+	default:
+		m.config.OnStream(g.From, g.Purpose, c)
+	}
+}
+
+// admit is the listening half of the handshake.
+func (m *Mesh) admit(c *conn) (g greeting, err error) {
+	c.SetDeadline(time.Now().Add(handshakeLimit))
+	if credentials := m.config.Credentials; credentials != nil {
+		c.Conn = tls.Server(c.socket, credentials.PeerTLS())
+	}
+	if err := readJSON(c, &g); err != nil {
+		return g, err
+	}
+	if err := m.judge(c, g); err != nil {
+		writeJSON(c, verdict{Refusal: err.Error()})
+		return g, err
+	}
+	if err := writeJSON(c, verdict{}); err != nil {
+		return g, err
+	}
+	return g, c.SetDeadline(time.Time{})
+}
+
+func (m *Mesh) judge(c *conn, g greeting) error {
+	switch {
+	case g.Protocol != protocol:
+		return fmt.Errorf("this replica speaks peer protocol %d, not %d", protocol, g.Protocol)
+	case g.Cluster != m.config.File.ID:
+		return errors.New("this replica belongs to another cluster")
+	case g.To != m.config.Self:
+		return fmt.Errorf("this is voter %d, not %d: check the addresses in %s", m.config.Self, g.To, cluster.FileName)
+	case !m.isPeer(g.From):
+		return fmt.Errorf("voter %d is not a peer of this replica", g.From)
+	case g.Purpose != "" && m.config.OnStream == nil:
+		return errors.New("this replica serves no streams")
+	}
+	secured, ok := c.Conn.(*tls.Conn)
+	if !ok {
+		if from, ok := c.RemoteAddr().(*net.TCPAddr); !ok || !from.IP.IsLoopback() {
+			return errors.New("a replica without credentials admits only loopback")
+		}
+		return nil
+	}
+	member, err := m.config.Credentials.MemberOf(secured.ConnectionState())
+	if err == nil && member != (cluster.Member{Name: m.name(g.From), Role: cluster.Voter}) {
+		return fmt.Errorf("%s %s claims to be voter %s", member.Role, member.Name, m.name(g.From))
+	}
+	return err
+}
+
+func writeJSON(w io.Writer, v any) error {
+	body, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	_, err = w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
+	return err
+}
+
+func readJSON(r io.Reader, v any) error {
+	body, err := readFrame(r, maxGreeting)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, v)
+}
+
+// lobby holds the connections that are still shaking hands. When it is full the
+// oldest makes way, so that idle strangers cannot keep a prompt peer out.
+type lobby struct {
+	mu         sync.Mutex
+	waiting    []*conn
+	complained time.Time
+}
+
+func (l *lobby) enter(c *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.waiting) == maxWaiting {
+		l.waiting[0].abandon()
+		l.waiting = slices.Delete(l.waiting, 0, 1)
+	}
+	l.waiting = append(l.waiting, c)
+}
+
+func (l *lobby) leave(c *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting = slices.DeleteFunc(l.waiting, func(other *conn) bool { return other == c })
+}
+
+func (m *Mesh) complain(message string, args ...any) {
+	m.lobby.mu.Lock()
+	defer m.lobby.mu.Unlock()
+	if time.Since(m.lobby.complained) >= complainEvery {
+		m.lobby.complained = time.Now()
+		m.config.Log.Warn(message, args...)
+	}
+}

@@ -1,0 +1,154 @@
+// Package transport carries frames between the voters of one cluster.
+//
+// Each replica dials every other and sends on that connection alone, so there
+// is one for each peer and direction. A peer's frames arrive whole, in order and
+// at most once, but any may be lost: the protocol above sends again what matters.
+// That freedom keeps everything bounded and fresh. A full queue drops frames, and
+// a connection that falls silent is replaced, with all that was waiting in it.
+//
+// Nothing from a connection is delivered until its certificate and its greeting
+// have both named a voter of this cluster.
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"example.com/rulebook/internal/cluster"
+)
+
+const (
+	// MaxFrame is the size of the largest frame.
+	MaxFrame = 32 << 20
+	// maxQueued bounds the bytes waiting for one peer, those being written included.
+	maxQueued = MaxFrame + 1<<20
+
+	// Both ends of a connection give a sign of life every pulse, and abandon it
+	// after a silence. TCP alone would back off for as long again as a partition
+	// had lasted.
+	pulse   = 100 * time.Millisecond
+	silence = time.Second
+
+	redialAfter    = 50 * time.Millisecond  // after an attempt that failed
+	overtakeAfter  = 300 * time.Millisecond // after an attempt that hangs
+	handshakeLimit = 3 * time.Second
+	bufferSize     = 256 << 10
+)
+
+// Config describes one replica's end of the mesh. Peers are named by voter
+// number. The callbacks run on the mesh's goroutines, and must return if Close is to.
+type Config struct {
+	File cluster.File
+	Self int
+	// Credentials may be nil in development. Only loopback is then admitted.
+	Credentials *cluster.Credentials
+	// Listener is the peer port, without TLS. The mesh closes it.
+	Listener net.Listener
+	Log      *slog.Logger
+
+	// OnMessage owns frame. It may block, which holds back that peer only.
+	OnMessage func(from int, frame []byte)
+	// OnDown hints that a peer has died: it closed or reset the connection that
+	// it was sending on. Mere silence is not reported. It may be nil.
+	OnDown func(peer int)
+	// OnStream receives the other end of a peer's Dial, and must close it. It
+	// runs on a goroutine of its own. If it is nil, streams are refused.
+	OnStream func(from int, purpose string, conn net.Conn)
+}
+
+// Mesh is one replica's connections to all the others.
+type Mesh struct {
+	config  Config
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	outboxes []outbox // by voter number
+	inboxes  []inbox  // by voter number
+	lobby    lobby
+}
+
+// Start accepts connections, and keeps one open to every peer, until Close.
+func Start(c Config) *Mesh {
+	if c.Log == nil {
+		c.Log = slog.New(slog.DiscardHandler)
+	}
+	size := len(c.File.Replicas) + 1
+	m := &Mesh{config: c, outboxes: make([]outbox, size), inboxes: make([]inbox, size)}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	for peer := range size {
+		if m.isPeer(peer) {
+			m.outboxes[peer].filled = make(chan struct{}, 1)
+			m.running.Go(func() { m.keepSending(peer) })
+		}
+	}
+	m.running.Go(m.accept)
+	return m
+}
+
+// Send queues the parts as one frame, and never blocks. They must not be
+// modified afterwards. It returns false if it dropped the frame: the peer is not
+// connected, its queue is full, or the frame is larger than MaxFrame.
+func (m *Mesh) Send(to int, parts ...[]byte) bool {
+	return m.isPeer(to) && m.outboxes[to].put(parts)
+}
+
+// Dial opens a separate stream to a peer, so that bulk data delays no frames.
+// The context covers only the dialling. Close ends any stream still open.
+func (m *Mesh) Dial(ctx context.Context, to int, purpose string) (net.Conn, error) {
+	if !m.isPeer(to) {
+		return nil, fmt.Errorf("voter %d is not a peer", to)
+	}
+	if purpose == "" {
+		return nil, errors.New("a stream needs a purpose")
+	}
+	c, err := m.dial(ctx, to, purpose)
+	if err != nil {
+		return nil, fmt.Errorf("reach %s: %w", m.name(to), err)
+	}
+	return c, nil
+}
+
+// Close ends every connection, and waits for the callbacks to return.
+func (m *Mesh) Close() {
+	m.stop()
+	m.config.Listener.Close()
+	m.running.Wait()
+}
+
+func (m *Mesh) isPeer(number int) bool {
+	return number >= 1 && number <= len(m.config.File.Replicas) && number != m.config.Self
+}
+
+func (m *Mesh) name(number int) string { return m.config.File.Voter(number).Name }
+
+// conn is a connection that ends with its mesh.
+type conn struct {
+	net.Conn          // TLS, unless there are no credentials
+	socket   net.Conn // beneath it
+	release  func() bool
+}
+
+func (m *Mesh) newConn(socket net.Conn) *conn {
+	return &conn{Conn: socket, socket: socket, release: context.AfterFunc(m.ctx, func() { socket.Close() })}
+}
+
+// Close skips TLS's farewell, which could block. Frames carry their own lengths.
+func (c *conn) Close() error {
+	c.release()
+	return c.socket.Close()
+}
+
+// abandon also discards what the kernel has yet to send, so that it cannot
+// arrive, stale, when a partition heals.
+func (c *conn) abandon() {
+	if tcp, ok := c.socket.(*net.TCPConn); ok {
+		tcp.SetLinger(0)
+	}
+	c.Close()
+}
