@@ -1,0 +1,106 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// folder is one directory. Its methods that change it return only once the
+// change is durable, unless they say otherwise.
+type folder struct {
+	fs   vfs.FS
+	path string
+}
+
+func (f folder) file(name string) string { return f.fs.PathJoin(f.path, name) }
+func (f folder) sub(name string) folder  { return folder{f.fs, f.file(name)} }
+func (f folder) list() ([]string, error) { return f.fs.List(f.path) }
+
+func (f folder) has(name string) (bool, error) {
+	_, err := f.fs.Stat(f.file(name))
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (f folder) make() error {
+	if _, err := f.fs.Stat(f.path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := folder{f.fs, f.fs.PathDir(f.path)}
+	if parent.path == f.path {
+		return nil
+	}
+	if err := parent.make(); err != nil {
+		return err
+	}
+	if err := f.fs.MkdirAll(f.path, 0o700); err != nil {
+		return err
+	}
+	return parent.sync()
+}
+
+// lock makes the folder, and keeps every other process out of it.
+func (f folder) lock() (io.Closer, error) {
+	if err := f.make(); err != nil {
+		return nil, err
+	}
+	lock, err := f.fs.Lock(f.file(lockName))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock %s, so another replica may be using it: %w", f.path, err)
+	}
+	return lock, nil
+}
+
+func (f folder) sync() error {
+	dir, err := f.fs.OpenDir(f.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// create opens an empty file, whose name is not yet durable.
+func (f folder) create(name string) (vfs.File, error) {
+	return f.fs.Create(f.file(name), vfs.WriteCategoryUnspecified)
+}
+
+// write replaces a small file atomically.
+func (f folder) write(name string, data []byte) error {
+	draft := "draft." + name
+	file, err := f.create(draft)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return f.rename(draft, name)
+}
+
+func (f folder) rename(from, to string) error {
+	if err := f.fs.Rename(f.file(from), f.file(to)); err != nil {
+		return err
+	}
+	return f.sync()
+}
+
+// moveTo moves a file or folder to another folder, over whatever was there.
+func (f folder) moveTo(name string, to folder, as string) error {
+	if err := to.make(); err != nil {
+		return err
+	}
+	if err := f.fs.RemoveAll(to.file(as)); err != nil {
+		return err
+	}
+	if err := f.fs.Rename(f.file(name), to.file(as)); err != nil {
+		return err
+	}
+	return errors.Join(to.sync(), f.sync())
+}

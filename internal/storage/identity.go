@@ -1,0 +1,89 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/zeebo/xxh3"
+)
+
+// diskFormat rises with any change that an older binary would misread.
+const diskFormat = 1
+
+// Identity says whose disk this is.
+type Identity struct {
+	Cluster string `json:"cluster"`
+	Replica string `json:"replica"`
+}
+
+// label is the identity file's first line. The second is its checksum, so that a
+// flipped bit is never taken for another cluster.
+type label struct {
+	Identity
+	Format int `json:"format"`
+}
+
+// claim checks that the disk is ours. If nothing says whose it is, nothing on it
+// can be trusted, so it is set aside first.
+func claim(root folder, id Identity, log *slog.Logger) error {
+	found, err := readLabel(root)
+	switch {
+	case errors.Is(err, os.ErrNotExist), errors.Is(err, ErrDamaged):
+		return disown(root, id, log.With("error", err))
+	case err != nil:
+		return err
+	case found.Cluster != id.Cluster:
+		return fmt.Errorf("it belongs to cluster %s, not %s. Nothing was changed: use this cluster's own disk, or an empty folder", found.Cluster, id.Cluster)
+	case found.Replica != id.Replica:
+		return fmt.Errorf("it belongs to replica %s, not %s. Nothing was changed: use this replica's own disk, or an empty folder", found.Replica, id.Replica)
+	case found.Format != diskFormat:
+		return fmt.Errorf("it has format %d, and this binary reads format %d. Nothing was changed: use the rulebook that wrote it, or a newer one", found.Format, diskFormat)
+	}
+	return nil
+}
+
+func disown(root folder, id Identity, log *slog.Logger) error {
+	for _, name := range []string{logName, snapshotsName} {
+		found, err := root.has(name)
+		if found {
+			log.Error("the disk's identity is lost: setting aside what it held", "kept", root.sub(asideName).file(name))
+			err = root.moveTo(name, root.sub(asideName), name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writeIdentity(root, id)
+}
+
+func writeIdentity(root folder, id Identity) error {
+	line, err := json.Marshal(label{id, diskFormat})
+	if err != nil {
+		return err
+	}
+	return root.write(identityName, sealLine(line))
+}
+
+func readLabel(root folder) (l label, err error) {
+	file, err := root.fs.Open(root.file(identityName))
+	if err != nil {
+		return l, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, 4<<10))
+	if err != nil {
+		return l, err
+	}
+	line, _, _ := bytes.Cut(data, []byte("\n"))
+	if !bytes.Equal(data, sealLine(line)) || json.Unmarshal(line, &l) != nil {
+		return l, damaged("the identity file fails its checksum")
+	}
+	return l, nil
+}
+
+func sealLine(line []byte) []byte { return fmt.Appendf(nil, "%s\n%016x\n", line, xxh3.Hash(line)) }

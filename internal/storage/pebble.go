@@ -1,0 +1,110 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// memTables bounds the log's memory, with memTableSize. Writes stall only if the
+// disk falls that far behind.
+const memTables = 6
+
+// memTableSize is also the size of a table, and so the grain at which space is
+// freed. Tests shrink it.
+var memTableSize uint64 = 8 << 20
+
+// options tunes Pebble for keys that only rise: each byte is written to the
+// write-ahead log, then to one table, and is never moved again.
+func (l *batchLog) options() *pebble.Options {
+	o := &pebble.Options{
+		FS:                          l.fuse,
+		FormatMajorVersion:          pebble.FormatNewest, // tells damage in mid-file from a torn tail
+		Logger:                      pebbleLogger{l.logger},
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: memTables,
+		CacheSize:                   1 << 20,
+		DisableAutomaticCompactions: true,
+		DisableTableStats:           true,
+		L0StopWritesThreshold:       math.MaxInt32,
+		FlushSplitBytes:             1 << 40,
+		MaxManifestFileSize:         1 << 20,
+		MaxOpenFiles:                256,
+		TargetByteDeletionRate:      512 << 20,
+		EventListener: &pebble.EventListener{
+			WALCreated: func(pebble.WALCreateInfo) { l.newFile.Store(true) },
+			FlushEnd:   func(pebble.FlushInfo) { l.wakeReclaimer() },
+			// The read that met the damage returns it. The default would exit.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
+		},
+	}
+	o.TargetFileSizes[0] = 4 * int64(memTableSize)
+	o.Levels[0].BlockSize = 64 << 10
+	o.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	o.Experimental.FileCacheShards = 1
+	// A deferred excision that failed would be retried for ever, and block flushes.
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	return o
+}
+
+func (l *batchLog) wakeReclaimer() {
+	select {
+	case l.reclaimable <- struct{}{}:
+	default:
+	}
+}
+
+// keepReclaiming frees space in the background, until ctx ends.
+func (l *batchLog) keepReclaiming(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.reclaimable:
+			if err := l.reclaim(ctx); err != nil && l.fuse.err() == nil {
+				l.logger.Warn("cannot free the trimmed part of the log", "error", err)
+			}
+		}
+	}
+}
+
+// reclaim drops the tables that lie wholly before the log's base. That takes one
+// line in Pebble's manifest, where a range deletion would need a compaction.
+func (l *batchLog) reclaim(ctx context.Context) error {
+	levels, err := l.db.SSTables()
+	if err != nil {
+		return err
+	}
+	base := *l.baseKey.Load()
+	var last []byte
+	for _, tables := range levels {
+		for _, table := range tables {
+			if key := table.Largest.UserKey; bytes.Compare(key, base) < 0 && bytes.Compare(key, last) > 0 {
+				last = key
+			}
+		}
+	}
+	if last == nil || l.fuse.err() != nil {
+		return nil
+	}
+	return l.db.Excise(ctx, pebble.KeyRange{Start: []byte{0}, End: append(bytes.Clone(last), 0)})
+}
+
+type pebbleLogger struct{ log *slog.Logger }
+
+func (p pebbleLogger) Infof(format string, args ...any) {
+	p.log.Debug("pebble", "said", fmt.Sprintf(format, args...))
+}
+
+func (p pebbleLogger) Errorf(format string, args ...any) {
+	p.log.Warn("pebble", "said", fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return. Behind the fuse it is reached only by files that make
+// no sense, which openLog recovers from, or by a bug.
+func (p pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

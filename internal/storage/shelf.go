@@ -1,0 +1,335 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	imageSuffix   = ".snapshot"
+	draftName     = "draft"
+	partialPrefix = "partial."
+
+	// maxAside is the largest damaged snapshot that is kept as a third file.
+	maxAside = 256 << 20
+	// patience is how long a new snapshot waits for the readers of one that was
+	// already replaced. A stalled backup must not make the log grow for ever.
+	patience = time.Minute
+	// A large file is cut away in steps: freeing it at once would hold up the
+	// file system's journal, and every sync with it.
+	shredStep  = 32 << 20
+	shredPause = 5 * time.Millisecond
+)
+
+// shelf keeps the snapshot files. It has room for two: the latest, and either one
+// being made, or the one before while it is still being read. Files are numbered
+// as they arrive, so the latest is the last to arrive, whatever it holds.
+type shelf struct {
+	dir    folder
+	aside  folder // holds at most one file
+	log    *slog.Logger
+	ctx    context.Context // ends at close
+	cancel context.CancelCauseFunc
+	tasks  sync.WaitGroup
+	making chan struct{} // a lock, held while a file is being made
+
+	mu      sync.Mutex
+	number  uint64 // of the last file
+	latest  *image
+	retired *image // the one before; it may be gone already
+}
+
+// image is one finished file.
+type image struct {
+	Snapshot
+	name    string
+	readers int           // under the shelf's lock
+	unread  chan struct{} // closed when it is retired, and has no readers
+	revoked atomic.Bool   // its readers must stop, because it is being removed
+	remove  func()        // runs once; later calls wait for the first
+}
+
+func openShelf(root folder, log *slog.Logger) (*shelf, error) {
+	s := &shelf{dir: root.sub(snapshotsName), aside: root.sub(asideName).sub(snapshotsName), log: log, making: make(chan struct{}, 1)}
+	if err := s.dir.make(); err != nil {
+		return nil, err
+	}
+	names, err := s.dir.list()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if digits, ok := strings.CutSuffix(name, imageSuffix); ok {
+			number, _ := strconv.ParseUint(digits, 10, 64)
+			s.number = max(s.number, number)
+		}
+	}
+	latest := imageName(s.number)
+	for _, name := range names {
+		if name == draftName || name != latest && strings.HasSuffix(name, imageSuffix) {
+			if err := s.dir.fs.Remove(s.dir.file(name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	// The process before may have died between a rename and its sync.
+	if err := errors.Join(s.dir.sync(), root.sync()); err != nil {
+		return nil, err
+	}
+	if slices.Contains(names, latest) {
+		if err := s.adopt(latest); err != nil {
+			return nil, err
+		}
+	}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	return s, nil
+}
+
+func imageName(number uint64) string { return fmt.Sprintf("%010d%s", number, imageSuffix) }
+
+// adopt makes a file found at the start the latest, or sets it aside.
+func (s *shelf) adopt(name string) error {
+	snapshot, err := s.describe(name)
+	if errors.Is(err, ErrDamaged) || errors.Is(err, syscall.EIO) {
+		s.log.Error("the snapshot is damaged: setting it aside", "error", err, "kept", s.aside.path)
+		return s.setAside(name)
+	}
+	if err == nil {
+		s.latest = s.newImage(name, snapshot)
+	}
+	return err
+}
+
+func (s *shelf) describe(name string) (Snapshot, error) {
+	file, err := s.dir.fs.Open(s.dir.file(name))
+	if err != nil {
+		return Snapshot{}, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return Snapshot{}, err
+	}
+	return describe(file, info.Size())
+}
+
+func (s *shelf) newImage(name string, snapshot Snapshot) *image {
+	im := &image{Snapshot: snapshot, name: name, unread: make(chan struct{})}
+	im.remove = sync.OnceFunc(func() {
+		im.revoked.Store(true)
+		s.shred(s.dir, name)
+	})
+	return im
+}
+
+// close ends the work under way, and waits until it has left the disk alone.
+func (s *shelf) close() {
+	s.mu.Lock()
+	s.cancel(ErrClosed)
+	s.mu.Unlock()
+	s.tasks.Wait()
+}
+
+// enter takes the right to make a file. The context it returns also ends at close.
+func (s *shelf) enter(parent context.Context) (ctx context.Context, leave func(), err error) {
+	s.mu.Lock()
+	if s.ctx.Err() != nil {
+		s.mu.Unlock()
+		return nil, nil, ErrClosed
+	}
+	s.tasks.Add(1)
+	s.mu.Unlock()
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(s.ctx, func() { cancel(ErrClosed) })
+	done := func() {
+		stop()
+		cancel(nil)
+		s.tasks.Done()
+	}
+	select {
+	case s.making <- struct{}{}:
+		return ctx, func() { <-s.making; done() }, nil
+	case <-ctx.Done():
+		done()
+		return nil, nil, context.Cause(ctx)
+	}
+}
+
+// makeRoom leaves only the latest file, and the partial one named.
+func (s *shelf) makeRoom(ctx context.Context, keep string) error {
+	s.mu.Lock()
+	latest, retired := s.latest, s.retired
+	s.mu.Unlock()
+	if retired != nil {
+		select {
+		case <-retired.unread:
+		case <-time.After(patience):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		retired.remove()
+	}
+	names, err := s.dir.list()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if name != keep && strings.HasPrefix(name, partialPrefix) {
+			s.shred(s.dir, name)
+		}
+	}
+	if latest != nil {
+		names, _ := s.aside.list() // usually absent
+		for _, name := range names {
+			if info, err := s.aside.fs.Stat(s.aside.file(name)); err == nil && info.Size() > maxAside {
+				s.shred(s.aside, name)
+			}
+		}
+	}
+	return nil
+}
+
+// publish makes a synced file the latest. The caller has entered, and made room.
+func (s *shelf) publish(from string, snapshot Snapshot) error {
+	s.number++
+	name := imageName(s.number)
+	if err := s.dir.rename(from, name); err != nil {
+		s.dir.fs.Remove(s.dir.file(name))
+		return err
+	}
+	s.mu.Lock()
+	old := s.latest
+	s.latest, s.retired = s.newImage(name, snapshot), old
+	unread := old != nil && old.readers == 0
+	s.mu.Unlock()
+	if unread {
+		close(old.unread)
+		old.remove()
+	}
+	return nil
+}
+
+func (s *shelf) discard(snapshot Snapshot) error {
+	s.mu.Lock()
+	if s.ctx.Err() != nil {
+		s.mu.Unlock()
+		return ErrClosed
+	}
+	im, retired := s.latest, s.retired
+	if im == nil || im.Snapshot != snapshot {
+		s.mu.Unlock()
+		return nil
+	}
+	s.latest = nil
+	im.revoked.Store(true)
+	s.tasks.Add(1)
+	s.mu.Unlock()
+	defer s.tasks.Done()
+	if retired != nil {
+		retired.remove() // or the next start would take it for the latest
+	}
+	return s.setAside(im.name)
+}
+
+func (s *shelf) setAside(name string) error {
+	if err := s.aside.fs.RemoveAll(s.aside.path); err != nil {
+		return err
+	}
+	if found, err := s.dir.has(name); !found {
+		return err
+	}
+	return s.dir.moveTo(name, s.aside, name)
+}
+
+// shred removes a file gently. A failure costs only space, until the next start.
+func (s *shelf) shred(dir folder, name string) {
+	path := dir.file(name)
+	if info, err := dir.fs.Stat(path); err == nil && info.Size() > shredStep {
+		if file, err := dir.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err == nil {
+			for size := info.Size() - shredStep; size > 0 && s.ctx.Err() == nil; size -= shredStep {
+				if syscall.Ftruncate(int(file.Fd()), size) != nil || file.Sync() != nil {
+					break
+				}
+				time.Sleep(shredPause)
+			}
+			file.Close()
+		}
+	}
+	if err := dir.fs.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		s.log.Warn("cannot remove an old snapshot", "error", err)
+	}
+}
+
+// borrow opens the latest file, which then outlives its replacement.
+func (s *shelf) borrow() (*loan, error) {
+	s.mu.Lock()
+	im, closed := s.latest, s.ctx.Err() != nil
+	if im != nil && !closed {
+		im.readers++
+	}
+	s.mu.Unlock()
+	if closed {
+		return nil, ErrClosed
+	}
+	if im == nil {
+		return nil, ErrNoSnapshot
+	}
+	l := &loan{image: im, giveBack: sync.OnceFunc(func() { s.giveBack(im) })}
+	var err error
+	if l.file, err = s.dir.fs.Open(s.dir.file(im.name), vfs.SequentialReadsOption); err != nil {
+		l.giveBack()
+		return nil, l.blame(err)
+	}
+	return l, nil
+}
+
+func (s *shelf) giveBack(im *image) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if im.readers--; im.readers == 0 && im == s.retired && s.ctx.Err() == nil {
+		close(im.unread)
+		s.tasks.Go(im.remove)
+	}
+}
+
+// loan reads a borrowed file.
+type loan struct {
+	image    *image
+	file     vfs.File
+	offset   int64
+	giveBack func()
+}
+
+func (l *loan) Read(p []byte) (int, error) {
+	n, err := l.file.ReadAt(p, l.offset)
+	if err != nil && err != io.EOF || l.image.revoked.Load() {
+		return 0, l.blame(err)
+	}
+	l.offset += int64(n)
+	return n, err
+}
+
+func (l *loan) blame(err error) error {
+	if l.image.revoked.Load() {
+		return fmt.Errorf("%w: it was removed while being read", ErrNoSnapshot)
+	}
+	return blame(err)
+}
+
+func (l *loan) Close() error {
+	defer l.giveBack()
+	return l.file.Close()
+}
