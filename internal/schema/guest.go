@@ -1,9 +1,6 @@
 package schema
 
-import (
-	"encoding/binary"
-	"errors"
-)
+import "errors"
 
 // What the codec's work costs, in fuel. The prices are part of the host level.
 const (
@@ -40,15 +37,20 @@ type Guest struct {
 // A step is what the codec needs to know about one field, laid flat so that walking a struct's
 // integers follows no pointer.
 type step struct {
-	limit  uint64
-	offset uint32
-	tag    tag
-	kind   Kind
+	integer
+	offset       uint32
+	tag, tagMask tag // the mask keeps the tag's own bytes, out of two
+	tagSize      uint8
+	kind         Kind
 	*Field
 }
 
 func newStep(f *Field) step {
-	return step{limit: f.Type.limit, offset: f.Offset, tag: f.tag, kind: f.Type.Kind, Field: f}
+	s := step{integer: f.Type.integer, offset: f.Offset, tag: f.tag, tagMask: 0xff, tagSize: 1, kind: f.Type.Kind, Field: f}
+	if f.tag > 0xff {
+		s.tagMask, s.tagSize = 0xffff, 2
+	}
+	return s
 }
 
 func (g *Guest) pay(fuel int64) error {
@@ -100,47 +102,4 @@ func (g *Guest) write(b []byte, spare int) (uint32, error) {
 	}
 	copy(g.Memory[at:], b)
 	return at, g.pay(int64(len(b) / bytesPerFuel))
-}
-
-var le = binary.LittleEndian
-
-// load returns the wire value of the scalar at the start of memory.
-func load(memory []byte, kind Kind) uint64 {
-	switch kind {
-	case Int64:
-		return zigzag(int64(le.Uint64(memory)))
-	case Int32:
-		return zigzag(int64(int32(le.Uint32(memory))))
-	case Int16:
-		return zigzag(int64(int16(le.Uint16(memory))))
-	case Int8:
-		return zigzag(int64(int8(memory[0])))
-	case Uint32:
-		return uint64(le.Uint32(memory))
-	case Uint16:
-		return uint64(le.Uint16(memory))
-	case Uint8:
-		return uint64(memory[0])
-	case Bool:
-		return uint64(min(memory[0], 1))
-	default:
-		return le.Uint64(memory)
-	}
-}
-
-// store sets the scalar at the start of memory to the wire value u.
-func store(memory []byte, kind Kind, u uint64) {
-	if kind.signed() {
-		u = uint64(unzigzag(u))
-	}
-	switch kind {
-	case Int32, Uint32:
-		le.PutUint32(memory, uint32(u))
-	case Int16, Uint16:
-		le.PutUint16(memory, uint16(u))
-	case Int8, Uint8, Bool:
-		memory[0] = byte(u)
-	default:
-		le.PutUint64(memory, u)
-	}
 }

@@ -1,5 +1,7 @@
 package schema
 
+import "slices"
+
 // Decode places wire bytes in the arena as a struct of type t, and returns its address.
 func (g *Guest) Decode(t *Type, wire []byte) (uint32, error) {
 	at, err := g.take(uint64(t.Size))
@@ -9,41 +11,60 @@ func (g *Guest) Decode(t *Type, wire []byte) (uint32, error) {
 	if err := g.pay(t.values * fuelPerValue); err != nil {
 		return 0, err
 	}
-	return at, g.decodeStruct(t, g.Memory[at:], wire)
+	return at, g.decodeStruct(t, g.Memory[at:], slices.Clip(wire))
 }
 
 // decodeStruct walks the fields in order, so a tag is only ever compared with the one that is due.
-func (g *Guest) decodeStruct(t *Type, memory, wire []byte) (err error) {
+// Most fields are short varints, which it reads a word at a time. That may look past the end of wire,
+// into the rest of the outermost value.
+func (g *Guest) decodeStruct(t *Type, memory, wire []byte) error {
+	ahead, at := wire[:cap(wire)], 0
 	for i := range t.plan {
 		s := &t.plan[i]
-		rest, present := s.tag.cut(wire)
-		switch {
-		case s.kind.scalar():
-			if !present {
+		if s.kind.varint() && at+window <= len(ahead) {
+			w := (*[window]byte)(ahead[at:])
+			if tag(le.Uint16(w[:]))&s.tagMask != s.tag {
 				continue
 			}
-			var u uint64
-			if u, wire, err = s.Type.cutScalar(rest); err == nil {
-				store(memory[s.offset:], s.kind, u)
+			u, size := readWord(le.Uint64(w[s.tagSize&3:]))
+			if next := at + int(s.tagSize) + size; size <= 8 && next <= len(wire) && u <= s.limit {
+				s.store(memory[s.offset:], u)
+				at = next
+				continue
 			}
-		case s.kind.list():
-			wire, err = g.decodeList(s, memory[s.offset:], wire)
-		case present:
-			var chunk []byte
-			if chunk, wire, err = cutChunk(rest); err == nil {
-				err = g.decodeChunk(s.Type, memory[s.offset:], chunk)
-			}
-		case s.Type.hasSlices:
-			err = g.decodeChunk(s.Type, memory[s.offset:], nil)
 		}
+		rest, err := g.decodeField(s, memory[s.offset:], wire[at:])
 		if err != nil {
 			return inField(s.Name, err)
 		}
+		at = len(wire) - len(rest)
 	}
-	if len(wire) > 0 {
-		return t.leftOver(wire)
+	if at < len(wire) {
+		return t.leftOver(wire[at:])
 	}
 	return nil
+}
+
+func (g *Guest) decodeField(s *step, memory, wire []byte) (rest []byte, err error) {
+	if s.kind.list() {
+		return g.decodeList(s, memory, wire)
+	}
+	rest, present := s.tag.cut(wire)
+	switch {
+	case present && s.kind.scalar():
+		var u uint64
+		if u, rest, err = s.Type.cutScalar(rest); err == nil {
+			s.store(memory, u)
+		}
+	case present:
+		var chunk []byte
+		if chunk, rest, err = cutChunk(rest); err == nil {
+			err = g.decodeChunk(s.Type, memory, chunk)
+		}
+	case s.Type.hasSlices:
+		err = g.decodeChunk(s.Type, memory, nil)
+	}
+	return rest, err
 }
 
 // decodeChunk decodes a struct, a string or bytes.
@@ -113,11 +134,18 @@ func (g *Guest) decodePacked(s *step, memory, wire []byte) (rest []byte, err err
 		return nil, err
 	}
 	for i := 0; len(chunk) > 0; i++ {
+		if elem.Kind.varint() && cap(chunk) >= 8 {
+			if u, size := readWord(le.Uint64(chunk[:8])); size <= min(8, len(chunk)) && u <= elem.limit {
+				elem.store(memory[i*int(elem.Size):], u)
+				chunk = chunk[size:]
+				continue
+			}
+		}
 		var u uint64
 		if u, chunk, err = elem.cutScalar(chunk); err != nil {
 			return nil, inElement(i, err)
 		}
-		store(memory[i*int(elem.Size):], elem.Kind, u)
+		elem.store(memory[i*int(elem.Size):], u)
 	}
 	return rest, nil
 }

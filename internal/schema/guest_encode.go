@@ -1,7 +1,8 @@
 package schema
 
 // Encode appends the wire form of the struct of type t at an address that the guest chose.
-// The fuel bounds the length of the result, even if the guest's slices overlap.
+// It may use dst's spare capacity as scratch. The fuel bounds the length of the result, even if the
+// guest's slices overlap.
 func (g *Guest) Encode(dst []byte, t *Type, at uint64) ([]byte, error) {
 	memory, err := g.span(at, 1, t.Size)
 	if err != nil {
@@ -18,7 +19,17 @@ func (g *Guest) encodeStruct(dst []byte, t *Type, memory []byte) (_ []byte, err 
 		s := &t.plan[i]
 		switch {
 		case s.kind.scalar():
-			if u := load(memory[s.offset:], s.kind); u != 0 {
+			u := s.load(memory[s.offset:])
+			if s.kind.varint() && u < wordLimit && cap(dst)-len(dst) >= window {
+				w := (*[window]byte)(dst[len(dst):cap(dst)])
+				word, size := makeWord(u)
+				le.PutUint16(w[:], uint16(s.tag))
+				le.PutUint64(w[s.tagSize&3:], word)
+				if size += int(s.tagSize); u == 0 {
+					size = 0
+				}
+				dst = dst[:len(dst)+size]
+			} else if u != 0 {
 				dst = s.Type.appendScalar(s.tag.append(dst), u)
 			}
 			continue
@@ -90,8 +101,13 @@ func encodePacked(dst []byte, s *step, memory []byte) []byte {
 	dst = s.tag.openChunk(dst)
 	start, keep := len(dst), len(dst)
 	for ; len(memory) > 0; memory = memory[elem.Size:] {
-		u := load(memory, elem.Kind)
-		dst = elem.appendScalar(dst, u)
+		u := elem.load(memory)
+		if elem.Kind.varint() && u < wordLimit {
+			word, size := makeWord(u)
+			dst = le.AppendUint64(dst, word)[:len(dst)+size]
+		} else {
+			dst = elem.appendScalar(dst, u)
+		}
 		if u != 0 || s.kind == Slice {
 			keep = len(dst)
 		}

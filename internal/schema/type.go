@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -55,6 +54,7 @@ func (k *Kind) UnmarshalText(text []byte) error {
 }
 
 func (k Kind) scalar() bool   { return k <= Float64 }
+func (k Kind) varint() bool   { return k < Float64 }
 func (k Kind) unsigned() bool { return Uint8 <= k && k <= Uint64 }
 func (k Kind) signed() bool   { return Int8 <= k && k <= Int64 }
 func (k Kind) list() bool     { return k >= Slice }
@@ -68,7 +68,7 @@ type Type struct {
 	Len    uint32  `json:"len,omitempty"`    // of an array
 	Elem   *Type   `json:"elem,omitempty"`   // of a slice or an array
 
-	limit     uint64   // the largest wire value of a scalar
+	integer            // of a scalar
 	values    int64    // how many values make up one of this type, those behind slices aside
 	hasSlices bool     // even a zero value needs room in the arena
 	plan      []step   // of a struct: its fields, packed for the guest codec
@@ -139,10 +139,8 @@ func (t *Type) prepare(depth int) error {
 		return t.prepareList(depth)
 	}
 	t.Size, t.values, t.hasSlices = kindSizes[t.Kind], 1, t.Kind == Bytes
-	if t.Kind == Bool {
-		t.limit = 1
-	} else if t.Kind.scalar() {
-		t.limit = math.MaxUint64 >> (64 - 8*t.Size)
+	if t.Kind.scalar() {
+		t.integer = newInteger(t.Kind)
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func (t tag) cut(wire []byte) (rest []byte, ok bool) {
 		if len(wire) > 0 && wire[0] == byte(t) {
 			return wire[1:], true
 		}
-	} else if len(wire) > 1 && tag(binary.LittleEndian.Uint16(wire)) == t {
+	} else if len(wire) > 1 && tag(le.Uint16(wire)) == t {
 		return wire[2:], true
 	}
 	return wire, false
@@ -65,7 +65,7 @@ func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
 // appendScalar appends the wire value u of a scalar.
 func (t *Type) appendScalar(dst []byte, u uint64) []byte {
 	if t.Kind == Float64 {
-		return binary.LittleEndian.AppendUint64(dst, u)
+		return le.AppendUint64(dst, u)
 	}
 	return binary.AppendUvarint(dst, u)
 }
@@ -76,7 +76,7 @@ func (t *Type) cutScalar(wire []byte) (u uint64, rest []byte, err error) {
 		if len(wire) < 8 {
 			return 0, nil, errCutShort
 		}
-		return binary.LittleEndian.Uint64(wire), wire[8:], nil
+		return le.Uint64(wire), wire[8:], nil
 	}
 	u, n := binary.Uvarint(wire)
 	switch {
@@ -102,13 +102,16 @@ func (t tag) openChunk(dst []byte) []byte { return append(t.append(dst), 0) }
 
 // closeChunk writes the length of the chunk dst[start:], moving it if one byte is not enough.
 func closeChunk(dst []byte, start int) []byte {
-	size := len(dst) - start
-	if size < 0x80 {
-		dst[start-1] = byte(size)
-		return dst
+	if len(dst)-start >= 0x80 {
+		return closeLongChunk(dst, start)
 	}
+	dst[start-1] = byte(len(dst) - start)
+	return dst
+}
+
+func closeLongChunk(dst []byte, start int) []byte {
 	var length [binary.MaxVarintLen64]byte
-	n := binary.PutUvarint(length[:], uint64(size))
+	n := binary.PutUvarint(length[:], uint64(len(dst)-start))
 	dst[start-1] = length[0]
 	return slices.Insert(dst, start, length[1:n]...)
 }
