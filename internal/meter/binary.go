@@ -110,14 +110,20 @@ func (r *reader) valueType() byte {
 // A buf builds the binary format.
 type buf []byte
 
-func (b *buf) op(ops ...byte) *buf        { *b = append(*b, ops...); return b }
 func (b *buf) u32(v uint32) *buf          { *b = binary.AppendUvarint(*b, uint64(v)); return b }
-func (b *buf) sized(p []byte) *buf        { return b.u32(uint32(len(p))).op(p...) }
+func (b *buf) sized(p []byte) *buf        { *b = append(*b.u32(uint32(len(p))), p...); return b }
 func (b *buf) idx(op byte, i uint32) *buf { return b.op(op).u32(i) }
 func (b *buf) get(local uint32) *buf      { return b.idx(opLocalGet, local) }
 func (b *buf) i32(v uint32) *buf          { return b.op(opI32Const).signed(int64(int32(v))) }
 func (b *buf) i64(v int64) *buf           { return b.op(opI64Const).signed(v) }
 func (b *buf) trapIf() *buf               { return b.op(opIf, void, opUnreachable, opEnd) }
+
+func (b *buf) op(ops ...byte) *buf {
+	for _, op := range ops { // for a byte or two, this is quicker than a call to memmove
+		*b = append(*b, op)
+	}
+	return b
+}
 
 // access emits a load or a store.
 func (b *buf) access(op byte, offset uint32) *buf { return b.op(op, 0).u32(offset) }
@@ -138,4 +144,4 @@ type vector struct {
 
 // add counts one more entry, and returns where to write it.
 func (v *vector) add() *buf     { v.n++; return &v.entries }
-func (v *vector) bytes() []byte { return *new(buf).u32(v.n).op(v.entries...) }
+func (v *vector) bytes() []byte { return append(*new(buf).u32(v.n), v.entries...) }

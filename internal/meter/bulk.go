@@ -1,5 +1,7 @@
 package meter
 
+import "slices"
+
 // The functions that replace memory.grow, memory.copy and memory.fill. Each charges before it works.
 
 var (
@@ -48,4 +50,59 @@ func (w *rewriter) bulkBody(op byte) *buf {
 	mark(b.get(to).get(n).op(opI32Add).i32(1).op(opI32Sub).idx(opLocalTee, n))
 	mark(b.op(opLoop, void).get(to))
 	return b.get(to).i32(ChunkSize).op(opI32Add).idx(opLocalTee, to).get(n).op(opI32LtU, opBrIf, 0, opEnd)
+}
+
+const (
+	word            = 8
+	maxUnrolledFill = 32 * word
+	maxUnrolledCopy = 12 * word // it holds all its words at once, in case the two sides overlap
+)
+
+// unroll turns a short copy or fill of a constant size, which is how Go moves and clears structs,
+// into loads and stores. They take a fraction of the time of an engine's call to memmove.
+func unroll(out []instr, f *function) []instr {
+	to, from := uint32(len(f.locals)), uint32(len(f.locals)+1)
+	f.locals = append(f.locals, i32, i32)
+	constant := func(back int) (uint32, bool) {
+		if len(out) < back {
+			return 0, false
+		}
+		in := out[len(out)-back]
+		return uint32(in.value), in.op == opI32Const
+	}
+	for _, in := range f.code {
+		if in.op != opMemoryCopy && in.op != opMemoryFill {
+			out = append(out, in)
+			continue
+		}
+		n, sized := constant(1)
+		value, plain := constant(2)
+		switch sized = sized && n >= word; {
+		case in.op == opMemoryFill && sized && n <= maxUnrolledFill && plain:
+			out = append(out[:len(out)-2], instr{op: opLocalSet, index: to})
+			pattern := instr{op: opI64Const, value: int64(uint64(byte(value)) * 0x0101010101010101)}
+			for _, at := range words(n) {
+				out = append(out, instr{op: opLocalGet, index: to}, pattern, instr{op: opI64Store, index: at})
+			}
+		case in.op == opMemoryCopy && sized && n <= maxUnrolledCopy:
+			out = append(out[:len(out)-1], instr{op: opLocalSet, index: from}, instr{op: opLocalSet, index: to})
+			for _, at := range slices.Backward(words(n)) {
+				out = append(out, instr{op: opLocalGet, index: to}, instr{op: opLocalGet, index: from}, instr{op: opI64Load, index: at})
+			}
+			for _, at := range words(n) {
+				out = append(out, instr{op: opI64Store, index: at})
+			}
+		default:
+			out = append(out, in)
+		}
+	}
+	return out
+}
+
+// words returns the offsets of words that cover n bytes. The last may overlap the one before.
+func words(n uint32) (offsets []uint32) {
+	for at := uint32(0); at < n; at += word {
+		offsets = append(offsets, min(at, n-word))
+	}
+	return offsets
 }

@@ -60,8 +60,13 @@ func charges(f *function, costs []int64) []int64 {
 		in := &f.code[i]
 		costs[payer] += price(in.op)
 		switch in.op {
-		case opBlock, opIf:
-			open = append(open, construct{op: in.op, payer: payer})
+		case opBlock:
+			open = append(open, construct{op: opBlock})
+		case opIf:
+			open = append(open, construct{op: opIf, payer: payer})
+			if f.code[min(i+2, len(f.code)-1)].op != opEnd { // an arm of one instruction is not worth a charge
+				payer = i + 1
+			}
 		case opLoop:
 			open, payer = append(open, construct{op: opLoop}), i+1
 		case opElse:
@@ -69,13 +74,15 @@ func charges(f *function, costs []int64) []int64 {
 		case opBr, opBrIf:
 			land(in.index)
 		case opBrTable:
-			for _, label := range in.labels {
+			for _, label := range f.labels(in) {
 				land(label)
 			}
 		case opEnd:
 			c := open[len(open)-1]
 			open = open[:len(open)-1]
-			if c.op == opLoop || c.landed || c.op == opIf && c.payer != payer {
+			if c.op == opIf {
+				payer = c.payer
+			} else if c.op == opLoop || c.landed {
 				payer = i + 1
 			}
 		}

@@ -1,15 +1,18 @@
 package meter
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // scratch numbers the locals that are added to a function.
 type scratch uint32
 
-func (s scratch) depth() uint32         { return uint32(s) }
-func (s scratch) address() uint32       { return uint32(s) + 1 }
-func (s scratch) value(typ byte) uint32 { return uint32(s) + 2 + uint32(i32-typ) }
+func (s scratch) depth() uint32          { return uint32(s) }
+func (s scratch) value(typ byte) uint32  { return uint32(s) + 1 + uint32(typ-f64) }
+func (s scratch) anchor(i uint32) uint32 { return uint32(s) + 5 + i }
 
-var scratchTypes = []byte{i64, i32, i32, i64, f32, f64}
+var scratchTypes = append([]byte{i64, f64, f32, i64, i32}, bytes.Repeat([]byte{i32}, maxGroups)...)
 
 // instrument returns the new body of f, which is valid until the next call.
 func (w *rewriter) instrument(f *function) []byte {
@@ -17,7 +20,7 @@ func (w *rewriter) instrument(f *function) []byte {
 	b, s := &w.body, scratch(len(f.locals))
 	declare(b, append(f.locals[f.params:], scratchTypes...))
 	w.costs = charges(f, w.costs)
-	w.marks.begin(f)
+	plans := w.planner.plan(f)
 	for i := range f.code {
 		in := &f.code[i]
 		if cost := w.costs[i]; cost > 0 {
@@ -29,8 +32,11 @@ func (w *rewriter) instrument(f *function) []byte {
 		} else if f.code[i-1].op == opLoop {
 			w.checkFuel(b)
 		}
-		if w.marks.step(in) {
-			w.markedStore(b, s, in)
+		if isLoad(in.op) || isStore(in.op) {
+			w.access(b, s, in.op, plans[0])
+			plans = plans[1:]
+		} else if in.op == opBrTable {
+			encodeTable(b, f.labels(in))
 		} else {
 			w.instruction(b, s, in)
 		}
@@ -63,18 +69,29 @@ func (w *rewriter) checkFuel(b *buf) {
 	b.idx(opGlobalGet, w.fuel).i64(0).op(opI64LtS).trapIf()
 }
 
-// offset moves a static offset up by the base. One that is out of bounds stays so.
-func (w *rewriter) offset(in *instr) uint32 { return min(in.index, outOfBounds) + w.base }
-
-// markedStore marks after it stores, when the address is known to be in bounds.
-func (w *rewriter) markedStore(b *buf, s scratch, in *instr) {
-	value := s.value(accesses[in.op-opI32Load].typ)
-	b.idx(opLocalSet, value).idx(opLocalTee, s.address()).get(value).access(in.op, w.offset(in))
-	b.get(s.address())
-	if in.index != 0 {
-		b.i32(in.index).op(opI32Add)
+// access emits a load or a store by its plan. The engine drops whatever computed an unused address.
+func (w *rewriter) access(b *buf, s scratch, op byte, p plan) {
+	anchor, value := s.anchor(p.anchor), s.value(accesses[op-opI32Load].typ)
+	if isStore(op) {
+		b.idx(opLocalSet, value)
 	}
-	mark(b)
+	if !p.first {
+		b.op(opDrop).get(anchor)
+	} else if p.lower != 0 {
+		b.i32(p.lower).op(opI32Sub).idx(opLocalTee, anchor)
+	} else {
+		b.idx(opLocalTee, anchor)
+	}
+	if p.probe != 0 {
+		b.access(opI32Load8U, w.base+p.probe).op(opDrop).get(anchor)
+	}
+	if isStore(op) {
+		b.get(value)
+	}
+	b.access(op, w.base+p.offset)
+	if p.mark { // after the store, when the address is known to be in bounds
+		mark(b.get(anchor).i32(p.offset).op(opI32Add))
+	}
 }
 
 // mark marks the chunk of the address on top of the operand stack.
@@ -86,8 +103,6 @@ func (w *rewriter) instruction(b *buf, s scratch, in *instr) {
 		b.get(s.depth()).idx(opGlobalSet, w.stack).idx(op, in.index)
 	case op == opCallIndirect:
 		b.get(s.depth()).idx(opGlobalSet, w.stack).idx(op, in.index).op(0)
-	case isLoad(op), isStore(op):
-		b.access(op, w.offset(in))
 	case op == opMemorySize:
 		w.guestPages(b)
 	case op == opMemoryGrow:
@@ -114,6 +129,13 @@ func canonicalise(b *buf, s scratch, typ byte) {
 	}
 }
 
+func encodeTable(b *buf, labels []uint32) {
+	b.idx(opBrTable, uint32(len(labels)-1))
+	for _, label := range labels {
+		b.u32(label)
+	}
+}
+
 // encode emits an instruction that needs no change.
 func encode(b *buf, in *instr) {
 	switch op := in.op; {
@@ -125,11 +147,6 @@ func encode(b *buf, in *instr) {
 		*b = binary.LittleEndian.AppendUint64(*b.op(op), uint64(in.value))
 	case op == opBr, op == opBrIf, op >= opLocalGet && op <= opGlobalSet:
 		b.idx(op, in.index)
-	case op == opBrTable:
-		b.idx(op, uint32(len(in.labels)-1))
-		for _, label := range in.labels {
-			b.u32(label)
-		}
 	case op >= prefixed:
 		b.op(opPrefix, op-prefixed)
 	default:

@@ -16,7 +16,7 @@ const (
 	opDrop, opSelect, opSelectTyped                     = 0x1a, 0x1b, 0x1c
 	opLocalGet, opLocalSet, opLocalTee                  = 0x20, 0x21, 0x22
 	opGlobalGet, opGlobalSet                            = 0x23, 0x24
-	opI32Load, opI64Load, opLastLoad                    = 0x28, 0x29, 0x35
+	opI32Load, opI64Load, opI32Load8U, opLastLoad       = 0x28, 0x29, 0x2d, 0x35
 	opI32Store, opI64Store, opI32Store8, opLastStore    = 0x36, 0x37, 0x3a, 0x3e
 	opMemorySize, opMemoryGrow                          = 0x3f, 0x40
 	opI32Const, opI64Const, opF32Const, opF64Const      = 0x41, 0x42, 0x43, 0x44
@@ -36,10 +36,9 @@ const (
 // An instr is one instruction of a valid function.
 type instr struct {
 	op           byte
-	pops, pushes uint8    // operands taken and left, except by instructions of control
-	index        uint32   // a local, global, function, type or label; or a static offset
-	value        int64    // the bits of a constant, or a block's type
-	labels       []uint32 // of br_table, with the default last
+	pops, pushes uint8  // operands taken and left, except by instructions of control
+	index        uint32 // a local, global, function, type, label or br_table; or a static offset
+	value        int64  // the bits of a constant, or a block's type
 }
 
 func isLoad(op byte) bool  { return op >= opI32Load && op <= opLastLoad }

@@ -15,9 +15,10 @@ type rewriter struct {
 	grow, copy, fill    uint32
 
 	// Kept from one function to the next, to save allocations.
-	costs []int64
-	marks marker
-	body  buf
+	costs   []int64
+	planner planner
+	spare   []instr
+	body    buf
 }
 
 func newRewriter(s *source) *rewriter {
@@ -40,13 +41,13 @@ func (w *rewriter) rewrite() *Module {
 	pages := w.base / PageSize
 	w.sections[secMemory] = *new(buf).op(1, 1).u32(pages + uint32(len(w.memory)/PageSize)).u32(pages + w.maxPages + 1)
 
-	out := new(buf).op([]byte(header)...)
+	out := append(make(buf, 0, len(w.sections[secCode])+PageSize), header...)
 	for _, id := range sectionOrder {
 		if w.sections[id] != nil && !slices.Contains([]byte{secStart, secData, secDataCount}, id) {
 			out.op(id).sized(w.sections[id])
 		}
 	}
-	m.Wasm = *out
+	m.Wasm = out
 	return m
 }
 
@@ -62,9 +63,13 @@ func (w *rewriter) extend(id byte) *vector {
 
 func (w *rewriter) rewriteCode() {
 	types, functions, code := w.extend(secType), w.extend(secFunction), &vector{}
+	code.entries = make(buf, 0, 2*len(w.sections[secCode]))
 	v := &validator{source: w.source}
 	for i, body := range w.bodies {
-		code.add().sized(w.instrument(v.validate(body, w.functions[len(w.imports)+i])))
+		f := v.validate(body, w.functions[len(w.imports)+i])
+		w.replaceCode(f, straighten)
+		w.replaceCode(f, unroll)
+		code.add().sized(w.instrument(f))
 	}
 	define := func(s Signature, body *buf) {
 		functions.add().u32(types.n)
@@ -75,6 +80,11 @@ func (w *rewriter) rewriteCode() {
 	define(bulkSignature, w.bulkBody(opMemoryCopy))
 	define(bulkSignature, w.bulkBody(opMemoryFill))
 	w.sections[secType], w.sections[secFunction], w.sections[secCode] = types.bytes(), functions.bytes(), code.bytes()
+}
+
+// replaceCode runs a pass, which appends the new code of f to out.
+func (w *rewriter) replaceCode(f *function, pass func(out []instr, f *function) []instr) {
+	f.code, w.spare = pass(w.spare[:0], f), f.code
 }
 
 // rewriteExports adds the counters, and exports all that a host must set or restore.

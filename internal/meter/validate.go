@@ -4,11 +4,14 @@ import "bytes"
 
 // A function is a valid body, without the code that cannot be reached.
 type function struct {
-	params int
-	locals []byte // their types, the parameters first
-	code   []instr
-	height int // the most that its operand stack holds
+	params       int
+	locals       []byte // their types, the parameters first
+	code         []instr
+	branchTables [][]uint32 // the labels of each br_table, with the default last
+	height       int        // the most that its operand stack holds
 }
+
+func (f *function) labels(table *instr) []uint32 { return f.branchTables[table.index] }
 
 // A validator checks function bodies, by the algorithm in the specification's appendix.
 type validator struct {
@@ -156,17 +159,18 @@ func (v *validator) blockType() Signature {
 }
 
 func (v *validator) branchTable() {
-	v.in.labels = make([]uint32, v.r.count("labels", uint32(len(v.r.b)-v.r.pos))+1)
-	v.edges += len(v.in.labels)
+	labels := make([]uint32, v.r.count("labels", uint32(len(v.r.b)-v.r.pos))+1)
+	v.in.index, v.branchTables = uint32(len(v.branchTables)), append(v.branchTables, labels)
+	v.edges += len(labels)
 	v.pop(i32)
-	for i := range v.in.labels {
-		v.in.labels[i] = v.r.index("label", len(v.frames))
+	for i := range labels {
+		labels[i] = v.r.index("label", len(v.frames))
 		// Stricter than the specification, but only about code that cannot be reached.
-		if v.carried(v.in.labels[i]) != v.carried(v.in.labels[0]) {
+		if v.carried(labels[i]) != v.carried(labels[0]) {
 			refuse("type mismatch: the labels of a br_table differ")
 		}
 	}
-	v.popAll(v.carried(v.in.labels[0]))
+	v.popAll(v.carried(labels[0]))
 	v.finish()
 }
 
