@@ -1,0 +1,57 @@
+package build
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func project(t *testing.T, source string) string {
+	t.Helper()
+	folder := t.TempDir()
+	for name, text := range map[string]string{"go.mod": "module rules\ngo 1.26", "main.go": source} {
+		if err := os.WriteFile(filepath.Join(folder, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return folder
+}
+
+func TestTheSameSourcesGiveTheSameModule(t *testing.T) {
+	const source = "package main\nfunc main() {}"
+	first, err := Module(t.Context(), project(t, source))
+	if err != nil || !bytes.HasPrefix(first, []byte("\x00asm")) {
+		t.Fatalf("got %.8q, %v", first, err)
+	}
+	t.Setenv("GOARCH", "arm64")
+	t.Setenv("GOFLAGS", "-race")
+	if second, err := Module(t.Context(), project(t, source)); err != nil || !bytes.Equal(first, second) {
+		t.Errorf("another folder and environment gave another module, or %v", err)
+	}
+
+	file := filepath.Join(t.TempDir(), "rules.wasm")
+	if err := os.WriteFile(file, first, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if read, err := Module(t.Context(), file); err != nil || !bytes.Equal(read, first) {
+		t.Errorf("a .wasm file was not taken as it is, or %v", err)
+	}
+}
+
+func TestErrorsSayWhatToDo(t *testing.T) {
+	check := func(rules, want string) {
+		t.Helper()
+		if _, err := Module(t.Context(), rules); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	broken := project(t, "package main\nfunc main() { charge() }")
+	check(broken, "main.go:2:15: undefined: charge")
+	check(project(t, "package tariff"), "main package")
+	check(filepath.Join(broken, "main.go"), "is neither")
+	check(filepath.Join(broken, "missing"), "must be a Go package folder or a .wasm file")
+	t.Setenv("PATH", "")
+	check(broken, "needs Go on the PATH")
+}
