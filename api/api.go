@@ -17,6 +17,8 @@ const (
 	DefaultLife = time.Minute
 	// MaxMessageBytes bounds a gRPC message or an HTTP body that a replica accepts.
 	MaxMessageBytes = 1 << 20
+	// MaxMessageCommands bounds the commands in one message of a stream.
+	MaxMessageCommands = 8192
 	// WindowBytes is the flow-control window of both ends. A static window turns
 	// off bandwidth probing, which follows nearly every message with a ping.
 	WindowBytes = 1 << 20

@@ -363,8 +363,9 @@ func (x *Refusal) GetIndex() uint64 {
 }
 
 type Commands struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Commands []*Command             `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 8,192.
+	Commands []*Command `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Asks for a pulse at once, which tells a silent replica from a slow cluster.
 	WantPulse     bool `protobuf:"varint,2,opt,name=want_pulse,json=wantPulse,proto3" json:"want_pulse,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -772,7 +773,7 @@ type Method struct {
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Doc      string                 `protobuf:"bytes,2,opt,name=doc,proto3" json:"doc,omitempty"`
 	ReadOnly bool                   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	// The shapes of the arguments and the reply, as JSON with every field at zero.
+	// The types of the arguments and the reply, such as {account string, units []int64}.
 	Arguments     string `protobuf:"bytes,4,opt,name=arguments,proto3" json:"arguments,omitempty"`
 	Reply         string `protobuf:"bytes,5,opt,name=reply,proto3" json:"reply,omitempty"`
 	unknownFields protoimpl.UnknownFields

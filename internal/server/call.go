@@ -1,0 +1,216 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/schema"
+)
+
+const (
+	// answerWithin bounds the wait of a single call, if its client does not.
+	answerWithin    = 30 * time.Second
+	maxMethodBytes  = 255
+	commandOverhead = 32
+)
+
+var outcomes = [...]api.Outcome{
+	machine.OK:       api.Outcome_OUTCOME_OK,
+	machine.Declined: api.Outcome_OUTCOME_DECLINED,
+	machine.Failed:   api.Outcome_OUTCOME_FAILED,
+}
+
+// order submits a command and waits for its receipt.
+func (s *Server) order(ctx context.Context, command []byte) (*machine.Receipt, *api.Refusal) {
+	if s.stopping.Err() != nil {
+		return nil, stopping
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	var receipt machine.Receipt
+	done := make(chan error, 1)
+	s.backend.Submit(command, func(r machine.Receipt, err error) {
+		receipt = r
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return &receipt, refusalOf(&receipt, err)
+	case <-ctx.Done():
+		return nil, &api.Refusal{Code: api.CodeTimeout, Message: "the cluster did not answer in time", Retryable: true, Unknown: true}
+	}
+}
+
+// ping orders a command that does nothing. The catalog that it returns shows
+// everything that any replica had answered before.
+func (s *Server) ping(ctx context.Context) (*machine.Receipt, *machine.Catalog, *api.Refusal) {
+	receipt, refusal := s.order(ctx, (&machine.Command{Kind: machine.Ping}).Append(nil))
+	if refusal != nil {
+		return nil, nil, &api.Refusal{Code: refusal.Code, Message: refusal.Message, Retryable: true}
+	}
+	catalog := s.backend.Catalog()
+	if catalog == nil {
+		return nil, nil, &api.Refusal{Code: api.CodeJoining, Message: "the replica is replacing its state: use another", Retryable: true}
+	}
+	return receipt, catalog, nil
+}
+
+// call runs one method, from start to finish.
+func (s *Server) call(ctx context.Context, c *api.Command) (*api.Answer, *api.Refusal) {
+	command, refusal, doubtful := s.encode(c, s.backend.Catalog())
+	if doubtful {
+		command, refusal = s.encodeAfterPing(ctx, c)
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	receipt, refusal := s.order(ctx, command)
+	if refusal != nil {
+		return nil, refusal
+	}
+	answer := &api.Answer{Tag: c.Tag}
+	fillAnswer(answer, receipt)
+	if c.Json != "" {
+		refusal = s.replyAsJSON(ctx, answer, c.Method)
+	}
+	return answer, refusal
+}
+
+// encode turns a call into a command. It is doubtful if the catalog, which may
+// trail other replicas', is the only reason to refuse.
+func (s *Server) encode(c *api.Command, catalog *machine.Catalog) (command []byte, refusal *api.Refusal, doubtful bool) {
+	switch {
+	case c.Method == "" || len(c.Method) > maxMethodBytes:
+		return nil, refuse(api.CodeBadRequest, "a method's name takes 1 to %d bytes", maxMethodBytes), false
+	case c.Json != "" && len(c.Arguments) > 0:
+		return nil, refuse(api.CodeBadRequest, "give the arguments as wire bytes or as JSON, not as both"), false
+	case catalog == nil:
+		return nil, nil, true
+	}
+	call := machine.Command{Kind: machine.Call, Method: c.Method, Args: c.Arguments}
+	if c.Json != "" {
+		if call.Args, refusal = s.fromJSON(c, catalog); refusal != nil {
+			return nil, refusal, true
+		}
+	}
+	if limit := catalog.Limits.ArgsBytes; int64(len(call.Args)) > limit {
+		return nil, refuse(api.CodeTooLarge, "the arguments take %d bytes, and the limit is %d", len(call.Args), limit), false
+	}
+	if len(c.Id) > 0 || !readOnly(catalog.Active().Description, c.Method) {
+		if refusal = s.identify(&call, c.Id, c.Deadline); refusal != nil {
+			return nil, refusal, false
+		}
+	}
+	return call.Append(make([]byte, 0, commandOverhead+len(call.Method)+len(call.Args))), nil, false
+}
+
+func (s *Server) encodeAfterPing(ctx context.Context, c *api.Command) ([]byte, *api.Refusal) {
+	_, catalog, refusal := s.ping(ctx)
+	if refusal != nil {
+		return nil, refusal
+	}
+	command, refusal, _ := s.encode(c, catalog)
+	return command, refusal
+}
+
+// identify gives a write its id and deadline. It needs them even if its client
+// never resends, because a replica may pass it to the leader more than once.
+func (s *Server) identify(command *machine.Command, id []byte, deadline int64) *api.Refusal {
+	switch {
+	case len(id) == 0:
+		rand.Read(command.ID[:])
+	case len(id) != len(command.ID) || machine.ID(id) == machine.ID{}:
+		return refuse(api.CodeBadRequest, "an id is %d bytes, not all of them zero", len(command.ID))
+	default:
+		command.ID = machine.ID(id)
+	}
+	if command.Deadline = deadline; deadline == 0 {
+		command.Deadline = s.backend.Now().Add(api.DefaultLife).UnixNano()
+	}
+	return nil
+}
+
+// fromJSON encodes arguments by the active version's description. A resend may be
+// for a method or an argument that has since gone, so with an id it also tries
+// every version whose receipts may still be kept.
+func (s *Server) fromJSON(c *api.Command, catalog *machine.Catalog) ([]byte, *api.Refusal) {
+	var refusal *api.Refusal
+	for _, v := range slices.Backward(catalog.Versions) {
+		if method := methodOf(v.Description, c.Method); method != nil {
+			args, err := method.Args.FromJSON(nil, []byte(c.Json))
+			if err == nil {
+				return args, nil
+			}
+			if refusal == nil {
+				refusal = refuse(machine.BadArguments, "%s takes %v: %v", c.Method, method.Args, err)
+			}
+		}
+		if len(c.Id) == 0 || v.ActivatedAt < s.backend.Now().UnixNano()-catalog.Limits.LongLife {
+			break
+		}
+	}
+	if refusal == nil {
+		refusal = unknownMethod(catalog.Active(), c.Method)
+	}
+	return nil, refusal
+}
+
+func unknownMethod(v *machine.Version, name string) *api.Refusal {
+	var names []string
+	for _, method := range v.Description.Methods {
+		names = append(names, method.Name)
+	}
+	return refuse(machine.UnknownMethod, "version %d has no method %q; it has %s", v.Number, name, strings.Join(names, ", "))
+}
+
+func methodOf(d *schema.Description, name string) *schema.Method {
+	if i, ok := d.Method(name); ok {
+		return &d.Methods[i]
+	}
+	return nil
+}
+
+func readOnly(d *schema.Description, name string) bool {
+	method := methodOf(d, name)
+	return method != nil && method.ReadOnly
+}
+
+func fillAnswer(a *api.Answer, r *machine.Receipt) {
+	a.Index, a.Version, a.Time = r.Index, r.Version, r.Time
+	a.Outcome, a.Reason, a.Reply = outcomes[r.Outcome], text(r.Reason), r.Reply
+}
+
+// replyAsJSON decodes a reply by the description of the version that ran it,
+// which for a resend need not be the active one.
+func (s *Server) replyAsJSON(ctx context.Context, a *api.Answer, method string) *api.Refusal {
+	wire := a.Reply
+	if a.Reply, a.Json = nil, "{}"; a.Outcome == api.Outcome_OUTCOME_FAILED {
+		return nil
+	}
+	version, refusal := s.version(ctx, a.Version)
+	if refusal != nil {
+		return undescribed(a, refusal)
+	}
+	described := methodOf(version.Description, method)
+	if described == nil {
+		return undescribed(a, unknownMethod(version, method))
+	}
+	reply, err := described.Reply.ToJSON(nil, wire)
+	if err != nil {
+		return undescribed(a, err)
+	}
+	a.Json = text(string(reply))
+	return nil
+}
+
+// undescribed stands in for an answer whose reply this replica cannot explain.
+func undescribed(a *api.Answer, cause error) *api.Refusal {
+	refusal := refuse(api.CodeJoining, "the command ran at index %d, but its reply cannot be read here: %v", a.Index, cause)
+	refusal.Retryable, refusal.Unknown = true, true
+	return refusal
+}

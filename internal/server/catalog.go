@@ -1,0 +1,118 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+)
+
+// version finds a version by its number. What a number stands for never changes,
+// so only one that is not yet known here needs a ping.
+func (s *Server) version(ctx context.Context, number uint32) (*machine.Version, *api.Refusal) {
+	catalog := s.backend.Catalog()
+	if catalog == nil || number > catalog.Active().Number {
+		var refusal *api.Refusal
+		if _, catalog, refusal = s.ping(ctx); refusal != nil {
+			return nil, refusal
+		}
+	}
+	if number > catalog.Active().Number {
+		return nil, refuse(api.CodeUnknownVersion, "there is no version %d: the latest is %d", number, catalog.Active().Number)
+	}
+	return &catalog.Versions[number-1], nil
+}
+
+// versionAt finds the version that ruled an index, or the active one for index 0.
+func (s *Server) versionAt(ctx context.Context, index uint64) (*machine.Version, *api.Refusal) {
+	now, catalog, refusal := s.ping(ctx)
+	switch {
+	case refusal != nil:
+		return nil, refusal
+	case index == 0:
+		return catalog.Active(), nil
+	case index > now.Index:
+		return nil, refuse(api.CodeUnknownVersion, "index %d is still to come: the latest is %d", index, now.Index)
+	}
+	i := slices.IndexFunc(catalog.Versions, func(v machine.Version) bool { return v.Last == 0 || index <= v.Last })
+	return &catalog.Versions[i], nil
+}
+
+func (s *Server) describe(ctx context.Context, request *api.DescribeRequest) (*api.Description, *api.Refusal) {
+	var v *machine.Version
+	var refusal *api.Refusal
+	switch {
+	case request.Version == 0:
+		v, refusal = s.versionAt(ctx, request.Index)
+	case request.Index == 0:
+		v, refusal = s.version(ctx, request.Version)
+	default:
+		refusal = refuse(api.CodeBadRequest, "name a version or an index, not both")
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	d := v.Description
+	description := &api.Description{Version: v.Number, Name: text(d.Name), Label: text(d.Label), Layout: d.Layout, Encoded: d.Bytes()}
+	for _, m := range d.Methods {
+		description.Methods = append(description.Methods, &api.Method{
+			Name: m.Name, Doc: text(m.Doc), ReadOnly: m.ReadOnly, Arguments: m.Args.String(), Reply: m.Reply.String(),
+		})
+	}
+	return description, nil
+}
+
+func (s *Server) versions(ctx context.Context) (*api.VersionList, *api.Refusal) {
+	now, catalog, refusal := s.ping(ctx)
+	if refusal != nil {
+		return nil, refusal
+	}
+	list := &api.VersionList{Index: now.Index}
+	for i := range catalog.Versions {
+		list.Versions = append(list.Versions, versionOf(&catalog.Versions[i]))
+	}
+	return list, nil
+}
+
+func versionOf(v *machine.Version) *api.Version {
+	return &api.Version{
+		Number: v.Number, Name: text(v.Description.Name), Label: text(v.Description.Label), Layout: v.Description.Layout,
+		Module: v.Module.String(), Size: v.Size, FirstIndex: v.First, LastIndex: v.Last,
+		ActivatedAt: v.ActivatedAt, By: text(v.By), Repair: v.Repair, MigratedIndex: v.MigratedAt,
+	}
+}
+
+func (s *Server) stagedOf(staged *machine.Staged) *api.Staged {
+	if staged == nil {
+		return nil
+	}
+	reply := &api.Staged{Size: staged.Size, Received: staged.Received, Complete: staged.Complete}
+	for i, vote := range staged.Votes {
+		reply.Votes = append(reply.Votes, &api.Vote{
+			Replica: s.voterName(i + 1), Ready: vote.Ready, Refusal: text(vote.Refusal), Incapable: vote.Incapable,
+		})
+	}
+	return reply
+}
+
+func (s *Server) voterName(number int) string {
+	if s.credentials == nil || number > len(s.credentials.File.Replicas) {
+		return fmt.Sprint("voter ", number)
+	}
+	return s.credentials.File.Voter(number).Name
+}
+
+func migrationOf(m *machine.Migration) *api.Migration {
+	if m == nil {
+		return nil
+	}
+	reply := &api.Migration{
+		Version: m.Version, FromLayout: m.From, ToLayout: m.To, Total: m.Total, Left: m.Left, Stuck: m.Stuck, Swept: m.Swept,
+	}
+	for _, key := range m.StuckKeys {
+		reply.StuckKeys = append(reply.StuckKeys, []byte(key))
+	}
+	return reply
+}

@@ -1,0 +1,157 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/reflection"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+)
+
+const (
+	maxCallsPerConnection = 128 // gRPC calls at once; more wait in the client
+	maxHeaderBytes        = 16 << 10
+)
+
+func (s *Server) newGRPC() *grpc.Server {
+	server := grpc.NewServer(
+		grpc.Creds(greeted{insecure.NewCredentials()}),
+		grpc.StaticStreamWindowSize(api.WindowBytes),
+		grpc.StaticConnWindowSize(api.WindowBytes),
+		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
+		grpc.MaxConcurrentStreams(maxCallsPerConnection),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ConnectionTimeout(greetWithin),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+	)
+	api.RegisterRulebookServer(server, &service{Server: s})
+	healthpb.RegisterHealthServer(server, s.health)
+	reflection.Register(server)
+	return server
+}
+
+// greeted tells gRPC about a handshake that the port has already made.
+type greeted struct {
+	credentials.TransportCredentials
+}
+
+func (greeted) ServerHandshake(c net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return c, c.(*conn), nil
+}
+
+func (*conn) AuthType() string { return "rulebook" }
+
+func connOf(ctx context.Context) *conn {
+	p, _ := peer.FromContext(ctx)
+	return p.AuthInfo.(*conn)
+}
+
+// service implements rulebook.proto.
+type service struct {
+	api.UnimplementedRulebookServer
+	*Server
+}
+
+func (s *service) Call(ctx context.Context, command *api.Command) (*api.Answer, error) {
+	if refusal := mayCall(connOf(ctx).member); refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	answer, refusal := s.call(ctx, command)
+	return answer, grpcError(refusal)
+}
+
+func (s *service) Ping(ctx context.Context, _ *api.PingRequest) (*api.PingReply, error) {
+	receipt, _, refusal := s.ping(ctx)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	return &api.PingReply{Index: receipt.Index, Version: receipt.Version, Time: receipt.Time}, nil
+}
+
+func (s *service) Describe(ctx context.Context, request *api.DescribeRequest) (*api.Description, error) {
+	description, refusal := s.describe(ctx, request)
+	return description, grpcError(refusal)
+}
+
+func (s *service) Versions(ctx context.Context, _ *api.VersionsRequest) (*api.VersionList, error) {
+	list, refusal := s.versions(ctx)
+	return list, grpcError(refusal)
+}
+
+func (s *service) Status(context.Context, *api.StatusRequest) (*api.StatusReply, error) {
+	status, err := json.Marshal(s.backend.Status())
+	return &api.StatusReply{Json: string(status)}, err
+}
+
+func (s *service) Stage(ctx context.Context, chunk *api.Chunk) (*api.StageReply, error) {
+	if refusal := mayUpgrade(connOf(ctx).member); refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	module, refusal := parseModule(chunk.Module)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	if len(chunk.Data) > machine.ChunkSize {
+		return nil, grpcError(refuse(api.CodeTooLarge, "a chunk takes at most %d bytes", machine.ChunkSize))
+	}
+	command := machine.Command{Kind: machine.Stage, Module: module, Size: chunk.Size, Offset: chunk.Offset, Chunk: chunk.Data}
+	_, refusal = s.order(ctx, command.Append(nil))
+	return &api.StageReply{}, grpcError(refusal)
+}
+
+func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*api.ProgressReply, error) {
+	var module machine.Hash
+	if request.Module != "" {
+		var refusal *api.Refusal
+		if module, refusal = parseModule(request.Module); refusal != nil {
+			return nil, grpcError(refusal)
+		}
+	}
+	_, catalog, refusal := s.ping(ctx)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	return &api.ProgressReply{
+		Active:    versionOf(catalog.Active()),
+		Staged:    s.stagedOf(catalog.Find(module)),
+		Migration: migrationOf(catalog.Migration),
+	}, nil
+}
+
+func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activated, error) {
+	operator := connOf(ctx).member
+	if refusal := mayUpgrade(operator); refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	module, refusal := parseModule(a.Module)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	command := machine.Command{Kind: machine.Activate, Module: module, Replaces: a.Replaces, Repair: a.Repair, By: operator.Name}
+	if refusal := s.identify(&command, a.Id, a.Deadline); refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	receipt, refusal := s.order(ctx, command.Append(nil))
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	return &api.Activated{Index: receipt.Index, Version: receipt.Version + 1, Time: receipt.Time}, nil
+}
+
+func parseModule(hexadecimal string) (module machine.Hash, refusal *api.Refusal) {
+	if module.UnmarshalText([]byte(hexadecimal)) != nil {
+		refusal = refuse(api.CodeBadRequest, "name the module by its SHA-256, in 64 hexadecimal digits")
+	}
+	return module, refusal
+}

@@ -1,0 +1,184 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+)
+
+const (
+	keyLife       = 24 * time.Hour
+	requestWithin = 10 * time.Second
+)
+
+const frontPage = `This is a Rulebook replica.
+
+POST /v1/call/{method}  run a method; the body is its arguments, as JSON
+GET  /v1/describe       the methods; ?version=N or ?index=N for an earlier version's
+GET  /v1/versions       every version, and the indexes that it ruled
+GET  /v1/status         this replica's account of itself and its peers
+GET  /metrics           for Prometheus
+
+gRPC is on this port too, with reflection.
+`
+
+var outcomeNames = [...]string{
+	api.Outcome_OUTCOME_OK:       "ok",
+	api.Outcome_OUTCOME_DECLINED: "declined",
+	api.Outcome_OUTCOME_FAILED:   "failed",
+}
+
+type answerBody struct {
+	Index   uint64          `json:"index"`
+	Version uint32          `json:"version"`
+	Time    time.Time       `json:"time"`
+	Outcome string          `json:"outcome"`
+	Reason  string          `json:"reason,omitempty"`
+	Reply   json.RawMessage `json:"reply"`
+}
+
+type errorBody struct {
+	Code      string `json:"code"`
+	Message   string `json:"message"`
+	Retryable bool   `json:"retryable"`
+	Unknown   bool   `json:"unknown"`
+}
+
+type versionBody struct {
+	Version     uint32    `json:"version"`
+	Name        string    `json:"name"`
+	Label       string    `json:"label"`
+	Layout      uint32    `json:"layout"`
+	Module      string    `json:"module"`
+	Size        uint32    `json:"size"`
+	First       uint64    `json:"first_index"`
+	Last        uint64    `json:"last_index"`
+	ActivatedAt time.Time `json:"activated_at"`
+	By          string    `json:"by"`
+	Repair      bool      `json:"repair"`
+	Migrated    uint64    `json:"migrated_index"`
+}
+
+type connKey struct{}
+
+func (s *Server) newHTTP(metrics prometheus.Gatherer) *http.Server {
+	mux := http.NewServeMux()
+	mux.Handle("POST /v1/call/{method}", endpoint(s.postCall))
+	mux.Handle("GET /v1/describe", endpoint(s.getDescription))
+	mux.Handle("GET /v1/versions", endpoint(s.getVersions))
+	mux.Handle("GET /v1/status", endpoint(func(*http.Request) (any, *api.Refusal) { return s.backend.Status(), nil }))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, frontPage) })
+	mux.Handle("/", endpoint(func(r *http.Request) (any, *api.Refusal) {
+		return nil, refuse(api.CodeNotFound, "there is no %s %s: calls are POST /v1/call/{method}, and GET / lists the rest", r.Method, r.URL.Path)
+	}))
+
+	// A browser lends its certificate, and its place on loopback, to any page that it shows.
+	origins := http.NewCrossOriginProtection()
+	origins.SetDenyHandler(endpoint(func(*http.Request) (any, *api.Refusal) {
+		return nil, refuse(api.CodeForbidden, "a page from another site may not call methods")
+	}))
+	return &http.Server{
+		Handler:        origins.Handler(http.MaxBytesHandler(mux, api.MaxMessageBytes)),
+		ReadTimeout:    requestWithin,
+		WriteTimeout:   requestWithin + 2*answerWithin,
+		IdleTimeout:    2 * time.Minute,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+		ConnContext:    func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+	}
+}
+
+// endpoint answers with JSON, whether it succeeds or not.
+type endpoint func(*http.Request) (body any, refusal *api.Refusal)
+
+func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, refusal := e(r)
+	w.Header().Set("Content-Type", "application/json")
+	if refusal != nil {
+		body = errorBody{Code: refusal.Code, Message: refusal.Message, Retryable: refusal.Retryable, Unknown: refusal.Unknown}
+		status, _ := statusOf(refusal)
+		w.WriteHeader(status)
+	}
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	encoder.Encode(body) // It fails only if the client has gone.
+}
+
+func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
+	if refusal := mayCall(r.Context().Value(connKey{}).(*conn).member); refusal != nil {
+		return nil, refusal
+	}
+	arguments, err := io.ReadAll(r.Body)
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return nil, refuse(api.CodeTooLarge, "a body takes at most %d bytes", api.MaxMessageBytes)
+	} else if err != nil {
+		return nil, refuse(api.CodeBadRequest, "the body must arrive whole, within %v: %v", requestWithin, err)
+	}
+	command := &api.Command{Method: r.PathValue("method"), Json: cmp.Or(string(arguments), "{}")}
+	if key := r.Header.Get("Idempotency-Key"); key != "" {
+		sum := sha256.Sum256([]byte(key))
+		command.Id, command.Deadline = sum[:len(machine.ID{})], s.backend.Now().Add(keyLife).UnixNano()
+	}
+	a, refusal := s.call(r.Context(), command)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return answerBody{
+		Index: a.Index, Version: a.Version, Time: time.Unix(0, a.Time).UTC(),
+		Outcome: outcomeNames[a.Outcome], Reason: a.Reason, Reply: json.RawMessage(a.Json),
+	}, nil
+}
+
+func (s *Server) getDescription(r *http.Request) (any, *api.Refusal) {
+	query := r.URL.Query()
+	version, badVersion := strconv.ParseUint(cmp.Or(query.Get("version"), "0"), 10, 32)
+	index, badIndex := strconv.ParseUint(cmp.Or(query.Get("index"), "0"), 10, 64)
+	if badVersion != nil || badIndex != nil {
+		return nil, refuse(api.CodeBadRequest, "version and index are whole numbers")
+	}
+	description, refusal := s.describe(r.Context(), &api.DescribeRequest{Version: uint32(version), Index: index})
+	if refusal != nil {
+		return nil, refusal
+	}
+	description.Encoded = nil
+	body, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(description)
+	if err != nil {
+		return nil, refuse(api.CodeBadRequest, "the description is not valid text: %v", err)
+	}
+	return json.RawMessage(body), nil
+}
+
+func (s *Server) getVersions(r *http.Request) (any, *api.Refusal) {
+	list, refusal := s.versions(r.Context())
+	if refusal != nil {
+		return nil, refusal
+	}
+	body := struct {
+		Index    uint64        `json:"index"`
+		Versions []versionBody `json:"versions"`
+	}{Index: list.Index}
+	for _, v := range list.Versions {
+		body.Versions = append(body.Versions, versionBody{
+			Version: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
+			First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: time.Unix(0, v.ActivatedAt).UTC(),
+			By: v.By, Repair: v.Repair, Migrated: v.MigratedIndex,
+		})
+	}
+	return body, nil
+}

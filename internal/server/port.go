@@ -1,0 +1,185 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/cluster"
+)
+
+const (
+	maxConnections = 16384
+	greetWithin    = 10 * time.Second
+	// http2Start begins an HTTP/2 connection, and no HTTP/1 request.
+	http2Start = "PRI"
+)
+
+// developer is everyone who reaches a server that has no credentials.
+var developer = cluster.Member{Name: "dev", Role: cluster.Operator}
+
+// port shares one listener between two servers. HTTP/2 goes to gRPC's own
+// transport, and HTTP/1 to net/http. Under TLS the server picks HTTP/1.1
+// whenever it is offered: curl and browsers offer both, and gRPC only HTTP/2.
+type port struct {
+	server     *Server
+	listener   net.Listener
+	tls        *tls.Config
+	grpc, http *side
+	open       atomic.Int64
+}
+
+func newPort(s *Server, listener net.Listener) *port {
+	p := &port{server: s, listener: listener, grpc: newSide(listener.Addr()), http: newSide(listener.Addr())}
+	if s.credentials != nil {
+		p.tls = s.credentials.ServerTLS()
+		p.tls.NextProtos = []string{"http/1.1", "h2"}
+	}
+	return p
+}
+
+func (p *port) close() {
+	p.grpc.Close()
+	p.http.Close()
+}
+
+func (p *port) accept() error {
+	for {
+		raw, err := p.listener.Accept()
+		switch {
+		case err == nil && p.open.Load() < maxConnections:
+			p.open.Add(1)
+			go p.admit(&conn{Conn: raw, raw: raw, closed: sync.OnceFunc(func() { p.open.Add(-1) })})
+		case err == nil:
+			raw.Close()
+		case p.server.stopping.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			p.server.log.Warn("cannot accept a client's connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+func (p *port) admit(c *conn) {
+	c.raw.SetDeadline(time.Now().Add(greetWithin))
+	keep := context.AfterFunc(p.server.stopping, func() { c.raw.Close() })
+	err := p.greet(c)
+	if keep(); err != nil {
+		p.server.log.Debug("turned a connection away", "from", c.RemoteAddr(), "error", err)
+		c.Close()
+		return
+	}
+	c.raw.SetDeadline(time.Time{})
+	to := p.http
+	if string(c.peeked) == http2Start {
+		to = p.grpc
+	}
+	select {
+	case to.conns <- c:
+	case <-to.closed:
+		c.Close()
+	}
+}
+
+// greet learns who is at the other end, and reads enough to tell what they speak.
+func (p *port) greet(c *conn) (err error) {
+	c.member = developer
+	if p.tls != nil {
+		secure := tls.Server(c.raw, p.tls)
+		if err := secure.Handshake(); err != nil {
+			if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+				explainTLS(plain.Conn)
+			}
+			return err
+		}
+		c.Conn = secure
+		if c.member, err = p.server.credentials.MemberOf(secure.ConnectionState()); err != nil {
+			return err
+		}
+	}
+	c.peeked = make([]byte, len(http2Start))
+	_, err = io.ReadFull(c.Conn, c.peeked)
+	return err
+}
+
+// explainTLS answers someone who spoke in the clear, most likely with curl.
+func explainTLS(c net.Conn) {
+	body, _ := json.Marshal(errorBody{
+		Code:    api.CodeForbidden,
+		Message: "this replica needs TLS: use https, with ca.pem, cert.pem and key.pem from a credentials folder",
+	})
+	fmt.Fprintf(c, "HTTP/1.0 400 Bad Request\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s\n", len(body)+1, body)
+	// Closing with the request unread would reset the connection, and lose the answer.
+	io.CopyN(io.Discard, c, api.MaxMessageBytes)
+}
+
+// conn is a connection whose other end is known.
+type conn struct {
+	net.Conn
+	raw     net.Conn // beneath any TLS; closing it never waits
+	member  cluster.Member
+	peeked  []byte
+	streams atomic.Int32
+	closed  func()
+}
+
+func (c *conn) Read(b []byte) (int, error) {
+	if len(c.peeked) == 0 {
+		return c.Conn.Read(b)
+	}
+	n := copy(b, c.peeked)
+	c.peeked = c.peeked[n:]
+	return n, nil
+}
+
+func (c *conn) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+// CloseWrite lets net/http finish an answer to a request that it has not read to the end.
+func (c *conn) CloseWrite() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return nil
+}
+
+// side is the listener that one of the two servers sees.
+type side struct {
+	address net.Addr
+	conns   chan *conn
+	closed  chan struct{}
+	once    sync.Once
+}
+
+func newSide(address net.Addr) *side {
+	return &side{address: address, conns: make(chan *conn), closed: make(chan struct{})}
+}
+
+func (s *side) Accept() (net.Conn, error) {
+	select {
+	case c := <-s.conns:
+		return c, nil
+	case <-s.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (s *side) Close() error {
+	s.once.Do(func() { close(s.closed) })
+	return nil
+}
+
+func (s *side) Addr() net.Addr { return s.address }

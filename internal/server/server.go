@@ -1,0 +1,142 @@
+// Package server is a replica's front door: gRPC, and HTTP with JSON, on one port.
+//
+// It decides nothing about state. It checks who is asking, turns a request into
+// a command, and turns the receipt into an answer. Only here are commands built
+// from what clients send, field by field, so no client can forge a replica's own.
+//
+// The replica's loop never waits for a client: a receipt goes into a bounded
+// outbox or a buffered channel, and the client's own goroutine does the rest.
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
+)
+
+const (
+	healthEvery = 250 * time.Millisecond
+	stopWithin  = 2 * time.Second
+)
+
+// Backend is a running replica.
+type Backend interface {
+	// Submit takes an encoded machine.Command, and never blocks. It calls done
+	// once, on the replica's loop. Any error is a *replica.Unserved.
+	Submit(command []byte, done func(machine.Receipt, error))
+	// Now returns the cluster's time.
+	Now() time.Time
+	// Catalog is at least as new as any receipt given out, or nil while there is none.
+	Catalog() *machine.Catalog
+	Status() replica.Status
+}
+
+// Config is what a Server needs. Only Backend is required.
+type Config struct {
+	Backend Backend
+	// Without Credentials the server listens only on loopback, and everyone is an operator.
+	Credentials *cluster.Credentials
+	Log         *slog.Logger
+	// Metrics is served at /metrics. The default is Prometheus's own registry.
+	Metrics prometheus.Gatherer
+}
+
+// Server serves one replica's clients.
+type Server struct {
+	backend     Backend
+	credentials *cluster.Credentials
+	log         *slog.Logger
+
+	grpc   *grpc.Server
+	http   *http.Server
+	health *health.Server
+
+	stopping context.Context // ends when Stop begins
+	stop     context.CancelFunc
+	unread   atomic.Int64 // bytes of replies in all streams' outboxes
+}
+
+// New returns a server that is not yet listening.
+func New(config Config) *Server {
+	s := &Server{
+		backend:     config.Backend,
+		credentials: config.Credentials,
+		log:         cmp.Or(config.Log, slog.Default()),
+		health:      health.NewServer(),
+	}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.grpc = s.newGRPC()
+	s.http = s.newHTTP(cmp.Or(config.Metrics, prometheus.DefaultGatherer))
+	return s
+}
+
+// Serve answers on the listener, which it then owns. After Stop it returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	if address, ok := listener.Addr().(*net.TCPAddr); s.credentials == nil && ok && !address.IP.IsLoopback() {
+		return fmt.Errorf("serving on %v needs credentials: make them with `rulebook init`, or listen on loopback", address)
+	}
+	defer context.AfterFunc(s.stopping, func() { listener.Close() })()
+
+	p := newPort(s, listener)
+	defer p.close()
+	s.reportHealth()
+	go s.watchHealth()
+	// Both end only when their side of the port is closed.
+	go s.grpc.Serve(p.grpc)
+	go s.http.Serve(p.http)
+	return p.accept()
+}
+
+// Stop refuses new commands, gives those under way a moment to be answered, and
+// closes every connection. Call it before stopping the backend.
+func (s *Server) Stop() {
+	s.stop()
+	s.health.Shutdown()
+	ctx, cancel := context.WithTimeout(context.Background(), stopWithin)
+	defer cancel()
+	defer context.AfterFunc(ctx, s.grpc.Stop)()
+
+	var both sync.WaitGroup
+	both.Go(s.grpc.GracefulStop)
+	if s.http.Shutdown(ctx) != nil {
+		s.http.Close()
+	}
+	both.Wait()
+}
+
+func (s *Server) watchHealth() {
+	for tick := time.Tick(healthEvery); ; {
+		select {
+		case <-tick:
+			s.reportHealth()
+		case <-s.stopping.Done():
+			return
+		}
+	}
+}
+
+func (s *Server) reportHealth() {
+	state := healthpb.HealthCheckResponse_NOT_SERVING
+	if s.backend.Status().State == replica.Serving {
+		state = healthpb.HealthCheckResponse_SERVING
+	}
+	s.health.SetServingStatus("", state)
+	s.health.SetServingStatus(api.Rulebook_ServiceDesc.ServiceName, state)
+}
