@@ -158,4 +158,9 @@ func (t *Tally) release(index, decided uint64) {
 		return
 	}
 	t.own, t.decided = t.own[index-t.own[0].Index:], decided
+	for i := range t.voters {
+		if v := &t.voters[i]; v.disputed <= index {
+			v.disputed = 0 // settled in our favour
+		}
+	}
 }

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/storage"
+	"example.com/rulebook/internal/transport"
+)
+
+const snapshotStream = "snapshot"
+
+// disk is the real replica.Disk: storage, and the mesh to fetch snapshots over.
+type disk struct {
+	*storage.Disk
+	ctx  context.Context
+	dir  string
+	mesh *transport.Mesh
+	log  *slog.Logger
+}
+
+func openDisk(ctx context.Context, fs vfs.FS, cfg Config) (*disk, error) {
+	id := storage.Identity{Cluster: cfg.File.ID, Replica: cfg.File.Voter(cfg.Self).Name}
+	d, err := storage.Open(fs, cfg.Data, id, cfg.Log)
+	if err != nil {
+		return nil, err
+	}
+	return &disk{Disk: d, ctx: ctx, dir: cfg.Data, log: cfg.Log}, nil
+}
+
+// Entries sets a damaged log aside, so that the next start repairs it from peers.
+func (d *disk) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := d.Disk.Entries(lo, hi, maxBytes)
+	if errors.Is(err, storage.ErrDamaged) {
+		err = errors.Join(err, d.SetAside())
+	}
+	return entries, err
+}
+
+func (d *disk) latest() storage.Snapshot {
+	s, _ := d.LatestSnapshot()
+	return s
+}
+
+func (d *disk) Snapshot() consensus.SnapshotMeta     { return d.latest().Meta }
+func (d *disk) ReadSnapshot() (io.ReadCloser, error) { return d.Disk.ReadSnapshot(d.latest()) }
+func (d *disk) DiscardSnapshot() error               { return d.Disk.DiscardSnapshot(d.latest()) }
+
+func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) error {
+	_, err := d.Disk.WriteSnapshot(d.ctx, meta, state)
+	return err
+}
+
+func (d *disk) FetchSnapshot(from int) error {
+	dialling, cancel := context.WithTimeout(d.ctx, 2*time.Second)
+	defer cancel()
+	conn, err := d.mesh.Dial(dialling, from, snapshotStream)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, err = d.Disk.FetchSnapshot(d.ctx, conn)
+	return err
+}
+
+// serve is the other end of a peer's FetchSnapshot.
+func (d *disk) serve(from int, purpose string, conn net.Conn) {
+	defer conn.Close()
+	if purpose != snapshotStream {
+		return
+	}
+	if err := d.ServeSnapshot(conn); err != nil {
+		d.log.Warn("sending a snapshot failed", "to", from, "error", err)
+	}
+}
+
+func (d *disk) SaveEvidence(e replica.Evidence) (string, error) {
+	text, err := json.MarshalIndent(e, "", "  ")
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(d.dir, fmt.Sprintf("fork-%d-%s.json", e.AgreedThrough, e.Time.Format("20060102T150405.000")))
+	return path, os.WriteFile(path, append(text, '\n'), 0o600)
+}

@@ -1,0 +1,90 @@
+//go:build faults
+
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/storage/faultfs"
+)
+
+// hooks make the fault build misbehave. Its unsynced writes die with the
+// process. The rest is switched by files in the folder $RULEBOOK_FAULTS:
+//
+//	slow_disk    while it exists, every sync takes 100 ms longer
+//	fail_sync    while it exists, every sync fails
+//	full_disk    while it exists, every write fails
+//	old_host     if it exists at start, only modules that ran here before can run
+//	diverge      miscomputes one write, and is removed
+//	flip_bit     damages one record in memory, and is removed
+type hooks struct {
+	folder string
+	disk   *faultfs.FS
+}
+
+func newHooks() hooks { return hooks{os.Getenv("RULEBOOK_FAULTS"), faultfs.New(vfs.Default)} }
+
+func (h hooks) fs() vfs.FS { return h.disk }
+
+func (h hooks) programs(real replica.Programs) replica.Programs {
+	if h.folder == "" {
+		return real
+	}
+	return agedPrograms{real, h, h.on("old_host")}
+}
+
+func (h hooks) on(name string) bool {
+	_, err := os.Stat(filepath.Join(h.folder, name))
+	return err == nil
+}
+
+func (h hooks) once(name string) bool { return os.Remove(filepath.Join(h.folder, name)) == nil }
+
+func (h hooks) watch(ctx context.Context, n *Node) {
+	for h.folder != "" && ctx.Err() == nil {
+		var delay time.Duration
+		if h.on("slow_disk") {
+			delay = 100 * time.Millisecond
+		}
+		h.disk.SlowSyncs(delay)
+		h.disk.FailSyncs(h.on("fail_sync"))
+		h.disk.Full(h.on("full_disk"))
+		if h.once("diverge") {
+			n.replica.Tamper((*machine.Machine).Miscompute)
+		}
+		if h.once("flip_bit") {
+			n.replica.Tamper(func(m *machine.Machine) { m.FlipBit("") })
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// agedPrograms notes each module that runs here, so that a later start can
+// play a host from before all others.
+type agedPrograms struct {
+	replica.Programs
+	hooks hooks
+	old   bool
+}
+
+func (p agedPrograms) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error) {
+	name := "ran-" + h.String()
+	if !p.hooks.on(name) {
+		if p.old {
+			return nil, &sandbox.LevelError{Needs: sandbox.HostLevel + 1, Has: sandbox.HostLevel}
+		}
+		if err := os.WriteFile(filepath.Join(p.hooks.folder, name), nil, 0o600); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return p.Programs.Load(h, wasm)
+}

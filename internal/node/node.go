@@ -1,0 +1,258 @@
+// Package node runs a replica for real: it is the replica's world of
+// goroutines, clocks, sockets and disks. It makes no decisions, so all that
+// could go wrong between replicas is within the simulator's reach.
+package node
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/transport"
+)
+
+// Config says which replica to run, and where.
+type Config struct {
+	File        cluster.File
+	Self        int
+	Credentials *cluster.Credentials // nil only in development, on loopback
+	Data        string               // the disk's folder
+	Peers       net.Listener         // the node closes it
+	Log         *slog.Logger
+}
+
+// Node is a running replica. Its methods are safe from any goroutine.
+type Node struct {
+	replica  *replica.Replica
+	world    *world
+	disk     *disk
+	programs *programs
+	metrics  *metrics
+	log      *slog.Logger
+
+	packets chan replica.Packet
+	events  *queue[func()]
+	calls   *queue[call]
+
+	cancel  context.CancelFunc
+	closing <-chan struct{}
+	stopped chan struct{} // the loop has ended
+	close   sync.Once
+}
+
+// call is a command on its way to the loop.
+type call struct {
+	command []byte
+	done    func(machine.Receipt, error)
+}
+
+// mostCalls bounds the commands that wait for the loop to notice them.
+const mostCalls = 1 << 17
+
+// Start opens the disk and joins the cluster. The state loads in the background.
+func Start(cfg Config) (*Node, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	hooks := newHooks()
+	d, err := openDisk(ctx, hooks.fs(), cfg)
+	if err != nil {
+		cancel()
+		cfg.Peers.Close()
+		return nil, err
+	}
+	wake := make(chan struct{}, 1)
+	n := &Node{
+		disk: d, programs: newPrograms(), log: cfg.Log,
+		packets: make(chan replica.Packet, 256), events: newQueue[func()](wake), calls: newQueue[call](wake),
+		cancel: cancel, closing: ctx.Done(), stopped: make(chan struct{}),
+	}
+	n.world, n.metrics = newWorld(n.events), newMetrics(n)
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	n.replica = replica.New(replica.Config{
+		File: cfg.File, Self: cfg.Self, World: n.world, Disk: d, Programs: hooks.programs(n.programs),
+		Machine: machine.Options{OnFailure: newFailureLog(cfg.Log).note},
+		Sizes:   replica.DefaultSizes(), Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
+	})
+	n.world.mesh = transport.Start(transport.Config{
+		File: cfg.File, Self: cfg.Self, Credentials: cfg.Credentials, Listener: cfg.Peers, Log: cfg.Log,
+		OnMessage: func(from int, frame []byte) { n.receive(from, cfg.Self, frame) },
+		OnDown:    func(peer int) { n.events.put(func() { n.replica.Lost(peer) }) },
+		OnStream:  d.serve,
+	})
+	d.mesh = n.world.mesh
+	go n.loop(wake)
+	go hooks.watch(ctx, n)
+	return n, nil
+}
+
+func (n *Node) receive(from, to int, frame []byte) {
+	p, err := replica.ParsePacket(from, to, frame)
+	if err != nil {
+		n.log.Warn("dropped a packet", "from", from, "error", err)
+		return
+	}
+	select {
+	case n.packets <- p:
+	case <-n.closing:
+	}
+}
+
+// loop is the only goroutine that calls the replica. It takes in all that is
+// waiting before each Flush, so the busier it is, the larger its batches.
+func (n *Node) loop(wake <-chan struct{}) {
+	defer close(n.stopped)
+	ticker, alarm := time.NewTicker(consensus.TickInterval), time.NewTimer(0)
+	defer ticker.Stop()
+	defer alarm.Stop()
+	var events []func()
+	var calls []call
+	for {
+		tick := false
+		select {
+		case p := <-n.packets:
+			n.replica.Receive(p)
+		case <-ticker.C:
+			tick = true
+		case <-wake:
+		case <-alarm.C:
+		case <-n.closing:
+			return
+		}
+		for range len(n.packets) {
+			n.replica.Receive(<-n.packets)
+		}
+		events = n.events.take(events)
+		for _, event := range events {
+			event()
+		}
+		calls = n.calls.take(calls)
+		for _, c := range calls {
+			n.replica.Submit(c.command, c.done)
+		}
+		if tick {
+			n.replica.Tick()
+		}
+		if wait := n.replica.Flush(); wait > 0 {
+			alarm.Reset(wait)
+		}
+	}
+}
+
+var errClosed = errors.New("the replica has stopped")
+
+// ask runs f on the loop, and waits for it.
+func (n *Node) ask(f func()) error {
+	done := make(chan struct{})
+	n.events.put(func() { f(); close(done) })
+	select {
+	case <-done:
+		return nil
+	case <-n.stopped:
+		return errClosed
+	}
+}
+
+// Submit takes an encoded command, and never blocks. done runs once, and must
+// be quick. Its error is a *replica.Unserved.
+func (n *Node) Submit(command []byte, done func(machine.Receipt, error)) {
+	switch err := n.calls.offer(call{command, done}, mostCalls); {
+	case errors.Is(err, errFull):
+		done(machine.Receipt{}, &replica.Unserved{Code: "overloaded", Message: "the replica has too many commands waiting; try again shortly"})
+	case err != nil:
+		done(machine.Receipt{}, errStopping)
+	}
+}
+
+var errStopping = &replica.Unserved{Code: "stopping", Message: "the replica is stopping; try another"}
+
+// Now returns the cluster's time.
+func (n *Node) Now() time.Time { return n.replica.Now() }
+
+// Catalog returns the catalog as of the last released command, or nil.
+func (n *Node) Catalog() *machine.Catalog { return n.replica.Catalog() }
+
+// Status describes the replica and its peers.
+func (n *Node) Status() (s replica.Status) {
+	if err := n.ask(func() { s = n.replica.Status() }); err != nil {
+		s = replica.Status{Role: replica.Follower, State: replica.Halted, Reason: err.Error()}
+	}
+	s.PID = os.Getpid()
+	return s
+}
+
+// Vouch takes an operator's word that this disk is not an old copy.
+func (n *Node) Vouch() (err error) {
+	closed := n.ask(func() { err = n.replica.Vouch() })
+	return errors.Join(closed, err)
+}
+
+// Resolve makes this replica's results the cluster's, where no majority agrees.
+func (n *Node) Resolve() (err error) {
+	closed := n.ask(func() { err = n.replica.Resolve() })
+	return errors.Join(closed, err)
+}
+
+// Backup returns a snapshot's file that holds every command answered so far.
+func (n *Node) Backup(ctx context.Context) (io.ReadCloser, error) {
+	written := make(chan error, 1)
+	n.Submit((&machine.Command{Kind: machine.Ping}).Append(nil), func(ping machine.Receipt, err error) {
+		if err != nil {
+			written <- err
+			return
+		}
+		n.replica.Snapshot(ping.Index, func(err error) { written <- err })
+	})
+	select {
+	case err := <-written:
+		if err != nil {
+			return nil, err
+		}
+		_, file, err := n.disk.OpenSnapshotFile()
+		return file, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-n.stopped:
+		return nil, errClosed
+	}
+}
+
+// Leave refuses new commands, answers those under way, and hands over the lead.
+// It gives up after a second or two.
+func (n *Node) Leave() {
+	for range 200 {
+		left := false
+		if n.ask(func() { left = n.replica.Leave() }) != nil || left {
+			return
+		}
+		time.Sleep(consensus.TickInterval)
+	}
+}
+
+// Close stops the replica. Commands still waiting are reported as unknown.
+func (n *Node) Close() {
+	n.close.Do(func() {
+		n.cancel()
+		<-n.stopped
+		n.world.mesh.Close()
+		n.world.stop()
+		for _, c := range n.calls.close() {
+			c.done(machine.Receipt{}, errStopping)
+		}
+		n.replica.Close()
+		n.programs.Keep(nil)
+		if err := n.disk.Close(); err != nil {
+			n.log.Error("closing the disk", "error", err)
+		}
+	})
+}

@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"example.com/rulebook/internal/attest"
+)
+
+// A batch is one entry of the log:
+//
+//	batch  = format, time, seal index, seal hash, parcel...
+//	parcel = boot, number, size, (size, command)...
+//
+// A parcel holds the commands that one replica sent to the leader together.
+// Its boot and number tell that replica which receipts its clients wait for.
+type batch struct {
+	time     int64
+	seal     seal
+	commands [][]byte
+	parcels  []span
+}
+
+// seal is the last batch that the leader had released, and the hash there. It
+// lets a replica that replays the log check itself as it goes.
+type seal struct {
+	index uint64
+	hash  attest.Hash
+}
+
+// span locates a parcel's commands in a batch.
+type span struct {
+	boot, number uint64
+	first, end   int
+}
+
+const batchFormat = 1
+
+var errBadBatch = errors.New("a batch is in a format that this binary does not know")
+
+func appendBatchHeader(dst []byte, time int64, s seal) []byte {
+	dst = binary.LittleEndian.AppendUint64(append(dst, batchFormat), uint64(time))
+	return append(binary.AppendUvarint(dst, s.index), s.hash[:]...)
+}
+
+func encodeParcel(boot, number uint64, commands []byte) []byte {
+	b := binary.LittleEndian.AppendUint64(make([]byte, 0, 24+len(commands)), boot)
+	return appendSized(binary.AppendUvarint(b, number), commands)
+}
+
+// validParcel reports whether b is one whole parcel.
+func validParcel(b []byte) bool {
+	r := reader{rest: b}
+	r.fixed()
+	r.number()
+	commands := reader{rest: r.sized()}
+	for len(commands.rest) > 0 {
+		commands.sized()
+	}
+	return !r.failed && !commands.failed && len(r.rest) == 0
+}
+
+// parse reads a batch, reusing b's memory. The commands share memory with data.
+func (b *batch) parse(data []byte) error {
+	*b = batch{commands: b.commands[:0], parcels: b.parcels[:0]}
+	if len(data) == 0 {
+		return nil
+	}
+	r := reader{rest: data}
+	if r.byte() != batchFormat {
+		return errBadBatch
+	}
+	b.time, b.seal.index = int64(r.fixed()), r.number()
+	copy(b.seal.hash[:], r.take(16))
+	for len(r.rest) > 0 {
+		s := span{boot: r.fixed(), number: r.number(), first: len(b.commands)}
+		commands := reader{rest: r.sized()}
+		for len(commands.rest) > 0 {
+			b.commands = append(b.commands, commands.sized())
+		}
+		s.end = len(b.commands)
+		b.parcels, r.failed = append(b.parcels, s), r.failed || commands.failed
+	}
+	if r.failed {
+		return errBadBatch
+	}
+	return nil
+}

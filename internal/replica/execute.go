@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/rulebook/internal/attest"
+	"example.com/rulebook/internal/machine"
+)
+
+// jobBytes keeps one turn of the machine lane to a few milliseconds.
+const jobBytes = 64 << 10
+
+// execution is the loop's view of the state machine.
+type execution struct {
+	executor *executor
+	working  bool // the machine lane has a job
+	// era counts abandoned states, so that a job begun on one is not taken for
+	// progress on the next.
+	era int
+
+	// These are nil while there is no state.
+	stops []stop // the released batch, then each one executed since
+	tally *attest.Tally
+
+	attested attest.Attestation
+	busy     time.Duration // spent executing, in all
+}
+
+func (r *Replica) released() *stop { return &r.stops[0] }
+func (r *Replica) head() *stop     { return &r.stops[len(r.stops)-1] }
+
+// execute gives the machine lane the next stretch of the log.
+func (r *Replica) execute() {
+	if r.working || r.tally == nil {
+		return
+	}
+	rewound := r.rewind()
+	head := r.head()
+	if head.Index < r.raft.Base() {
+		r.Log.Info("skipping ahead to a snapshot", "from", head.command)
+		r.abandonState()
+		return
+	}
+	j := job{settle: r.released().command, rewind: head.command, keep: r.modulesInUse(), view: r.viewDue}
+	// A state from a snapshot can be ahead of the log, and must wait for it.
+	if last := r.raft.Commit(); head.Index < last && r.raft.Holds(head.Position) {
+		j.batches = r.raft.Batches(head.Index+1, last+1, jobBytes)
+	}
+	if len(j.batches) == 0 && !rewound && !j.view && j.keep == nil {
+		return
+	}
+	r.work(func() yield { return r.executor.run(j, r.Programs) }, r.onExecuted)
+}
+
+// work runs f on the machine lane, and passes on its yield if the state that
+// it belongs to is still wanted.
+func (r *Replica) work(f func() yield, then func(yield)) {
+	era := r.era
+	r.working = true
+	r.World.Do(MachineLane, func() func() {
+		y := f()
+		return func() {
+			r.working = false
+			if era == r.era {
+				then(y)
+			} else if y.view != nil {
+				y.view.Close()
+			}
+		}
+	})
+}
+
+// rewind forgets the executed batches that a new leader has replaced.
+func (r *Replica) rewind() bool {
+	keep := len(r.stops)
+	for ; keep > 1 && !r.raft.Holds(r.stops[keep-1].Position); keep-- {
+		for _, p := range r.stops[keep-1].parcels {
+			p.receipts = nil
+			r.resend(p)
+		}
+	}
+	if keep == len(r.stops) {
+		return false
+	}
+	r.stops = r.stops[:keep]
+	r.tally.Rewind(r.head().Index)
+	if r.view != nil && r.view.Index > r.head().Index {
+		r.dropView()
+	}
+	return true
+}
+
+func (r *Replica) onExecuted(y yield) {
+	if y.view != nil {
+		r.holdView(y.view, r.head())
+	}
+	if y.halt != nil {
+		r.stop(haltReason(y.halt))
+		return
+	}
+	r.busy += y.took
+	for _, s := range y.stops {
+		for _, got := range s.receipts {
+			if p := r.findParcel(got.parcel); p != nil {
+				p.receipts, s.parcels = got.list, append(s.parcels, p)
+			}
+		}
+		r.stops = append(r.stops, s)
+		r.tally.Executed(s.Attestation)
+		if !r.tally.Confirm(s.seal.index, s.seal.hash, s.Term) {
+			r.contradicted(s.seal.index)
+			return
+		}
+	}
+	r.compile(y.staged)
+}
+
+func haltReason(err error) string {
+	if halt, ok := errors.AsType[*machine.Halt](err); ok {
+		return fmt.Sprintf("it cannot run the command at index %d: %v. Nothing from that index on was applied here. "+
+			"Mend this host or install a newer rulebook, and start it again", halt.Index, halt.Cause)
+	}
+	return fmt.Sprintf("it cannot load its state: %v. Mend this host or install a newer rulebook, and start it again", err)
+}
+
+// attest tells every voter our hash at the last batch that we may vouch for.
+func (r *Replica) attest() {
+	if r.tally == nil {
+		return
+	}
+	p, ok := r.raft.Attestable(r.head().Index)
+	if !ok {
+		return
+	}
+	// The state may have been released past what is saved here. The others do
+	// not need our word for that, and will get it for a later batch.
+	a, ok := r.tally.Own(p.Index)
+	if !ok || a.Position != p || a == r.attested {
+		return
+	}
+	r.attested = a
+	for voter := 1; voter <= r.voters(); voter++ {
+		if voter != r.Self {
+			r.send(voter, Packet{Attestation: a})
+		}
+	}
+	r.tally.Hear(r.Self, a)
+}
+
+// release answers the commands that a majority has attested.
+func (r *Replica) release() {
+	if r.tally == nil {
+		return
+	}
+	last, _ := r.tally.Released()
+	for r.released().Index < last.Index {
+		r.stops[0], r.stops = stop{}, r.stops[1:]
+		s := r.released()
+		r.publish(s)
+		r.noteLogged(s)
+		for _, p := range s.parcels {
+			r.answer(p)
+		}
+	}
+}
+
+// publish makes a released state the one that this replica speaks of.
+func (r *Replica) publish(s *stop) {
+	if s.command < r.shown.command {
+		return // it is rebuilding what it had shown before
+	}
+	r.shown = *s
+	r.catalog.Store(s.catalog)
+	r.clock.floor.Store(s.time)
+	if n := len(r.checkpoints); n == 0 || r.checkpoints[n-1] != s.checkpoint {
+		r.checkpoints = append(r.checkpoints[max(0, n-mostCheckpoints):], s.checkpoint)
+	}
+}
+
+// abandonState gives up the state, and all who wait for it.
+func (r *Replica) abandonState() {
+	r.era++
+	r.stops, r.tally, r.attested = nil, nil, attest.Attestation{}
+	r.dropView()
+	r.grantWishes(errors.New("the replica had to give up its state; try another"))
+	r.checkHealth()
+}

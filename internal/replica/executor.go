@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"io"
+	"time"
+
+	"example.com/rulebook/internal/attest"
+	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/machine"
+)
+
+// executor owns the state machine. Only the machine lane touches it.
+type executor struct {
+	world   World
+	options machine.Options
+	boot    uint64
+	machine *machine.Machine // nil while there is no state
+	batch   batch
+}
+
+// job is one turn of the machine lane. Its parts happen in this order.
+type job struct {
+	settle, rewind uint64 // commands
+	keep           []machine.Hash
+	view           bool
+	batches        []consensus.Batch
+}
+
+// yield is what a job came to.
+type yield struct {
+	view   *machine.Snapshot
+	stops  []stop
+	staged map[machine.Hash][]byte // the complete modules, if the catalog changed
+	took   time.Duration
+	halt   error
+}
+
+// stop is the state after one batch.
+type stop struct {
+	attest.Attestation
+	command    uint64 // the index of the last one
+	time       int64
+	checkpoint machine.Checkpoint
+	catalog    *machine.Catalog
+	usage      machine.Usage
+
+	bytes    int // of the batch
+	seal     seal
+	receipts []receipts // for this boot's parcels in it
+	parcels  []*parcel  // those of them that the loop was still waiting for
+}
+
+type receipts struct {
+	parcel uint64
+	list   []machine.Receipt
+}
+
+func (e *executor) load(state io.Reader, at consensus.Position) yield {
+	m, err := machine.Restore(state, e.options)
+	if err != nil {
+		return yield{halt: err}
+	}
+	e.machine = m
+	return yield{stops: []stop{e.stopAt(at)}, staged: e.staged()}
+}
+
+func (e *executor) close() {
+	if e.machine != nil {
+		e.machine.Close()
+		e.machine = nil
+	}
+}
+
+func (e *executor) run(j job, programs Programs) (y yield) {
+	m, began := e.machine, e.world.Elapsed()
+	catalog := m.Catalog()
+	if j.rewind < m.Index() {
+		m.Rewind(j.rewind)
+	}
+	m.Settle(j.settle)
+	if j.keep != nil {
+		programs.Keep(j.keep)
+	}
+	if j.view {
+		y.view = m.Snapshot()
+	}
+	for _, b := range j.batches {
+		s, err := e.apply(b)
+		if err != nil {
+			return yield{view: y.view, halt: err}
+		}
+		y.stops = append(y.stops, s)
+	}
+	if m.Catalog() != catalog {
+		y.staged = e.staged()
+	}
+	y.took = e.world.Elapsed() - began
+	return y
+}
+
+func (e *executor) apply(entry consensus.Batch) (stop, error) {
+	b := &e.batch
+	if err := b.parse(entry.Data); err != nil {
+		return stop{}, &machine.Halt{Index: e.machine.Index() + 1, Cause: err}
+	}
+	var ours []receipts
+	var replies []byte
+	parcels := b.parcels
+	collect := func(i int, r *machine.Receipt) {
+		for parcels[0].end <= i {
+			parcels = parcels[1:]
+		}
+		p := parcels[0]
+		if p.boot != e.boot {
+			return
+		}
+		if i == p.first {
+			ours = append(ours, receipts{p.number, make([]machine.Receipt, p.end-p.first)})
+		}
+		replies = append(replies, r.Reply...)
+		kept := &ours[len(ours)-1].list[i-p.first]
+		*kept = *r
+		kept.Reply = replies[len(replies)-len(r.Reply) : len(replies) : len(replies)]
+	}
+	if len(b.commands) > 0 {
+		if err := e.machine.Apply(b.time, b.commands, collect); err != nil {
+			return stop{}, err
+		}
+	}
+	s := e.stopAt(entry.Position)
+	s.bytes, s.seal, s.receipts = len(entry.Data), b.seal, ours
+	return s, nil
+}
+
+func (e *executor) stopAt(p consensus.Position) stop {
+	m := e.machine
+	return stop{
+		Attestation: attest.Attestation{Position: p, Hash: m.Chain()},
+		command:     m.Index(), time: m.Time(), checkpoint: m.Checkpoint(), catalog: m.Catalog(), usage: m.Usage(),
+	}
+}
+
+func (e *executor) staged() map[machine.Hash][]byte {
+	modules := map[machine.Hash][]byte{}
+	for _, s := range e.machine.Catalog().Staged {
+		if s.Complete {
+			modules[s.Module] = e.machine.Module(s.Module)
+		}
+	}
+	return modules
+}
+
+func (e *executor) trace(first, last uint64) []machine.Step {
+	if e.machine == nil {
+		return nil
+	}
+	return e.machine.Trace(first, last)
+}

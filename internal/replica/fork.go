@@ -1,0 +1,244 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/machine"
+)
+
+// A replica whose results differ from the majority's has released none of
+// them, so it only has to find a right state again. It first replays the log
+// from its own snapshot, which a majority attested. If that goes wrong at the
+// same place, the fault is in this host, and it waits to copy a snapshot from
+// beyond that place. A replica that keeps going wrong stays halted.
+
+const (
+	mostStrikes  = 3
+	forgetTicks  = int(10 * time.Minute / consensus.TickInterval)
+	stalledTicks = 200 // of disputes without a release, before no majority agrees
+	inquiryTicks = 300
+	mostSteps    = 20_000
+)
+
+type forks struct {
+	strikes   int
+	struckAt  int    // tick
+	forkAt    uint64 // a batch by which the last fork had happened
+	pastFork  uint64 // the next state must come from a snapshot at least this new
+	forkAlarm string
+	inquest   *inquest
+
+	stalledAt uint64 // the released batch, while others dispute what follows
+	stalled   int    // ticks
+
+	// An operator has chosen this replica's results, where no majority agrees.
+	chosen     bool
+	chosenFrom uint64 // the batch that the snapshot for the others must reach
+}
+
+// Evidence is the record of a fork.
+type Evidence struct {
+	Replica string    `json:"replica"`
+	Time    time.Time `json:"time"`
+	Cause   string    `json:"cause"`
+	// The fork lies after AgreedThrough, and no later than ExecutedThrough.
+	AgreedThrough   uint64 `json:"agreed_through"`
+	ExecutedThrough uint64 `json:"executed_through"`
+	// FirstDifference is 0 if no witness still remembered those commands.
+	FirstDifference uint64   `json:"first_difference"`
+	Keys            []string `json:"keys"`
+	Witness         string   `json:"witness,omitempty"`
+	WitnessKeys     []string `json:"witness_keys,omitempty"`
+}
+
+// Inquiry asks a replica what the commands from First to Last did there.
+type Inquiry struct{ First, Last uint64 }
+
+// inquest looks for the first command at which this replica differed.
+type inquest struct {
+	Evidence
+	steps []machine.Step
+	until int // tick
+}
+
+// Resolve makes this replica's results the cluster's, where no majority
+// agrees. It writes a snapshot that the others then copy. The log's seals keep
+// it from contradicting an answer already given.
+func (r *Replica) Resolve() error {
+	if r.broken || r.strikes == 0 {
+		return fmt.Errorf("replica %s has met no fork that it could settle", r.name(r.Self))
+	}
+	for voter, p := range r.peers {
+		if p.report != nil && p.report.Index > r.shown.command {
+			return fmt.Errorf("replica %s agreed with a majority only through index %d, and %s through %d: choose that one",
+				r.name(r.Self), r.shown.command, r.name(voter), p.report.Index)
+		}
+		if r.reachable(voter) && p.report.State == Serving {
+			return errors.New("a majority agrees, and is serving: there is nothing to settle")
+		}
+	}
+	r.Log.Warn("an operator chose this replica's results")
+	r.halt, r.pastFork, r.chosen, r.chosenFrom = "", 0, true, r.raft.Commit()
+	return nil
+}
+
+// checkDisputes gives in to a majority that contradicts us.
+func (r *Replica) checkDisputes() {
+	if r.tally == nil || r.chosen {
+		return
+	}
+	if voters, index := r.tally.Dispute(); voters >= r.majority() {
+		r.diverged(index, fmt.Sprintf("%d voters got other results", voters))
+	}
+}
+
+// contradicted gives in to a seal in the log.
+func (r *Replica) contradicted(index uint64) {
+	r.release()
+	r.chosen = false
+	r.diverged(index, "the log shows that a majority got other results")
+}
+
+func (r *Replica) watchForks() {
+	if r.strikes > 0 && r.halt == "" && r.refusal == nil && r.ticks-r.struckAt > forgetTicks {
+		r.strikes, r.forkAlarm = 0, ""
+	}
+	r.pursueInquest()
+	if r.tally == nil {
+		r.stalled = 0
+		return
+	}
+	released := r.released().Index
+	if r.chosen {
+		r.chosen = released <= max(r.chosenFrom, r.snapshot.Index)
+		r.viewDue = r.viewDue || r.snapshot.Index < r.chosenFrom && r.head().Index >= r.chosenFrom && r.view == nil && !r.copying
+		return
+	}
+	voters, index := r.tally.Dispute()
+	if voters == 0 || released != r.stalledAt {
+		r.stalledAt, r.stalled = released, 0
+		return
+	}
+	// Nobody is outvoted, yet nothing is released. The fault may be ours, and a
+	// passing one, so replay once. After that only a newer snapshot can help.
+	if r.stalled++; r.stalled > stalledTicks && (released >= r.forkAt || r.snapshotSource(index) != 0) {
+		r.diverged(index, "no majority got the same results")
+	}
+}
+
+// diverged abandons a state that differed by the given batch.
+func (r *Replica) diverged(index uint64, cause string) {
+	r.inquire(r.newEvidence(cause))
+	if again := r.released().Index < r.forkAt; again {
+		r.pastFork = index
+	}
+	r.forkAt = index
+	r.strike(fmt.Sprintf("its results differed after index %d: %s", r.released().command, cause))
+}
+
+// damaged abandons a state whose records no longer match their digest.
+func (r *Replica) damaged(damage *machine.Damage) {
+	e := r.newEvidence(damage.Error())
+	e.Keys = damage.Keys
+	r.strike(fmt.Sprintf("its memory was damaged: %v", damage))
+	r.saveEvidence(e)
+}
+
+func (r *Replica) strike(what string) {
+	r.strikes, r.struckAt = r.strikes+1, r.ticks
+	r.forkAlarm = what + ". No client saw a wrong result"
+	r.Log.Error("fork", "what", what, "strikes", r.strikes)
+	if r.strikes < mostStrikes {
+		r.abandonState()
+		return
+	}
+	r.stop(fmt.Sprintf("it has gone wrong %d times, and last %s. No client saw a wrong result. "+
+		"Check this machine and its binary, then start it again", r.strikes, what))
+}
+
+func (r *Replica) newEvidence(cause string) Evidence {
+	return Evidence{
+		Replica: r.name(r.Self), Time: r.Now().UTC(), Cause: cause,
+		AgreedThrough: r.released().command, ExecutedThrough: r.head().command,
+	}
+}
+
+// inquire copies what the suspect commands did here, before the state is freed.
+func (r *Replica) inquire(e Evidence) {
+	r.World.Do(MachineLane, func() func() {
+		steps := r.executor.trace(e.AgreedThrough+1, min(e.ExecutedThrough, e.AgreedThrough+mostSteps))
+		return func() {
+			if r.inquest != nil {
+				r.saveEvidence(r.inquest.Evidence)
+			}
+			r.inquest = &inquest{Evidence: e, steps: steps, until: r.ticks + inquiryTicks}
+			r.askWitness()
+		}
+	})
+}
+
+func (r *Replica) pursueInquest() {
+	switch q := r.inquest; {
+	case q == nil:
+	case r.ticks > q.until:
+		r.inquest = nil
+		r.saveEvidence(q.Evidence)
+	case r.ticks%reportTicks == 0:
+		r.askWitness()
+	}
+}
+
+// askWitness asks the next voter in turn that has released what we could not.
+func (r *Replica) askWitness() {
+	q := r.inquest
+	for i := range r.voters() {
+		voter := (r.ticks/reportTicks+i)%r.voters() + 1
+		if len(q.steps) > 0 && r.reachable(voter) && r.peers[voter].report.Index > q.AgreedThrough {
+			r.send(voter, Packet{Note: &Note{Inquiry: &Inquiry{q.steps[0].Index, q.steps[len(q.steps)-1].Index}}})
+			return
+		}
+	}
+}
+
+func (r *Replica) onInquiry(from int, q Inquiry) {
+	if r.tally == nil {
+		return
+	}
+	last := min(q.Last, q.First+mostSteps, r.released().command)
+	r.World.Do(MachineLane, func() func() {
+		steps := r.executor.trace(q.First, last)
+		return func() { r.send(from, Packet{Note: &Note{Testimony: steps}}) }
+	})
+}
+
+func (r *Replica) onTestimony(from int, theirs []machine.Step) {
+	q := r.inquest
+	if q == nil || len(q.steps) == 0 || len(theirs) == 0 || theirs[0].Index != q.steps[0].Index {
+		return
+	}
+	for i, ours := range q.steps[:min(len(q.steps), len(theirs))] {
+		if ours.Chain != theirs[i].Chain {
+			q.FirstDifference, q.Keys = ours.Index, slices.Clone(ours.Keys)
+			q.Witness, q.WitnessKeys = r.name(from), theirs[i].Keys
+			r.inquest = nil
+			r.saveEvidence(q.Evidence)
+			return
+		}
+	}
+}
+
+func (r *Replica) saveEvidence(e Evidence) {
+	r.World.Do(CompileLane, func() func() {
+		path, err := r.Disk.SaveEvidence(e)
+		return func() {
+			r.Log.Error("evidence of a fork", "first_difference", e.FirstDifference, "keys", e.Keys, "file", path, "error", err)
+			if err == nil {
+				r.forkAlarm += "; the evidence is in " + path
+			}
+		}
+	})
+}

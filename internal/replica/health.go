@@ -1,0 +1,237 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/machine"
+)
+
+const (
+	// A replica starts serving when it gets to where its peers were within
+	// currentTicks, and stops when that takes behindTicks.
+	currentTicks, behindTicks = 20, 100
+	// leaderlessTicks is how long commands wait for an election.
+	leaderlessTicks = 100
+
+	slowSync       = 60 * time.Millisecond
+	slowDiskFor    = 400 * time.Millisecond // of slow syncs in a row
+	slowDiskMemory = 3 * time.Second
+
+	mostCheckpoints = 64
+)
+
+// health decides whether the replica answers, and whether it is fit to lead.
+type health struct {
+	refusal *Unserved // why it does not answer; nil if it does
+	leaving bool
+
+	current    bool   // it has caught up
+	goal       uint64 // a batch that others had released
+	goalTicks  int
+	leaderless int // ticks
+
+	savingSince time.Duration // 0 while the log lane is idle
+	slowFor     time.Duration
+	slowUntil   time.Duration
+
+	shown       stop // the furthest state released in this boot
+	checkpoints []machine.Checkpoint
+}
+
+// checkHealth runs at every tick, and when the state is abandoned.
+func (r *Replica) checkHealth() {
+	r.checkCurrent()
+	if r.leaderless++; r.raft.Leads() || r.reachable(r.raft.Leader()) {
+		r.leaderless = 0
+	}
+	before := r.refusal
+	if r.refusal = r.diagnose(); r.refusal == nil {
+		if before != nil {
+			r.Log.Info("serving", "index", r.shown.command)
+		}
+		return
+	}
+	if before == nil || before.Code != r.refusal.Code {
+		r.Log.Warn("not serving", "why", r.refusal.Message)
+	}
+	if r.refusal.Code != "stopping" {
+		r.failParcels(r.refusal)
+	}
+}
+
+func (r *Replica) checkCurrent() {
+	if r.tally == nil || r.raft.Standing() != consensus.Proven {
+		r.current, r.goal = false, 0
+		return
+	}
+	if r.goal == 0 {
+		r.goal, r.goalTicks = r.raft.Commit(), 0
+	}
+	if r.goalTicks++; r.released().Index < r.goal {
+		r.current = r.current && r.goalTicks < behindTicks
+		return
+	}
+	r.current, r.goalTicks = r.current || r.goalTicks <= currentTicks, 0
+	for voter, p := range r.peers {
+		if r.reachable(voter) {
+			r.goal = max(r.goal, p.report.Released)
+		}
+	}
+}
+
+// diagnose says why the replica cannot answer, or returns nil.
+func (r *Replica) diagnose() *Unserved {
+	standings, silent := r.roster()
+	switch heard := r.voters() - len(silent); {
+	case r.halt != "":
+		return r.unserved("halted", "has halted, because "+r.halt)
+	case heard < r.majority():
+		return r.unserved("no_majority", fmt.Sprintf("reaches only %d of %d voters, and waits for %s; try another replica",
+			heard, r.voters(), strings.Join(silent, ", ")))
+	case !consensus.IsQuorum(standings) && len(silent) > 0 && (r.leaderless > 0 || !r.current):
+		return r.unserved("no_majority", fmt.Sprintf("waits for %s: too many voters have restarted to rule out old disks. "+
+			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", ")))
+	case r.stalled > stalledTicks || r.pastFork != 0 && !r.anyServing():
+		return r.unserved("no_majority", "has stopped, because no majority gets the same results. "+
+			"No client saw a disputed one. See `rulebook resolve --help`")
+	case r.tally == nil && r.copying:
+		return r.unserved("joining", "is fetching a snapshot; try another replica")
+	case r.tally == nil:
+		return r.unserved("joining", "is loading its state; try another replica")
+	case !r.current:
+		return r.unserved("joining", "is catching up; try another replica")
+	case r.leaderless > leaderlessTicks:
+		return r.unserved("no_majority", "reaches no leader; try another replica")
+	case r.leaving:
+		return r.unserved("stopping", "is stopping; try another replica")
+	}
+	return nil
+}
+
+// roster returns each voter's standing, and the names of those out of reach.
+func (r *Replica) roster() (standings []consensus.Standing, silent []string) {
+	standings = make([]consensus.Standing, r.voters())
+	for voter := 1; voter <= r.voters(); voter++ {
+		switch {
+		case voter == r.Self:
+			standings[voter-1] = r.raft.Standing()
+		case r.reachable(voter):
+			standings[voter-1] = r.peers[voter].standing
+		default:
+			silent = append(silent, r.name(voter))
+		}
+	}
+	return standings, silent
+}
+
+func (r *Replica) anyServing() bool {
+	for voter, p := range r.peers {
+		if r.reachable(voter) && p.report.State == Serving {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Replica) state() State {
+	switch {
+	case r.halt != "":
+		return Halted
+	case r.refusal != nil:
+		return Joining
+	}
+	return Serving
+}
+
+func (r *Replica) fit() bool { return r.refusal == nil && !r.diskIsSlow() }
+
+// noteSync times a write to the log.
+func (r *Replica) noteSync() {
+	now := r.World.Elapsed()
+	if took := now - r.savingSince; took < slowSync {
+		r.slowFor = 0
+	} else if r.slowFor += took; r.slowFor > slowDiskFor {
+		r.slowUntil = now + slowDiskMemory
+	}
+	r.savingSince = 0
+}
+
+func (r *Replica) diskIsSlow() bool {
+	now := r.World.Elapsed()
+	return now < r.slowUntil || r.savingSince != 0 && now-r.savingSince > slowDiskFor
+}
+
+// Status describes the replica and its peers.
+func (r *Replica) Status() Status {
+	self, s := r.File.Voter(r.Self), &r.shown
+	status := Status{
+		Name: self.Name, Site: self.Site, Role: Follower, State: r.state(), Term: r.raft.Term(),
+		Index: s.command, Time: r.Now().UTC(), Digest: Digest{s.checkpoint.Index, s.checkpoint.Digest},
+		Layouts: s.usage.Layouts(), Bytes: s.usage.Bytes, Receipts: s.usage.Receipts,
+		Peers: []Peer{}, Alarms: r.alarms(),
+	}
+	if r.raft.Leads() && r.halt == "" {
+		status.Role = Leader
+	}
+	if leader := r.raft.Leader(); leader != 0 {
+		status.Leader = r.name(leader)
+	}
+	if r.refusal != nil {
+		status.Reason = r.refusal.Message
+	}
+	if s.catalog != nil {
+		status.Version = s.catalog.Active().Number
+		if m := s.catalog.Migration; m != nil {
+			status.Migration = &Migration{m.Version, m.From, m.To, m.Total, m.Total - s.usage.Unconverted, m.Stuck}
+		}
+	}
+	if r.snapshot.Index != 0 {
+		status.Snapshot = &Snapshot{r.snapshot.Command, r.snapshot.Version, r.snapshot.Unconverted}
+	}
+	for voter := 1; voter <= r.voters(); voter++ {
+		if voter != r.Self {
+			status.Peers = append(status.Peers, r.peerStatus(voter))
+		}
+	}
+	return status
+}
+
+func (r *Replica) peerStatus(voter int) Peer {
+	who, p := r.File.Voter(voter), &r.peers[voter]
+	status := Peer{Name: who.Name, Site: who.Site, Reachable: r.reachable(voter), Digests: NotCompared}
+	if !status.Reachable {
+		return status
+	}
+	status.State, status.Index = p.report.State, p.report.Index
+	status.RoundTripMS = float64(p.roundTrip().Microseconds()) / 1000
+	for _, theirs := range p.checkpoints {
+		at := slices.IndexFunc(r.checkpoints, func(c machine.Checkpoint) bool { return c.Index == theirs.Index })
+		if at >= 0 && theirs.Digest != (machine.Digest{}) {
+			if status.Digests, status.DigestIndex = Agreed, theirs.Index; r.checkpoints[at] != theirs {
+				status.Digests = Differs
+			}
+		}
+	}
+	if r.tally != nil && r.tally.Disputes(voter) {
+		status.Digests = Differs
+	}
+	return status
+}
+
+func (r *Replica) alarms() []string {
+	alarms := []string{r.forkAlarm, r.snapshotAlarm}
+	if r.refusal != nil && (r.refusal.Code == "halted" || r.refusal.Code == "no_majority") {
+		alarms = append(alarms, r.refusal.Message)
+	}
+	if r.diskIsSlow() {
+		alarms = append(alarms, "its disk is slow to sync, so it will not lead")
+	}
+	if c := r.shown.catalog; c != nil && c.Migration != nil && c.Migration.Stuck > 0 {
+		alarms = append(alarms, fmt.Sprintf("%d records could not be converted; see `rulebook upgrade --repair`", c.Migration.Stuck))
+	}
+	return slices.DeleteFunc(alarms, func(a string) bool { return a == "" })
+}

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/rulebook/internal/machine"
+)
+
+const (
+	// parcelGap keeps the leader's packets in the thousands a second, whatever the load.
+	parcelGap   = 500 * time.Microsecond
+	parcelBytes = 32 << 10
+
+	resendTicks = 30   // before a parcel that never reached the log is sent again
+	giveUpTicks = 1000 // before its commands are reported as unknown
+
+	// Work is refused once this much waits, or a fair amount has waited long.
+	// That bounds memory here, and with it the leader's queue.
+	mostWaitingBytes = 16 << 20
+	manyWaiting      = 2000
+	overloadTicks    = 80
+)
+
+// intake holds this replica's commands from Submit until they are answered.
+type intake struct {
+	parcels      []*parcel // by number
+	unsent       bool      // some parcel has yet to go to this term's leader
+	sentTerm     uint64
+	nextSend     time.Duration
+	lastNumber   uint64
+	waiting      int // commands
+	waitingBytes int
+}
+
+type parcel struct {
+	number   uint64
+	commands []byte
+	done     []func(machine.Receipt, error) // nil once answered
+	bornAt   int                            // tick
+
+	sent   bool // ever: its commands may run, and no more can join it
+	due    bool // it should be sent
+	sentAt int  // tick
+
+	receipts []machine.Receipt // from its first appearance in the log, until a rewind
+}
+
+// Submit takes an encoded command. done runs once, on the loop, with a receipt
+// that a majority has attested, or with an *Unserved. A command may reach the
+// log twice, so one that changes records needs an id.
+func (r *Replica) Submit(command []byte, done func(machine.Receipt, error)) {
+	refusal := r.refusal
+	if refusal == nil && r.overloaded() {
+		refusal = r.unserved("overloaded", "has more commands waiting than it can serve; try again shortly")
+	}
+	if refusal != nil {
+		done(machine.Receipt{}, refusal)
+		return
+	}
+	r.admit(command, done)
+}
+
+func (r *Replica) overloaded() bool {
+	return r.waitingBytes > mostWaitingBytes ||
+		r.waiting > manyWaiting && r.ticks-r.parcels[0].bornAt > overloadTicks
+}
+
+func (r *Replica) admit(command []byte, done func(machine.Receipt, error)) {
+	var p *parcel
+	if n := len(r.parcels); n > 0 {
+		p = r.parcels[n-1]
+	}
+	if p == nil || p.sent || p.done == nil || len(p.commands) > parcelBytes {
+		r.lastNumber++
+		p = &parcel{number: r.lastNumber, bornAt: r.ticks, due: true}
+		r.parcels, r.unsent = append(r.parcels, p), true
+	}
+	size := len(p.commands)
+	p.commands, p.done = appendSized(p.commands, command), append(p.done, done)
+	r.waiting, r.waitingBytes = r.waiting+1, r.waitingBytes+len(p.commands)-size
+}
+
+// forward sends the leader the parcels that it may lack.
+func (r *Replica) forward(now time.Duration) (wait time.Duration) {
+	leader := r.raft.Leader()
+	if leader == 0 {
+		return 0
+	}
+	if term := r.raft.Term(); term != r.sentTerm {
+		r.sentTerm, r.unsent = term, true
+		for _, p := range r.parcels {
+			p.due = true
+		}
+	}
+	if !r.unsent {
+		return 0
+	}
+	if now < r.nextSend && leader != r.Self {
+		return r.nextSend - now
+	}
+	r.unsent, r.nextSend = false, now+parcelGap
+	for _, p := range r.parcels {
+		if p.due && p.done != nil && p.receipts == nil {
+			p.sent, p.sentAt = true, r.ticks
+			if data := encodeParcel(r.boot, p.number, p.commands); leader == r.Self {
+				r.enqueue(data)
+			} else {
+				r.send(leader, Packet{Parcel: data})
+			}
+		}
+		p.due = false
+	}
+	return 0
+}
+
+// reviewParcels sends again what was lost on the way, and gives up on what has
+// waited too long.
+func (r *Replica) reviewParcels() {
+	for len(r.parcels) > 0 && r.ticks-r.parcels[0].bornAt > giveUpTicks {
+		r.fail(r.parcels[0], r.unserved("no_majority", "got no majority to confirm the command in time"))
+	}
+	// Only a replica that keeps up with the log can tell that a parcel is not in it.
+	if r.tally == nil || r.raft.Commit() > r.head().Index+keepingUp {
+		return
+	}
+	for _, p := range r.parcels {
+		if p.sent && r.ticks-p.sentAt > resendTicks {
+			r.resend(p)
+		}
+	}
+}
+
+// keepingUp is how many committed batches may wait on a replica that is not behind.
+const keepingUp = 16
+
+func (r *Replica) resend(p *parcel) {
+	if p.done != nil && p.receipts == nil {
+		p.due, r.unsent = true, true
+	}
+}
+
+// findParcel returns a parcel that waits for its receipts, or nil.
+func (r *Replica) findParcel(number uint64) *parcel {
+	at, ok := slices.BinarySearchFunc(r.parcels, number, func(p *parcel, n uint64) int { return cmp.Compare(p.number, n) })
+	if !ok || r.parcels[at].done == nil || r.parcels[at].receipts != nil {
+		return nil
+	}
+	return r.parcels[at]
+}
+
+func (r *Replica) answer(p *parcel) {
+	for i, done := range r.finish(p) {
+		done(p.receipts[i], nil)
+	}
+}
+
+func (r *Replica) fail(p *parcel, why *Unserved) {
+	err := *why
+	err.Unknown = p.sent
+	for _, done := range r.finish(p) {
+		done(machine.Receipt{}, &err)
+	}
+}
+
+func (r *Replica) failParcels(why *Unserved) {
+	for len(r.parcels) > 0 {
+		r.fail(r.parcels[0], why)
+	}
+}
+
+// finish takes a parcel off the books, and returns who still waits for it.
+func (r *Replica) finish(p *parcel) []func(machine.Receipt, error) {
+	done := p.done
+	if done != nil {
+		r.waiting, r.waitingBytes = r.waiting-len(done), r.waitingBytes-len(p.commands)
+	}
+	p.done = nil
+	for len(r.parcels) > 0 && r.parcels[0].done == nil {
+		r.parcels[0], r.parcels = nil, r.parcels[1:]
+	}
+	return done
+}
+
+func (r *Replica) unserved(code, what string) *Unserved {
+	return &Unserved{Code: code, Message: fmt.Sprintf("replica %s %s", r.name(r.Self), what)}
+}

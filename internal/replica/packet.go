@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/rulebook/internal/attest"
+	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/machine"
+)
+
+// Packet is what one replica sends to another. Any part may be missing.
+type Packet struct {
+	consensus.Packet
+	Attestation attest.Attestation
+	Parcel      []byte // commands, for the leader
+	Note        *Note
+}
+
+// Note is a rare message, with one field set. It travels as JSON, so that
+// binaries of different ages can add to it.
+type Note struct {
+	Report    *Report        `json:"report,omitempty"`
+	Inquiry   *Inquiry       `json:"inquiry,omitempty"`
+	Testimony []machine.Step `json:"testimony,omitempty"`
+}
+
+// packetFormat starts every packet.
+const packetFormat = 1
+
+var errBadPacket = errors.New("malformed packet")
+
+// Marshal encodes the packet, but for its addresses, which the connection knows.
+func (p *Packet) Marshal() []byte {
+	var note []byte
+	if p.Note != nil {
+		note, _ = json.Marshal(p.Note) // plain data cannot fail
+	}
+	b := make([]byte, 0, 96+len(p.Parcel)+len(note)+proto.Size(p.Raft))
+	b = append(b, packetFormat, byte(p.Standing))
+	b = binary.LittleEndian.AppendUint64(b, p.FromBoot)
+	b = binary.LittleEndian.AppendUint64(b, p.ToBoot)
+	b = binary.AppendUvarint(b, p.Base)
+	if b = binary.AppendUvarint(b, p.Attestation.Index); p.Attestation.Index != 0 {
+		b = append(binary.AppendUvarint(b, p.Attestation.Term), p.Attestation.Hash[:]...)
+	}
+	b = appendSized(appendSized(b, p.Parcel), note)
+	if p.Raft != nil {
+		b, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(b, p.Raft) // it has no required fields
+	}
+	return b
+}
+
+// ParsePacket decodes what one voter sent to another. The packet shares memory with b.
+func ParsePacket(from, to int, b []byte) (Packet, error) {
+	r := reader{rest: b}
+	p := Packet{Packet: consensus.Packet{From: from, To: to}}
+	if r.byte() != packetFormat {
+		return p, errors.New("a packet in a format that this binary does not know")
+	}
+	p.Standing, p.FromBoot, p.ToBoot, p.Base = consensus.Standing(r.byte()), r.fixed(), r.fixed(), r.number()
+	if p.Attestation.Index = r.number(); p.Attestation.Index != 0 {
+		p.Attestation.Term = r.number()
+		copy(p.Attestation.Hash[:], r.take(16))
+	}
+	parcel, note := r.sized(), r.sized()
+	if r.failed || p.Standing > consensus.Proven {
+		return p, errBadPacket
+	}
+	if len(parcel) > 0 {
+		if p.Parcel = parcel; !validParcel(parcel) {
+			return p, errBadPacket
+		}
+	}
+	if len(note) > 0 && json.Unmarshal(note, &p.Note) != nil {
+		return p, errBadPacket
+	}
+	if len(r.rest) > 0 {
+		p.Raft = new(raftpb.Message)
+		if proto.Unmarshal(r.rest, p.Raft) != nil || p.Raft.GetFrom() != uint64(from) {
+			return p, errBadPacket
+		}
+	}
+	return p, nil
+}
+
+func appendSized(dst, b []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
+}
+
+// reader takes fields off the front of a slice. Past the end it yields zeros.
+type reader struct {
+	rest   []byte
+	failed bool
+}
+
+func (r *reader) take(n uint64) []byte {
+	if n > uint64(len(r.rest)) {
+		r.rest, r.failed = nil, true
+		return make([]byte, min(n, 16))
+	}
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+func (r *reader) number() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.rest, r.failed = nil, true
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+func (r *reader) byte() byte    { return r.take(1)[0] }
+func (r *reader) fixed() uint64 { return binary.LittleEndian.Uint64(r.take(8)) }
+func (r *reader) sized() []byte { return r.take(r.number()) }

@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/machine"
+)
+
+const (
+	reportTicks  = 5
+	silenceTicks = 30 // after which a voter counts as unreachable
+	// A round trip is the shortest seen in the last one or two of these spells,
+	// which leaves out the time spent in queues.
+	roundTripTicks = 200
+)
+
+// Report is what each replica keeps telling the others about itself. Reports
+// steer and inform. No promise rests on one.
+type Report struct {
+	State      State
+	Fit        bool    // to lead
+	Busy       float64 // the share of its time spent executing
+	Wall       int64
+	Index      uint64 // the last command released
+	Checkpoint machine.Checkpoint
+
+	Released, Last, Snapshot uint64 // batches
+
+	// RoundTrips is by voter, and 0 for one that the sender does not hear.
+	RoundTrips []time.Duration
+	// Sent is the sender's clock, and Echo the receiver's last Sent plus the
+	// time for which the sender held it.
+	Sent, Echo time.Duration
+}
+
+type neighbours struct {
+	peers []neighbour // by voter
+	own   Report      // the last one sent
+	clock clock
+
+	busyBefore time.Duration // at the last report
+}
+
+type neighbour struct {
+	heardAt    int // tick, plus one; 0 if never
+	standing   consensus.Standing
+	base       uint64 // where its log starts
+	report     *Report
+	reportedAt time.Duration
+	roundTrips [2]time.Duration // this spell's shortest, and the last one's
+
+	checkpoints [2]machine.Checkpoint // its last two, in case it is just ahead of us
+}
+
+func (r *Replica) heardWithin(voter, ticks int) bool {
+	p := &r.peers[voter]
+	return p.heardAt != 0 && r.ticks+1-p.heardAt <= ticks && p.report != nil
+}
+
+// reachable reports whether packets pass both ways between us and another voter.
+func (r *Replica) reachable(voter int) bool {
+	return r.heardWithin(voter, silenceTicks) && r.peers[voter].report.RoundTrips[r.Self] != 0
+}
+
+func (p *neighbour) roundTrip() time.Duration {
+	return max(sooner(p.roundTrips[0], p.roundTrips[1]), time.Microsecond)
+}
+
+func (r *Replica) sendReports() {
+	now := r.World.Elapsed()
+	busy := float64(r.busy-r.busyBefore) / float64(max(now-r.own.Sent, 1))
+	r.busyBefore = r.busy
+	r.own = Report{
+		State: r.state(), Fit: r.fit(), Busy: (r.own.Busy + min(busy, 1.5)) / 2, Wall: r.World.Wall().UnixNano(),
+		Index: r.shown.command, Checkpoint: r.shown.checkpoint,
+		Released: r.shown.Index, Last: r.raft.Last(), Snapshot: r.snapshot.Index,
+		RoundTrips: make([]time.Duration, len(r.peers)), Sent: now,
+	}
+	for voter := range r.peers {
+		p := &r.peers[voter]
+		if r.ticks%roundTripTicks == 1 && p.roundTrips[0] != 0 {
+			p.roundTrips = [2]time.Duration{0, p.roundTrips[0]}
+		}
+		if r.heardWithin(voter, silenceTicks) {
+			r.own.RoundTrips[voter] = p.roundTrip()
+		}
+	}
+	for voter := 1; voter <= r.voters(); voter++ {
+		if voter == r.Self {
+			continue
+		}
+		report := r.own
+		if p := r.peers[voter]; p.report != nil {
+			report.Echo = p.report.Sent + now - p.reportedAt
+		}
+		// The attestation is repeated, since the last one may have been lost.
+		r.send(voter, Packet{Attestation: r.attested, Note: &Note{Report: &report}})
+	}
+}
+
+func (r *Replica) onReport(from int, envelope consensus.Packet, report *Report) {
+	if len(report.RoundTrips) != len(r.peers) {
+		return
+	}
+	p, now := &r.peers[from], r.World.Elapsed()
+	p.standing, p.base, p.report, p.reportedAt = envelope.Standing, envelope.Base, report, now
+	if report.Checkpoint != p.checkpoints[1] {
+		p.checkpoints = [2]machine.Checkpoint{p.checkpoints[1], report.Checkpoint}
+	}
+	if envelope.ToBoot == r.boot && report.Echo != 0 && now > report.Echo {
+		p.roundTrips[0] = sooner(p.roundTrips[0], now-report.Echo)
+	}
+}
+
+// clock is the cluster's time, which any goroutine may read.
+type clock struct {
+	agreed atomic.Int64 // the time at which Elapsed was 0; 0 until a majority is heard
+	floor  atomic.Int64 // the last logged time
+}
+
+// agreedAt returns the time to log, or 0 until a majority has been heard.
+func (c *clock) agreedAt(elapsed time.Duration) int64 {
+	if agreed := c.agreed.Load(); agreed != 0 {
+		return agreed + int64(elapsed)
+	}
+	return 0
+}
+
+// Now returns the cluster's time. Any goroutine may call it.
+func (r *Replica) Now() time.Time {
+	return time.Unix(0, max(r.clock.agreedAt(r.World.Elapsed()), r.clock.floor.Load()))
+}
+
+// setClock takes the lower median of a majority's clocks, so that one wrong
+// clock moves nothing, and an even split errs towards expiring nothing.
+func (r *Replica) setClock() {
+	clocks := append(make([]int64, 0, 16), r.World.Wall().UnixNano()-int64(r.World.Elapsed()))
+	for voter, p := range r.peers {
+		if r.heardWithin(voter, silenceTicks) {
+			clocks = append(clocks, p.report.Wall-int64(p.reportedAt))
+		}
+	}
+	if len(clocks) >= r.majority() {
+		slices.Sort(clocks)
+		r.clock.agreed.Store(clocks[(len(clocks)-1)/2])
+	}
+}
+
+// snapshotSource returns the nearest voter whose snapshot reaches the needed
+// batch, or 0. It prefers one that every log follows on from, and spares the
+// leader. A source that keeps failing gives way to the next.
+func (r *Replica) snapshotSource(needed uint64) int {
+	var sources []int
+	var base uint64
+	for voter, p := range r.peers {
+		if r.reachable(voter) {
+			if base = max(base, p.base); p.report.Snapshot >= needed {
+				sources = append(sources, voter)
+			}
+		}
+	}
+	if len(sources) == 0 {
+		return 0
+	}
+	cost := func(voter int) time.Duration {
+		p := &r.peers[voter]
+		cost := p.roundTrip().Round(2 * time.Millisecond)
+		if voter == r.raft.Leader() {
+			cost += time.Second
+		}
+		if p.report.Snapshot < base {
+			cost += time.Minute
+		}
+		return cost
+	}
+	slices.SortStableFunc(sources, func(a, b int) int { return cmp.Compare(cost(a), cost(b)) })
+	const triesEach = 2 // the second resumes the first
+	return sources[r.fetchFailures/triesEach%len(sources)]
+}
+
+// logWantedFrom returns the first batch that a voter may still need: to catch
+// up itself, or for whoever copies its snapshot.
+func (r *Replica) logWantedFrom() uint64 {
+	wanted := uint64(math.MaxUint64)
+	for voter, p := range r.peers {
+		if !r.reachable(voter) {
+			continue
+		}
+		if wanted = min(wanted, p.report.Last); p.report.State != Halted {
+			wanted = min(wanted, p.report.Snapshot)
+		}
+	}
+	return wanted
+}

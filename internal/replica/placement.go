@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// betterBy is the least gain that is worth a change of leader, and
+	// settleTicks how long the gain must last.
+	betterBy    = 3 * time.Millisecond
+	settleTicks = 50
+	// handOverTicks spaces attempts, since each holds up commands.
+	handOverTicks = 100
+	// presentTicks is less than a lease, so that the voters lost with a leader
+	// are known to be gone by the time of the election.
+	presentTicks = 15
+)
+
+// placement puts the leader where the farthest clients wait least.
+type placement struct {
+	misplaced  int // ticks
+	handOverAt int // tick
+}
+
+func (r *Replica) placeLeader() {
+	if r.raft.Leader() == 0 {
+		r.raft.SetRank(r.rank())
+	}
+	if !r.raft.Leads() {
+		r.misplaced = 0
+		return
+	}
+	if r.ticks < r.handOverAt || r.fit() && r.ticks%reportTicks != 0 {
+		return
+	}
+	successor, why := r.successor(), "this replica is not fit to lead"
+	if r.fit() {
+		if successor == 0 || r.longestWait(successor)+betterBy > r.longestWait(r.Self)*9/10 {
+			r.misplaced = 0
+			return
+		}
+		if r.misplaced += reportTicks; r.misplaced < settleTicks {
+			return
+		}
+		why = "clients would wait less"
+	}
+	if successor != 0 {
+		r.Log.Info("handing over the lead", "to", r.name(successor), "why", why)
+		r.handOverAt = r.ticks + handOverTicks
+		r.raft.HandOver(successor)
+	}
+}
+
+// successor returns the best placed other voter that is fit to lead, or 0.
+func (r *Replica) successor() (best int) {
+	for voter, p := range r.peers {
+		if r.present(voter) && p.report.Fit && (best == 0 || r.longestWait(voter) < r.longestWait(best)) {
+			best = voter
+		}
+	}
+	return best
+}
+
+// rank counts the voters that should campaign before this one. A halted
+// replica still does in the end, since its log may be the only whole one.
+func (r *Replica) rank() (rank int) {
+	if r.halt != "" {
+		return 8 * r.voters()
+	}
+	ours, current := r.longestWait(r.Self), r.current && !r.leaving
+	for voter, p := range r.peers {
+		if !r.present(voter) || p.report.State == Halted {
+			continue
+		}
+		theirs := r.longestWait(voter)
+		better := theirs+betterBy < ours || theirs < ours+betterBy && voter < r.Self
+		if p.report.Fit && !current || p.report.Fit == current && better {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (r *Replica) present(voter int) bool {
+	return r.heardWithin(voter, presentTicks) && r.reachable(voter)
+}
+
+// longestWait returns what distance alone would cost the worst placed client
+// under a leader: from its replica to the leader, on to a majority, and back.
+func (r *Replica) longestWait(leader int) (longest time.Duration) {
+	voters := append(make([]int, 0, 16), r.Self)
+	for voter := range r.peers {
+		if r.present(voter) {
+			voters = append(voters, voter)
+		}
+	}
+	ways := make([]time.Duration, 0, 16)
+	for _, door := range voters {
+		ways = ways[:0]
+		for _, witness := range voters {
+			ways = append(ways, r.distance(leader, witness)+r.distance(witness, door))
+		}
+		slices.Sort(ways)
+		longest = max(longest, r.distance(door, leader)+ways[min(r.majority(), len(ways))-1])
+	}
+	return longest
+}
+
+// distance is the time that a packet takes between two voters.
+func (r *Replica) distance(from, to int) time.Duration {
+	if from == to {
+		return 0
+	}
+	roundTrip := r.peers[to].roundTrip()
+	if from != r.Self {
+		roundTrip = r.peers[from].report.RoundTrips[to]
+	}
+	if roundTrip == 0 {
+		return time.Second // they do not hear each other
+	}
+	return roundTrip / 2
+}

@@ -1,0 +1,311 @@
+// Package replica makes every decision of one replica: it takes commands, gets
+// them ordered, executes the log, and answers once a majority has attested the
+// result. It also decides when to snapshot, catch up, repair a fork, sweep, and
+// hand over the lead.
+//
+// It does no I/O, starts no goroutine and reads no clock. All of that comes
+// from a World, which is real in package node and simulated in package sim.
+// One goroutine, the loop, calls a Replica's methods. Slow work goes to a Lane,
+// and its result comes back to the loop.
+package replica
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/machine"
+)
+
+// Lane is a queue of slow work that runs in order, beside the loop.
+type Lane int
+
+// The lanes.
+const (
+	LogLane Lane = iota
+	MachineLane
+	SnapshotLane
+	CompileLane
+	Lanes
+)
+
+// World is all that a replica may ask of its surroundings.
+type World interface {
+	// Elapsed is a clock that never jumps. Lanes may read it too.
+	Elapsed() time.Duration
+	// Wall is this machine's idea of the time, which may be wrong.
+	Wall() time.Time
+	// Send may lose, repeat, delay or reorder a packet, but not block.
+	Send(Packet)
+	// Do runs work on a lane, and then what it returns, unless nil, on the loop.
+	Do(lane Lane, work func() (then func()))
+}
+
+// Disk is a replica's own storage. It holds a log and at most one snapshot.
+type Disk interface {
+	Saved() consensus.Saved
+	Save([]consensus.Write) error
+	Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error)
+
+	// Snapshot returns zero if there is none.
+	Snapshot() consensus.SnapshotMeta
+	ReadSnapshot() (io.ReadCloser, error)
+	WriteSnapshot(consensus.SnapshotMeta, io.WriterTo) error
+	// FetchSnapshot replaces the snapshot with a copy of another voter's.
+	FetchSnapshot(from int) error
+	DiscardSnapshot() error
+
+	// SaveEvidence keeps the record of a fork, and says where.
+	SaveEvidence(Evidence) (path string, err error)
+}
+
+// Programs compiles modules and remembers them. Any lane may call it.
+type Programs interface {
+	machine.Loader
+	// Keep lets go of all but the given modules.
+	Keep([]machine.Hash)
+}
+
+// Config is what a replica starts from.
+type Config struct {
+	File     cluster.File
+	Self     int
+	World    World
+	Disk     Disk
+	Programs Programs
+	Machine  machine.Options // its Loader is Programs
+	Sizes    Sizes
+	Rand     *rand.Rand // seeded afresh at every start
+	Log      *slog.Logger
+}
+
+// Sizes are the amounts that a simulation scales down.
+type Sizes struct {
+	// LogCache is how much of the log's end is also kept in memory.
+	LogCache int
+	// LogKept is how much log stays for replicas that are away, and LogMost how
+	// much for those that are present and catching up.
+	LogKept, LogMost uint64
+	// SnapshotEvery is the time between snapshots of a small state.
+	SnapshotEvery time.Duration
+}
+
+// DefaultSizes keeps about four million commands for a replica that is away.
+func DefaultSizes() Sizes {
+	return Sizes{LogCache: 32 << 20, LogKept: 320 << 20, LogMost: 4 << 30, SnapshotEvery: 10 * time.Second}
+}
+
+// Replica is one boot of one voter.
+type Replica struct {
+	Config
+	boot  uint64
+	raft  *consensus.Node
+	ticks int
+
+	halt   string // why it has stopped executing, if it has
+	broken bool   // its log has failed, so it must not even vote
+
+	intake
+	ordering
+	execution
+	snapshots
+	forks
+	upgrades
+	neighbours
+	health
+	placement
+
+	catalog atomic.Pointer[machine.Catalog]
+}
+
+// New starts a replica. Call Flush next.
+func New(cfg Config) *Replica {
+	cfg.Machine.Loader = cfg.Programs
+	r := &Replica{Config: cfg, boot: cfg.Rand.Uint64() | 1}
+	r.executor = &executor{world: cfg.World, options: cfg.Machine, boot: r.boot}
+	r.peers = make([]neighbour, r.voters()+1)
+	r.raft = consensus.New(consensus.Config{
+		Self: cfg.Self, Voters: r.voters(), Boot: r.boot, Saved: cfg.Disk.Saved(),
+		Send:    func(p consensus.Packet) { cfg.World.Send(Packet{Packet: p}) },
+		ReadLog: r.readLog, CacheBytes: cfg.Sizes.LogCache, Rand: cfg.Rand, Log: cfg.Log,
+	})
+	r.noteSnapshot()
+	r.checkHealth()
+	return r
+}
+
+// Catalog returns the catalog as of the last released command, or nil. Any
+// goroutine may call it.
+func (r *Replica) Catalog() *machine.Catalog { return r.catalog.Load() }
+
+// Receive takes a packet from another voter.
+func (r *Replica) Receive(p Packet) {
+	if r.broken {
+		return
+	}
+	defer r.catchLogFailure()
+	r.peers[p.From].heardAt = r.ticks + 1
+	r.raft.Receive(p.Packet)
+	if p.Attestation.Index != 0 && r.tally != nil {
+		r.tally.Hear(p.From, p.Attestation)
+	}
+	if p.Parcel != nil {
+		r.enqueue(p.Parcel)
+	}
+	switch n := p.Note; {
+	case n == nil:
+	case n.Report != nil:
+		r.onReport(p.From, p.Packet, n.Report)
+	case n.Inquiry != nil:
+		r.onInquiry(p.From, *n.Inquiry)
+	case n.Testimony != nil:
+		r.onTestimony(p.From, n.Testimony)
+	}
+}
+
+// Lost reports that a voter's connection was closed.
+func (r *Replica) Lost(voter int) {
+	r.peers[voter].heardAt = 0
+	r.raft.Lost(voter)
+}
+
+// Tick must be called every consensus.TickInterval.
+func (r *Replica) Tick() {
+	if r.broken {
+		return
+	}
+	defer r.catchLogFailure()
+	if r.ticks++; r.ticks%reportTicks == 1 {
+		r.sendReports()
+		r.paceSweep()
+	}
+	r.setClock()
+	r.checkHealth()
+	r.placeLeader()
+	r.raft.Tick()
+	r.reviewParcels()
+	r.vote()
+	r.watchForks()
+	r.scheduleSnapshot()
+	r.trimLog()
+}
+
+// Flush acts on all that has happened since it was last called: call it after
+// each event, or each run of events. It returns how soon it wants to be called
+// again, or 0 if it can wait for the next event.
+func (r *Replica) Flush() time.Duration {
+	if r.broken {
+		return 0
+	}
+	defer r.catchLogFailure()
+	r.attest()
+	r.release()
+	r.checkDisputes()
+	now := r.World.Elapsed()
+	wait := sooner(r.sweep(now), r.forward(now))
+	wait = sooner(wait, r.order(now))
+	r.saveLog()
+	r.obtainState()
+	r.execute()
+	r.writeSnapshot()
+	return wait
+}
+
+// sooner returns the shorter of two waits, where 0 is none.
+func sooner(a, b time.Duration) time.Duration {
+	if a == 0 || b != 0 && b < a {
+		return b
+	}
+	return a
+}
+
+// Vouch takes an operator's word that this replica's disk is not an old copy.
+func (r *Replica) Vouch() error {
+	if err := r.raft.Vouch(); err != nil {
+		return fmt.Errorf("replica %s cannot be vouched for: %w", r.name(r.Self), err)
+	}
+	r.Log.Warn("an operator vouched for this disk")
+	return nil
+}
+
+// Leave makes the replica refuse new commands and hand over the lead. It
+// reports whether it can now stop without making anyone wait.
+func (r *Replica) Leave() bool {
+	r.leaving = true
+	return r.broken || len(r.parcels) == 0 && (!r.raft.Leads() || r.successor() == 0)
+}
+
+// Close fails the commands that are still waiting, and frees the state. The
+// lanes must have stopped.
+func (r *Replica) Close() {
+	r.failParcels(r.unserved("stopping", "is stopping"))
+	r.dropView()
+	r.executor.close()
+}
+
+func (r *Replica) voters() int           { return len(r.File.Replicas) }
+func (r *Replica) majority() int         { return r.voters()/2 + 1 }
+func (r *Replica) name(voter int) string { return r.File.Voter(voter).Name }
+
+// send stamps a packet for one voter, and sends it.
+func (r *Replica) send(to int, p Packet) {
+	p.Packet = r.raft.Envelope(to)
+	r.World.Send(p)
+}
+
+// stop halts the replica. It goes on saving the log and voting.
+func (r *Replica) stop(reason string) {
+	r.halt = reason
+	r.Log.Error("halted", "reason", reason)
+	r.abandonState()
+}
+
+func (r *Replica) saveLog() {
+	writes := r.raft.TakeWrites()
+	if writes == nil {
+		return
+	}
+	r.savingSince = r.World.Elapsed() + 1
+	r.World.Do(LogLane, func() func() {
+		err := r.Disk.Save(writes)
+		return func() {
+			defer r.catchLogFailure()
+			if err != nil {
+				panic(logFailure{err})
+			}
+			if r.noteSync(); !r.broken {
+				r.raft.Saved()
+			}
+		}
+	})
+}
+
+// logFailure unwinds the library, which cannot be told that its log is gone.
+type logFailure struct{ error }
+
+func (r *Replica) readLog(lo, hi, maxBytes uint64) []*raftpb.Entry {
+	entries, err := r.Disk.Entries(lo, hi, maxBytes)
+	if err != nil {
+		panic(logFailure{err})
+	}
+	return entries
+}
+
+func (r *Replica) catchLogFailure() {
+	switch failure := recover().(type) {
+	case nil:
+	case logFailure:
+		r.broken = true
+		r.stop(fmt.Sprintf("its log failed: %v. Nothing that it had not saved was acknowledged. "+
+			"Mend or replace the disk and start it again; it will catch up from the others", failure.error))
+	default:
+		panic(failure)
+	}
+}

@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"errors"
+	"maps"
+	"time"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/sandbox"
+)
+
+const (
+	// busyTarget is the share of its time that the busiest replica should spend
+	// executing while a sweep runs. The rest absorbs bursts.
+	busyTarget = 0.7
+	// The sweep's pace, in records a second. The floor sees it to its end even
+	// under overload.
+	slowestSweep, fastestSweep = 10_000, 4_000_000
+	// A step holds this much of the pace, so that no command waits long behind one.
+	sweepStepEvery = 2 * time.Millisecond
+	leastSweepStep = 64
+	mostSweepSteps = 32 // unanswered at once
+)
+
+// upgrades compiles staged modules, says so in the log, and paces the sweep.
+type upgrades struct {
+	verdicts map[machine.Hash]*verdict
+	inUse    [2]catalogShape // of the released and the executed catalog
+
+	sweepRate  float64
+	nextSweep  time.Duration
+	sweepSteps int
+}
+
+// verdict is this host's word on a staged module.
+type verdict struct {
+	machine.Vote
+	sending bool
+}
+
+// catalogShape changes whenever the set of modules in use may have.
+type catalogShape struct {
+	versions, staged int
+	newest           machine.Hash
+	migrating        bool
+}
+
+// compile starts on the staged modules that are new, off the command path.
+func (r *Replica) compile(staged map[machine.Hash][]byte) {
+	if staged == nil {
+		return
+	}
+	if r.verdicts == nil {
+		r.verdicts = map[machine.Hash]*verdict{}
+	}
+	maps.DeleteFunc(r.verdicts, func(h machine.Hash, _ *verdict) bool { return staged[h] == nil })
+	for _, s := range r.head().catalog.Staged {
+		module := staged[s.Module]
+		if module == nil || r.verdicts[s.Module] != nil {
+			continue
+		}
+		v := new(verdict)
+		r.verdicts[s.Module] = v
+		r.World.Do(CompileLane, func() func() {
+			_, err := r.Programs.Load(s.Module, module)
+			return func() {
+				if v.Vote = judge(err); err != nil {
+					r.Log.Warn("cannot run a staged module", "module", s.Module, "error", err)
+				}
+				r.vote()
+			}
+		})
+	}
+}
+
+func judge(err error) machine.Vote {
+	if err == nil {
+		return machine.Vote{Ready: true}
+	}
+	_, refused := errors.AsType[*sandbox.Refusal](err)
+	return machine.Vote{Refusal: err.Error(), Incapable: !refused}
+}
+
+// vote logs each verdict that the state does not show yet.
+func (r *Replica) vote() {
+	if r.refusal != nil || r.tally == nil {
+		return
+	}
+	for _, s := range r.head().catalog.Staged {
+		v, logged := r.verdicts[s.Module], s.Votes[r.Self-1]
+		if v == nil || !v.Cast() || v.sending || logged.Cast() && logged.Ready == v.Ready {
+			continue
+		}
+		v.sending = true
+		c := machine.Command{Kind: machine.Ready, Module: s.Module, Voter: uint8(r.Self), Refusal: v.Refusal, Incapable: v.Incapable}
+		r.admit(c.Append(nil), func(machine.Receipt, error) { v.sending = false })
+	}
+}
+
+// modulesInUse lists the modules that the machine may still run, a rewind
+// included, or returns nil if they are the same as last time.
+func (r *Replica) modulesInUse() []machine.Hash {
+	released, head := r.released().catalog, r.head().catalog
+	shapes := [2]catalogShape{shapeOf(released), shapeOf(head)}
+	if shapes == r.inUse {
+		return nil
+	}
+	r.inUse = shapes
+	var modules []machine.Hash
+	for _, v := range head.Versions[max(0, len(released.Versions)-2):] {
+		modules = append(modules, v.Module)
+	}
+	for _, c := range []*machine.Catalog{released, head} {
+		if c.Migration != nil {
+			modules = append(modules, c.Versions[c.Migration.Version-1].Module)
+		}
+		for _, s := range c.Staged {
+			modules = append(modules, s.Module)
+		}
+	}
+	return modules
+}
+
+func shapeOf(c *machine.Catalog) catalogShape {
+	shape := catalogShape{versions: len(c.Versions), staged: len(c.Staged), migrating: c.Migration != nil}
+	if len(c.Staged) > 0 {
+		shape.newest = c.Staged[len(c.Staged)-1].Module
+	}
+	return shape
+}
+
+func (r *Replica) sweeping() bool {
+	if !r.raft.Leads() || r.refusal != nil || r.tally == nil {
+		return false
+	}
+	m := r.head().catalog.Migration
+	return m != nil && !m.Swept
+}
+
+// paceSweep steers the busiest serving replica towards busyTarget.
+func (r *Replica) paceSweep() {
+	if !r.sweeping() {
+		r.sweepRate = slowestSweep
+		return
+	}
+	busiest := r.own.Busy
+	for voter, p := range r.peers {
+		if r.reachable(voter) && p.report.State == Serving {
+			busiest = max(busiest, p.report.Busy)
+		}
+	}
+	change := 1 + (busyTarget-busiest)/3
+	if r.sweepSteps >= mostSweepSteps {
+		change = min(change, 0.9)
+	}
+	r.sweepRate = min(max(r.sweepRate*change, slowestSweep), fastestSweep)
+}
+
+// sweep orders the migration's next step, if one is due.
+func (r *Replica) sweep(now time.Duration) (wait time.Duration) {
+	if !r.sweeping() || r.sweepSteps >= mostSweepSteps {
+		return 0
+	}
+	if now < r.nextSweep {
+		return r.nextSweep - now
+	}
+	records := max(leastSweepStep, r.sweepRate*sweepStepEvery.Seconds())
+	gap := time.Duration(records / r.sweepRate * float64(time.Second))
+	r.nextSweep = max(r.nextSweep+gap, now+gap/2)
+	r.sweepSteps++
+	c := machine.Command{Kind: machine.Sweep, Records: uint32(records)}
+	r.admit(c.Append(nil), func(machine.Receipt, error) { r.sweepSteps-- })
+	return r.nextSweep - now
+}
