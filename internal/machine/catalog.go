@@ -2,6 +2,8 @@ package machine
 
 import (
 	"encoding/hex"
+
+	"example.com/rulebook/internal/schema"
 )
 
 // Catalog describes the versions, the staged modules and the migration. It is immutable.
@@ -36,7 +38,8 @@ type Version struct {
 	Repair      bool
 	// MigratedAt is the index at which the migration that this version started
 	// or repaired ended. It is 0 until then, and for a version that did neither.
-	MigratedAt uint64
+	MigratedAt  uint64
+	Description *schema.Description
 }
 
 // Staged is a module on its way to becoming a version.

@@ -3,6 +3,8 @@ package machine
 import (
 	"encoding/binary"
 	"math"
+
+	"example.com/rulebook/internal/table"
 )
 
 // decoder reads fields from bytes that it does not trust. After a bad field
@@ -81,4 +83,32 @@ func flag(b bool) byte {
 		return 1
 	}
 	return 0
+}
+
+func (d *decoder) int64() int64 { return int64(d.uint64()) }
+
+func (d *decoder) string() string { return string(d.bytes()) }
+
+func (d *decoder) sum() table.Sum {
+	if b := d.take(table.SumBytes); b != nil {
+		return table.ParseSum(b)
+	}
+	return table.Sum{}
+}
+
+// encoder writes the fields that a decoder reads.
+type encoder []byte
+
+func (e *encoder) uint64(v uint64) { *e = binary.AppendUvarint(*e, v) }
+func (e *encoder) uint32(v uint32) { e.uint64(uint64(v)) }
+func (e *encoder) int64(v int64)   { e.uint64(uint64(v)) }
+func (e *encoder) count(n int)     { e.uint64(uint64(n)) }
+func (e *encoder) flag(b bool)     { *e = append(*e, flag(b)) }
+func (e *encoder) hash(h Hash)     { *e = append(*e, h[:]...) }
+func (e *encoder) sum(s table.Sum) { *e = s.Append(*e) }
+func (e *encoder) string(s string) { e.count(len(s)); *e = append(*e, s...) }
+
+func bytesOf(s table.Sum) (b [table.SumBytes]byte) {
+	s.Append(b[:0])
+	return b
 }

@@ -1,5 +1,12 @@
 package machine
 
+import (
+	"fmt"
+
+	"example.com/rulebook/internal/kept"
+	"example.com/rulebook/internal/table"
+)
+
 // Limits bound what the state may hold and what a command may do. They are
 // fixed at genesis and replicated. A zero field takes its default.
 type Limits struct {
@@ -8,7 +15,7 @@ type Limits struct {
 	ArgsBytes   int64 `json:"args_bytes"`   // 64 KiB
 	ReplyBytes  int64 `json:"reply_bytes"`  // at most 128 KiB, the default
 	Writes      int64 `json:"writes"`       // records that one command may write: 1,024
-	// StateBytes bounds keys and records together: 16 GiB. It refuses only
+	// StateBytes bounds keys and records, with 32 bytes more for each: 16 GiB. It refuses only
 	// commands that would add bytes, so deletes, sweeps and upgrades go on.
 	StateBytes int64 `json:"state_bytes"`
 
@@ -27,7 +34,53 @@ type Limits struct {
 
 	// A sweep step ends with the record that reaches either bound.
 	SweepRecords int64 `json:"sweep_records"` // 4,096
-	SweepFuel    int64 `json:"sweep_fuel"`
+	SweepFuel    int64 `json:"sweep_fuel"`    // 16 million
 
 	DigestEvery int64 `json:"digest_every"` // 10,000 commands
+}
+
+// recordOverhead is what a record counts against StateBytes beside its key and value.
+const recordOverhead = 32
+
+// limit is one field of Limits, with its default and the most that a host supports.
+type limit struct {
+	name        string
+	value       *int64
+	usual, most int64
+}
+
+// each lists the limits, in the order of their encoding.
+func (l *Limits) each() []limit {
+	const minute, hour = 60e9, 3600e9
+	return []limit{
+		{"KeyBytes", &l.KeyBytes, table.MaxKey, table.MaxKey},
+		{"RecordBytes", &l.RecordBytes, table.MaxValue, table.MaxValue},
+		{"ArgsBytes", &l.ArgsBytes, 64 << 10, 1 << 20},
+		{"ReplyBytes", &l.ReplyBytes, 128 << 10, 128 << 10},
+		{"Writes", &l.Writes, 1024, 1 << 16},
+		{"StateBytes", &l.StateBytes, 16 << 30, 24 << 30},
+		{"ShortLife", &l.ShortLife, 10 * minute, hour},
+		{"LongLife", &l.LongLife, 25 * hour, 8 * 24 * hour},
+		{"ReceiptBytes", &l.ReceiptBytes, 4 << 30, kept.MaxBytes / 4 * 3},
+		{"LongReceiptBytes", &l.LongReceiptBytes, 512 << 20, kept.MaxBytes / 4},
+		{"ModuleBytes", &l.ModuleBytes, 16 << 20, 64 << 20},
+		{"StagedModules", &l.StagedModules, 8, 64},
+		{"StagedBytes", &l.StagedBytes, 64 << 20, 1 << 30},
+		{"SweepRecords", &l.SweepRecords, 4096, 1 << 16},
+		{"SweepFuel", &l.SweepFuel, 16e6, 1e9},
+		{"DigestEvery", &l.DigestEvery, 10_000, 1e9},
+	}
+}
+
+// complete fills in the defaults and checks the rest.
+func (l *Limits) complete() error {
+	for _, f := range l.each() {
+		if *f.value == 0 {
+			*f.value = f.usual
+		}
+		if *f.value < 0 || *f.value > f.most {
+			return fmt.Errorf("the limit %s is %d, and must be between 1 and %d", f.name, *f.value, f.most)
+		}
+	}
+	return nil
 }

@@ -66,13 +66,12 @@ const (
 
 // Reasons for refusing a step of an upgrade.
 const (
-	BadChunk          = "bad_chunk" // it does not fit the module's size, or the whole does not match its hash
+	BadChunk          = "bad_chunk" // it does not fit the module; or, Failed, the whole does not match its hash
 	NotStaged         = "not_staged"
 	UnknownVoter      = "unknown_voter"
 	NotReady          = "not_ready"      // retryable: no majority has compiled it yet
 	ModuleRefused     = "module_refused" // a majority refuses it, or is unable to run it
 	WrongPredecessor  = "wrong_predecessor"
-	WrongRules        = "wrong_rules"        // the module has another name
 	WrongLayout       = "wrong_layout"       // it skips or lowers a layout
 	RecordChanged     = "record_changed"     // the same layout with another record type
 	MissingConversion = "missing_conversion" // none, or from another record type

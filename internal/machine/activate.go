@@ -1,0 +1,155 @@
+package machine
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/rulebook/internal/schema"
+)
+
+// activate makes a staged module the next version, from the next index on.
+//
+// Whether a module is good is for the votes to say, never for this binary. So the
+// module is loaded only once a majority is ready, and a failure to load it halts.
+func (m *Machine) activate(c *Command) error {
+	if active := m.upgrades.active().Number; c.Replaces != active {
+		m.refuse(WrongPredecessor, "the upgrade expects to replace version %d, but version %d is active; check that it is still wanted", c.Replaces, active)
+		return nil
+	}
+	i, ok := m.findComplete(c.Module)
+	if !ok || !m.majorityReady(m.upgrades.staged[i].Votes) {
+		return nil
+	}
+	program, err := m.options.Loader.Load(c.Module, m.upgrades.staged[i].code.bytes)
+	if err != nil {
+		return fmt.Errorf("this host cannot run version %d: %w", c.Replaces+1, err)
+	}
+	if d := program.Description(); m.layoutFits(d, c.Repair) && m.argumentsFit(d) && m.turnHasCome(d) {
+		m.addVersion(c, i, d)
+	}
+	return nil
+}
+
+// Each of these checks refuses the command if it fails.
+
+func (m *Machine) majorityReady(votes []Vote) bool {
+	var ready, refusing, incapable int
+	var refusal, inability string
+	for _, v := range slices.Backward(votes) {
+		switch {
+		case v.Ready:
+			ready++
+		case v.Incapable:
+			incapable, inability = incapable+1, v.Refusal
+		case v.Cast():
+			refusing, refusal = refusing+1, v.Refusal
+		}
+	}
+	majority := m.voters/2 + 1
+	switch {
+	case ready >= majority:
+		return true
+	case m.voters-refusing < majority:
+		m.refuse(ModuleRefused, "%d of %d voters refuse the module: %s", refusing, m.voters, refusal)
+	case m.voters-refusing-incapable < majority:
+		m.refuse(ModuleRefused, "%d of %d voters cannot run the module: %s", refusing+incapable, m.voters, inability)
+	default:
+		m.refuseForNow(NotReady, "%d of %d voters are ready for the module, and it needs %d", ready, m.voters, majority)
+	}
+	return false
+}
+
+func (m *Machine) layoutFits(d *schema.Description, repair bool) bool {
+	active, g := m.upgrades.active().Description, m.upgrades.migration
+	switch {
+	case repair && g == nil:
+		m.refuse(NothingToRepair, "no migration is running, so there is no conversion to repair; upgrade without a repair")
+		return false
+	case repair && d.Layout != active.Layout:
+		m.refuse(WrongLayout, "a repair keeps layout %d, and the module has layout %d", active.Layout, d.Layout)
+		return false
+	case d.Layout > active.Layout && d.Layout-1 == active.Layout:
+		return m.converts(d, active.Record)
+	case d.Layout != active.Layout:
+		m.refuse(WrongLayout, "the records have layout %d and the module has layout %d; an upgrade keeps the layout or raises it by one", active.Layout, d.Layout)
+		return false
+	}
+	if err := schema.SameRecord(active.Record, d.Record); err != nil {
+		m.refuse(RecordChanged, "the record type changes within layout %d: %v; raise the layout and add a conversion", d.Layout, err)
+		return false
+	}
+	return !repair || m.converts(d, m.upgrades.versions[g.Version-1].Description.Previous)
+}
+
+func (m *Machine) converts(d *schema.Description, old *schema.Type) bool {
+	if d.Previous == nil {
+		m.refuse(MissingConversion, "the module has layout %d, and no conversion from layout %d", d.Layout, d.Layout-1)
+		return false
+	}
+	if err := schema.SameRecord(old, d.Previous); err != nil {
+		m.refuse(MissingConversion, "the module's conversion does not take the records of layout %d: %v", d.Layout-1, err)
+		return false
+	}
+	return true
+}
+
+// argumentsFit looks at every earlier version, since a method may have been away for a while.
+func (m *Machine) argumentsFit(d *schema.Description) bool {
+	checked := map[Hash]bool{}
+	for _, v := range slices.Backward(m.upgrades.versions) {
+		if checked[v.Module] {
+			continue
+		}
+		checked[v.Module] = true
+		if err := schema.KeepsArguments(v.Description, d); err != nil {
+			m.refuse(ArgumentsChanged, "a command written for version %d would change its meaning: %v", v.Number, err)
+			return false
+		}
+	}
+	return true
+}
+
+// turnHasCome is checked last, so that nobody waits for a turn that ends in a refusal.
+func (m *Machine) turnHasCome(d *schema.Description) bool {
+	g := m.upgrades.migration
+	switch {
+	case g == nil || d.Layout == g.To:
+		return true
+	case g.Swept:
+		m.refuseForNow(MigrationRunning, "%d records are stuck on their way to layout %d; repair that conversion first", g.Stuck, g.To)
+	default:
+		m.refuseForNow(MigrationRunning, "the migration to layout %d is still running; try again when it has ended", g.To)
+	}
+	return false
+}
+
+func (m *Machine) addVersion(c *Command, position int, d *schema.Description) {
+	u := *m.upgrades
+	s := u.staged[position]
+	next := Version{
+		Number: c.Replaces + 1, Module: c.Module, Size: s.Size, First: m.index + 2,
+		ActivatedAt: m.time, By: clip(c.By, byBytes), Repair: c.Repair, Description: d,
+	}
+	left := m.unconverted()
+	switch {
+	case c.Repair:
+		// The new conversion sees the old time, like the records converted before it.
+		g := u.migration
+		u.migration = &migration{Migration: Migration{Version: next.Number, From: g.From, To: g.To, StartedAt: g.StartedAt, Total: g.Total, Left: left}}
+	case d.Layout == u.layout():
+	case m.records.Len() == 0:
+		next.MigratedAt = m.index + 1
+	default:
+		total := m.records.Len()
+		u.migration = &migration{Migration: Migration{Version: next.Number, From: u.layout(), To: d.Layout, StartedAt: m.time, Total: total, Left: total}}
+	}
+	mod, ok := u.retained(c.Module)
+	if !ok {
+		mod = module{s.code, newBlob(d.Bytes())}
+	}
+	versions := append(slices.Clip(u.versions), next)
+	versions[len(versions)-2].Last = m.index + 1
+	u.setVersions(versions, append(slices.Clip(u.modules), mod))
+	u.staged = without(u.staged, position)
+	m.publish(u)
+}

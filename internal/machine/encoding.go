@@ -1,0 +1,173 @@
+package machine
+
+import (
+	"example.com/rulebook/internal/schema"
+	"example.com/rulebook/internal/table"
+)
+
+// The digest and a snapshot use these same encodings, so neither can leave out
+// what the other holds. A blob appears as its hash; a snapshot carries its bytes apart.
+
+func (c *constants) encode(e *encoder) {
+	e.uint64(c.seed)
+	e.count(c.voters)
+	for _, f := range c.limits.each() {
+		e.int64(*f.value)
+	}
+}
+
+func (c *constants) decode(d *decoder) {
+	c.seed, c.voters = d.uint64(), int(d.uint32())
+	for _, f := range c.limits.each() {
+		*f.value = d.int64()
+	}
+	d.require(c.complete() == nil)
+}
+
+func (u *upgrades) encodeVersions(e *encoder) {
+	e.count(len(u.versions))
+	for i := range u.versions {
+		v := &u.versions[i]
+		e.hash(v.Module)
+		e.sum(u.modules[i].code.sum)
+		e.sum(u.modules[i].description.sum)
+		e.uint64(v.First)
+		e.uint64(v.Last)
+		e.int64(v.ActivatedAt)
+		e.string(v.By)
+		e.flag(v.Repair)
+		e.uint64(v.MigratedAt)
+	}
+}
+
+// blobs are the ones that a snapshot carried, by their hashes.
+type blobs map[table.Sum][]byte
+
+// decode reads a blob's hash. The zero hash stands for no blob.
+func (b blobs) decode(d *decoder) blob {
+	sum := d.sum()
+	bytes, ok := b[sum]
+	d.require(ok || sum == table.Sum{})
+	return blob{bytes, sum}
+}
+
+func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
+	var versions []Version
+	var modules []module
+	descriptions := map[table.Sum]*schema.Description{}
+	for i := range d.count() {
+		hash, mod := d.hash(), module{b.decode(d), b.decode(d)}
+		v := Version{
+			Number: uint32(i + 1), Module: hash, Size: uint32(len(mod.code.bytes)), First: d.uint64(), Last: d.uint64(),
+			ActivatedAt: d.int64(), By: d.string(), Repair: d.flag(), MigratedAt: d.uint64(),
+			Description: descriptions[mod.description.sum],
+		}
+		if v.Description == nil {
+			var err error
+			if v.Description, err = schema.Parse(mod.description.bytes); err != nil {
+				return err
+			}
+			descriptions[mod.description.sum] = v.Description
+		}
+		versions, modules = append(versions, v), append(modules, mod)
+	}
+	d.require(len(versions) > 0)
+	u.setVersions(versions, modules)
+	return nil
+}
+
+// encodeWork encodes what is under way: the staged modules and the migration.
+func (u *upgrades) encodeWork(e *encoder) {
+	e.count(len(u.staged))
+	for i := range u.staged {
+		u.staged[i].encode(e)
+	}
+	if e.flag(u.migration != nil); u.migration != nil {
+		u.migration.encode(e)
+	}
+}
+
+func (u *upgrades) decodeWork(d *decoder, b blobs, voters int) {
+	for n := d.count(); n > 0 && !d.bad; n-- {
+		u.staged = append(u.staged, decodeStaged(d, b, voters))
+	}
+	if d.flag() {
+		u.migration = decodeMigration(d)
+		d.require(u.migration.Version > 1 && int(u.migration.Version) <= len(u.versions))
+	}
+}
+
+func (s *staged) encode(e *encoder) {
+	e.hash(s.Module)
+	e.uint32(s.Size)
+	e.sum(s.code.sum)
+	for _, chunk := range s.chunks {
+		e.sum(chunk.sum)
+	}
+	for _, v := range s.Votes {
+		e.flag(v.Ready)
+		e.string(v.Refusal)
+		e.flag(v.Incapable)
+	}
+}
+
+func decodeStaged(d *decoder, b blobs, voters int) staged {
+	s := staged{Staged: Staged{Module: d.hash(), Size: d.uint32()}, code: b.decode(d)}
+	s.Complete, s.Received = s.code.bytes != nil, uint32(len(s.code.bytes))
+	for !s.Complete && len(s.chunks) < chunksIn(s.Size) && !d.bad {
+		chunk := b.decode(d)
+		s.chunks, s.Received = append(s.chunks, chunk), s.Received+uint32(len(chunk.bytes))
+	}
+	for range voters {
+		s.Votes = append(s.Votes, Vote{Ready: d.flag(), Refusal: d.string(), Incapable: d.flag()})
+	}
+	return s
+}
+
+func (g *migration) encode(e *encoder) {
+	e.uint32(g.Version)
+	e.uint32(g.From)
+	e.uint32(g.To)
+	e.int64(g.StartedAt)
+	e.uint64(g.Total)
+	e.uint64(g.Left)
+	e.uint64(g.Stuck)
+	e.flag(g.Swept)
+	e.string(g.cursor)
+	e.count(len(g.StuckKeys))
+	for _, key := range g.StuckKeys {
+		e.string(key)
+	}
+}
+
+func decodeMigration(d *decoder) *migration {
+	g := &migration{Migration{
+		Version: d.uint32(), From: d.uint32(), To: d.uint32(), StartedAt: d.int64(),
+		Total: d.uint64(), Left: d.uint64(), Stuck: d.uint64(), Swept: d.flag(),
+	}, d.string()}
+	for range d.count() {
+		g.StuckKeys = append(g.StuckKeys, d.string())
+	}
+	return g
+}
+
+// blobs returns each blob that the encodings name, once.
+func (u *upgrades) blobs() []blob {
+	var all []blob
+	seen := map[table.Sum]bool{{}: true}
+	add := func(blobs ...blob) {
+		for _, b := range blobs {
+			if !seen[b.sum] {
+				seen[b.sum], all = true, append(all, b)
+			}
+		}
+	}
+	for _, mod := range u.modules {
+		add(mod.code, mod.description)
+	}
+	for i := range u.staged {
+		add(u.staged[i].code)
+		add(u.staged[i].chunks...)
+	}
+	return all
+}

@@ -1,0 +1,35 @@
+//go:build faults
+
+package machine
+
+import (
+	"sync/atomic"
+
+	"example.com/rulebook/internal/table"
+)
+
+type faults struct{ miscompute atomic.Bool }
+
+// Miscompute makes the next record that a call writes silently wrong. Any goroutine may call it.
+func (m *Machine) Miscompute() { m.faults.miscompute.Store(true) }
+
+// tamper changes the last byte to another that can end a number or a string,
+// so that the record still decodes.
+func (f *faults) tamper(value []byte) []byte {
+	if len(value) > 0 && f.miscompute.CompareAndSwap(true, false) {
+		value[len(value)-1] = value[len(value)-1]%127 + 1
+	}
+	return value
+}
+
+// FlipBit flips a bit of the record under key, or of the first record if key is
+// empty, as failing memory might. It reports whether there was such a record.
+func (m *Machine) FlipBit(key string) bool {
+	if key == "" {
+		m.records.Scan(nil, func(r table.Record) bool {
+			key = string(r.Key)
+			return false
+		})
+	}
+	return m.records.FlipBit([]byte(key))
+}

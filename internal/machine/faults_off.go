@@ -1,0 +1,8 @@
+//go:build !faults
+
+package machine
+
+// faults does nothing, except in a build with the tag "faults".
+type faults struct{}
+
+func (faults) tamper(value []byte) []byte { return value }

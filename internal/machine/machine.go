@@ -1,0 +1,301 @@
+// Package machine is the state machine: it applies ordered commands to the
+// records, and replaces the rules that do so.
+//
+// A receipt depends on the state, the command and its logged time, and on nothing
+// else: not on batch boundaries, caches, the table's partitions or the history of
+// an instance. The state is the records (package table), the kept receipts
+// (package kept) and the upgrades: versions, staged modules and the migration.
+// All three are in the digest and in snapshots, and all three can be rewound.
+//
+// What the rules do wrong is a receipt. What this host cannot do is never a
+// receipt, since another host might manage it: Apply halts before that command.
+//
+// One goroutine uses a Machine. A Catalog, a module's bytes and a Snapshot may be
+// used from any other.
+package machine
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/rulebook/internal/kept"
+	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/table"
+)
+
+// Loader compiles modules. It blocks, caches, and owns the programs. It may close
+// any that is not staged, active or the running migration's converter: the machine
+// has closed its instances by then, and asks again if it needs the program again.
+type Loader interface {
+	Load(h Hash, wasm []byte) (*sandbox.Program, error)
+}
+
+// Genesis is what all replicas of a cluster start from.
+type Genesis struct {
+	Seed   uint64 // of every hash; random, so that clients cannot choose keys that collide
+	Voters int
+	Time   int64
+	Module []byte // version 1; not modified later
+	Limits Limits
+}
+
+// Options are one replica's own choices. They never change a result.
+type Options struct {
+	Loader Loader
+	// PartitionBits starts the table with 2^PartitionBits partitions. It adds more as it grows.
+	PartitionBits int
+	// TraceSteps is the number of commands that Trace remembers; 0 means 100,000.
+	TraceSteps int
+	// OnFailure, if set, hears what the rules printed in a call or conversion that failed.
+	OnFailure func(index uint64, method, reason string, printed []byte)
+}
+
+// constants are the part of the state that genesis fixes.
+type constants struct {
+	seed   uint64
+	voters int
+	limits Limits
+}
+
+func (c *constants) complete() error {
+	if c.voters < 1 || c.voters > math.MaxUint8 {
+		return fmt.Errorf("a cluster has 1 to %d voters, not %d", math.MaxUint8, c.voters)
+	}
+	return c.limits.complete()
+}
+
+// head is the part of the state that is small enough to copy for every batch.
+type head struct {
+	index      uint64
+	time       int64
+	chain      table.Sum
+	checkpoint Checkpoint
+	upgrades   *upgrades
+}
+
+// Machine is one replica's copy of the state.
+type Machine struct {
+	constants
+	head
+	records  *table.Table
+	receipts *kept.Set
+
+	options          Options
+	rules, converter runner
+	unsettled, spare []*batch
+	batch            *batch // the one being applied
+	trace            trace
+	faults           faults
+	closed           bool
+
+	// Reused from one command to the next.
+	command Command
+	receipt Receipt
+	tx      transaction
+	step    step
+	buf     []byte
+}
+
+// New returns the machine at index 0, on version 1.
+func New(g Genesis, o Options) (*Machine, error) {
+	c := constants{g.Seed, g.Voters, g.Limits}
+	if err := c.complete(); err != nil {
+		return nil, err
+	}
+	if g.Time < 0 {
+		return nil, fmt.Errorf("the time of genesis, %d, is before 1970", g.Time)
+	}
+	if int64(len(g.Module)) > c.limits.ModuleBytes {
+		return nil, fmt.Errorf("the module has %d bytes, and the limit is %d", len(g.Module), c.limits.ModuleBytes)
+	}
+	hash := HashOf(g.Module)
+	program, err := o.Loader.Load(hash, g.Module)
+	if err != nil {
+		return nil, fmt.Errorf("loading the first module: %w", err)
+	}
+	m := newMachine(c, head{time: g.Time}, o)
+	first := Version{Number: 1, Module: hash, Size: uint32(len(g.Module)), First: 1, ActivatedAt: g.Time, Description: program.Description()}
+	var u upgrades
+	u.setVersions([]Version{first}, []module{{newBlob(g.Module), newBlob(first.Description.Bytes())}})
+	m.publish(u)
+	m.recordDigest()
+	return m, nil
+}
+
+func newMachine(c constants, h head, o Options) *Machine {
+	m := &Machine{
+		constants: c,
+		head:      h,
+		records:   table.New(c.seed, o.PartitionBits),
+		receipts:  kept.New(c.seed, h.time),
+		options:   o,
+		trace:     newTrace(h.index, o.TraceSteps),
+	}
+	m.tx.m = m
+	return m
+}
+
+// Close frees the machine's memory, once its snapshots are closed too.
+func (m *Machine) Close() {
+	if m.closed {
+		return
+	}
+	m.closed = true
+	m.rules.close()
+	m.converter.close()
+	m.records.Close()
+	m.receipts.Close()
+}
+
+// Voters returns the number of voters that genesis named.
+func (m *Machine) Voters() int { return m.voters }
+
+// Index returns the index of the last command applied.
+func (m *Machine) Index() uint64 { return m.index }
+
+// Time returns the logged time of the last command applied.
+func (m *Machine) Time() int64 { return m.time }
+
+// Chain returns a running hash of every receipt, every change to the state and every checkpoint.
+func (m *Machine) Chain() [16]byte { return bytesOf(m.chain) }
+
+// Checkpoint returns the digest at the latest multiple of Limits.DigestEvery.
+func (m *Machine) Checkpoint() Checkpoint { return m.checkpoint }
+
+// Catalog returns the same pointer until a command changes what it describes.
+func (m *Machine) Catalog() *Catalog { return m.upgrades.catalog }
+
+// Digest returns the digest of the state as it is now.
+func (m *Machine) Digest() Digest {
+	var e encoder
+	m.constants.encode(&e)
+	e.uint64(m.index)
+	e.int64(m.time)
+	e.sum(m.records.Sum())
+	e.sum(m.receipts.Sum())
+	e.sum(m.upgrades.sum)
+	return bytesOf(table.Hash(e, m.seed))
+}
+
+// Usage returns how much the state holds.
+func (m *Machine) Usage() Usage {
+	return Usage{
+		Layout:       m.upgrades.layout(),
+		Records:      m.records.Len(),
+		Unconverted:  m.unconverted(),
+		Bytes:        m.records.Bytes(),
+		Receipts:     m.receipts.Len(),
+		ReceiptBytes: m.receipts.Bytes(kept.Short) + m.receipts.Bytes(kept.Long),
+	}
+}
+
+// Apply applies one batch of encoded commands at a logged time, or at the last
+// batch's if that is later. It passes each receipt to emit, which may be nil; the
+// receipt is valid until emit returns. A batch without commands changes nothing,
+// not even the time. The error, if any, is a *Halt.
+//
+// The machine remembers how to undo each batch until it is settled.
+func (m *Machine) Apply(time int64, commands [][]byte, emit func(i int, r *Receipt)) error {
+	if len(commands) == 0 {
+		return nil
+	}
+	m.begin()
+	m.time = max(m.time, time)
+	m.receipts.SetTime(m.time)
+	for i, command := range commands {
+		mark := m.batch.records.Mark()
+		if err := m.apply(command); err != nil {
+			// All that a command changes before it can halt is the records that it converts.
+			m.records.Revert(&m.batch.records, mark)
+			if i == 0 {
+				m.undoBatch()
+			}
+			return &Halt{Index: m.index + 1, Cause: err}
+		}
+		m.advance()
+		if emit != nil {
+			emit(i, &m.receipt)
+		}
+	}
+	return nil
+}
+
+// apply carries out the command at m.index+1, and leaves its answer in m.receipt.
+func (m *Machine) apply(encoded []byte) error {
+	c := &m.command
+	method, err := c.parse(encoded)
+	if err != nil {
+		return err
+	}
+	m.trace.begin()
+	m.receipt = Receipt{Index: m.index + 1, Version: m.upgrades.active().Number, Time: m.time}
+	if c.ID == (ID{}) {
+		return m.execute(c, method)
+	}
+	// The deadline is left out, since a resend may name another.
+	fingerprint := uint32(xxh3.HashSeed(encoded[idHeaderBytes:], m.seed+uint64(c.Kind)))
+	if m.resent(c, fingerprint) || !m.admit(c) {
+		return nil
+	}
+	if err := m.execute(c, method); err != nil || m.receipt.Outcome == Refused {
+		return err
+	}
+	m.keep(c, fingerprint)
+	return nil
+}
+
+func (m *Machine) execute(c *Command, method []byte) error {
+	switch c.Kind {
+	case Call:
+		return m.call(method, c.Args)
+	case Stage:
+		m.stage(c)
+	case Ready:
+		m.vote(c)
+	case Activate:
+		return m.activate(c)
+	case Sweep:
+		return m.sweep(c.Records)
+	}
+	return nil
+}
+
+// refuse makes the receipt a refusal.
+func (m *Machine) refuse(reason, format string, args ...any) {
+	m.receipt.Outcome, m.receipt.Reason, m.receipt.Detail = Refused, reason, fmt.Sprintf(format, args...)
+}
+
+// refuseForNow makes the receipt a refusal that is worth retrying.
+func (m *Machine) refuseForNow(reason, format string, args ...any) {
+	m.refuse(reason, format, args...)
+	m.receipt.Retryable = true
+}
+
+// advance counts the command, and links its receipt and the state's sums into the
+// chain. Detail is left out: its wording may differ between binaries.
+func (m *Machine) advance() {
+	m.index++
+	r := &m.receipt
+	b := m.chain.Append(m.buf[:0])
+	b = m.records.Sum().Plus(m.receipts.Sum()).Plus(m.upgrades.sum).Append(b)
+	b = binary.LittleEndian.AppendUint64(b, uint64(m.time))
+	b = binary.LittleEndian.AppendUint64(b, r.Index)
+	b = binary.LittleEndian.AppendUint64(b, uint64(r.Time))
+	b = binary.LittleEndian.AppendUint32(b, r.Version)
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(r.Reason)))
+	b = append(b, byte(r.Outcome), flag(r.Retryable))
+	m.buf = append(append(b, r.Reason...), r.Reply...)
+	m.chain = table.Hash(m.buf, m.seed)
+	if m.index%uint64(m.limits.DigestEvery) == 0 {
+		m.recordDigest()
+	}
+	m.trace.end(m.index, m.chain)
+}
+
+func (m *Machine) recordDigest() {
+	m.checkpoint = Checkpoint{m.index, m.Digest()}
+	m.chain = table.Hash(append(m.chain.Append(nil), m.checkpoint.Digest[:]...), m.seed)
+}

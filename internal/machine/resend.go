@@ -1,0 +1,59 @@
+package machine
+
+import (
+	"time"
+
+	"example.com/rulebook/internal/kept"
+)
+
+// resent answers a command whose id has a kept receipt, and reports whether it had.
+// It comes before every other judgement: whatever has changed since, the command ran.
+func (m *Machine) resent(c *Command, fingerprint uint32) bool {
+	first, found := m.receipts.Find((*[16]byte)(&c.ID))
+	switch {
+	case !found:
+	case first.Fingerprint != fingerprint:
+		m.refuse(IDReused, "this id was used for another command, at index %d; give each command an id of its own", first.Index)
+	default:
+		m.receipt = Receipt{
+			Index: first.Index, Version: first.Version, Time: first.Time,
+			Outcome: Outcome(first.Outcome), Reason: string(first.Reason), Reply: first.Reply,
+		}
+	}
+	return found
+}
+
+// admit reports whether a new command's receipt can be kept. If not, it answers the command.
+func (m *Machine) admit(c *Command) bool {
+	class, quota := m.class(c)
+	switch {
+	case c.Deadline < m.time:
+		m.receipt.Outcome, m.receipt.Reason = Expired, DeadlinePassed
+		m.receipt.Detail = "the command was ordered after its deadline and did not run now, but an earlier copy may have run"
+	case c.Deadline-m.time > m.limits.LongLife:
+		m.refuse(DeadlineTooFar, "the deadline is more than %v past the cluster's time; choose an earlier one", time.Duration(m.limits.LongLife))
+	case c.Kind != Activate && m.receipts.Bytes(class) >= uint64(quota):
+		// An upgrade is let through, so that no flood of calls can keep it out.
+		m.refuseForNow(ReceiptsFull, "receipts with such deadlines fill their %d bytes; try again once some have expired", quota)
+	default:
+		return true
+	}
+	return false
+}
+
+func (m *Machine) class(c *Command) (class kept.Class, quota int64) {
+	if c.Deadline-m.time > m.limits.ShortLife {
+		return kept.Long, m.limits.LongReceiptBytes
+	}
+	return kept.Short, m.limits.ReceiptBytes
+}
+
+func (m *Machine) keep(c *Command, fingerprint uint32) {
+	r := &m.receipt
+	m.buf = append(m.buf[:0], r.Reason...)
+	class, _ := m.class(c)
+	m.receipts.Keep(&kept.Receipt{
+		ID: c.ID, Fingerprint: fingerprint, Index: r.Index, Version: r.Version, Time: r.Time,
+		Outcome: uint8(r.Outcome), Reason: m.buf, Reply: r.Reply,
+	}, c.Deadline, class, &m.batch.receipts)
+}

@@ -1,0 +1,62 @@
+package machine
+
+import (
+	"fmt"
+
+	"example.com/rulebook/internal/sandbox"
+)
+
+// runner is an instance of one module, made when it is first needed. The rules
+// and the converter have one each, since a conversion runs in the middle of a call.
+type runner struct {
+	module   Hash
+	instance *sandbox.Instance // nil while closed
+	methods  map[string]int
+}
+
+// load asks the Loader for a version's program.
+func (m *Machine) load(number uint32) (*sandbox.Program, error) {
+	program, err := m.options.Loader.Load(m.upgrades.versions[number-1].Module, m.upgrades.modules[number-1].code.bytes)
+	if err != nil {
+		return nil, fmt.Errorf("this host cannot run version %d: %w", number, err)
+	}
+	return program, nil
+}
+
+// open makes sure that r can run a version.
+func (m *Machine) open(r *runner, number uint32) error {
+	if r.instance != nil {
+		return nil
+	}
+	program, err := m.load(number)
+	if err != nil {
+		return err
+	}
+	instance, err := program.NewInstance()
+	if err != nil {
+		return fmt.Errorf("starting version %d: %w", number, err)
+	}
+	*r = runner{m.upgrades.versions[number-1].Module, instance, map[string]int{}}
+	for i, method := range program.Description().Methods {
+		r.methods[method.Name] = i
+	}
+	return nil
+}
+
+func (r *runner) close() {
+	if r.instance != nil {
+		r.instance.Close()
+		*r = runner{}
+	}
+}
+
+// closeIdleRunners follows every change of m.upgrades, so an open runner is always the right one.
+func (m *Machine) closeIdleRunners() {
+	u := m.upgrades
+	if m.rules.module != u.active().Module {
+		m.rules.close()
+	}
+	if u.migration == nil || m.converter.module != u.versions[u.migration.Version-1].Module {
+		m.converter.close()
+	}
+}

@@ -1,0 +1,250 @@
+package machine
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"example.com/rulebook/internal/kept"
+	"example.com/rulebook/internal/table"
+)
+
+// A snapshot is this line, and then:
+//
+//	the blobs     modules, descriptions and chunks, each after its length; then a length of zero
+//	the header    after its length: all that is small, the digest, and the header's own hash
+//	the receipts  see package kept; they come early, since a view of them holds all their memory
+//	the records   see package table
+const magic = "rulebook state 1\n"
+
+const bufferBytes = 32 << 10
+
+// Damage says that this replica's memory no longer matches the sums kept for it.
+type Damage struct {
+	Index uint64   // of the snapshot that found it
+	Keys  []string // of the partition at fault, if it is one of records
+	Cause error
+}
+
+func (d *Damage) Error() string {
+	return fmt.Sprintf("the state in memory at index %d is damaged: %v", d.Index, d.Cause)
+}
+
+func (d *Damage) Unwrap() error { return d.Cause }
+
+// Snapshot is the state as it was at one index. It outlives a Rewind, and the machine itself.
+type Snapshot struct {
+	constants
+	head
+	digest Digest
+
+	mu       sync.Mutex // keeps Close from freeing what WriteTo reads
+	receipts *kept.View
+	records  *table.View
+}
+
+// Snapshot returns the state as it is now, without copying it. Memory that the
+// machine replaces stays in use until the snapshot has written it, or is closed.
+func (m *Machine) Snapshot() *Snapshot {
+	return &Snapshot{constants: m.constants, head: m.head, digest: m.Digest(), receipts: m.receipts.View(), records: m.records.View()}
+}
+
+// Index returns the index of the last command that the snapshot includes.
+func (s *Snapshot) Index() uint64 { return s.index }
+
+// Close lets go of the snapshot. It waits for a WriteTo that is under way.
+func (s *Snapshot) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.receipts.Close()
+	s.records.Close()
+}
+
+// WriteTo writes the snapshot, once. It hashes afresh all that it writes, and fails
+// with *Damage if that differs from the sums that the digest is made of.
+func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	counter := &countingWriter{w: w}
+	err := s.write(bufio.NewWriterSize(counter, bufferBytes))
+	if d, ok := errors.AsType[*table.Damage](err); ok {
+		err = &Damage{s.index, d.Keys, err}
+	} else if errors.Is(err, kept.ErrDamaged) || errors.Is(err, errBlobDamaged) {
+		err = &Damage{s.index, nil, err}
+	}
+	return counter.n, err
+}
+
+var errBlobDamaged = errors.New("a module does not match its hash")
+
+// write relies on w to keep its first error, and to return it from every later call.
+func (s *Snapshot) write(w *bufio.Writer) error {
+	w.WriteString(magic)
+	for _, b := range s.upgrades.blobs() {
+		if newBlob(b.bytes).sum != b.sum {
+			return errBlobDamaged
+		}
+		writeBlock(w, b.bytes)
+	}
+	writeBlock(w, nil)
+	writeBlock(w, s.header())
+	if err := s.receipts.Write(w); err != nil {
+		return err
+	}
+	if err := s.records.Write(w); err != nil {
+		return err
+	}
+	return w.Flush()
+}
+
+func (s *Snapshot) header() []byte {
+	var e encoder
+	s.constants.encode(&e)
+	e.uint64(s.index)
+	e.int64(s.time)
+	e.sum(s.chain)
+	e.uint64(s.checkpoint.Index)
+	e.sum(table.ParseSum(s.checkpoint.Digest[:]))
+	e.sum(table.ParseSum(s.digest[:]))
+	s.upgrades.encodeVersions(&e)
+	s.upgrades.encodeWork(&e)
+	e.sum(table.Hash(e, 0))
+	return e
+}
+
+func writeBlock(w *bufio.Writer, b []byte) {
+	w.Write(binary.AppendUvarint(nil, uint64(len(b))))
+	w.Write(b)
+}
+
+type countingWriter struct {
+	w io.Writer
+	n int64
+}
+
+func (c *countingWriter) Write(b []byte) (int, error) {
+	n, err := c.w.Write(b)
+	c.n += int64(n)
+	return n, err
+}
+
+// Restore reads a snapshot to its end, and checks its digest. The error is a *Halt
+// if the snapshot is sound but this host cannot run its rules.
+func Restore(r io.Reader, o Options) (*Machine, error) {
+	m, err := read(bufio.NewReaderSize(r, bufferBytes), o)
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return nil, fmt.Errorf("restoring a snapshot: %w", err)
+	}
+	needed := []uint32{m.upgrades.active().Number}
+	if g := m.upgrades.migration; g != nil {
+		needed = []uint32{g.Version, needed[0]}
+	}
+	for _, number := range needed {
+		if _, err := m.load(number); err != nil {
+			m.Close()
+			return nil, &Halt{Index: max(m.upgrades.versions[number-1].First-1, 1), Cause: err}
+		}
+	}
+	return m, nil
+}
+
+func read(r *bufio.Reader, o Options) (*Machine, error) {
+	b, err := readBlobs(r)
+	if err != nil {
+		return nil, err
+	}
+	header, err := readBlock(r)
+	if err != nil {
+		return nil, err
+	}
+	s, err := parseHeader(header, b)
+	if err != nil {
+		return nil, err
+	}
+	m := newMachine(s.constants, s.head, o)
+	m.publish(*s.upgrades)
+	if err := m.fill(r, s.digest); err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
+}
+
+func readBlobs(r *bufio.Reader) (blobs, error) {
+	line := make([]byte, len(magic))
+	if _, err := io.ReadFull(r, line); err != nil {
+		return nil, err
+	}
+	if string(line) != magic {
+		return nil, fmt.Errorf("it begins with %q, and this binary reads only %q", line, magic)
+	}
+	for all := (blobs{}); ; {
+		b, err := readBlock(r)
+		if err != nil || len(b) == 0 {
+			return all, err
+		}
+		all[newBlob(b).sum] = b
+	}
+}
+
+// readBlock does not trust the length: it takes more memory only as bytes arrive.
+func readBlock(r *bufio.Reader) ([]byte, error) {
+	const firstBytes = 4 << 20
+	length, err := binary.ReadUvarint(r)
+	var b []byte
+	for err == nil && uint64(len(b)) < length {
+		have := len(b)
+		more := int(min(length-uint64(have), uint64(max(have, firstBytes))))
+		b = slices.Grow(b, more)[:have+more]
+		_, err = io.ReadFull(r, b[have:])
+	}
+	return b, err
+}
+
+// parseHeader returns a snapshot without views, whose upgrades are yet to be published.
+func parseHeader(header []byte, b blobs) (*Snapshot, error) {
+	end := len(header) - table.SumBytes
+	if end < 0 || table.Hash(header[:end], 0) != table.ParseSum(header[end:]) {
+		return nil, errors.New("its header is damaged")
+	}
+	malformed := errors.New("its header is malformed, or names a module that is missing or damaged")
+	d, s := &decoder{rest: header[:end]}, new(Snapshot)
+	s.constants.decode(d)
+	s.head = head{index: d.uint64(), time: d.int64(), chain: d.sum(), checkpoint: Checkpoint{d.uint64(), bytesOf(d.sum())}, upgrades: new(upgrades)}
+	s.digest = bytesOf(d.sum())
+	if err := s.upgrades.decodeVersions(d, b); d.bad {
+		return nil, malformed
+	} else if err != nil {
+		return nil, err
+	}
+	if s.upgrades.decodeWork(d, b, s.voters); !d.done() {
+		return nil, malformed
+	}
+	return s, nil
+}
+
+// fill reads the receipts and the records.
+func (m *Machine) fill(r *bufio.Reader, want Digest) error {
+	if err := m.receipts.Load(r); err != nil {
+		return err
+	}
+	if err := m.records.Load(r); err != nil {
+		return err
+	}
+	if _, err := r.ReadByte(); err == nil {
+		return errors.New("more follows its last record")
+	} else if err != io.EOF {
+		return err
+	}
+	if got := m.Digest(); got != want {
+		return fmt.Errorf("its contents have the digest %v, and should have %v", got, want)
+	}
+	return nil
+}

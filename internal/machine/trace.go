@@ -1,0 +1,82 @@
+package machine
+
+import (
+	"slices"
+
+	"example.com/rulebook/internal/table"
+)
+
+// trace is a ring of the latest commands. It is local, and in no digest or snapshot.
+type trace struct {
+	base   uint64 // the machine's index when it was made
+	steps  uint64
+	blocks []*[traceBlock]traced // made as the ring first fills
+	keys   []byte                // of the command being applied, each after its length
+}
+
+// traced takes a cache line.
+type traced struct {
+	index uint64
+	chain table.Sum
+	keys  [traceKeyBytes]byte
+}
+
+const (
+	usualTraceSteps = 100_000
+	traceBlock      = 64
+	traceKeyBytes   = 40
+)
+
+func newTrace(index uint64, steps int) trace {
+	if steps <= 0 {
+		steps = usualTraceSteps
+	}
+	return trace{base: index, steps: uint64(steps)}
+}
+
+func (t *trace) begin() { t.keys = t.keys[:0] }
+
+// wrote notes a key if it fits. The first is cut to fit.
+func (t *trace) wrote(key []byte) {
+	if len(t.keys) == 0 {
+		key = key[:min(len(key), traceKeyBytes-1)]
+	}
+	if len(t.keys)+1+len(key) <= traceKeyBytes {
+		t.keys = append(append(t.keys, byte(len(key))), key...)
+	}
+}
+
+func (t *trace) end(index uint64, chain table.Sum) {
+	s := t.slot(index)
+	*s = traced{index: index, chain: chain}
+	copy(s.keys[:], t.keys)
+}
+
+func (t *trace) slot(index uint64) *traced {
+	i := (index - t.base - 1) % t.steps
+	if i/traceBlock == uint64(len(t.blocks)) {
+		t.blocks = append(t.blocks, new([traceBlock]traced))
+	}
+	return &t.blocks[i/traceBlock][i%traceBlock]
+}
+
+// Trace returns what it remembers of the commands with indexes from from to to, inclusive.
+func (m *Machine) Trace(from, to uint64) []Step {
+	t := &m.trace
+	oldest := m.index - min(m.index-t.base, t.steps) + 1
+	var steps []Step
+	for index := max(from, oldest); index <= min(to, m.index); index++ {
+		s := t.slot(index)
+		if s.index != index {
+			continue // a command that was since rewound took its place
+		}
+		step := Step{Index: index, Chain: bytesOf(s.chain)}
+		for keys := s.keys[:]; len(keys) > 0 && keys[0] > 0; keys = keys[1+keys[0]:] {
+			if key := string(keys[1 : 1+keys[0]]); !slices.Contains(step.Keys, key) {
+				step.Keys = append(step.Keys, key)
+			}
+		}
+		steps = append(steps, step)
+	}
+	return steps
+}

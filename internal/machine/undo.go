@@ -1,0 +1,91 @@
+package machine
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/rulebook/internal/kept"
+	"example.com/rulebook/internal/table"
+)
+
+// batch is what it takes to undo one batch.
+type batch struct {
+	before   head
+	records  table.Undo
+	receipts kept.Undo
+}
+
+// Settled batches are used again, unless there are plenty or their logs grew large.
+const (
+	spareBatches = 64
+	spareBytes   = 1 << 20
+)
+
+func (m *Machine) begin() {
+	if n := len(m.spare); n > 0 {
+		m.batch, m.spare = m.spare[n-1], m.spare[:n-1]
+	} else {
+		m.batch = new(batch)
+	}
+	m.batch.before = m.head
+	m.unsettled = append(m.unsettled, m.batch)
+}
+
+// Rewind undoes the batches after index, which must be the end of a batch and
+// not before the last index settled.
+func (m *Machine) Rewind(index uint64) {
+	if index != m.index && !slices.ContainsFunc(m.unsettled, func(b *batch) bool { return b.before.index == index }) {
+		panic(fmt.Sprintf("machine: cannot rewind from index %d to %d, where no unsettled batch begins", m.index, index))
+	}
+	for m.index > index {
+		m.undoBatch()
+	}
+}
+
+func (m *Machine) undoBatch() {
+	last := len(m.unsettled) - 1
+	b := m.unsettled[last]
+	m.unsettled = slices.Delete(m.unsettled, last, last+1)
+	m.records.Revert(&b.records, 0)
+	m.receipts.Revert(&b.receipts)
+	m.head = b.before
+	m.receipts.SetTime(m.time)
+	m.closeIdleRunners()
+	m.recycle(b)
+}
+
+// Settle forgets how to undo the batches that end at or before index. That frees
+// their logs, and the memory of receipts that had expired by then.
+func (m *Machine) Settle(index uint64) {
+	if len(m.unsettled) == 0 {
+		return
+	}
+	n, from := 0, m.unsettled[0].before.index
+	for n < len(m.unsettled) && m.headAfter(n+1).index <= index {
+		n++
+	}
+	settled := m.headAfter(n)
+	// Clearing two receipts for each command keeps ahead of any load, and never takes long.
+	m.receipts.Clear(settled.time, 2*int(settled.index-from)+16)
+	for _, b := range m.unsettled[:n] {
+		m.recycle(b)
+	}
+	m.unsettled = slices.Delete(m.unsettled, 0, n)
+}
+
+// headAfter returns the head as it was after the first n unsettled batches.
+func (m *Machine) headAfter(n int) *head {
+	if n == len(m.unsettled) {
+		return &m.head
+	}
+	return &m.unsettled[n].before
+}
+
+func (m *Machine) recycle(b *batch) {
+	if len(m.spare) < spareBatches && b.records.Mark() <= spareBytes {
+		b.before = head{}
+		b.records.Reset()
+		b.receipts.Reset()
+		m.spare = append(m.spare, b)
+	}
+}

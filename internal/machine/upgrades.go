@@ -1,0 +1,85 @@
+package machine
+
+import (
+	"slices"
+
+	"example.com/rulebook/internal/table"
+)
+
+// blob is bytes that never change, with the hash that stands for them in the digest.
+type blob struct {
+	bytes []byte
+	sum   table.Sum
+}
+
+func newBlob(b []byte) blob { return blob{b, table.Hash(b, 0)} }
+
+// module is what the state keeps of a version. Versions of the same module share it.
+type module struct{ code, description blob }
+
+// upgrades is the state of the rules: what ran, what is staged, and what is left to
+// convert. It is immutable once published. A command that changes it publishes a
+// copy, so a snapshot or an undo need only keep the pointer.
+type upgrades struct {
+	versions    []Version
+	modules     []module  // of the versions
+	versionsSum table.Sum // kept apart, so that only a change of versions hashes them
+	staged      []staged  // oldest first
+	migration   *migration
+
+	sum     table.Sum
+	catalog *Catalog
+}
+
+func (u *upgrades) active() *Version { return &u.versions[len(u.versions)-1] }
+
+func (u *upgrades) layout() uint32 { return u.active().Description.Layout }
+
+func (u *upgrades) setVersions(versions []Version, modules []module) {
+	u.versions, u.modules = slices.Clip(versions), modules
+	var e encoder
+	u.encodeVersions(&e)
+	u.versionsSum = table.Hash(e, 0)
+}
+
+// retained returns the module with a hash, if some version has used it.
+func (u *upgrades) retained(h Hash) (module, bool) {
+	for i := len(u.versions) - 1; i >= 0; i-- {
+		if u.versions[i].Module == h {
+			return u.modules[i], true
+		}
+	}
+	return module{}, false
+}
+
+// findStaged returns the position of a staged module, or -1.
+func (u *upgrades) findStaged(h Hash) int {
+	return slices.IndexFunc(u.staged, func(s staged) bool { return s.Module == h })
+}
+
+// publish makes u the machine's upgrades.
+func (m *Machine) publish(u upgrades) {
+	e := encoder(m.buf[:0])
+	e.sum(u.versionsSum)
+	u.encodeWork(&e)
+	u.sum, m.buf = table.Hash(e, m.seed), e
+	u.catalog = &Catalog{Versions: u.versions, Limits: m.limits}
+	for i := range u.staged {
+		u.catalog.Staged = append(u.catalog.Staged, u.staged[i].Staged)
+	}
+	if u.migration != nil {
+		u.catalog.Migration = &u.migration.Migration
+	}
+	m.upgrades = &u
+	m.closeIdleRunners()
+}
+
+// Module returns a module that is completely staged or that some version has used,
+// or nil. The bytes never change, and the caller must not change them.
+func (m *Machine) Module(h Hash) []byte {
+	if i := m.upgrades.findStaged(h); i >= 0 {
+		return m.upgrades.staged[i].code.bytes
+	}
+	mod, _ := m.upgrades.retained(h)
+	return mod.code.bytes
+}

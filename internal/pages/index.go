@@ -1,0 +1,140 @@
+package pages
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Slot pairs a hash with a reference, which is not zero. The zero Slot is empty.
+type Slot uint64
+
+// NewSlot returns the slot that holds hash and ref.
+func NewSlot(hash, ref uint32) Slot { return Slot(hash)<<32 | Slot(ref) }
+
+// Hash returns the slot's hash. Slots sort by it.
+func (s Slot) Hash() uint32 { return uint32(s >> 32) }
+
+// Ref returns the slot's reference.
+func (s Slot) Ref() uint32 { return uint32(s) }
+
+const (
+	slots    = 502 // leaves 56 bytes of the page to the Index's owner
+	fullness = 400
+	// MaxDepth bounds splitting. Seeded hashes that fill a pool stay well short of it.
+	MaxDepth = 22
+)
+
+// Span is the range of hashes that share the top Depth bits of First.
+type Span struct {
+	First uint32
+	Depth uint8
+}
+
+// Last returns the span's highest hash.
+func (s Span) Last() uint32 { return s.First | ^uint32(0)>>s.Depth }
+
+// Halves returns the span's lower and upper half.
+func (s Span) Halves() (Span, Span) {
+	if s.Depth == MaxDepth {
+		panic(fmt.Sprintf("pages: too many keys hash to %08x-%08x", s.First, s.Last()))
+	}
+	return Span{s.First, s.Depth + 1}, Span{s.First | 1<<(31-s.Depth), s.Depth + 1}
+}
+
+// Index holds the slots of one span, by linear probing, in less than a page.
+type Index struct {
+	first uint32
+	depth uint8
+	count uint16
+	Slots [slots]Slot
+}
+
+// Reset empties the index and gives it a span.
+func (x *Index) Reset(s Span) { *x = Index{first: s.First, depth: s.Depth} }
+
+// Span returns the hashes that the index covers.
+func (x *Index) Span() Span { return Span{x.first, x.depth} }
+
+// Len returns the number of slots in use.
+func (x *Index) Len() int { return int(x.count) }
+
+// Full reports whether the index must be split before the next Insert.
+func (x *Index) Full() bool { return x.count >= fullness }
+
+// Home returns the position at which the search for a hash starts. It goes on,
+// by Next, up to the first empty slot.
+func Home(hash uint32) int {
+	const scatter = 0x9e3779b1 // the hashes of a span differ only in their low bits
+	return int(uint64(hash*scatter) * slots >> 32)
+}
+
+// Next returns the position after pos.
+func Next(pos int) int {
+	if pos == slots-1 {
+		return 0
+	}
+	return pos + 1
+}
+
+// Insert adds a slot.
+func (x *Index) Insert(s Slot) {
+	pos := Home(s.Hash())
+	for x.Slots[pos] != 0 {
+		pos = Next(pos)
+	}
+	x.Slots[pos] = s
+	x.count++
+}
+
+// Remove takes a slot out, if it is there, and closes the gap in the search.
+func (x *Index) Remove(s Slot) {
+	gap := Home(s.Hash())
+	for ; x.Slots[gap] != s; gap = Next(gap) {
+		if x.Slots[gap] == 0 {
+			return
+		}
+	}
+	for pos := Next(gap); x.Slots[pos] != 0; pos = Next(pos) {
+		if distance(Home(x.Slots[pos].Hash()), pos) >= distance(gap, pos) {
+			x.Slots[gap], gap = x.Slots[pos], pos
+		}
+	}
+	x.Slots[gap] = 0
+	x.count--
+}
+
+func distance(from, to int) int {
+	if to < from {
+		return to + slots - from
+	}
+	return to - from
+}
+
+// Directory leads from a hash to the page whose span covers it.
+type Directory struct {
+	ids   []ID
+	depth uint8
+}
+
+// Find returns the page for a hash.
+func (d *Directory) Find(hash uint32) ID { return d.ids[uint64(hash)>>(32-d.depth)] }
+
+// Set makes id the page for a span.
+func (d *Directory) Set(s Span, id ID) {
+	if d.ids == nil {
+		d.ids = make([]ID, 1)
+	}
+	for ; d.depth < s.Depth; d.depth++ {
+		doubled := make([]ID, 2*len(d.ids))
+		for i, id := range d.ids {
+			doubled[2*i], doubled[2*i+1] = id, id
+		}
+		d.ids = doubled
+	}
+	for i := uint64(s.First) >> (32 - d.depth); i <= uint64(s.Last())>>(32-d.depth); i++ {
+		d.ids[i] = id
+	}
+}
+
+// Clone returns a copy of the directory.
+func (d *Directory) Clone() Directory { return Directory{slices.Clone(d.ids), d.depth} }

@@ -1,0 +1,126 @@
+// Package pages holds bulk state in equal pages outside the Go heap.
+//
+// The collector neither scans these pages nor keeps slack for them, and since
+// all have one size, a freed page fits every later need. On top of pages come
+// two structures: a Chain, which is a run of bytes, and an Index, which is one
+// page of a hash table that grows by splitting.
+//
+// One goroutine writes. Others may read the pages that it promises not to change.
+// Where a page lies never shows in a result.
+package pages
+
+import (
+	"fmt"
+	"math/bits"
+	"sync/atomic"
+	"unsafe"
+)
+
+// Size is the number of bytes that a page holds for its user.
+const Size = 4080
+
+// ID names a page. Zero is no page.
+type ID uint32
+
+type page struct {
+	data  [Size]byte
+	label int64
+	next  ID
+}
+
+const (
+	pageBytes = int(unsafe.Sizeof(page{}))
+	// A pool's first 2 MiB come from the heap, so that a small pool costs no system call.
+	heapChunks = 9
+	maxChunks  = 24 // 64 GiB
+)
+
+// Pool hands out pages. It keeps freed pages for reuse until its last holder lets go.
+type Pool struct {
+	// Chunk k holds the 2^k pages from ID 2^k on. Pages that were never used take no memory.
+	chunks  [maxChunks][]page
+	highest ID
+	free    List
+	holders atomic.Int32
+}
+
+// NewPool returns an empty pool, held once.
+func NewPool() *Pool {
+	p := new(Pool)
+	p.Hold()
+	return p
+}
+
+// Hold keeps the pool's memory in place until a matching Release.
+func (p *Pool) Hold() { p.holders.Add(1) }
+
+// Release returns the memory to the system if no other holder is left.
+func (p *Pool) Release() {
+	if p.holders.Add(-1) != 0 {
+		return
+	}
+	for k, chunk := range p.chunks {
+		if k >= heapChunks && chunk != nil {
+			unmapPages(chunk)
+		}
+		p.chunks[k] = nil
+	}
+}
+
+// Bytes returns the memory that the pool has taken from the system.
+func (p *Pool) Bytes() uint64 { return uint64(p.highest) * uint64(pageBytes) }
+
+func (p *Pool) page(id ID) *page {
+	k := bits.Len32(uint32(id)) - 1
+	return &p.chunks[k][id&^(1<<k)]
+}
+
+// As returns a page's bytes as a T, which must hold no pointers and fit in Size.
+func As[T any](p *Pool, id ID) *T { return (*T)(unsafe.Pointer(&p.page(id).data)) }
+
+// Take returns a page, with whatever it held before. Like the Go runtime, it
+// stops the process if there is no memory left.
+func (p *Pool) Take() ID {
+	if id := p.free.first; id != 0 {
+		if p.free.first = p.page(id).next; id == p.free.last {
+			p.free = List{}
+		}
+		return id
+	}
+	p.highest++
+	if id := p.highest; id&(id-1) == 0 {
+		p.grow(bits.TrailingZeros32(uint32(id)))
+	}
+	return p.highest
+}
+
+func (p *Pool) grow(k int) {
+	switch {
+	case k < heapChunks:
+		p.chunks[k] = make([]page, 1<<k)
+	case k < maxChunks:
+		p.chunks[k] = mapPages(1 << k)
+	default:
+		panic(fmt.Sprintf("pages: out of memory: a pool holds at most %d GiB", p.Bytes()>>30))
+	}
+}
+
+// List is a set of pages that moves as one. Its zero value is empty.
+type List struct{ first, last ID }
+
+// One returns the list that holds one page.
+func One(id ID) List { return List{id, id} }
+
+// Join adds the pages of l to dst. Readers of those pages are not disturbed.
+func (p *Pool) Join(dst *List, l List) {
+	switch {
+	case l.first == 0:
+	case dst.first == 0:
+		*dst = l
+	default:
+		p.page(l.last).next, dst.first = dst.first, l.first
+	}
+}
+
+// Free takes pages back.
+func (p *Pool) Free(l List) { p.Join(&p.free, l) }

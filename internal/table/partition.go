@@ -1,0 +1,125 @@
+package table
+
+import (
+	"encoding/binary"
+	"math"
+	"unsafe"
+
+	"example.com/rulebook/internal/pages"
+)
+
+const (
+	lastHash = math.MaxUint32
+	// A partition is compacted when its garbage passes a quarter of its records.
+	garbageShare = 4
+	splitBytes   = 1 << 20
+)
+
+// partition fills one page.
+type partition struct {
+	sum   Sum
+	chain pages.Chain
+	live  uint32 // bytes that the records would take in their smallest cells
+	used  uint32 // bytes in the chain
+	// The table's epochs when this page and the chain were made: later views see them.
+	epoch, chainEpoch uint32
+	pages.Index
+}
+
+const _ = uint(pages.Size - unsafe.Sizeof(partition{})) // it must fit
+
+func (p *partition) garbage() uint32 { return p.used - p.live }
+
+func (p *partition) oversized() bool { return p.live > splitBytes && p.Span().Depth < pages.MaxDepth }
+
+func (p *partition) append(pool *pages.Pool, cell []byte) pages.Addr {
+	p.used += uint32(len(cell))
+	return pool.Append(&p.chain, cell)
+}
+
+func (t *Table) partition(hash uint32) *partition {
+	return pages.As[partition](t.pool, t.directory.Find(hash))
+}
+
+func (t *Table) newPartition(span pages.Span) *partition {
+	id := t.pool.Take()
+	p := pages.As[partition](t.pool, id)
+	*p = partition{epoch: t.epoch, chainEpoch: t.epoch}
+	p.Reset(span)
+	t.directory.Set(span, id)
+	return p
+}
+
+// writable returns the partition for a hash, in a page that no view reads.
+func (t *Table) writable(hash uint32) *partition {
+	p := t.partition(hash)
+	if len(t.views) == 0 {
+		return p
+	}
+	t.reclaim()
+	if t.reader(p.epoch, p) == nil {
+		return p
+	}
+	old, id := t.directory.Find(hash), t.pool.Take()
+	clone := pages.As[partition](t.pool, id)
+	*clone = *p
+	clone.epoch = t.epoch
+	t.directory.Set(p.Span(), id)
+	t.retire(pages.One(old), p.epoch, clone)
+	return clone
+}
+
+// tidy splits or compacts a writable partition if it is due.
+func (t *Table) tidy(p *partition) {
+	switch {
+	case p.oversized():
+		t.split(p)
+	case p.garbage() <= p.live/garbageShare+pages.Size:
+	case p.garbage() > p.live || t.reader(p.chainEpoch, p) == nil:
+		// While a view holds the chain, compacting frees nothing and costs a copy.
+		t.compact(p)
+	}
+}
+
+// compact moves the records of a writable partition to a new chain.
+func (t *Table) compact(p *partition) {
+	old, epoch := p.chain.Pages, p.chainEpoch
+	p.chain, p.used, p.chainEpoch = pages.Chain{}, 0, t.epoch
+	for pos, s := range &p.Slots {
+		if s != 0 {
+			p.Slots[pos] = t.move(s, p)
+		}
+	}
+	t.retire(old, epoch, p)
+}
+
+// split replaces a writable partition with its two halves.
+func (t *Table) split(p *partition) {
+	id := t.directory.Find(p.Span().First)
+	lowSpan, highSpan := p.Span().Halves()
+	low, high := t.newPartition(lowSpan), t.newPartition(highSpan)
+	for _, s := range &p.Slots {
+		switch {
+		case s == 0:
+		case s.Hash() < highSpan.First:
+			low.sum = low.sum.Plus(Hash(read(t.pool, s, &t.scratch), t.seed))
+			low.Insert(t.move(s, low))
+		default:
+			high.Insert(t.move(s, high))
+		}
+	}
+	// Subtracting, where hashing afresh would not, leaves any damage to be found.
+	high.sum = p.sum.Minus(low.sum)
+	low.live, high.live = low.used, high.used
+	t.retire(p.chain.Pages, p.chainEpoch, p)
+	t.pool.Free(pages.One(id))
+}
+
+// move copies a record to the smallest cell that holds it, in dst's chain.
+func (t *Table) move(s pages.Slot, dst *partition) pages.Slot {
+	_, header := peek(t.pool, s)
+	size := cellSize(header.size())
+	cell := dst.append(t.pool, t.pool.Read(cellOf(s), size, &t.scratch))
+	binary.LittleEndian.PutUint16(t.pool.Peek(cell), uint16(size/unit))
+	return slotOf(s.Hash(), cell)
+}
