@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"example.com/rulebook/internal/cluster"
+)
+
+const (
+	// draftFolder is where a cluster's folder is put together, inside that folder.
+	draftFolder = ".unfinished"
+	// lockWithin gives the replicas of a killed dev time to notice, and end.
+	lockWithin = 3 * time.Second
+)
+
+// folder is a cluster's folder, locked against any other init, restore or dev.
+type folder struct {
+	path string
+	lock *os.File
+	made bool // it did not exist before
+}
+
+func openFolder(path string) (*folder, error) {
+	f := &folder{path: path, made: !exists(path)}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	var err error
+	if f.lock, err = os.Open(path); err != nil {
+		return nil, err
+	}
+	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		err := syscall.Flock(int(f.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			return f, nil
+		}
+		if err != syscall.EWOULDBLOCK || time.Since(start) > lockWithin {
+			f.lock.Close()
+			return nil, fmt.Errorf("%s is in use by another rulebook (%w): stop that one, or choose another --dir", path, err)
+		}
+	}
+}
+
+// close unlocks the folder, and removes it if it is new and still empty.
+func (f *folder) close() {
+	if f.made {
+		os.Remove(f.path)
+	}
+	f.lock.Close()
+}
+
+func (f *folder) join(names ...string) string {
+	return filepath.Join(f.path, filepath.Join(names...))
+}
+
+func (f *folder) empty() bool {
+	entries, err := os.ReadDir(f.path)
+	return err == nil && !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != draftFolder })
+}
+
+// fill lets write put a cluster together in a draft, and then moves it into
+// the folder. It replaces nothing, and a failure leaves the folder as it was.
+func (f *folder) fill(ctx context.Context, write func(draft string) error) error {
+	draft := f.join(draftFolder)
+	if err := errors.Join(os.RemoveAll(draft), os.Mkdir(draft, 0o700)); err != nil {
+		return err
+	}
+	defer os.RemoveAll(draft)
+	if err := write(draft); err != nil {
+		return err
+	}
+	if ctx.Err() != nil {
+		return errors.New("interrupted; nothing was made")
+	}
+	entries, err := os.ReadDir(draft)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, e := range entries {
+		if exists(f.join(e.Name())) {
+			return fmt.Errorf("%s is in the way, and nothing was changed: choose a new folder", f.join(e.Name()))
+		}
+		if e.Name() != cluster.FileName {
+			names = append(names, e.Name())
+		}
+	}
+	// The cluster file comes last, since it says that the rest is there.
+	for _, name := range append(names, cluster.FileName) {
+		if err := errors.Join(os.Rename(filepath.Join(draft, name), f.join(name)), f.lock.Sync()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}

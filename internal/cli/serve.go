@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/server"
+)
+
+const loopback = "127.0.0.1"
+
+type serveCommand struct {
+	Dir    string `required:"" placeholder:"DIR" help:"The replica's folder, made by init or restore."`
+	Data   string `placeholder:"DIR" help:"Where its disk is, if not in DIR/data. An empty one is filled from the other replicas."`
+	Listen string `placeholder:"HOST" help:"The host to listen on, such as 0.0.0.0, if not the one in the cluster file."`
+	Pprof  uint16 `placeholder:"PORT" help:"Serve Go's profiles at /debug/pprof/ on this loopback port."`
+}
+
+func (*serveCommand) Help() string {
+	return `It listens on its two ports in the cluster file, with mutual TLS, and logs to standard error. SIGINT or SIGTERM makes it hand over the lead, answer what is under way, and stop. Killing it is safe too.
+
+	rulebook serve --dir prod/a1`
+}
+
+func (c *serveCommand) Run(ctx context.Context, out *console) error {
+	credentials, err := cluster.LoadCredentials(c.Dir)
+	if err != nil {
+		return fmt.Errorf("%w\nA replica needs credentials: --dir must be one replica's folder from `rulebook init`, such as prod/a1. Only `rulebook dev` runs without", err)
+	}
+	self, ok := credentials.File.Number(credentials.Name)
+	if !ok || credentials.Role != cluster.Voter {
+		return fmt.Errorf("%s holds the credentials of %s, which is not a replica: name a replica's folder", c.Dir, credentials.Name)
+	}
+	if c.Pprof != 0 {
+		if err := serveProfiles(c.Pprof); err != nil {
+			return err
+		}
+	}
+	return serve(ctx, c.Listen, node.Config{
+		File: credentials.File, Self: self, Credentials: credentials,
+		Data: cmp.Or(c.Data, filepath.Join(c.Dir, cluster.DataFolder)), Log: out.logger(),
+	})
+}
+
+func (c *console) logger() *slog.Logger {
+	if c.json {
+		return slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, nil))
+}
+
+// serve runs a replica until ctx ends. It listens on host, unless that is empty.
+func serve(ctx context.Context, host string, config node.Config) error {
+	self := config.File.Voter(config.Self)
+	config.Log = config.Log.With("replica", self.Name)
+	clients, err := listen(host, self.Client)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	if config.Peers, err = listen(host, self.Peer); err != nil {
+		return err
+	}
+	n, err := node.Start(config)
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+	s := server.New(server.Config{Backend: n, Credentials: config.Credentials, Log: config.Log, Metrics: n.Metrics()})
+	defer s.Stop()
+	failed := make(chan error, 1)
+	go func() { failed <- s.Serve(clients) }()
+	config.Log.Info("listening", "clients", clients.Addr(), "peers", config.Peers.Addr(), "cluster", config.File.ID)
+
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+	}
+	config.Log.Info("stopping")
+	n.Leave()
+	return err
+}
+
+func listen(host, address string) (net.Listener, error) {
+	own, port, _ := net.SplitHostPort(address) // the cluster file is valid
+	listener, err := net.Listen("tcp", net.JoinHostPort(cmp.Or(host, own), port))
+	if err != nil {
+		return nil, fmt.Errorf("%w. Is the replica already running? If that address is not this machine's own, pass --listen", err)
+	}
+	return listener, nil
+}
+
+// serveProfiles serves until the process ends.
+func serveProfiles(port uint16) error {
+	listener, err := net.Listen("tcp", loopbackPort(int(port)))
+	if err != nil {
+		return fmt.Errorf("--pprof: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	go http.Serve(listener, mux)
+	return nil
+}
+
+func loopbackPort(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port)) }
