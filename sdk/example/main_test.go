@@ -1,0 +1,15 @@
+package main
+
+import (
+	"testing"
+
+	"example.com/rulebook/sdk/sdktest"
+)
+
+func TestAnAccountCannotBeOverdrawn(t *testing.T) {
+	book := sdktest.Start(t, ".")
+	book.Call("add", `{"account": "ada", "amount": 5}`).OK(`{"balance": 5}`)
+	book.Call("add", Change{"ada", -6}).Declined("overdrawn")
+	book.Call("add", Change{"ada", -2}).OK(Account{3})
+	book.Record("ada").Is(Account{3})
+}
