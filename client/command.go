@@ -90,6 +90,10 @@ func (a Answer) Decode(reply any) error {
 	return method.Reply.Unmarshal(a.reply, reply)
 }
 
+// Wire returns the reply as it came, for decoding later with the Description's
+// type. It must not be changed.
+func (a Answer) Wire() []byte { return a.reply }
+
 // JSON returns the reply with every field, or {} if the command failed.
 func (a Answer) JSON() (json.RawMessage, error) {
 	if a.Outcome == Failed {

@@ -146,6 +146,14 @@ func (f *File) ScaleRate(factor float64) {
 	}
 }
 
+// PeakRate returns the rate of the fastest step.
+func (f *File) PeakRate() (peak float64) {
+	for _, step := range f.Rate {
+		peak = max(peak, step.PerSecond)
+	}
+	return peak
+}
+
 // HasFaults reports whether any event is a fault.
 func (f *File) HasFaults() bool {
 	return slices.ContainsFunc(f.Events, func(e Event) bool { return e.Fault != "" })

@@ -1,0 +1,43 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// shownOfEachKind bounds the list, since one wrong answer can lead to millions.
+const shownOfEachKind = 5
+
+// Violations lists broken promises. Any goroutine may use it.
+type Violations struct {
+	mu     sync.Mutex
+	shown  []string
+	counts map[string]int
+}
+
+// Addf adds a violation of some kind.
+func (v *Violations) Addf(kind, format string, args ...any) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.counts == nil {
+		v.counts = map[string]int{}
+	}
+	if v.counts[kind]++; v.counts[kind] <= shownOfEachKind {
+		v.shown = append(v.shown, kind+": "+fmt.Sprintf(format, args...))
+	}
+}
+
+// List returns the first few of each kind, and then how many more there were. It is never nil.
+func (v *Violations) List() []string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	list := append([]string{}, v.shown...)
+	for _, kind := range slices.Sorted(maps.Keys(v.counts)) {
+		if more := v.counts[kind] - shownOfEachKind; more > 0 {
+			list = append(list, fmt.Sprintf("%s: and %d more", kind, more))
+		}
+	}
+	return list
+}

@@ -1,0 +1,205 @@
+package local
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"example.com/rulebook/internal/cluster"
+)
+
+// The fault build looks for these files in the folder that faultsVariable names.
+const (
+	faultsVariable = "RULEBOOK_FAULTS"
+	slowDiskSwitch = "slow_disk"
+	oldHostSwitch  = "old_host"
+	divergeSwitch  = "diverge"
+)
+
+// Replica is one `rulebook serve`. Faults may overlap, so each is counted: a
+// replica that is killed twice runs again once it has been revived twice.
+type Replica struct {
+	Name, Site string
+
+	shop    *Workshop
+	dir     string
+	onCrash func(name string, err error)
+
+	mu                   sync.Mutex
+	process              *process // nil while it is dead
+	kills, pauses, slows int
+	ended                Usage // of its earlier processes
+}
+
+type process struct {
+	*os.Process
+	doomed atomic.Bool
+	gone   chan struct{}
+}
+
+func (r *Replica) data() string      { return filepath.Join(r.dir, cluster.DataFolder) }
+func (r *Replica) savedData() string { return filepath.Join(r.dir, "saved") }
+func (r *Replica) switches() string  { return filepath.Join(r.dir, "faults") }
+func (r *Replica) logPath() string   { return filepath.Join(r.dir, "log") }
+
+func (r *Replica) start() error {
+	log, err := os.OpenFile(r.logPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := r.shop.command(context.Background(), r.shop.binary(), "serve", "--dir", r.dir)
+	cmd.Env = append(cmd.Env, faultsVariable+"="+r.switches())
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	p := &process{Process: cmd.Process, gone: make(chan struct{})}
+	go func() {
+		defer close(p.gone)
+		if err := cmd.Wait(); !p.doomed.Load() {
+			r.onCrash(r.Name, cmp.Or(err, errors.New("exit status 0")))
+		}
+	}()
+	r.process = p
+	if r.pauses > 0 {
+		r.signal(syscall.SIGSTOP)
+	}
+	return nil
+}
+
+// signal ignores failure: a process that has ended by itself is reported as a crash.
+func (r *Replica) signal(s syscall.Signal) {
+	if r.process != nil {
+		r.process.Signal(s)
+	}
+}
+
+// Kill sends SIGKILL to some replicas at once, and waits until they are gone.
+func Kill(replicas ...*Replica) {
+	var all sync.WaitGroup
+	for _, r := range replicas {
+		all.Go(r.kill)
+	}
+	all.Wait()
+}
+
+func (r *Replica) kill() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.kills++; r.process != nil {
+		r.ended = r.usage()
+		r.process.doomed.Store(true)
+		r.signal(syscall.SIGKILL)
+		<-r.process.gone
+		r.process = nil
+	}
+}
+
+// Revive undoes a Kill.
+func (r *Replica) Revive() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.kills--; r.kills > 0 {
+		return nil
+	}
+	return r.start()
+}
+
+// Pause sends SIGSTOP.
+func (r *Replica) Pause() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pauses++
+	r.signal(syscall.SIGSTOP)
+	return nil
+}
+
+// Resume undoes a Pause.
+func (r *Replica) Resume() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.pauses--; r.pauses == 0 {
+		r.signal(syscall.SIGCONT)
+	}
+	return nil
+}
+
+// SaveDisk copies the replica's disk as it is at one instant, for RewindDisk.
+func (r *Replica) SaveDisk() error {
+	r.Pause()
+	defer r.Resume()
+	// This returns once every thread has stopped, and so is outside any write.
+	if _, err := syscall.Wait4(r.process.Pid, nil, syscall.WUNTRACED, nil); err != nil {
+		return os.NewSyscallError("wait4", err)
+	}
+	return os.CopyFS(r.savedData(), os.DirFS(r.data()))
+}
+
+// WipeDisk empties a dead replica's disk.
+func (r *Replica) WipeDisk() error {
+	return errors.Join(os.RemoveAll(r.data()), os.Mkdir(r.data(), 0o700))
+}
+
+// RewindDisk gives a dead replica the disk that SaveDisk copied.
+func (r *Replica) RewindDisk() error {
+	return errors.Join(r.WipeDisk(), os.CopyFS(r.data(), os.DirFS(r.savedData())))
+}
+
+func (r *Replica) switchOn(name, content string) error {
+	return os.WriteFile(filepath.Join(r.switches(), name), []byte(content), 0o600)
+}
+
+// switchOff reports whether the switch was on.
+func (r *Replica) switchOff(name string) (bool, error) {
+	err := os.Remove(filepath.Join(r.switches(), name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return true, err
+}
+
+// SlowDisk makes every sync take 100 ms longer.
+func (r *Replica) SlowDisk() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.slows++
+	return r.switchOn(slowDiskSwitch, "")
+}
+
+// MendDisk undoes a SlowDisk.
+func (r *Replica) MendDisk() (err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.slows--; r.slows == 0 {
+		_, err = r.switchOff(slowDiskSwitch)
+	}
+	return err
+}
+
+// AgeHost makes a dead replica's host unable to run any version after the given one.
+func (r *Replica) AgeHost(version uint32) error {
+	return r.switchOn(oldHostSwitch, strconv.Itoa(int(version)))
+}
+
+// RenewHost undoes AgeHost, on a dead replica.
+func (r *Replica) RenewHost() error {
+	_, err := r.switchOff(oldHostSwitch)
+	return err
+}
+
+// Diverge makes the replica miscompute its next write.
+func (r *Replica) Diverge() error { return r.switchOn(divergeSwitch, "") }
+
+// Diverged calls off a Diverge, and reports whether it had already struck.
+func (r *Replica) Diverged() (bool, error) {
+	waiting, err := r.switchOff(divergeSwitch)
+	return !waiting, err
+}

@@ -1,0 +1,68 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+)
+
+// A line is one finding, in words. The text and the page show the same ones.
+type line struct{ Topic, Finding string }
+
+func (r *Result) lines() []line {
+	var lines []line
+	add := func(topic, format string, args ...any) {
+		lines = append(lines, line{topic, fmt.Sprintf(format, args...)})
+	}
+	add("commands", "%s on %s accounts: %s unanswered, %s met a refusal, %s resent",
+		Count(r.Commands), Count(r.Accounts), Count(r.Unanswered), Count(r.Refused), Count(r.Resent))
+	add("wait", "p50 %v, p99 %v, longest %v", r.P50, r.P99, r.Max)
+	add("worst 5 s", "write p99 %v", r.WorstWindowP99)
+	for _, u := range r.Upgrades {
+		rewrite := ""
+		if u.Rewrites {
+			rewrite = fmt.Sprintf(", every record rewritten at %v", u.Migrated)
+		}
+		add("upgrade "+u.Name, "submitted at %v, active at %v (index %s)%s; p99 %v", u.Submitted, u.Active, Count(u.Index), rewrite, u.P99)
+	}
+	for _, f := range r.Faults {
+		add(f.Fault, "%s (%s) at %v, back at %v, caught up at %v; gap %v",
+			f.Target, strings.Join(f.Replicas, " "), f.At, f.Returned, f.CaughtUp, f.Gap)
+	}
+	add("elections", "%d", r.Elections)
+	if r.ReplicaPeakRSS > 0 {
+		add("a replica", "at most %.2f cores, %d MiB of memory and %d MiB of disk", r.ReplicaCores, r.ReplicaPeakRSS>>20, r.ReplicaPeakDisk>>20)
+	}
+	add("generator", "late by %v at p99 and %v at most, which the waits include", r.LagP99, r.LagMax)
+	add("checked", "%s answers and %s final accounts against the model, %s digests, %s histories with Porcupine",
+		Count(r.Checked), Count(r.AccountsChecked), Count(r.DigestsCompared), Count(r.Linearizable))
+	for _, note := range r.Notes {
+		add("note", "%s", note)
+	}
+	if r.Logs != "" {
+		add("logs", "%s", r.Logs)
+	}
+	return lines
+}
+
+func (r *Result) verdict() string {
+	if len(r.Violations) > 0 {
+		return "FAILED: promises were broken."
+	}
+	return "No violations."
+}
+
+// WriteText writes a summary for people.
+func (r *Result) WriteText(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table)
+	for _, l := range r.lines() {
+		fmt.Fprintf(table, "%s\t%s\n", l.Topic, l.Finding)
+	}
+	fmt.Fprintf(table, "\n%s\n", r.verdict())
+	for _, violation := range r.Violations {
+		fmt.Fprintf(table, "  %s\n", violation)
+	}
+	return table.Flush()
+}
