@@ -93,6 +93,11 @@ func Create(fs vfs.FS, dir string, id Identity, meta consensus.SnapshotMeta, sta
 // Open opens the disk in dir. If its log is missing or damaged, what is left of
 // it is set aside and the disk is durably blank. A blank disk keeps its snapshot.
 func Open(fs vfs.FS, dir string, id Identity, log *slog.Logger) (*Disk, error) {
+	return open(fs, dir, id, log, defaultTableSize)
+}
+
+// open lets tests reach every kind of file with little data.
+func open(fs vfs.FS, dir string, id Identity, log *slog.Logger, tableSize int) (*Disk, error) {
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
@@ -103,21 +108,21 @@ func Open(fs vfs.FS, dir string, id Identity, log *slog.Logger) (*Disk, error) {
 	}
 	d := &Disk{lock: lock}
 	d.SetPace(DefaultPace)
-	if err := d.open(root, id, log); err != nil {
+	if err := d.load(root, id, log, tableSize); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("open the disk in %s: %w", dir, err)
 	}
 	return d, nil
 }
 
-func (d *Disk) open(root folder, id Identity, log *slog.Logger) (err error) {
+func (d *Disk) load(root folder, id Identity, log *slog.Logger, tableSize int) (err error) {
 	if err := claim(root, id, log); err != nil {
 		return err
 	}
 	if d.shelf, err = openShelf(root, log); err != nil {
 		return err
 	}
-	if d.log, err = recoverLog(root, log); err != nil {
+	if d.log, err = recoverLog(root, log, tableSize); err != nil {
 		d.shelf.close()
 		return err
 	}
@@ -126,13 +131,13 @@ func (d *Disk) open(root folder, id Identity, log *slog.Logger) (err error) {
 }
 
 // recoverLog opens the log, or else a new blank one.
-func recoverLog(root folder, log *slog.Logger) (*batchLog, error) {
+func recoverLog(root folder, log *slog.Logger, tableSize int) (*batchLog, error) {
 	found, err := root.has(logName)
 	if err != nil {
 		return nil, err
 	}
 	if found {
-		l, err := openLog(root.sub(logName), log)
+		l, err := openLog(root.sub(logName), log, tableSize)
 		if !errors.Is(err, ErrDamaged) {
 			return l, err
 		}
@@ -145,7 +150,7 @@ func recoverLog(root folder, log *slog.Logger) (*batchLog, error) {
 	if err := createLog(root, log, consensus.Saved{Blank: true}); err != nil {
 		return nil, err
 	}
-	return openLog(root.sub(logName), log)
+	return openLog(root.sub(logName), log, tableSize)
 }
 
 // Saved returns what the disk held when it was opened.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,6 +59,13 @@ func (f *fuse) open(do func() (vfs.File, error)) (vfs.File, error) {
 }
 
 func (f *fuse) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(f.PathBase(name), "marker.") {
+		// Pebble creates a manifest and the marker that names it, removes the old
+		// marker, and only then syncs the folder. A disk may save those in any order.
+		dir := folder{f.FS, f.PathDir(name)}
+		f.change(dir.sync)
+		defer f.change(dir.sync)
+	}
 	return f.open(func() (vfs.File, error) { return f.FS.Create(name, c) })
 }
 

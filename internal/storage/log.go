@@ -19,10 +19,11 @@ import (
 
 // batchLog keeps the batches and the hard state in Pebble.
 type batchLog struct {
-	dir    folder
-	fuse   *fuse
-	logger *slog.Logger
-	db     *pebble.DB
+	dir       folder
+	fuse      *fuse
+	logger    *slog.Logger
+	db        *pebble.DB
+	tableSize int
 
 	saving  sync.Mutex   // guards head and floor
 	reading sync.RWMutex // keeps Pebble open under readers
@@ -37,13 +38,13 @@ type batchLog struct {
 	reclaimer   sync.WaitGroup
 }
 
-func newLog(dir folder, logger *slog.Logger) *batchLog {
-	return &batchLog{dir: dir, fuse: &fuse{FS: dir.fs}, logger: logger, reclaimable: make(chan struct{}, 1)}
+func newLog(dir folder, logger *slog.Logger, tableSize int) *batchLog {
+	return &batchLog{dir: dir, fuse: &fuse{FS: dir.fs}, logger: logger, tableSize: tableSize, reclaimable: make(chan struct{}, 1)}
 }
 
 // createLog builds a log under another name, so that it appears whole or not at all.
 func createLog(root folder, logger *slog.Logger, saved consensus.Saved) error {
-	l := newLog(root.sub(newLogName), logger)
+	l := newLog(root.sub(newLogName), logger, defaultTableSize)
 	if err := root.fs.RemoveAll(l.dir.path); err != nil {
 		return err
 	}
@@ -63,8 +64,8 @@ func createLog(root folder, logger *slog.Logger, saved consensus.Saved) error {
 }
 
 // openLog returns ErrDamaged unless the log is all there.
-func openLog(dir folder, logger *slog.Logger) (*batchLog, error) {
-	l := newLog(dir, logger)
+func openLog(dir folder, logger *slog.Logger, tableSize int) (*batchLog, error) {
+	l := newLog(dir, logger, tableSize)
 	if err := l.load(); err != nil || l.fuse.err() != nil {
 		if l.db != nil {
 			l.db.Close()
@@ -105,7 +106,7 @@ func (l *batchLog) load() (err error) {
 	if l.head = v.head; l.head.saves < l.floor {
 		return fmt.Errorf("the log holds %d saves, and once held %d", l.head.saves, l.floor)
 	}
-	return v.checkTail()
+	return v.checkTail(l.tableSize)
 }
 
 func (l *batchLog) save(writes []consensus.Write) error {

@@ -11,13 +11,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// memTables bounds the log's memory, with memTableSize. Writes stall only if the
-// disk falls that far behind.
-const memTables = 6
-
-// memTableSize is also the size of a table, and so the grain at which space is
-// freed. Tests shrink it.
-var memTableSize uint64 = 8 << 20
+const (
+	// defaultTableSize is the size of Pebble's tables, in memory and on disk, and
+	// so the grain at which space is freed.
+	defaultTableSize = 8 << 20
+	// memTables bounds the log's memory. Saves stall only if the disk falls that
+	// many tables behind.
+	memTables = 6
+)
 
 // options tunes Pebble for keys that only rise: each byte is written to the
 // write-ahead log, then to one table, and is never moved again.
@@ -26,7 +27,7 @@ func (l *batchLog) options() *pebble.Options {
 		FS:                          l.fuse,
 		FormatMajorVersion:          pebble.FormatNewest, // tells damage in mid-file from a torn tail
 		Logger:                      pebbleLogger{l.logger},
-		MemTableSize:                memTableSize,
+		MemTableSize:                uint64(l.tableSize),
 		MemTableStopWritesThreshold: memTables,
 		CacheSize:                   1 << 20,
 		DisableAutomaticCompactions: true,
@@ -43,8 +44,8 @@ func (l *batchLog) options() *pebble.Options {
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},
 	}
-	o.TargetFileSizes[0] = 4 * int64(memTableSize)
-	o.Levels[0].BlockSize = 64 << 10
+	o.TargetFileSizes[0] = 4 * int64(l.tableSize)
+	o.Levels[0].BlockSize = l.tableSize / 256
 	o.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	o.Experimental.FileCacheShards = 1
 	// A deferred excision that failed would be retried for ever, and block flushes.

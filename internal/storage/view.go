@@ -78,8 +78,8 @@ func (l *batchLog) entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 // checkTail reads as much of the log's end as Pebble can hold outside its tables,
 // and some more. A lost write-ahead file, or a lost line of the manifest, leaves
 // its gap there. Pebble itself checks that every table is present.
-func (v *view) checkTail() error {
-	left := (memTables + 2) * int(memTableSize)
+func (v *view) checkTail(tableSize int) error {
+	left := (memTables + 2) * tableSize
 	for index := v.head.Last; index > v.head.Base.Index && left > 0; index-- {
 		v.iter.Prev()
 		e, err := v.read(index, v.iter.Prev)
