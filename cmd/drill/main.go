@@ -1,0 +1,183 @@
+// Drill puts a Rulebook cluster that runs Lanterna's rules under load, upgrades
+// and faults, and checks every answer. docs/drill.md explains it.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/drill"
+	"example.com/rulebook/internal/drill/local"
+	"example.com/rulebook/internal/drill/report"
+	"example.com/rulebook/internal/drill/workload"
+	"example.com/rulebook/workloads"
+)
+
+type commands struct {
+	Run   runCommand   `cmd:"" default:"withargs" help:"Start seven replicas here, run a workload and check it. This is the default."`
+	Check checkCommand `cmd:"" help:"Lead a drill against a new cluster on other machines, and check what its load processes see."`
+	Load  loadCommand  `cmd:"" help:"Run one share of a workload's clients, for a checker."`
+}
+
+func main() {
+	local.RunHelper()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal ends the drill at once
+	command := kong.Parse(new(commands), kong.Name("drill"), kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Description("Puts a Rulebook cluster under load, upgrades and faults, and checks every answer. Run without arguments, it gives a demonstration."))
+	command.FatalIfErrorf(command.Run())
+}
+
+// workloadFlags choose the commands.
+type workloadFlags struct {
+	Workload  string  `arg:"" optional:"" help:"A workload file. The default is workloads/demo.json."`
+	Seed      *int64  `help:"Use this seed, and not the file's."`
+	Accounts  *int    `help:"Open this many accounts, and not the file's number."`
+	RateScale float64 `default:"1" help:"Multiply every rate by this."`
+	NoEvents  bool    `help:"Leave out the upgrades and faults, for a control run."`
+}
+
+func (w workloadFlags) read() (*workload.File, error) {
+	file, err := workload.Parse(workloads.Demo)
+	if w.Workload != "" {
+		file, err = workload.Read(w.Workload)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if w.Seed != nil {
+		file.Seed = *w.Seed
+	}
+	if w.Accounts != nil {
+		file.Accounts = *w.Accounts
+	}
+	if w.NoEvents {
+		file.Events = nil
+	}
+	if !(w.RateScale > 0) {
+		return nil, errors.New("--rate-scale must be above 0")
+	}
+	file.ScaleRate(w.RateScale)
+	return file, file.Validate()
+}
+
+// resultFlags say where a drill works, and what becomes of its result.
+type resultFlags struct {
+	JSON   bool   `help:"Print the result as one JSON object."`
+	Report string `default:"drill-report.html" placeholder:"FILE" help:"Write the report here (default: ${default}). An empty name writes none."`
+	Dir    string `placeholder:"DIR" help:"Keep the replicas' disks and the history under this folder, and not the system's temporary one."`
+}
+
+func (f resultFlags) options(file *workload.File) drill.Options {
+	return drill.Options{File: file, Dir: f.Dir, Progress: os.Stderr}
+}
+
+// present prints the result last, and exits with 1 if it holds a violation.
+func (f resultFlags) present(result *report.Result, err error) error {
+	if err != nil {
+		return err
+	}
+	if f.Report != "" {
+		if err := writePage(f.Report, result); err != nil {
+			fmt.Fprintln(os.Stderr, "The report could not be written:", err)
+		} else {
+			fmt.Fprintf(os.Stderr, "The report is in %s.\n", f.Report)
+		}
+	}
+	if f.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(result)
+	} else {
+		err = result.WriteText(os.Stdout)
+	}
+	if err == nil && len(result.Violations) > 0 {
+		os.Exit(1)
+	}
+	return err
+}
+
+func writePage(path string, result *report.Result) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(result.WritePage(file), file.Close())
+}
+
+type runCommand struct {
+	workloadFlags
+	resultFlags
+}
+
+func (c *runCommand) Run(ctx context.Context) error {
+	file, err := c.read()
+	if err != nil {
+		return err
+	}
+	return c.present(drill.Run(ctx, c.options(file)))
+}
+
+// clusterFlags say how to reach a cluster on other machines.
+type clusterFlags struct {
+	Credentials string `required:"" placeholder:"DIR" help:"A credentials folder: the operator's for the checker, and a caller's for the load."`
+	Site        string `required:"" help:"The site that this machine is at."`
+	Shares      int    `required:"" help:"How many load processes there are."`
+}
+
+func (f clusterFlags) config() (client.Config, error) {
+	if f.Shares < 1 {
+		return client.Config{}, errors.New("--shares must be at least 1")
+	}
+	config, err := client.Load(f.Credentials)
+	config.Site = f.Site
+	return config, err
+}
+
+type checkCommand struct {
+	workloadFlags
+	resultFlags
+	clusterFlags
+	Listen  string        `required:"" placeholder:"HOST:PORT" help:"Take the load processes' histories here. They are not encrypted, so keep to a private network."`
+	Modules string        `placeholder:"DIR" help:"Take v2.wasm, v3-bad.wasm and so on from this folder, and do not build them."`
+	Drift   time.Duration `default:"100ms" help:"How far another machine's clock may gain or lose on this one's during the load."`
+}
+
+func (c *checkCommand) Run(ctx context.Context) error {
+	file, fileErr := c.read()
+	config, configErr := c.config()
+	if err := errors.Join(fileErr, configErr); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	checker := drill.Checker{Options: c.options(file), Operator: config, Listener: listener, Shares: c.Shares, Drift: c.Drift, Modules: c.Modules}
+	return c.present(checker.Run(ctx))
+}
+
+type loadCommand struct {
+	workloadFlags
+	clusterFlags
+	Share   int    `required:"" help:"Which share this is, from 0."`
+	Checker string `required:"" placeholder:"HOST:PORT" help:"Where the checker listens."`
+}
+
+func (c *loadCommand) Run(ctx context.Context) error {
+	file, fileErr := c.read()
+	config, configErr := c.config()
+	if err := errors.Join(fileErr, configErr); err != nil {
+		return err
+	}
+	return drill.Share{File: file, Caller: config, Checker: c.Checker, Number: c.Share, Of: c.Shares}.Run(ctx)
+}
