@@ -21,7 +21,10 @@ type account struct {
 }
 
 // down rounds stored money down to millionths.
-func (a *account) down(stored int64) int64 { return stored / a.micro }
+func (a *account) down(stored int64) int64 { return divide(stored, a.micro) }
+
+// divide is x / y where neither is negative. In WebAssembly, Go calls a function to divide signed numbers.
+func divide(x, y int64) int64 { return int64(uint64(x) / uint64(y)) }
 
 func (a *account) balance() int64 { return a.down(a.Balance) }
 
@@ -31,7 +34,7 @@ func (a *account) available() int64 {
 	return a.availableBeside(held)
 }
 
-func (a *account) availableBeside(held int64) int64 { return max(0, a.down(a.Balance-held)) }
+func (a *account) availableBeside(held int64) int64 { return a.down(max(0, a.Balance-held)) }
 
 // pay spends stored money, and returns by how much the balance that callers see has moved.
 func (a *account) pay(stored int64) (charged int64) {
@@ -134,18 +137,31 @@ func (a *account) tidy() {
 	for len(a.Reservations) > 0 && a.Reservations[0].Expires <= a.now {
 		a.Reservations = a.Reservations[1:]
 	}
-	a.expire(&a.Bundles, a.rollover)
-	if a.rollover != nil {
+	if anyExpired(a.Bundles, a.now) {
+		a.expire(&a.Bundles, a.rollover)
+	}
+	if a.rollover != nil && anyExpired(*a.rollover, a.now) {
 		a.expire(a.rollover, nil)
 	}
 }
 
+// anyExpired is small enough to inline, and saves most commands the call to expire.
+func anyExpired(bundles []Bundle, now int64) bool {
+	for i := range bundles {
+		if bundles[i].Expires <= now {
+			return true
+		}
+	}
+	return false
+}
+
 func (a *account) expire(bundles, rollover *[]Bundle) {
 	for i := len(*bundles) - 1; i >= 0; i-- {
-		if (*bundles)[i].Expires > a.now {
+		b := (*bundles)[i]
+		if b.Expires > a.now {
 			continue
 		}
-		if b := (*bundles)[i]; rollover != nil && b.Units > 0 {
+		if rollover != nil && b.Units > 0 {
 			*entry(rollover, b.Offer) = Bundle{b.Offer, b.Units, b.Expires + rolloverLasts}
 		}
 		*bundles = slices.Delete(*bundles, i, i+1)

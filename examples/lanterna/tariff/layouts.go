@@ -1,21 +1,19 @@
 package tariff
 
-import (
-	"strings"
+import "example.com/rulebook/sdk"
 
-	"example.com/rulebook/sdk"
-)
-
-// layout1 is an account as it was stored at launch, with money in millionths.
+// layout1 is an account as it was stored at launch, with money in millionths. Fields after the
+// fifteenth take a byte more, so the lists come early and those that are mostly zero come last.
 type layout1 struct {
+	Balance      int64         // Credited + Received + Refunded - Spent - Sent
+	Bundles      []Bundle      // lowest offer first
+	Reservations []Reservation // oldest first, so in order of expiry
 	Subscriber
-	Balance                                   int64
-	Credited, Received, Refunded, Spent, Sent int64 // Balance is the first three less the last two
-	Overrun                                   int64 // usage that Balance could not pay for
-	VoiceUsed, SMSUsed, DataUsed              int64
-	ToppedUpAt                                int64
-	Bundles                                   []Bundle      // lowest offer first
-	Reservations                              []Reservation // oldest first, so in order of expiry
+	Credited, Spent              int64
+	VoiceUsed, SMSUsed, DataUsed int64
+	ToppedUpAt                   int64
+	Received, Refunded, Sent     int64
+	Overrun                      int64 // usage that Balance could not pay for
 }
 
 // layout2 keeps all money in billionths, and adds what was left of expired bundles.
@@ -115,8 +113,11 @@ func (a *account) startRollover() {
 
 // startLoyalty rewards past spending and each day as a customer.
 func (a *account) startLoyalty() {
-	if i := strings.LastIndex(a.Address, ", "); i >= 0 {
-		a.Address, a.loyalty.Postcode = a.Address[:i], a.Address[i+len(", "):]
+	for i := len(a.Address) - 2; i >= 0; i-- { // strings.LastIndex takes longer than all the rest
+		if a.Address[i:i+2] == ", " {
+			a.Address, a.loyalty.Postcode = a.Address[:i], a.Address[i+2:]
+			break
+		}
 	}
 	a.loyalty.Points = a.down(a.Spent)/moneyPerPoint + max(0, a.now-a.OpenedAt)/day
 	lastUntilMidnight(a.Bundles)

@@ -135,21 +135,26 @@ func (t text) add(s string) text { return append(t, s...) }
 // lower adds a capitalised word in lower case.
 func (t text) lower(word string) text { return append(t, word[0]+'a'-'A').add(word[1:]) }
 
-// digits adds the last width digits of x.
+// digits adds x with leading zeros. It takes two at a time, since every turn of a loop costs
+// fuel, and one command has 32 accounts to make.
 func (t text) digits(x int64, width int) text {
 	t = t[:len(t)+width]
-	for i := len(t) - 1; i >= len(t)-width; i-- {
-		rest := x / 10
-		t[i], x = '0'+byte(x-rest*10), rest
+	room, rest := t[len(t)-width:], uint64(x)
+	for i := len(room) - 1; i > 0; i -= 2 {
+		room[i], room[i-1] = '0'+byte(rest%10), '0'+byte(rest/10%10)
+		rest /= 100
+	}
+	if width%2 == 1 {
+		room[0] = '0' + byte(rest)
 	}
 	return t
 }
 
 func (t text) hex(x uint64) text {
-	const digits = "0123456789abcdef"
-	for range 8 {
-		t = append(t, digits[x>>60], digits[x>>56&15])
-		x <<= 8
+	const d = "0123456789abcdef"
+	for range 4 {
+		t = append(t, d[x>>60], d[x>>56&15], d[x>>52&15], d[x>>48&15])
+		x <<= 16
 	}
 	return t
 }

@@ -1,7 +1,5 @@
 package tariff
 
-import "slices"
-
 const (
 	reservationLasts   = 300
 	reservationsAlone  = 4
@@ -144,9 +142,10 @@ func (a *account) report(t *Tariff, s *Report) (granted, charged int64, err erro
 }
 
 func (a *account) release(id uint64) {
-	for i := range a.Reservations {
-		if a.Reservations[i].ID == id {
-			a.Reservations = slices.Delete(a.Reservations, i, i+1)
+	open := a.Reservations
+	for i := range open {
+		if open[i].ID == id {
+			a.Reservations = append(open[:i], open[i+1:]...)
 			return
 		}
 	}
@@ -170,7 +169,7 @@ func (a *account) payOrOverrun(due int64) (charged int64) {
 
 func (a *account) reserve(r rating, s *Report, free, available int64) (granted int64) {
 	bundled := min(s.Want, free)
-	bought := min(s.Want-bundled, available*1000/r.rate)
+	bought := min(s.Want-bundled, divide(available*1000, r.rate))
 	if bundled+bought > 0 {
 		held := upToMillionths(bought*r.rate) * a.micro
 		a.Reservations = append(a.Reservations, Reservation{s.ID, r.service, bundled, held, a.now + reservationLasts})
