@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"encoding/binary"
+	"strconv"
+	"time"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
+)
+
+// args and reply are those of every method in testdata/bank.
+type args struct {
+	From, To string
+	Amount   int64
+}
+
+type reply struct{ Balance int64 }
+
+// request is one command, however often it is sent.
+type request struct {
+	machine.Command
+	args       args
+	sentAt     time.Duration
+	answeredAt time.Duration
+	receipt    *machine.Receipt
+}
+
+type history struct {
+	requests    []*request
+	activations []uint64 // the index of each upgrade, from version 2
+	unanswered  int
+	finalGoal   int // the last version to activate
+}
+
+const patience = 700 * time.Millisecond
+
+// startClients opens the accounts, and then keeps paying, reading and upgrading.
+func (w *world) startClients() {
+	w.finalGoal = pick(w, 1, 3, 4, lastVersion)
+	gap := pick(w, 10*time.Millisecond, 40*time.Millisecond, 150*time.Millisecond)
+	w.call("open", args{Amount: accounts}, func() {
+		w.keepStriking(gap, w.anyCall)
+		w.upgradeTo(2)
+	})
+}
+
+func (w *world) anyCall() {
+	if w.unanswered > 30 {
+		return
+	}
+	account := func() string { return strconv.Itoa(w.rng.IntN(pick(w, 3, accounts))) }
+	w.call(pick(w, "pay", "pay", "balance"), args{account(), account(), w.rng.Int64N(400)}, func() {})
+}
+
+func (w *world) call(method string, a args, then func()) {
+	description := w.rules.programs[1].Description()
+	at, _ := description.Method(method)
+	wire, err := description.Methods[at].Args.Marshal(nil, &a)
+	if err != nil {
+		panic(err)
+	}
+	r := &request{Command: machine.Command{Kind: machine.Call, Method: method, Args: wire}, args: a}
+	w.issue(r, !description.Methods[at].ReadOnly, then)
+}
+
+func (w *world) upgradeTo(version int) {
+	if version > w.finalGoal {
+		return
+	}
+	code := module(version)
+	hash := machine.HashOf(code)
+	w.unanswered++
+	w.after(w.upTo(stormLasts/time.Duration(w.finalGoal)), func() {
+		w.unanswered--
+		left := (len(code) + machine.ChunkSize - 1) / machine.ChunkSize
+		activate := &request{Command: machine.Command{Kind: machine.Activate, Module: hash, Replaces: uint32(version - 1)}}
+		for offset := 0; offset < len(code); offset += machine.ChunkSize {
+			chunk := code[offset:min(len(code), offset+machine.ChunkSize)]
+			stage := machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk}
+			w.issue(&request{Command: stage}, false, func() {
+				if left--; left > 0 {
+					return
+				}
+				w.issue(activate, true, func() {
+					w.note("upgrade", version)
+					w.activations = append(w.activations, activate.receipt.Index)
+					w.upgradeTo(version + 1)
+				})
+			})
+		}
+	})
+}
+
+// issue records a request, and sends it until it is answered.
+func (w *world) issue(r *request, withID bool, then func()) {
+	w.requests, r.sentAt = append(w.requests, r), w.now
+	if withID {
+		binary.BigEndian.PutUint64(r.ID[:], uint64(len(w.requests)))
+		r.Deadline = epoch.Add(w.now + 5*time.Minute).UnixNano()
+	}
+	w.persist(r, then)
+}
+
+// persist sends a request to one replica after another. Every answer counts,
+// even to an attempt that it has given up on.
+func (w *world) persist(r *request, then func()) {
+	w.unanswered++
+	answered := false
+	var attempt func()
+	attempt = func() {
+		if answered {
+			return
+		}
+		retried := false
+		retry := func() {
+			if !retried {
+				retried = true
+				attempt()
+			}
+		}
+		w.after(patience, retry)
+		b := w.anyHost().boot
+		if b == nil {
+			w.after(10*time.Millisecond, retry)
+			return
+		}
+		b.on(0, func() {
+			b.replica.Submit(r.Append(nil), func(receipt machine.Receipt, err error) {
+				if err != nil || receipt.Retryable {
+					w.after(20*time.Millisecond+w.upTo(100*time.Millisecond), retry)
+					return
+				}
+				if w.record(r, receipt); !answered {
+					answered = true
+					w.unanswered--
+					w.after(0, then)
+				}
+			})
+		})
+	}
+	attempt()
+}
+
+// settle requires that all be answered, and every live replica serve.
+func (w *world) settle(what string) {
+	var waiting string
+	settled := func() bool {
+		if w.unanswered > 0 {
+			waiting = strconv.Itoa(w.unanswered) + " commands are unanswered"
+			return false
+		}
+		waiting = ""
+		w.each(func(h *host) {
+			if h.boot == nil {
+				return
+			}
+			if s := h.boot.replica.Status(); s.State != replica.Serving {
+				waiting = s.Reason
+			} else if s.Migration != nil || int(s.Version) != len(w.activations)+1 {
+				waiting = s.Name + " has not finished an upgrade"
+			}
+		})
+		return waiting == ""
+	}
+	if !w.runUntil(calmLasts, settled) {
+		w.fail("stuck", "%s: %s", what, waiting)
+	}
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/rulebook/internal/replica"
+)
+
+type network struct {
+	cut  []uint64 // by sender: a bit for each voter that it cannot reach
+	hold bool     // a cut delays packets, where it would otherwise lose them
+	held []replica.Packet
+	sent int
+}
+
+func (w *world) isCut(from, to int) bool { return w.cut[from]>>to&1 != 0 }
+
+// distance is the sites' one-way delay: A-B 5 ms, A-C 10, B-C 15.
+func (w *world) distance(from, to int) time.Duration {
+	a, b := time.Duration((from-1)%3), time.Duration((to-1)%3)
+	if a == b {
+		return 100 * time.Microsecond
+	}
+	return (a + b) * 5 * time.Millisecond
+}
+
+func (w *world) send(p replica.Packet) {
+	if w.sent++; w.sent > 200_000+int(w.now/(10*time.Microsecond)) {
+		w.fail("stuck", "a storm of packets")
+	}
+	w.checkPacket(p)
+	if w.encode {
+		var err error
+		if p, err = replica.ParsePacket(p.From, p.To, p.Marshal()); err != nil {
+			panic(err)
+		}
+	}
+	if p.Raft.GetType() == raftpb.MsgVoteResp && !p.Raft.GetReject() || p.Attestation.Index != 0 && w.chance(.001) {
+		w.tempt(w.machines[p.From])
+	}
+	for again := !w.chance(w.loss); again; again = w.chance(w.duplicate) {
+		delay := w.distance(p.From, p.To) + w.upTo(w.jitter)
+		if w.chance(w.straggle) {
+			delay += w.upTo(pick(w, 100*time.Millisecond, 2*time.Second))
+		}
+		w.after(delay, func() { w.deliver(p) })
+	}
+}
+
+func (w *world) deliver(p replica.Packet) {
+	switch b := w.machines[p.To].boot; {
+	case w.isCut(p.From, p.To):
+		if w.hold {
+			w.held = append(w.held, p)
+		}
+	case b != nil:
+		b.on(0, func() { b.replica.Receive(p) })
+	}
+}
+
+// partition cuts a set of voters, given as bits, off from the rest. One way,
+// they can still send, but hear nothing.
+func (w *world) partition(set uint64, oneWay bool) {
+	for voter := range w.cut {
+		switch inside := set>>voter&1 != 0; {
+		case !inside:
+			w.cut[voter] = set
+		case oneWay:
+			w.cut[voter] = 0
+		default:
+			w.cut[voter] = ^set
+		}
+	}
+	for _, p := range w.held {
+		w.after(w.upTo(20*time.Millisecond), func() { w.deliver(p) })
+	}
+	w.held, w.hold = nil, w.chance(.3)
+}
+
+// hangUp tells the others that a host's connections were closed.
+func (w *world) hangUp(h *host) {
+	w.each(func(other *host) {
+		if b := other.boot; b != nil && other != h && !w.isCut(h.voter, other.voter) {
+			b.on(w.distance(h.voter, other.voter), func() { b.replica.Lost(h.voter) })
+		}
+	})
+}

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/sandbox"
+)
+
+const lastVersion = 6
+
+// Rules are the compiled versions of testdata/bank, shared by all runs.
+type Rules struct {
+	programs [lastVersion + 1]*sandbox.Program
+}
+
+// BuildRules compiles the versions in the folder testdata.
+func BuildRules(testdata string) (*Rules, error) {
+	rules := new(Rules)
+	var group errgroup.Group
+	for version := 1; version <= lastVersion; version++ {
+		group.Go(func() error {
+			wasm, err := build.Module(context.Background(), filepath.Join(testdata, fmt.Sprint("v", version)))
+			if err == nil {
+				rules.programs[version], err = sandbox.Load(wasm, sandbox.Options{})
+			}
+			return err
+		})
+	}
+	return rules, group.Wait()
+}
+
+// module is what travels in place of a version's megabytes: its number,
+// repeated. One is long enough to be staged in two chunks.
+func module(version int) []byte {
+	size := 100
+	if version == 3 {
+		size += machine.ChunkSize
+	}
+	return bytes.Repeat([]byte{byte(version)}, size)
+}
+
+// programs is one host's replica.Programs.
+type programs struct {
+	rules *Rules
+	// newest is the last version that an old host can run; 0 if it is not old.
+	newest int
+	// wrongLoads is how many more times the host will run a version's twin in
+	// its place, as a compiler with a bug might.
+	wrongLoads int
+}
+
+func (p *programs) Keep([]machine.Hash) {}
+
+func (p *programs) Load(_ machine.Hash, wasm []byte) (*sandbox.Program, error) {
+	version := int(wasm[0])
+	if p.newest != 0 && version > p.newest {
+		return nil, &sandbox.LevelError{Needs: sandbox.HostLevel + 1, Has: sandbox.HostLevel}
+	}
+	if p.wrongLoads > 0 {
+		p.wrongLoads--
+		version += version%2*2 - 1 // the other one of the same layout
+	}
+	return p.rules.programs[version], nil
+}
