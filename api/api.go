@@ -41,6 +41,14 @@ const (
 	CodeTimeout    = "timeout"
 )
 
+// Time converts a time in a message. An absent one becomes the zero time.
+func Time(nanoseconds int64) time.Time {
+	if nanoseconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, nanoseconds).UTC()
+}
+
 func (r *Refusal) Error() string { return r.GetMessage() }
 
 // Status returns the refusal as a gRPC error with the given code.

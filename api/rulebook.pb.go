@@ -947,8 +947,9 @@ type Version struct {
 	Size       uint32 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
 	FirstIndex uint64 `protobuf:"varint,7,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// 0 while it is active.
-	LastIndex   uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	ActivatedAt int64  `protobuf:"fixed64,9,opt,name=activated_at,json=activatedAt,proto3" json:"activated_at,omitempty"`
+	LastIndex uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// 0 for version 1.
+	ActivatedAt int64 `protobuf:"fixed64,9,opt,name=activated_at,json=activatedAt,proto3" json:"activated_at,omitempty"`
 	// The name in the operator's certificate.
 	By     string `protobuf:"bytes,10,opt,name=by,proto3" json:"by,omitempty"`
 	Repair bool   `protobuf:"varint,11,opt,name=repair,proto3" json:"repair,omitempty"`

@@ -157,7 +157,7 @@ func (c *Client) answered(k *call, a *api.Answer) {
 
 func (c *Client) answerOf(k *call, a *api.Answer, replica string) Answer {
 	answer := Answer{
-		Index: a.Index, Version: a.Version, Time: timeOf(a.Time), Reason: a.Reason, Replica: replica,
+		Index: a.Index, Version: a.Version, Time: api.Time(a.Time), Reason: a.Reason, Replica: replica,
 		method: k.command.Method, description: c.descriptions.get(a.Version), reply: a.Reply,
 	}
 	if a.Outcome >= 0 && int(a.Outcome) < len(outcomes) {
@@ -218,7 +218,7 @@ func (c *Client) fail(k *call, why *Error) {
 	err := *why
 	err.Unknown = k.unknown
 	if k.stage != preparing && k.message.Id != nil {
-		err.ID, err.Deadline = k.id(), timeOf(k.message.Deadline)
+		err.ID, err.Deadline = k.id(), api.Time(k.message.Deadline)
 	}
 	c.finish(k, Answer{}, &err)
 }

@@ -197,12 +197,10 @@ func (c *Client) Now() time.Time {
 	if c.learnedAt.IsZero() {
 		return time.Time{}
 	}
-	return timeOf(c.now())
+	return api.Time(c.now())
 }
 
 func (c *Client) now() int64 { return c.clusterTime + int64(time.Since(c.learnedAt)) }
-
-func timeOf(nanoseconds int64) time.Time { return time.Unix(0, nanoseconds).UTC() }
 
 func (c *Client) replica(name string) (Replica, *Error) {
 	for _, r := range c.config.Replicas {

@@ -214,7 +214,7 @@ type Version struct {
 	Size        uint32    `json:"size"`
 	First       uint64    `json:"first_index"`
 	Last        uint64    `json:"last_index"` // 0 while it is active
-	ActivatedAt time.Time `json:"activated_at"`
+	ActivatedAt time.Time `json:"activated_at,omitzero"` // zero for version 1
 	By          string    `json:"by"`
 	Repair      bool      `json:"repair"`
 	// Migrated is the index at which the migration that it started or repaired ended, or 0.
@@ -228,7 +228,7 @@ func (c *Client) Versions(ctx context.Context) (versions []Version, err error) {
 		for _, v := range list.GetVersions() {
 			versions = append(versions, Version{
 				Number: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
-				First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: timeOf(v.ActivatedAt), By: v.By,
+				First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: api.Time(v.ActivatedAt), By: v.By,
 				Repair: v.Repair, Migrated: v.MigratedIndex,
 			})
 		}

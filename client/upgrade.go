@@ -210,7 +210,9 @@ func (u *upgrade) awaitVotes(ctx context.Context) (*api.ProgressReply, error) {
 			majorityAt = time.Now()
 		}
 		switch {
-		case against >= majority, ready >= majority && (ready+against == u.Voters || time.Since(majorityAt) >= u.options.Grace):
+		case u.Voters-against < majority:
+			return state, nil // The activation's refusal will say why.
+		case ready >= majority && (ready+against == u.Voters || time.Since(majorityAt) >= u.options.Grace):
 			return state, nil
 		case ready < majority && time.Since(began) > u.client.config.Timeout:
 			return nil, notReady(state.Staged.Votes)
@@ -222,7 +224,7 @@ func tally(votes []*api.Vote) (ready, against int) {
 	for _, vote := range votes {
 		if vote.Ready {
 			ready++
-		} else if vote.Refusal != "" {
+		} else if vote.Refusal != "" || vote.Incapable {
 			against++
 		}
 	}
@@ -248,7 +250,7 @@ func (u *upgrade) activate(ctx context.Context) error {
 	return u.client.invoke(ctx, true, func(ctx context.Context, rpc api.RulebookClient) error {
 		activated, err := rpc.Activate(ctx, activation)
 		if err == nil {
-			u.Version, u.Index, u.ActivatedAt = activated.Version, activated.Index, timeOf(activated.Time)
+			u.Version, u.Index, u.ActivatedAt = activated.Version, activated.Index, api.Time(activated.Time)
 		}
 		return err
 	})

@@ -106,7 +106,11 @@ func (s *service) Stage(ctx context.Context, chunk *api.Chunk) (*api.StageReply,
 		return nil, grpcError(refuse(api.CodeTooLarge, "a chunk takes at most %d bytes", machine.ChunkSize))
 	}
 	command := machine.Command{Kind: machine.Stage, Module: module, Size: chunk.Size, Offset: chunk.Offset, Chunk: chunk.Data}
-	_, refusal = s.order(ctx, command.Append(nil))
+	receipt, refusal := s.order(ctx, command.Append(nil))
+	if refusal == nil && receipt.Outcome != machine.OK {
+		refusal = refuse(receipt.Reason, "the chunks do not match the module's hash, and were dropped: stage it again")
+		refusal.Index = receipt.Index
+	}
 	return &api.StageReply{}, grpcError(refusal)
 }
 

@@ -68,7 +68,7 @@ type versionBody struct {
 	Size        uint32    `json:"size"`
 	First       uint64    `json:"first_index"`
 	Last        uint64    `json:"last_index"`
-	ActivatedAt time.Time `json:"activated_at"`
+	ActivatedAt time.Time `json:"activated_at,omitzero"`
 	By          string    `json:"by"`
 	Repair      bool      `json:"repair"`
 	Migrated    uint64    `json:"migrated_index"`
@@ -140,7 +140,7 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 		return nil, refusal
 	}
 	return answerBody{
-		Index: a.Index, Version: a.Version, Time: time.Unix(0, a.Time).UTC(),
+		Index: a.Index, Version: a.Version, Time: api.Time(a.Time),
 		Outcome: outcomeNames[a.Outcome], Reason: a.Reason, Reply: json.RawMessage(a.Json),
 	}, nil
 }
@@ -176,7 +176,7 @@ func (s *Server) getVersions(r *http.Request) (any, *api.Refusal) {
 	for _, v := range list.Versions {
 		body.Versions = append(body.Versions, versionBody{
 			Version: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
-			First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: time.Unix(0, v.ActivatedAt).UTC(),
+			First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: api.Time(v.ActivatedAt),
 			By: v.By, Repair: v.Repair, Migrated: v.MigratedIndex,
 		})
 	}

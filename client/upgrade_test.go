@@ -1,0 +1,112 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+func TestUpgradeThroughAFailover(t *testing.T) {
+	cluster := servertest.Start(t, true, "a", "b", "c")
+	c, bystander, ctx := connect(t, cluster, "a"), connect(t, cluster, "b"), t.Context()
+	old := client.Command{Method: "old", Args: change{Account: "ann", Amount: 1}, ID: client.NewID(), Deadline: c.Now().Add(9 * time.Minute)}
+	first, err := c.Do(ctx, old)
+	must(t, err)
+
+	var phases []client.Phase
+	var lose sync.Once
+	done, err := c.Upgrade(ctx, servertest.Module(t, "v2"), client.UpgradeOptions{}, func(p client.Progress) {
+		if phases = append(phases, p.Phase); p.Staged > 0 {
+			lose.Do(cluster.Named("a1").Clients.Shut)
+		}
+	})
+	must(t, err)
+	if want := []client.Phase{client.Staging, client.Compiling, client.Active, client.Done}; !slices.Equal(slices.Compact(phases), want) {
+		t.Errorf("the phases were %v", phases)
+	}
+
+	// A client that has not heard of the upgrade finds the new method.
+	answer, err := bystander.Call(ctx, "new", change{Account: "ann", Amount: 1}, nil)
+	if must(t, err); answer.Version != 2 || answer.Description().Label != "v2" {
+		t.Errorf("got %+v", answer)
+	}
+	// One that has never seen the old version can still resend to it.
+	newcomer := connect(t, cluster, "c")
+	again, err := newcomer.Do(ctx, old)
+	if must(t, err); again.Index != first.Index || again.Version != 1 {
+		t.Errorf("first %+v, then %+v", first, again)
+	}
+	_, err = newcomer.Call(ctx, "old", change{Account: "ann"}, nil)
+	wantError(t, err, "unknown_method", false)
+
+	versions, err := c.Versions(ctx)
+	must(t, err)
+	if v := versions[1]; len(versions) != 2 || v.First != done.Index+1 || v.By != "operator" || v.Module != done.Module {
+		t.Errorf("got %+v after %+v", versions, done)
+	}
+	for index, want := range map[uint64]uint32{1: 1, done.Index: 1, done.Index + 1: 2} {
+		if _, version, err := c.DescribeAt(ctx, index); err != nil || version != want {
+			t.Errorf("index %d: version %d, %v", index, version, err)
+		}
+	}
+	_, _, err = c.Describe(ctx, 3)
+	wantError(t, err, "unknown_version", false)
+}
+
+func TestUpgradeRefusedStuckAndRepaired(t *testing.T) {
+	cluster := servertest.Start(t, true, "a")
+	c, ctx := connect(t, cluster, "a"), t.Context()
+	upgrade := func(name string, options client.UpgradeOptions) (client.Progress, error) {
+		return c.Upgrade(ctx, servertest.Module(t, name), options, nil)
+	}
+	for i := range 20 {
+		_, err := c.Call(ctx, "add", change{Account: fmt.Sprint("n", i), Amount: 1}, nil)
+		must(t, err)
+	}
+	_, err := c.Call(ctx, "add", change{Account: "poison", Amount: 3}, nil)
+	must(t, err)
+
+	_, err = c.Upgrade(ctx, []byte("not a module"), client.UpgradeOptions{}, nil)
+	wantError(t, err, "module_refused", false)
+	caller := connect(t, cluster, "a", func(config *client.Config) { config.Credentials = cluster.Credentials(t, "caller") })
+	_, err = caller.Upgrade(ctx, servertest.Module(t, "v2"), client.UpgradeOptions{}, nil)
+	wantError(t, err, "forbidden", false)
+
+	// v3 names a predecessor that is still to come, and waits for it.
+	waiting, ended := make(chan struct{}), make(chan error)
+	var progress client.Progress
+	module, noteWaiting := servertest.Module(t, "v3"), sync.OnceFunc(func() { close(waiting) })
+	go func() {
+		_, err := c.Upgrade(ctx, module, client.UpgradeOptions{Replaces: 2}, func(p client.Progress) {
+			if progress = p; p.Phase == client.Waiting {
+				noteWaiting()
+			}
+		})
+		ended <- err
+	}()
+	<-waiting
+	_, err = upgrade("v2", client.UpgradeOptions{})
+	must(t, err)
+	if stuck := wantError(t, <-ended, "records_stuck", false); !strings.Contains(stuck.Message, `"poison"`) {
+		t.Errorf("the error does not name the record: %v", stuck)
+	}
+	if progress.Version != 3 || progress.Total != 21 || progress.Converted != 20 || progress.Stuck != 1 {
+		t.Errorf("got %+v", progress)
+	}
+	_, err = c.Call(ctx, "get", change{Account: "poison"}, nil)
+	wantError(t, err, "record_stuck", false)
+
+	_, err = upgrade("repair", client.UpgradeOptions{Replaces: 2, Repair: true})
+	wantError(t, err, "wrong_predecessor", false)
+	progress, err = upgrade("repair", client.UpgradeOptions{Repair: true})
+	if must(t, err); progress.Phase != client.Done || progress.Version != 4 {
+		t.Errorf("got %+v", progress)
+	}
+	wantBalance(t, c, "poison", 6)
+}

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/rulebook/api"
+)
+
+// A link gets no answers. What its pulses say decides how long the client waits.
+func TestPatience(t *testing.T) {
+	for _, test := range []struct {
+		name  string
+		pulse func(ms int) *api.Pulse // nil for none
+		code  string
+		after int
+	}{
+		{"paused", func(int) *api.Pulse { return nil }, CodeSilent, 275},
+		{"cut off", func(int) *api.Pulse { return &api.Pulse{Index: 7} }, CodeStalled, 500},
+		{"slow", func(ms int) *api.Pulse { return &api.Pulse{Index: uint64(ms)} }, CodeStalled, 2000},
+	} {
+		start := time.Unix(1, 0)
+		h := health{answeredAt: start}
+		code, ms := "", 0
+		for code == "" {
+			ms += 25
+			now := start.Add(time.Duration(ms) * time.Millisecond)
+			if h.needsPulse(now) && test.pulse(ms) != nil {
+				h.heard(now, &api.Answers{Pulse: test.pulse(ms)})
+			}
+			code = h.ailment(now)
+		}
+		if code != test.code || ms != test.after {
+			t.Errorf("%s: %s after %d ms, want %s after %d", test.name, code, ms, test.code, test.after)
+		}
+	}
+}
+
+func TestSearchTriesEverySiteEarly(t *testing.T) {
+	var preferred []Replica
+	for _, name := range []string{"a1", "a2", "a3", "b1", "b2", "c1", "c2"} {
+		preferred = append(preferred, Replica{Name: name, Site: name[:1]})
+	}
+	var got []string
+	for _, r := range afterTrouble(preferred, preferred[0]) {
+		got = append(got, r.Name)
+	}
+	if want := []string{"a1", "a2", "b1", "c1", "a3", "b2", "c2"}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	firsts := map[string]bool{}
+	for range 200 {
+		firsts[preference(preferred, "b")[0].Name] = true
+	}
+	if len(firsts) != 2 || !firsts["b1"] || !firsts["b2"] {
+		t.Errorf("clients at b start at %v", firsts)
+	}
+}

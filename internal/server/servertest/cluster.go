@@ -1,0 +1,161 @@
+// Package servertest runs real replicas, each with its server, inside a test.
+// They use real disks and sockets, and every wire has a valve.
+package servertest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/server"
+)
+
+// Change is the arguments of every method of the test rules.
+type Change struct {
+	Account string
+	Amount  int64
+}
+
+// Account is their record, and the usual reply.
+type Account struct{ Balance int64 }
+
+var modules sync.Map
+
+// Module builds one of the rules in testdata: v1, v2, v3 or repair.
+func Module(t testing.TB, name string) []byte {
+	t.Helper()
+	_, here, _, _ := runtime.Caller(0)
+	once, _ := modules.LoadOrStore(name, sync.OnceValues(func() ([]byte, error) {
+		return build.Module(context.Background(), filepath.Join(filepath.Dir(here), "testdata", name))
+	}))
+	module, err := once.(func() ([]byte, error))()
+	must(t, err)
+	return module
+}
+
+// Cluster runs v1 until its test ends.
+type Cluster struct {
+	Dir      string // laid out as by `rulebook init`
+	File     cluster.File
+	Replicas []*Replica
+}
+
+// Replica is one of them.
+type Replica struct {
+	cluster.Replica
+	Node   *node.Node
+	Server *server.Server
+	// Peers stops its traffic with other replicas. Clients is for a test's own connections to it.
+	Peers, Clients Valve
+}
+
+// Start runs one replica for each site given, and waits until they all serve.
+// They are named after their site and their place: a1, a2, b3.
+func Start(t testing.TB, secure bool, sites ...string) *Cluster {
+	t.Helper()
+	c := &Cluster{Dir: filepath.Join(t.TempDir(), "cluster")}
+	var entries []cluster.Replica
+	var clients, peers []net.Listener
+	for i, site := range sites {
+		clients, peers = append(clients, listen(t)), append(peers, listen(t))
+		entries = append(entries, cluster.Replica{
+			Name: fmt.Sprint(site, i+1), Site: site, Client: clients[i].Addr().String(), Peer: peers[i].Addr().String(),
+		})
+		c.Replicas = append(c.Replicas, &Replica{Replica: entries[i]})
+	}
+	var err error
+	c.File, err = cluster.New(entries)
+	must(t, err)
+	must(t, cluster.Init(c.Dir, c.File))
+	must(t, node.CreateDisks(c.Dir, c.File, Module(t, "v1")))
+
+	log := slog.New(slog.DiscardHandler)
+	for i, r := range c.Replicas {
+		var credentials *cluster.Credentials
+		if secure {
+			credentials = c.Credentials(t, r.Name)
+		}
+		r.Node, err = node.Start(node.Config{
+			File: c.seenFrom(t, r), Self: i + 1, Credentials: credentials, Data: cluster.DataDir(c.Dir, r.Name), Peers: peers[i], Log: log,
+		})
+		must(t, err)
+		r.Server = server.New(server.Config{Backend: r.Node, Credentials: credentials, Log: log})
+		go r.Server.Serve(clients[i])
+		t.Cleanup(r.Stop)
+	}
+	for _, r := range c.Replicas {
+		Eventually(t, r.Name+" serves", func() bool { return r.Node.Status().State == replica.Serving })
+	}
+	return c
+}
+
+// seenFrom returns a cluster file whose peers lie behind valves.
+func (c *Cluster) seenFrom(t testing.TB, from *Replica) cluster.File {
+	file := cluster.File{ID: c.File.ID}
+	for _, to := range c.Replicas {
+		entry := to.Replica
+		if to != from {
+			listener := listen(t)
+			entry.Peer = listener.Addr().String()
+			go relay(listener, to.Peer, &from.Peers, &to.Peers)
+		}
+		file.Replicas = append(file.Replicas, entry)
+	}
+	return file
+}
+
+// Credentials returns those of "operator", "caller" or a replica.
+func (c *Cluster) Credentials(t testing.TB, name string) *cluster.Credentials {
+	t.Helper()
+	credentials, err := cluster.LoadCredentials(filepath.Join(c.Dir, name))
+	must(t, err)
+	return credentials
+}
+
+// Named returns a replica.
+func (c *Cluster) Named(name string) *Replica {
+	number, _ := c.File.Number(name)
+	return c.Replicas[number-1]
+}
+
+// Stop ends the replica for good.
+func (r *Replica) Stop() {
+	r.Peers.Open()
+	r.Clients.Open()
+	r.Server.Stop()
+	r.Node.Close()
+}
+
+// Eventually waits for a condition, for far longer than it should ever take.
+func Eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for start := time.Now(); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Since(start) > 2*time.Minute {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func listen(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
