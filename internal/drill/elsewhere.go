@@ -66,7 +66,7 @@ func (c Checker) modules(ctx context.Context) (modules map[string][]byte, err er
 		if err != nil {
 			return nil, err
 		}
-		modules, err = build(ctx, shop, c.File)
+		modules, err = buildModules(ctx, shop, c.File)
 		return modules, errors.Join(err, shop.Close())
 	}
 	modules = map[string][]byte{}

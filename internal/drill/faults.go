@@ -242,7 +242,7 @@ func (s *strike) oldHost() (undo func() error, err error) {
 		}
 		return restart((*local.Replica).RenewHost, s.replicas...)
 	}
-	return undo, restart(func(r *local.Replica) error { return r.AgeHost(version) }, s.replicas...)
+	return undo, restart((*local.Replica).AgeHost, s.replicas...)
 }
 
 // afterDiverging wipes each replica that has not repaired itself.

@@ -27,7 +27,10 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	}
 	defer func() { err = errors.Join(err, shop.Close()) }()
 	d.sayf("Building rulebook and Lanterna's rules.")
-	if d.modules, err = build(ctx, shop, o.File); err != nil {
+	built := make(chan error)
+	go func() { built <- shop.BuildBinary(ctx, o.File.HasFaults()) }()
+	d.modules, err = buildModules(ctx, shop, o.File)
+	if err := errors.Join(err, <-built); err != nil {
 		return nil, err
 	}
 	d.sayf("Starting seven replicas in three sites.")
@@ -56,11 +59,8 @@ func isolatesOne(e workload.Event) bool {
 	return e.Fault == workload.Isolate && (e.Target == workload.Leader || e.Target == workload.Follower)
 }
 
-// build builds the binary, and returns the modules that the workload needs, by label.
-func build(ctx context.Context, shop *local.Workshop, file *workload.File) (map[string][]byte, error) {
-	if err := shop.BuildBinary(ctx, file.HasFaults()); err != nil {
-		return nil, err
-	}
+// buildModules returns the modules that a workload needs, by label.
+func buildModules(ctx context.Context, shop *local.Workshop, file *workload.File) (map[string][]byte, error) {
 	var mu sync.Mutex
 	var group errgroup.Group
 	modules := map[string][]byte{}

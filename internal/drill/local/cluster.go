@@ -71,7 +71,7 @@ func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
 		args = append(args, "--replica", fmt.Sprintf("%s@%s=127.0.0.1:%d:%d", name, siteOf(name), ports[2*i], ports[2*i+1]))
 		c.Replicas = append(c.Replicas, &Replica{Name: name, Site: siteOf(name), shop: w, dir: filepath.Join(dir, name), onCrash: o.OnCrash})
 	}
-	if err := w.run(ctx, w.binary(), args...); err != nil {
+	if err := run(w.command(ctx, w.binary(), args...)); err != nil {
 		return nil, err
 	}
 	if c.Operator, err = cluster.LoadCredentials(filepath.Join(dir, "operator")); err != nil {

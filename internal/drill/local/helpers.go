@@ -1,6 +1,7 @@
 package local
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -11,10 +12,11 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/drill/wan"
 )
 
-// helperVariable makes the running program act as one of the two helpers.
+// helperVariable makes the running program act as one of the helpers.
 const helperVariable = "RULEBOOK_DRILL_HELPER"
 
 // RunHelper does a helper's work and exits, if this process was started as one.
@@ -25,6 +27,8 @@ func RunHelper() {
 	case "network":
 		debug.SetGCPercent(1000)
 		err = wan.Serve(os.Stdin, os.Stdout)
+	case "builder":
+		err = buildModule(os.Args[1], os.Args[2])
 	case "janitor":
 		err = sweepUp(os.Args[1], os.Args[2])
 	default:
@@ -35,6 +39,15 @@ func RunHelper() {
 		os.Exit(1)
 	}
 	os.Exit(0)
+}
+
+// buildModule runs in a process of its own so that the compiler dies with the workshop.
+func buildModule(rules, path string) error {
+	module, err := build.Module(context.Background(), rules)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, module, 0o600)
 }
 
 // sweepUp waits for its input to close, which happens however the drill ends.

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -153,8 +152,8 @@ func (r *Replica) RewindDisk() error {
 	return errors.Join(r.WipeDisk(), os.CopyFS(r.data(), os.DirFS(r.savedData())))
 }
 
-func (r *Replica) switchOn(name, content string) error {
-	return os.WriteFile(filepath.Join(r.switches(), name), []byte(content), 0o600)
+func (r *Replica) switchOn(name string) error {
+	return os.WriteFile(filepath.Join(r.switches(), name), nil, 0o600)
 }
 
 // switchOff reports whether the switch was on.
@@ -171,7 +170,7 @@ func (r *Replica) SlowDisk() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.slows++
-	return r.switchOn(slowDiskSwitch, "")
+	return r.switchOn(slowDiskSwitch)
 }
 
 // MendDisk undoes a SlowDisk.
@@ -184,10 +183,8 @@ func (r *Replica) MendDisk() (err error) {
 	return err
 }
 
-// AgeHost makes a dead replica's host unable to run any version after the given one.
-func (r *Replica) AgeHost(version uint32) error {
-	return r.switchOn(oldHostSwitch, strconv.Itoa(int(version)))
-}
+// AgeHost makes a dead replica's host unable to run any version but those that it has run.
+func (r *Replica) AgeHost() error { return r.switchOn(oldHostSwitch) }
 
 // RenewHost undoes AgeHost, on a dead replica.
 func (r *Replica) RenewHost() error {
@@ -196,7 +193,7 @@ func (r *Replica) RenewHost() error {
 }
 
 // Diverge makes the replica miscompute its next write.
-func (r *Replica) Diverge() error { return r.switchOn(divergeSwitch, "") }
+func (r *Replica) Diverge() error { return r.switchOn(divergeSwitch) }
 
 // Diverged calls off a Diverge, and reports whether it had already struck.
 func (r *Replica) Diverged() (bool, error) {

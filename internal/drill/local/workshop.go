@@ -79,22 +79,22 @@ func (w *Workshop) command(ctx context.Context, program string, args ...string) 
 	return cmd
 }
 
-func (w *Workshop) run(ctx context.Context, program string, args ...string) error {
-	if output, err := w.command(ctx, program, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s %s: %w\n%s", filepath.Base(program), strings.Join(args, " "), err, output)
+func run(cmd *exec.Cmd) error {
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w\n%s", cmd, err, output)
 	}
 	return nil
 }
 
 func (w *Workshop) binary() string { return filepath.Join(w.Dir, "rulebook") }
 
-// BuildBinary builds rulebook, with its fault hooks or without. Everything else needs it.
+// BuildBinary builds rulebook, with its fault hooks or without.
 func (w *Workshop) BuildBinary(ctx context.Context, faults bool) error {
 	tags := "-tags="
 	if faults {
 		tags += "faults"
 	}
-	return w.run(ctx, "go", "build", tags, "-buildvcs=false", "-o", w.binary(), "./cmd/rulebook")
+	return run(w.command(ctx, "go", "build", tags, "-buildvcs=false", "-o", w.binary(), "./cmd/rulebook"))
 }
 
 func (w *Workshop) modulePath(label string) string { return filepath.Join(w.Dir, label+".wasm") }
@@ -106,7 +106,9 @@ func (w *Workshop) BuildModule(ctx context.Context, label string) ([]byte, error
 		folder = filepath.Join("bad", strings.TrimPrefix(version, "v1"))
 	}
 	rules := filepath.Join(w.source, "examples", "lanterna", folder)
-	if err := w.run(ctx, w.binary(), "build", rules, "--output", w.modulePath(label)); err != nil {
+	builder := w.command(ctx, w.network.cmd.Path, rules, w.modulePath(label))
+	builder.Env = append(builder.Env, helperVariable+"=builder")
+	if err := run(builder); err != nil {
 		return nil, err
 	}
 	return os.ReadFile(w.modulePath(label))
