@@ -50,7 +50,11 @@ type Snapshot struct {
 // Snapshot returns the state as it is now, without copying it. Memory that the
 // machine replaces stays in use until the snapshot has written it, or is closed.
 func (m *Machine) Snapshot() *Snapshot {
-	return &Snapshot{constants: m.constants, head: m.head, digest: m.Digest(), receipts: m.receipts.View(), records: m.records.View()}
+	var cursor []byte
+	if g := m.upgrades.migration; g != nil {
+		cursor = []byte(g.cursor)
+	}
+	return &Snapshot{constants: m.constants, head: m.head, digest: m.Digest(), receipts: m.receipts.View(), records: m.records.View(cursor)}
 }
 
 // Index returns the index of the last command that the snapshot includes.

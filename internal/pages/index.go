@@ -33,6 +33,9 @@ type Span struct {
 // Last returns the span's highest hash.
 func (s Span) Last() uint32 { return s.First | ^uint32(0)>>s.Depth }
 
+// Size returns the number of hashes in the span.
+func (s Span) Size() uint64 { return 1 << (32 - s.Depth) }
+
 // Halves returns the span's lower and upper half.
 func (s Span) Halves() (Span, Span) {
 	if s.Depth == MaxDepth {

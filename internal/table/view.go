@@ -11,7 +11,8 @@ import (
 	"example.com/rulebook/internal/pages"
 )
 
-// A view lets go of the table in stripes: ranges of hashes, in order.
+// A view lets go of the table in stripes: ranges of hashes, which it passes
+// in order from the one it starts at, going round.
 const (
 	stripes     = 256
 	stripeShift = 24
@@ -24,8 +25,9 @@ type View struct {
 	directory pages.Directory
 	sum       Sum
 	epoch     uint32
+	start     uint8 // a stripe
 	closed    bool
-	passed    atomic.Uint32 // stripes that it will not read again
+	passed    atomic.Uint32 // the number of stripes that it will not read again
 
 	// These belong to the table's goroutine.
 	reclaimed uint32              // passed, when the table last looked
@@ -33,9 +35,15 @@ type View struct {
 }
 
 // View returns the table as it is now. It copies only the directory: four bytes a partition.
-func (t *Table) View() *View {
+//
+// The view is written out from near the given key, which may be empty. Starting
+// where a sweep is about to rewrite, and staying ahead, it holds next to no memory.
+func (t *Table) View(near []byte) *View {
 	t.reclaim()
 	v := &View{seed: t.seed, pool: t.pool, directory: t.directory.Clone(), sum: t.sum, epoch: t.epoch}
+	if len(near) > 0 {
+		v.start = uint8(t.partition(t.hash(near)).Span().First >> stripeShift)
+	}
 	t.pool.Hold()
 	t.epoch++
 	t.views = append(t.views, v)
@@ -52,16 +60,16 @@ func (v *View) Close() {
 }
 
 // stripe returns the stripe after which no view reads p.
-func (p *partition) stripe() uint32 { return p.Span().Last() >> stripeShift }
+func (p *partition) stripe() uint8 { return uint8(p.Span().Last() >> stripeShift) }
 
 // reader returns the newest view that may yet read what p has had since an epoch, or nil.
 func (t *Table) reader(epoch uint32, p *partition) *View {
 	return newestReader(t.views, epoch, p.stripe())
 }
 
-func newestReader(views []*View, epoch, stripe uint32) *View {
+func newestReader(views []*View, epoch uint32, stripe uint8) *View {
 	for _, v := range slices.Backward(views) {
-		if v.epoch >= epoch && v.reclaimed <= stripe {
+		if v.epoch >= epoch && v.reclaimed <= uint32(stripe-v.start) {
 			return v
 		}
 	}
@@ -73,7 +81,7 @@ func (t *Table) retire(l pages.List, epoch uint32, p *partition) {
 	t.leave(l, t.reader(epoch, p), p.stripe())
 }
 
-func (t *Table) leave(l pages.List, reader *View, stripe uint32) {
+func (t *Table) leave(l pages.List, reader *View, stripe uint8) {
 	if reader == nil {
 		t.pool.Free(l)
 	} else {
@@ -86,7 +94,8 @@ func (t *Table) reclaim() {
 	for i := len(t.views) - 1; i >= 0; i-- {
 		v := t.views[i]
 		for passed := v.passed.Load(); v.reclaimed < passed; v.reclaimed++ {
-			t.leave(v.retired[v.reclaimed], newestReader(t.views[:i], 0, v.reclaimed), v.reclaimed)
+			stripe := v.start + uint8(v.reclaimed)
+			t.leave(v.retired[stripe], newestReader(t.views[:i], 0, stripe), stripe)
 		}
 		if v.reclaimed == stripes {
 			t.views = slices.Delete(t.views, i, i+1)
@@ -106,8 +115,8 @@ func (d *Damage) Error() string {
 	return fmt.Sprintf("a partition of %d records does not match its sum; its keys include %q", len(d.Keys), d.Keys[:min(len(d.Keys), 5)])
 }
 
-// Written out, a partition is its depth, its number of records and their bodies.
-// Partitions come in order, and cover every hash.
+// Written out, a view is the stripe that it starts at, and then its partitions in
+// order, going round. Each is its depth, its number of records and their bodies.
 const sectionHeader = 1 + 2
 
 // Write writes out the view, once, letting go of partitions as it passes them.
@@ -116,10 +125,13 @@ func (v *View) Write(w io.Writer) error {
 	if v.passed.Load() > 0 {
 		return errors.New("the view is closed, or has been written already")
 	}
+	if _, err := w.Write([]byte{v.start}); err != nil {
+		return err
+	}
 	var total Sum
 	var section []byte
-	for first := uint64(0); first <= lastHash; v.passed.Store(uint32(first >> stripeShift)) {
-		p := pages.As[partition](v.pool, v.directory.Find(uint32(first)))
+	for done := uint64(0); done <= lastHash; v.passed.Store(uint32(done >> stripeShift)) {
+		p := pages.As[partition](v.pool, v.directory.Find(uint32(v.start)<<stripeShift+uint32(done)))
 		var sum Sum
 		if section, sum = v.appendSection(section[:0], p); sum != p.sum {
 			return damageIn(section)
@@ -127,7 +139,7 @@ func (v *View) Write(w io.Writer) error {
 		if _, err := w.Write(section); err != nil {
 			return err
 		}
-		total, first = total.Plus(sum), uint64(p.Span().Last())+1
+		total, done = total.Plus(sum), done+p.Span().Size()
 	}
 	if total != v.sum {
 		return &Damage{}
@@ -165,13 +177,16 @@ func damageIn(section []byte) *Damage {
 // The caller should then compare the table's Sum with the one that it expects.
 func (t *Table) Load(r io.Reader) error {
 	var header [sectionHeader]byte
-	buf := make([]byte, bodyHeader)
-	for first := uint64(0); first <= lastHash; {
+	if _, err := io.ReadFull(r, header[:1]); err != nil {
+		return err
+	}
+	start, buf := uint32(header[0])<<stripeShift, make([]byte, bodyHeader)
+	for done := uint64(0); done <= lastHash; {
 		if _, err := io.ReadFull(r, header[:]); err != nil {
 			return err
 		}
-		span := pages.Span{First: uint32(first), Depth: header[0]}
-		if span.Depth > pages.MaxDepth || span.First<<span.Depth != 0 {
+		span := pages.Span{First: start + uint32(done), Depth: header[0]}
+		if span.Depth > pages.MaxDepth || span.First<<span.Depth != 0 || done+span.Size() > lastHash+1 {
 			return errors.New("the partitions do not fit together")
 		}
 		// Splitting is cheapest while there is nothing to move.
@@ -185,7 +200,7 @@ func (t *Table) Load(r io.Reader) error {
 			}
 			t.Put(body(buf).record(), nil)
 		}
-		first = uint64(span.Last()) + 1
+		done += span.Size()
 	}
 	return nil
 }

@@ -1,0 +1,111 @@
+package machine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"reflect"
+	"slices"
+	"testing"
+
+	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/table"
+)
+
+// anyLoader runs the same program for every module, so that modules can be a few bytes long.
+type anyLoader struct{ program *sandbox.Program }
+
+func (l anyLoader) Load(Hash, []byte) (*sandbox.Program, error) { return l.program, nil }
+
+func loadAny(t testing.TB, name string) anyLoader {
+	wasm := variant(t, name)
+	program, err := new(loader).Load(HashOf(wasm), wasm)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return anyLoader{program}
+}
+
+// FuzzCommand checks that whatever parses also round-trips, and is applied without a halt.
+func FuzzCommand(f *testing.F) {
+	for _, c := range everyKind {
+		f.Add(c.Append(nil))
+	}
+	options := Options{Loader: loadAny(f, "whole")}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		m, err := New(Genesis{Voters: 7, Time: 1_800_000_000e9, Module: []byte("one")}, options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer m.Close()
+		var c, again Command
+		invalid := c.Parse(encoded)
+		if halt := m.Apply(0, [][]byte{encoded}, nil); (halt == nil) != (invalid == nil) {
+			t.Fatalf("Parse = %v, but Apply = %v", invalid, halt)
+		}
+		if invalid == nil && (again.Parse(c.Append(nil)) != nil || !reflect.DeepEqual(c, again)) {
+			t.Fatalf("%+v came back as %+v", c, again)
+		}
+	})
+}
+
+// smallSnapshot has something of everything, in a few kilobytes.
+func smallSnapshot(t testing.TB) ([]byte, Options) {
+	l := loadAny(t, "whole")
+	m, err := New(Genesis{Voters: 1, Module: []byte("one")}, Options{Loader: &l, PartitionBits: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Close()
+	stuck := call(t, m, "set", `{"key": "p", "note": "panic"}`)
+	stuck.ID[0] = 1
+	apply(t, m, stuck, call(t, m, "spread", `{"key": "k", "amount": 5}`))
+	l = loadAny(t, "tenths")
+	upgrade(t, m, []byte("two"))
+	apply(t, m, Command{Kind: Sweep, Records: 4}, chunksOf([]byte("three"))[0], chunksOf(make([]byte, ChunkSize+1))[1])
+	return save(t, m.Snapshot()), Options{Loader: l}
+}
+
+func TestRestoreRefusesWhatIsCutOrChanged(t *testing.T) {
+	saved, options := smallSnapshot(t)
+	sound := restore(t, saved, options)
+	defer sound.Close()
+	for i := range saved {
+		if _, err := Restore(bytes.NewReader(saved[:i]), options); err == nil {
+			t.Fatalf("a snapshot cut to %d of %d bytes was restored", i, len(saved))
+		}
+		changed := slices.Clone(saved)
+		changed[i] ^= 1 << (i % 8)
+		if _, err := Restore(bytes.NewReader(changed), options); err == nil {
+			t.Fatalf("a snapshot with byte %d of %d changed was restored", i, len(saved))
+		}
+	}
+	if _, err := Restore(bytes.NewReader(append(saved, 0)), options); err == nil {
+		t.Fatal("a snapshot with a byte too many was restored")
+	}
+}
+
+// FuzzRestore checks that no input panics, and that whatever is restored can be
+// saved again. It seals the header itself, or nothing would get past that hash.
+func FuzzRestore(f *testing.F) {
+	saved, options := smallSnapshot(f)
+	d := decoder{rest: saved[len(magic):]}
+	for d.bytes() != nil {
+	}
+	blobs := saved[:len(saved)-len(d.rest)]
+	header := d.bytes()
+	f.Add(blobs, header[:len(header)-table.SumBytes], d.rest)
+	f.Fuzz(func(t *testing.T, blobs, header, rest []byte) {
+		header = table.Hash(header, 0).Append(slices.Clone(header))
+		input := slices.Concat(blobs, binary.AppendUvarint(nil, uint64(len(header))), header, rest)
+		m, err := Restore(bytes.NewReader(input), options)
+		if err != nil {
+			return
+		}
+		defer m.Close()
+		again := restore(t, save(t, m.Snapshot()), options)
+		defer again.Close()
+		if observe(again) != observe(m) {
+			t.Fatalf("%+v came back as %+v", observe(m), observe(again))
+		}
+	})
+}

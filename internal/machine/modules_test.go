@@ -1,0 +1,99 @@
+package machine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/sandbox"
+)
+
+var buildRules = sync.OnceValues(func() ([]byte, error) { return build.Module(context.Background(), "testdata/rules") })
+
+// variant returns the module for one variant of testdata/rules.
+func variant(t testing.TB, name string) []byte {
+	t.Helper()
+	wasm, err := buildRules()
+	if err != nil {
+		t.Fatal(err)
+	}
+	const padding = "________________"
+	return bytes.Replace(wasm, []byte("variant="+padding), []byte("variant="+name+strings.Repeat("_", len(padding)-len(name))), 1)
+}
+
+// programs holds every module that the tests have loaded: a func() (*sandbox.Program, error) for each Hash.
+var programs sync.Map
+
+// loader is a host that can run every module but those it is told that it cannot.
+type loader struct{ cannot map[Hash]bool }
+
+func (l *loader) Load(h Hash, wasm []byte) (*sandbox.Program, error) {
+	if l.cannot[h] {
+		return nil, errors.New("it needs a newer host")
+	}
+	load, _ := programs.LoadOrStore(h, sync.OnceValues(func() (*sandbox.Program, error) {
+		// Compiling takes long under the race detector, which runs the short tests.
+		return sandbox.Load(wasm, sandbox.Options{Interpreter: testing.Short()})
+	}))
+	return load.(func() (*sandbox.Program, error))()
+}
+
+func chunksOf(module []byte) []Command {
+	var chunks []Command
+	hash := HashOf(module)
+	for at := 0; at < len(module); at += ChunkSize {
+		chunk := module[at:min(at+ChunkSize, len(module))]
+		chunks = append(chunks, Command{Kind: Stage, Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: chunk})
+	}
+	return chunks
+}
+
+func save(t testing.TB, s *Snapshot) []byte {
+	t.Helper()
+	defer s.Close()
+	var b bytes.Buffer
+	if n, err := s.WriteTo(&b); err != nil || n != int64(b.Len()) {
+		t.Fatalf("WriteTo = %d, %v, and wrote %d bytes", n, err, b.Len())
+	}
+	return b.Bytes()
+}
+
+func restore(t testing.TB, saved []byte, o Options) *Machine {
+	t.Helper()
+	m, err := Restore(bytes.NewReader(saved), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+// outside is all that can be seen of a machine from outside.
+type outside struct {
+	Index      uint64
+	Time       int64
+	Digest     Digest
+	Chain      [16]byte
+	Checkpoint Checkpoint
+	Usage      Usage
+	Catalog    string
+}
+
+func observe(m *Machine) outside {
+	return outside{m.Index(), m.Time(), m.Digest(), m.Chain(), m.Checkpoint(), m.Usage(), describe(m.Catalog())}
+}
+
+func describe(c *Catalog) string {
+	var b strings.Builder
+	for _, v := range c.Versions {
+		label := v.Description.Label
+		v.Description = nil
+		fmt.Fprintf(&b, "%s %+v\n", label, v)
+	}
+	fmt.Fprintf(&b, "%+v %+v %+v", c.Staged, c.Migration, c.Limits)
+	return b.String()
+}
