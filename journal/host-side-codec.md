@@ -36,7 +36,7 @@ We had guessed at under 1 µs, from 2 to 4 ns a value. It is nearer 10 ns each w
 its time to mispredicted loops, but we had no counters to confirm it. A third of what remains is the bit shuffling
 of varints. A format of fixed widths would save that, and would give up small records and Protobuf's tools.
 
-Lanterna's records have fewer numbers and more strings. The codec takes about 1.2 µs of its 2.8 µs command
+Lanterna's records have fewer numbers and more strings. The codec takes about 1.1 µs of its 2.8 µs command
 (a profile of `BenchmarkLanternaCommand`), and its conversion takes 2.1 µs in all. A pooled account is the weak
 spot: every command decodes and encodes the whole record, and one of 3 KB took 10.5 µs.
 

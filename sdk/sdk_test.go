@@ -72,7 +72,7 @@ func TestTheDescription(t *testing.T) {
 }
 
 func TestMistakesAreRefusedInPlainWords(t *testing.T) {
-	for _, c := range []struct{ name, source, want string }{
+	mistakes := []struct{ name, source, want string }{
 		{"a map", `type R struct{ Tags map[string]int }; func init() { register[R]() }`,
 			"field Tags of main.R has the type map[string]int, which cannot be stored"},
 		{"a time", `import "time"; type R struct{ At time.Time }; func init() { register[R]() }`,
@@ -90,7 +90,11 @@ func TestMistakesAreRefusedInPlainWords(t *testing.T) {
 		{"no Register", ``, "the rules never call sdk.Register"},
 		{"two Registers", `func init() { register[None](); register[None]() }`, "sdk.Register was called twice"},
 		{"a panic in init", `func init() { panic("no prices") }`, "panic: no prices"},
-	} {
+	}
+	if testing.Short() {
+		mistakes = mistakes[:2] // each is a build and a load
+	}
+	for _, c := range mistakes {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			_, err := load(t, c.source)
