@@ -87,6 +87,7 @@ type Set struct {
 	clearing pages.Addr // the next entry of buckets[0] to clear; 0 for its first
 
 	fields, entry, scratch []byte
+	fetched                uint64 // keeps the compiler from dropping the reads of Prefetch
 }
 
 // New returns an empty set.

@@ -97,6 +97,7 @@ type Machine struct {
 	tx      transaction
 	step    step
 	buf     []byte
+	guesses [][]byte
 }
 
 // New returns the machine at index 0, on version 1.
@@ -206,6 +207,9 @@ func (m *Machine) Apply(time int64, commands [][]byte, emit func(i int, r *Recei
 	m.time = max(m.time, time)
 	m.receipts.SetTime(m.time)
 	for i, command := range commands {
+		if i%prefetchRun == 0 {
+			m.prefetch(commands[i:])
+		}
 		mark := m.batch.records.Mark()
 		if err := m.apply(command); err != nil {
 			// All that a command changes before it can halt is the records that it converts.

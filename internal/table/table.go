@@ -38,6 +38,8 @@ type Table struct {
 	cell    []byte // the record being put
 	scratch []byte // a record that lies across pages
 	order   []pages.Slot
+	hashes  []uint32
+	fetched uint64 // keeps the compiler from dropping the reads of Prefetch
 }
 
 type layoutCount struct {
