@@ -9,7 +9,7 @@ var (
 	bulkSignature = Signature{Params: string([]byte{i32, i32, i32})}
 )
 
-func (w *rewriter) guestPages(b *buf) *buf {
+func (w *additions) guestPages(b *buf) *buf {
 	return b.op(opMemorySize, 0).i32(w.base / PageSize).op(opI32Sub)
 }
 
@@ -20,7 +20,7 @@ func (w *rewriter) growBody() *buf {
 	w.guestPages(b.get(pages).i32(w.maxPages)).op(opI32Sub, opI32GtU, opIf, void)
 	b.i32(1).idx(opGlobalSet, w.denied).i32(1<<32-1).op(opReturn, opEnd)
 	b.idx(opGlobalGet, w.fuel).get(pages).op(opI64ExtendU).i64(pagePrice).op(opI64Mul, opI64Sub).idx(opGlobalSet, w.fuel)
-	w.checkFuel(b)
+	b.idx(opGlobalGet, w.fuel).i64(0).op(opI64LtS, opIf, void).i32(1).idx(opGlobalSet, w.denied).op(opUnreachable, opEnd)
 	return b.get(pages).op(opMemoryGrow, 0).i32(w.base / PageSize).op(opI32Sub)
 }
 

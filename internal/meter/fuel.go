@@ -1,7 +1,6 @@
 package meter
 
-// Prices in fuel. They follow the worst that an instruction can take, so that a unit is at most a
-// few nanoseconds whatever a guest does with it.
+// Prices in fuel. An instruction that a guest could make slow costs more, so that fuel bounds time.
 const (
 	plainPrice = 1
 	loadPrice  = 6 // it may miss the caches, and the next may wait for it
@@ -13,7 +12,7 @@ const (
 	bulkShift  = 3 // a unit moves 8 bytes
 
 	localsPerUnit = 4  // a call clears its locals
-	codePerSlot   = 16 // instructions for each unit of stack
+	fuelPerSlot   = 16 // of a function's code, for each unit of stack
 )
 
 func price(op byte) int64 {
@@ -34,11 +33,15 @@ func price(op byte) int64 {
 	return plainPrice
 }
 
-// frameSize is the stack that a call of f takes. The length of the code counts, for two reasons: a
+// frameSize is the stack that a call of f takes. The price of the code counts, for two reasons: a
 // compiler may give every value in it a slot, and a caller runs on after a return without looking
-// at its fuel, so the length of all the open functions bounds how far a call can overrun.
-func frameSize(f *function) int64 {
-	return int64(max(minFrame, len(f.locals)+f.height+len(f.code)/codePerSlot))
+// at its fuel, so the price of all the open functions bounds how far a call can overrun.
+func frameSize(f *function, costs []int64) int64 {
+	var whole int64
+	for _, cost := range costs {
+		whole += cost
+	}
+	return max(minFrame, int64(len(f.locals)+f.height)+whole/fuelPerSlot)
 }
 
 // charges returns the fuel to take before each instruction.

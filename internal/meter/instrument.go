@@ -14,8 +14,30 @@ func (s scratch) anchor(i uint32) uint32 { return uint32(s) + 5 + i }
 
 var scratchTypes = append([]byte{i64, f64, f32, i64, i32}, bytes.Repeat([]byte{i32}, maxGroups)...)
 
-// instrument returns the new body of f, which is valid until the next call.
-func (w *rewriter) instrument(f *function) []byte {
+// An instrumenter rewrites bodies, one after another, and reuses its buffers.
+type instrumenter struct {
+	additions
+	validator validator
+	planner   planner
+	spare     []instr
+	costs     []int64
+	body      buf
+}
+
+// rewrite adds a function to a share.
+func (w *instrumenter) rewrite(to *share, body []byte, signature Signature) {
+	f := w.validator.validate(body, signature)
+	f.code, w.spare = straighten(w.spare[:0], f), f.code
+	f.code, w.spare = unroll(w.spare[:0], f), f.code
+	to.effort += effort(f, len(w.validator.globals))
+	if w.instrument(f); len(w.body) > maxRewrittenFunction {
+		refuse("a function is too long once it is metered: split it")
+	}
+	to.code.sized(w.body)
+	to.check()
+}
+
+func (w *instrumenter) instrument(f *function) {
 	w.body = w.body[:0]
 	b, s := &w.body, scratch(len(f.locals))
 	declare(b, append(f.locals[f.params:], scratchTypes...))
@@ -28,7 +50,7 @@ func (w *rewriter) instrument(f *function) []byte {
 		}
 		// No code can repeat without passing one of these two checks.
 		if i == 0 {
-			w.checkEntry(b, s, frameSize(f))
+			w.checkEntry(b, s, frameSize(f, w.costs))
 		} else if f.code[i-1].op == opLoop {
 			w.checkFuel(b)
 		}
@@ -41,7 +63,6 @@ func (w *rewriter) instrument(f *function) []byte {
 			w.instruction(b, s, in)
 		}
 	}
-	return *b
 }
 
 func declare(b *buf, locals []byte) {
@@ -59,18 +80,18 @@ func declare(b *buf, locals []byte) {
 
 // checkEntry traps if the fuel or the stack has run out. A function keeps the stack that it has
 // left in a local and publishes it before each call, so a return needs no code.
-func (w *rewriter) checkEntry(b *buf, s scratch, frame int64) {
+func (w *instrumenter) checkEntry(b *buf, s scratch, frame int64) {
 	b.idx(opGlobalGet, w.stack).i64(frame).op(opI64Sub).idx(opLocalTee, s.depth())
 	b.idx(opGlobalGet, w.fuel).op(opI64Or).i64(0).op(opI64LtS, opIf, void)
 	b.get(s.depth()).idx(opGlobalSet, w.stack).op(opUnreachable, opEnd)
 }
 
-func (w *rewriter) checkFuel(b *buf) {
+func (w *additions) checkFuel(b *buf) {
 	b.idx(opGlobalGet, w.fuel).i64(0).op(opI64LtS).trapIf()
 }
 
 // access emits a load or a store by its plan. The engine drops whatever computed an unused address.
-func (w *rewriter) access(b *buf, s scratch, op byte, p plan) {
+func (w *instrumenter) access(b *buf, s scratch, op byte, p plan) {
 	anchor, value := s.anchor(p.anchor), s.value(accesses[op-opI32Load].typ)
 	if isStore(op) {
 		b.idx(opLocalSet, value)
@@ -97,7 +118,7 @@ func (w *rewriter) access(b *buf, s scratch, op byte, p plan) {
 // mark marks the chunk of the address on top of the operand stack.
 func mark(b *buf) { b.i32(chunkShift).op(opI32ShrU).i32(1).access(opI32Store8, 0) }
 
-func (w *rewriter) instruction(b *buf, s scratch, in *instr) {
+func (w *instrumenter) instruction(b *buf, s scratch, in *instr) {
 	switch op := in.op; {
 	case op == opCall:
 		b.get(s.depth()).idx(opGlobalSet, w.stack).idx(op, in.index)

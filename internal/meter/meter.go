@@ -42,32 +42,10 @@ const (
 const (
 	ExportFuel   = reserved + "fuel"   // i64 global: the fuel left, negative once it has run out
 	ExportStack  = reserved + "stack"  // i64 global: the stack left, negative once it has overflowed
-	ExportDenied = reserved + "denied" // i32 global: 1 once memory.grow has failed
+	ExportDenied = reserved + "denied" // i32 global: 1 once memory.grow has failed, for want of room or of fuel
 	ExportStart  = reserved + "start"  // the start function, if any, which no longer runs by itself
 
 	reserved = "meter."
-)
-
-// Limits on a module. They bound the time and memory that it takes to compile.
-const (
-	MaxModuleSize = 16 << 20
-
-	maxTypes        = 1_000
-	maxArity        = 128 // parameters, or results
-	maxImports      = 100
-	maxExports      = 1_000
-	maxFunctions    = 50_000
-	maxGlobals      = 100
-	maxTableSize    = 100_000
-	maxSegments     = 100_000
-	maxFunctionSize = 512 << 10
-	maxLocals       = 2_000
-	maxNesting      = 5_000
-	maxHeight       = 2_000     // of the operand stack
-	maxComplexity   = 2_000_000 // a function's variables times its branches and calls
-
-	// outOfBounds is an address beyond any memory, and far from overflowing.
-	outOfBounds = 1 << 30
 )
 
 // A Module is a rewritten module, and what a host needs in order to run and reset it.
@@ -84,7 +62,7 @@ type Module struct {
 // An Import is a function that a module needs from its host.
 type Import struct {
 	Module, Name string
-	Signature
+	Signature    Signature
 }
 
 // A Signature is a function's type, with one byte for each value as in the binary format.

@@ -1,35 +1,33 @@
 package meter
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // A rewriter assembles the new module.
 type rewriter struct {
 	*source
-	base uint32
+	additions
+}
 
-	// The globals and functions that are added.
-	fuel, stack, denied uint32
-	grow, copy, fill    uint32
-
-	// Kept from one function to the next, to save allocations.
-	costs   []int64
-	planner planner
-	spare   []instr
-	body    buf
+// additions say where to find what is added to a module.
+type additions struct {
+	base                uint32
+	fuel, stack, denied uint32 // globals
+	grow, copy, fill    uint32 // functions
 }
 
 func newRewriter(s *source) *rewriter {
 	globals, functions := uint32(len(s.globals)), uint32(len(s.functions))
 	marks := s.maxPages * (PageSize / ChunkSize)
-	return &rewriter{
-		source: s,
-		base:   max(1, (marks+PageSize-1)/PageSize) * PageSize,
-		fuel:   globals, stack: globals + 1, denied: globals + 2,
+	return &rewriter{s, additions{
+		base: max(1, (marks+PageSize-1)/PageSize) * PageSize,
+		fuel: globals, stack: globals + 1, denied: globals + 2,
 		grow: functions, copy: functions + 1, fill: functions + 2,
-	}
+	}}
 }
 
 func (w *rewriter) rewrite() *Module {
@@ -62,15 +60,7 @@ func (w *rewriter) extend(id byte) *vector {
 }
 
 func (w *rewriter) rewriteCode() {
-	types, functions, code := w.extend(secType), w.extend(secFunction), &vector{}
-	code.entries = make(buf, 0, 2*len(w.sections[secCode]))
-	v := &validator{source: w.source}
-	for i, body := range w.bodies {
-		f := v.validate(body, w.functions[len(w.imports)+i])
-		w.replaceCode(f, straighten)
-		w.replaceCode(f, unroll)
-		code.add().sized(w.instrument(f))
-	}
+	types, functions, code := w.extend(secType), w.extend(secFunction), w.rewriteBodies()
 	define := func(s Signature, body *buf) {
 		functions.add().u32(types.n)
 		types.add().op(funcType).sized([]byte(s.Params)).sized([]byte(s.Results))
@@ -82,9 +72,38 @@ func (w *rewriter) rewriteCode() {
 	w.sections[secType], w.sections[secFunction], w.sections[secCode] = types.bytes(), functions.bytes(), code.bytes()
 }
 
-// replaceCode runs a pass, which appends the new code of f to out.
-func (w *rewriter) replaceCode(f *function, pass func(out []instr, f *function) []instr) {
-	f.code, w.spare = pass(w.spare[:0], f), f.code
+// rewriteBodies works on a fixed number of shares at once, because an upgrade waits for it. The
+// shares are joined in order, so neither the code nor a refusal depends on which finishes first.
+func (w *rewriter) rewriteBodies() *vector {
+	var (
+		shares [4]share
+		errs   [len(shares)]error
+		done   sync.WaitGroup
+	)
+	for i := range shares {
+		done.Go(func() {
+			defer catch(&errs[i])
+			shares[i] = w.rewriteShare(len(w.bodies)*i/len(shares), len(w.bodies)*(i+1)/len(shares))
+		})
+	}
+	done.Wait()
+	if err := cmp.Or(errs[:]...); err != nil {
+		panic(refusal{err})
+	}
+	var all share
+	for _, s := range shares {
+		all = share{append(all.code, s.code...), all.effort + s.effort}
+	}
+	all.check()
+	return &vector{uint32(len(w.bodies)), all.code}
+}
+
+func (w *rewriter) rewriteShare(from, to int) (s share) {
+	in := &instrumenter{additions: w.additions, validator: validator{source: w.source}}
+	for i := from; i < to; i++ {
+		in.rewrite(&s, w.bodies[i], w.functions[len(w.imports)+i])
+	}
+	return s
 }
 
 // rewriteExports adds the counters, and exports all that a host must set or restore.

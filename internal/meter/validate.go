@@ -21,7 +21,6 @@ type validator struct {
 	in       instr // being read
 	operands []byte
 	frames   []frame
-	edges    int // branches and calls
 }
 
 // A frame is an open block, loop or if.
@@ -35,7 +34,7 @@ type frame struct {
 
 // validate checks one body. The result is valid until the next call.
 func (v *validator) validate(body []byte, signature Signature) *function {
-	v.r, v.edges = reader{b: body}, 0
+	v.r = reader{b: body}
 	v.function = function{params: len(signature.Params), locals: append(v.locals[:0], signature.Params...), code: v.code[:0]}
 	for range v.r.u32() {
 		n := v.r.count("locals", maxLocals)
@@ -57,16 +56,12 @@ func (v *validator) validate(body []byte, signature Signature) *function {
 	if v.r.more() {
 		refuse("code follows the end of a function")
 	}
-	if variables := len(v.locals) + len(v.globals) + v.height; variables*v.edges > maxComplexity {
-		refuse("a function is too complex to compile, with %d variables and %d branches: split it", variables, v.edges)
-	}
 	return &v.function
 }
 
 func (v *validator) instruction() {
 	switch op := v.in.op; {
 	case op <= opCallIndirect:
-		v.edges++
 		v.control()
 	case op == opDrop:
 		v.pop(anyType)
@@ -161,7 +156,6 @@ func (v *validator) blockType() Signature {
 func (v *validator) branchTable() {
 	labels := make([]uint32, v.r.count("labels", uint32(len(v.r.b)-v.r.pos))+1)
 	v.in.index, v.branchTables = uint32(len(v.branchTables)), append(v.branchTables, labels)
-	v.edges += len(labels)
 	v.pop(i32)
 	for i := range labels {
 		labels[i] = v.r.index("label", len(v.frames))
@@ -251,7 +245,6 @@ func (v *validator) prefixed() {
 		if op == opMemoryCopy {
 			v.memoryIndex()
 		}
-		v.edges++
 		v.apply(bulkSignature)
 	default:
 		refuse("unsupported instruction 0xfc %d", sub)

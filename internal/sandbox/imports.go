@@ -76,7 +76,7 @@ func (p *Program) link(ctx context.Context) error {
 				in.charge(hostCallFuel)
 				f.call(in, stack)
 			})
-			builder.NewFunctionBuilder().WithGoFunction(call, []byte(im.Params), []byte(im.Results)).Export(im.Name)
+			builder.NewFunctionBuilder().WithGoFunction(call, []byte(im.Signature.Params), []byte(im.Signature.Results)).Export(im.Name)
 		}
 		if _, err := builder.Instantiate(ctx); err != nil {
 			return fmt.Errorf("linking %s: %w", module, err)

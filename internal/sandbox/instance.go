@@ -17,7 +17,7 @@ import (
 // The fixed codes of a call that failed. They are replicated, so they never change.
 const (
 	OutOfFuel     = "out_of_fuel"
-	OutOfMemory   = "out_of_memory" // it stopped after it was denied more memory
+	OutOfMemory   = "out_of_memory" // it failed after it was denied more memory
 	StackOverflow = "stack_overflow"
 	BadPointer    = "bad_pointer" // it gave the host an address outside its memory
 	Trapped       = "trap"        // it panicked, exited, divided by zero, read outside its memory...
@@ -91,15 +91,6 @@ func (in *Instance) export(name string, want meter.Signature) (api.Function, err
 type ending struct {
 	failure string // a fixed code; empty if the call returned
 	fuel    int64  // a call that fails forfeits all that it was given
-	result  uint64 // the function's first result
-}
-
-// invoke calls f from a clean image. The guest's memory stays readable until the next reset.
-func (in *Instance) invoke(f api.Function, fuel int64, args ...uint64) (ending, error) {
-	if err := in.reset(); err != nil {
-		return ending{}, err
-	}
-	return in.run(f, fuel, args...)
 }
 
 // run calls f on the memory as it stands.
@@ -149,12 +140,14 @@ func (in *Instance) finish(fuel int64) (ending, error) {
 	switch {
 	case in.err != nil:
 		return ending{}, in.err
+	case in.failure != "" && in.denied.Get() != 0: // whatever it did next, this was the cause
+		return ending{failure: OutOfMemory, fuel: fuel}, nil
 	case left < 0:
 		return ending{failure: OutOfFuel, fuel: fuel}, nil
 	case in.failure != "":
 		return ending{failure: in.failure, fuel: fuel}, nil
 	}
-	return ending{fuel: fuel - left, result: in.stack[0]}, nil
+	return ending{fuel: fuel - left}, nil
 }
 
 // classify names a trap from the module's own counters. All that it takes from the engine is
@@ -166,16 +159,8 @@ func (in *Instance) classify(err error) {
 	case int64(in.depth.Get()) < 0:
 		in.failure = StackOverflow
 	default:
-		in.failure = in.stopCode()
+		in.failure = Trapped
 	}
-}
-
-// stopCode is the code of a guest that stopped itself.
-func (in *Instance) stopCode() string {
-	if in.denied.Get() != 0 {
-		return OutOfMemory
-	}
-	return Trapped
 }
 
 // isTrap tells the traps of WebAssembly from a panic in the host or the engine. wazero does not

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/rulebook/internal/build"
 )
 
@@ -141,11 +143,23 @@ func BenchmarkLanternaConversion(b *testing.B) {
 
 func BenchmarkLoad(b *testing.B) {
 	wasm := lanternaV3(b)
-	for _, workers := range []int{1, 4} {
-		b.Run(fmt.Sprint("workers=", workers), func(b *testing.B) {
+	for _, c := range []struct{ replicas, workers int }{{1, 1}, {1, 4}, {7, 4}} {
+		b.Run(fmt.Sprintf("replicas=%d/workers=%d", c.replicas, c.workers), func(b *testing.B) {
 			before := processorTime(b)
 			for b.Loop() {
-				must(Load(wasm, Options{Workers: workers}))(b).Close()
+				var loading errgroup.Group
+				for range c.replicas {
+					loading.Go(func() error {
+						p, err := Load(wasm, Options{Workers: c.workers})
+						if err == nil {
+							p.Close()
+						}
+						return err
+					})
+				}
+				if err := loading.Wait(); err != nil {
+					b.Fatal(err)
+				}
 			}
 			b.ReportMetric((processorTime(b)-before).Seconds()*1000/float64(b.N), "cpu-ms/op")
 		})

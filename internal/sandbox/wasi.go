@@ -7,7 +7,7 @@ const (
 	maxPrinted   = 4096 // bytes kept of what one call prints
 )
 
-// wasiCalls stand in for the WASI functions that Go's runtime and package os import whether or not
+// wasiCalls stand in for the WASI functions that Go's runtime, os and time import whether or not
 // the rules use them. None keeps any state. wazero's own WASI would not do: its clock and its
 // random source move on from call to call, and it writes to memory without marking it.
 var wasiCalls = map[string]hostFunc{
@@ -22,8 +22,12 @@ var wasiCalls = map[string]hostFunc{
 	"fd_write":          {signature("iiii", "i"), (*Instance).print},
 	"proc_exit":         {signature("i", ""), (*Instance).exit},
 
+	// There are no files.
 	"fd_close":            {signature("i", "i"), answer(errnoBadFile)},
 	"fd_read":             {signature("iiii", "i"), answer(errnoBadFile)},
+	"fd_seek":             {signature("iIii", "i"), answer(errnoBadFile)},
+	"fd_filestat_get":     {signature("ii", "i"), answer(errnoBadFile)},
+	"path_open":           {signature("iiiiiIIii", "i"), answer(errnoBadFile)},
 	"fd_fdstat_get":       {signature("ii", "i"), answer(errnoBadFile)},
 	"fd_fdstat_set_flags": {signature("ii", "i"), answer(errnoBadFile)},
 	"fd_prestat_get":      {signature("ii", "i"), answer(errnoBadFile)},
@@ -80,4 +84,4 @@ func (in *Instance) print(stack []uint64) {
 	stack[0] = 0
 }
 
-func (in *Instance) exit([]uint64) { in.fail(in.stopCode()) }
+func (in *Instance) exit([]uint64) { in.fail(Trapped) }

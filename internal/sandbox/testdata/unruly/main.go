@@ -1,0 +1,128 @@
+// Unruly is a rulebook whose one method misbehaves in the way that it is asked to.
+package main
+
+import (
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+	"unsafe"
+
+	"example.com/rulebook/sdk"
+)
+
+type (
+	Request struct{ Do string }
+	Reply   struct{ Numbers []uint64 }
+)
+
+var (
+	calls uint64
+	kept  [][]byte
+	zero  float64
+)
+
+//go:noinline
+func recurse(n uint64) uint64 { return recurse(n+1) + n }
+
+//go:noinline
+func climb(n uint64) uint64 {
+	var frame [400]uint64
+	if frame[n%100] = n; n == 0 {
+		return 0
+	}
+	return climb(n-1) + frame[n%100]
+}
+
+func rescue() (n uint64) {
+	for range 3 {
+		defer func() {
+			if n++; recover() != nil {
+				n += 10
+			}
+		}()
+	}
+	panic("rescued")
+}
+
+// relay makes goroutines resume in the middle of nested loops.
+func relay() (sum uint64) {
+	numbers := make(chan uint64)
+	go func() {
+		for i := range uint64(3) {
+			for j := range uint64(3) {
+				numbers <- 10*i + j
+			}
+		}
+		close(numbers)
+	}()
+	for n := range numbers {
+		sum += n
+	}
+	return sum
+}
+
+func act(_ sdk.Tx[Reply], r Request) (reply Reply, _ error) {
+	say := func(numbers ...uint64) { reply.Numbers = append(reply.Numbers, numbers...) }
+	switch calls++; r.Do {
+	case "remember":
+		say(calls, uint64(len(kept)), uint64(time.Now().UnixNano()), rand.Uint64())
+	case "range":
+		m := map[uint64]bool{}
+		for i := range uint64(20) {
+			m[i] = true
+		}
+		for k := range m {
+			say(k)
+		}
+	case "nan":
+		say(math.Float64bits(zero / zero))
+	case "grow":
+		kept = append(kept, make([]byte, 2<<20))
+		say(uint64(kept[0][2<<20-1]))
+		kept[0][2<<20-1] = 1
+	case "climb":
+		say(climb(30))
+	case "rescue":
+		say(rescue())
+	case "relay":
+		say(relay())
+	case "panic":
+		panic("the tariff has no such zone")
+	case "deadlock":
+		var m sync.Mutex
+		m.Lock()
+		m.Lock()
+	case "stray":
+		*(*uint64)(unsafe.Add(nil, 15<<20)) = 1
+	case "spin":
+		for {
+			calls++
+		}
+	case "sleep":
+		time.Sleep(time.Hour)
+	case "collect":
+		for {
+			runtime.GC()
+		}
+	case "recurse":
+		say(recurse(0))
+	case "gulp":
+		kept = append(kept, make([]byte, 100<<20))
+	case "hoard":
+		for {
+			kept = append(kept, make([]byte, 1<<20))
+		}
+	}
+	return reply, nil
+}
+
+func init() {
+	sdk.Register(sdk.Rules[Reply]{
+		Name: "unruly", Label: "v1", Layout: 1,
+		Methods: []sdk.Method[Reply]{sdk.Write("act", "Misbehaves.", act)},
+	})
+}
+
+func main() {}
