@@ -6,6 +6,7 @@ package api
 //go:generate go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -15,6 +16,8 @@ import (
 const (
 	// DefaultLife is how far ahead a deadline lies when the caller sets none.
 	DefaultLife = time.Minute
+	// KeyLife is how long the receipt of a command with an idempotency key is kept.
+	KeyLife = 24 * time.Hour
 	// MaxMessageBytes bounds a gRPC message or an HTTP body that a replica accepts.
 	MaxMessageBytes = 1 << 20
 	// MaxMessageCommands bounds the commands in one message of a stream.
@@ -27,6 +30,7 @@ const (
 // The codes of refusals that a replica makes before a command is ordered.
 const (
 	CodeBadRequest     = "bad_request"
+	CodeCannot         = "cannot" // an operator asked for what the replica's state rules out
 	CodeForbidden      = "forbidden"
 	CodeNotFound       = "not_found"
 	CodeTooLarge       = "too_large"
@@ -47,6 +51,12 @@ func Time(nanoseconds int64) time.Time {
 		return time.Time{}
 	}
 	return time.Unix(0, nanoseconds).UTC()
+}
+
+// KeyID returns the command id that an idempotency key stands for.
+func KeyID(key string) [16]byte {
+	sum := sha256.Sum256([]byte(key))
+	return [16]byte(sum[:])
 }
 
 func (r *Refusal) Error() string { return r.GetMessage() }

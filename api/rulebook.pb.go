@@ -419,7 +419,7 @@ func (x *Commands) GetWantPulse() bool {
 type Answers struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	// The cluster's time now, if this message has an answer that is not a refusal.
+	// The cluster's time now, if any of these commands was ordered.
 	Time int64 `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
 	// A version's encoded description, with the first wire reply that needs it.
 	Descriptions  map[uint32][]byte `protobuf:"bytes,3,rep,name=descriptions,proto3" json:"descriptions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1752,6 +1752,231 @@ func (x *Activated) GetTime() int64 {
 	return 0
 }
 
+type BackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_rulebook_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{25}
+}
+
+// BackupPart is the next bytes of a snapshot's file, which has its own checksums.
+type BackupPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupPart) Reset() {
+	*x = BackupPart{}
+	mi := &file_rulebook_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupPart) ProtoMessage() {}
+
+func (x *BackupPart) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
+func (*BackupPart) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *BackupPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type VouchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_rulebook_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{27}
+}
+
+type VouchReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchReply) Reset() {
+	*x = VouchReply{}
+	mi := &file_rulebook_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchReply) ProtoMessage() {}
+
+func (x *VouchReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
+func (*VouchReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{28}
+}
+
+type ResolveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveRequest) Reset() {
+	*x = ResolveRequest{}
+	mi := &file_rulebook_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveRequest) ProtoMessage() {}
+
+func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
+func (*ResolveRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{29}
+}
+
+type ResolveReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveReply) Reset() {
+	*x = ResolveReply{}
+	mi := &file_rulebook_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveReply) ProtoMessage() {}
+
+func (x *ResolveReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
+func (*ResolveReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{30}
+}
+
 var File_rulebook_proto protoreflect.FileDescriptor
 
 const file_rulebook_proto_rawDesc = "" +
@@ -1882,13 +2107,22 @@ const file_rulebook_proto_rawDesc = "" +
 	"\tActivated\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x10R\x04time*\\\n" +
+	"\x04time\x18\x03 \x01(\x10R\x04time\"\x0f\n" +
+	"\rBackupRequest\" \n" +
+	"\n" +
+	"BackupPart\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x0e\n" +
+	"\fVouchRequest\"\f\n" +
+	"\n" +
+	"VouchReply\"\x10\n" +
+	"\x0eResolveRequest\"\x0e\n" +
+	"\fResolveReply*\\\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OUTCOME_OK\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_DECLINED\x10\x02\x12\x12\n" +
-	"\x0eOUTCOME_FAILED\x10\x032\xb3\x04\n" +
+	"\x0eOUTCOME_FAILED\x10\x032\xf4\x05\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x128\n" +
@@ -1898,7 +2132,10 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x06Status\x12\x1a.rulebook.v1.StatusRequest\x1a\x18.rulebook.v1.StatusReply\x124\n" +
 	"\x05Stage\x12\x12.rulebook.v1.Chunk\x1a\x17.rulebook.v1.StageReply\x12D\n" +
 	"\bProgress\x12\x1c.rulebook.v1.ProgressRequest\x1a\x1a.rulebook.v1.ProgressReply\x12;\n" +
-	"\bActivate\x12\x17.rulebook.v1.Activation\x1a\x16.rulebook.v1.ActivatedB\x1aZ\x18example.com/rulebook/apib\x06proto3"
+	"\bActivate\x12\x17.rulebook.v1.Activation\x1a\x16.rulebook.v1.Activated\x12?\n" +
+	"\x06Backup\x12\x1a.rulebook.v1.BackupRequest\x1a\x17.rulebook.v1.BackupPart0\x01\x12;\n" +
+	"\x05Vouch\x12\x19.rulebook.v1.VouchRequest\x1a\x17.rulebook.v1.VouchReply\x12A\n" +
+	"\aResolve\x12\x1b.rulebook.v1.ResolveRequest\x1a\x19.rulebook.v1.ResolveReplyB\x1aZ\x18example.com/rulebook/apib\x06proto3"
 
 var (
 	file_rulebook_proto_rawDescOnce sync.Once
@@ -1913,7 +2150,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),            // 0: rulebook.v1.Outcome
 	(*Command)(nil),         // 1: rulebook.v1.Command
@@ -1941,14 +2178,20 @@ var file_rulebook_proto_goTypes = []any{
 	(*Migration)(nil),       // 23: rulebook.v1.Migration
 	(*Activation)(nil),      // 24: rulebook.v1.Activation
 	(*Activated)(nil),       // 25: rulebook.v1.Activated
-	nil,                     // 26: rulebook.v1.Answers.DescriptionsEntry
+	(*BackupRequest)(nil),   // 26: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),      // 27: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),    // 28: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),      // 29: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),  // 30: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),    // 31: rulebook.v1.ResolveReply
+	nil,                     // 32: rulebook.v1.Answers.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	3,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	1,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	2,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	26, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	32, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	6,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	11, // 6: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
 	14, // 7: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
@@ -1965,17 +2208,23 @@ var file_rulebook_proto_depIdxs = []int32{
 	17, // 18: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
 	19, // 19: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
 	24, // 20: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	2,  // 21: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	5,  // 22: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	8,  // 23: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	10, // 24: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	13, // 25: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	16, // 26: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	18, // 27: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	20, // 28: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	25, // 29: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
+	26, // 21: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	28, // 22: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	30, // 23: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	2,  // 24: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	5,  // 25: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	8,  // 26: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	10, // 27: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	13, // 28: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	16, // 29: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	18, // 30: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	20, // 31: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	25, // 32: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	27, // 33: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	29, // 34: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	31, // 35: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	24, // [24:36] is the sub-list for method output_type
+	12, // [12:24] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -1992,7 +2241,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,9 @@ const (
 	Rulebook_Stage_FullMethodName    = "/rulebook.v1.Rulebook/Stage"
 	Rulebook_Progress_FullMethodName = "/rulebook.v1.Rulebook/Progress"
 	Rulebook_Activate_FullMethodName = "/rulebook.v1.Rulebook/Activate"
+	Rulebook_Backup_FullMethodName   = "/rulebook.v1.Rulebook/Backup"
+	Rulebook_Vouch_FullMethodName    = "/rulebook.v1.Rulebook/Vouch"
+	Rulebook_Resolve_FullMethodName  = "/rulebook.v1.Rulebook/Resolve"
 )
 
 // RulebookClient is the client API for Rulebook service.
@@ -57,6 +60,12 @@ type RulebookClient interface {
 	Progress(ctx context.Context, in *ProgressRequest, opts ...grpc.CallOption) (*ProgressReply, error)
 	// Activate makes a staged module the next version. Operators only.
 	Activate(ctx context.Context, in *Activation, opts ...grpc.CallOption) (*Activated, error)
+	// Backup streams a snapshot that holds every command answered so far. Operators only.
+	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error)
+	// Vouch gives an operator's word that this replica's disk is not an old copy.
+	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchReply, error)
+	// Resolve makes this replica's results the cluster's, where no majority agrees. Operators only.
+	Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*ResolveReply, error)
 }
 
 type rulebookClient struct {
@@ -160,6 +169,45 @@ func (c *rulebookClient) Activate(ctx context.Context, in *Activation, opts ...g
 	return out, nil
 }
 
+func (c *rulebookClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[1], Rulebook_Backup_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BackupRequest, BackupPart]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Rulebook_BackupClient = grpc.ServerStreamingClient[BackupPart]
+
+func (c *rulebookClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VouchReply)
+	err := c.cc.Invoke(ctx, Rulebook_Vouch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*ResolveReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResolveReply)
+	err := c.cc.Invoke(ctx, Rulebook_Resolve_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RulebookServer is the server API for Rulebook service.
 // All implementations must embed UnimplementedRulebookServer
 // for forward compatibility.
@@ -184,6 +232,12 @@ type RulebookServer interface {
 	Progress(context.Context, *ProgressRequest) (*ProgressReply, error)
 	// Activate makes a staged module the next version. Operators only.
 	Activate(context.Context, *Activation) (*Activated, error)
+	// Backup streams a snapshot that holds every command answered so far. Operators only.
+	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error
+	// Vouch gives an operator's word that this replica's disk is not an old copy.
+	Vouch(context.Context, *VouchRequest) (*VouchReply, error)
+	// Resolve makes this replica's results the cluster's, where no majority agrees. Operators only.
+	Resolve(context.Context, *ResolveRequest) (*ResolveReply, error)
 	mustEmbedUnimplementedRulebookServer()
 }
 
@@ -220,6 +274,15 @@ func (UnimplementedRulebookServer) Progress(context.Context, *ProgressRequest) (
 }
 func (UnimplementedRulebookServer) Activate(context.Context, *Activation) (*Activated, error) {
 	return nil, status.Error(codes.Unimplemented, "method Activate not implemented")
+}
+func (UnimplementedRulebookServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error {
+	return status.Error(codes.Unimplemented, "method Backup not implemented")
+}
+func (UnimplementedRulebookServer) Vouch(context.Context, *VouchRequest) (*VouchReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
+}
+func (UnimplementedRulebookServer) Resolve(context.Context, *ResolveRequest) (*ResolveReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Resolve not implemented")
 }
 func (UnimplementedRulebookServer) mustEmbedUnimplementedRulebookServer() {}
 func (UnimplementedRulebookServer) testEmbeddedByValue()                  {}
@@ -393,6 +456,53 @@ func _Rulebook_Activate_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BackupRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(RulebookServer).Backup(m, &grpc.GenericServerStream[BackupRequest, BackupPart]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Rulebook_BackupServer = grpc.ServerStreamingServer[BackupPart]
+
+func _Rulebook_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VouchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Vouch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Vouch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Vouch(ctx, req.(*VouchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Rulebook_Resolve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResolveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Resolve(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Resolve_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Resolve(ctx, req.(*ResolveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Rulebook_ServiceDesc is the grpc.ServiceDesc for Rulebook service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -432,6 +542,14 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Activate",
 			Handler:    _Rulebook_Activate_Handler,
 		},
+		{
+			MethodName: "Vouch",
+			Handler:    _Rulebook_Vouch_Handler,
+		},
+		{
+			MethodName: "Resolve",
+			Handler:    _Rulebook_Resolve_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -439,6 +557,11 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Rulebook_Stream_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "Backup",
+			Handler:       _Rulebook_Backup_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "rulebook.proto",

@@ -149,6 +149,12 @@ func TestCalls(t *testing.T) {
 		wantError(t, err, "deadline_passed", true)
 		wantBalance(t, c, "dee", 0)
 	})
+	t.Run("a refusal corrects the clock", func(t *testing.T) {
+		c.SkewClock(-time.Hour)
+		c.Call(ctx, "add", change{Account: "dee"}, nil)
+		_, err := c.Call(ctx, "add", change{Account: "dee"}, nil)
+		must(t, err)
+	})
 	t.Run("many at once", func(t *testing.T) {
 		const n = 40_000 // more than a stream's window
 		var all sync.WaitGroup

@@ -110,11 +110,6 @@ func (u *upgrade) run(ctx context.Context) error {
 		return &Error{Code: api.CodeBadRequest, Message: "the module is empty"}
 	}
 	u.enter(Staging)
-	state, err := u.look(ctx)
-	if err != nil {
-		return err
-	}
-	u.options.Replaces = cmp.Or(u.options.Replaces, state.Active.GetNumber())
 	for u.Version == 0 {
 		if err := u.approach(ctx); err != nil {
 			return err
@@ -193,6 +188,7 @@ func (u *upgrade) awaitVotes(ctx context.Context) (*api.ProgressReply, error) {
 		if err != nil {
 			return nil, err
 		}
+		u.options.Replaces = cmp.Or(u.options.Replaces, state.Active.GetNumber())
 		if !state.Staged.GetComplete() {
 			if err := u.stage(ctx); err != nil {
 				return nil, err

@@ -269,7 +269,7 @@ func (st *stream) compose(results []result, pulse bool) int {
 		st.answers = make([]api.Answer, 2*n)
 	}
 	st.message = api.Answers{Answers: st.message.Answers[:0]}
-	served := false
+	ordered := false
 	for i := range n {
 		a, r := &st.answers[i], &results[i]
 		refusal := r.refusal
@@ -279,10 +279,11 @@ func (st *stream) compose(results []result, pulse bool) int {
 		if refusal != nil {
 			*a = api.Answer{Refusal: refusal}
 		}
-		a.Tag, served = r.tag, served || refusal == nil
+		a.Tag, ordered = r.tag, ordered || r.receipt.Index != 0
 		st.message.Answers = append(st.message.Answers, a)
 	}
-	if served {
+	// Refusals count, or a client whose deadlines are all past would never learn the time.
+	if ordered {
 		st.message.Time = st.backend.Now().UnixNano()
 	}
 	if pulse {
