@@ -215,7 +215,7 @@ func (n *Node) SnapshotWanted() uint64 {
 
 // Trim discards the log up to index, or as near as is safe.
 func (n *Node) Trim(index uint64) {
-	index = min(index, n.snapshot.Index, n.hard.Commit, n.durable())
+	index = min(index, n.snapshot.Index, n.raft.BasicStatus().Applied, n.durable())
 	if index > n.Base() {
 		n.save(Write{Trim: new(n.log.trim(index))})
 	}

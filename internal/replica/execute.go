@@ -78,7 +78,6 @@ func (r *Replica) rewind() bool {
 	for ; keep > 1 && !r.raft.Holds(r.stops[keep-1].Position); keep-- {
 		for _, p := range r.stops[keep-1].parcels {
 			p.receipts = nil
-			r.resend(p)
 		}
 	}
 	if keep == len(r.stops) {

@@ -106,6 +106,8 @@ func (r *Replica) diagnose() *Unserved {
 		return r.unserved("joining", "is catching up; try another replica")
 	case r.leaderless > leaderlessTicks:
 		return r.unserved("no_majority", "reaches no leader; try another replica")
+	case r.clock.agreed.Load() == 0:
+		return r.unserved("no_majority", "finds no majority of clocks that agree; set them right")
 	case r.leaving:
 		return r.unserved("stopping", "is stopping; try another replica")
 	}
@@ -169,10 +171,10 @@ func (r *Replica) diskIsSlow() bool {
 func (r *Replica) Status() Status {
 	self, s := r.File.Voter(r.Self), &r.shown
 	status := Status{
-		Name: self.Name, Site: self.Site, Role: Follower, State: r.state(), Term: r.raft.Term(),
+		Name: self.Name, Site: self.Site, Address: self.Client, Role: Follower, State: r.state(), Term: r.raft.Term(),
 		Index: s.command, Time: r.Now().UTC(), Digest: Digest{s.checkpoint.Index, s.checkpoint.Digest},
 		Layouts: s.usage.Layouts(), Bytes: s.usage.Bytes, Receipts: s.usage.Receipts,
-		Peers: []Peer{}, Alarms: r.alarms(),
+		Blank: r.raft.Standing() == consensus.Blank, Peers: []Peer{}, Alarms: r.alarms(),
 	}
 	if r.raft.Leads() && r.halt == "" {
 		status.Role = Leader
@@ -202,7 +204,7 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) peerStatus(voter int) Peer {
 	who, p := r.File.Voter(voter), &r.peers[voter]
-	status := Peer{Name: who.Name, Site: who.Site, Reachable: r.reachable(voter), Digests: NotCompared}
+	status := Peer{Name: who.Name, Site: who.Site, Address: who.Client, Reachable: r.reachable(voter), Digests: NotCompared}
 	if !status.Reachable {
 		return status
 	}

@@ -25,10 +25,16 @@ const (
 )
 
 // intake holds this replica's commands from Submit until they are answered.
+//
+// A parcel is sent until it shows in the log, yet no log holds it twice. It is
+// addressed to one term, whose leader takes it only once. It goes to a later
+// term only after this replica has executed the start of that term, and so
+// knows that the new leader did not inherit it. Otherwise a command could be
+// refused, and then run all the same.
 type intake struct {
 	parcels      []*parcel // by number
-	unsent       bool      // some parcel has yet to go to this term's leader
-	sentTerm     uint64
+	unsent       bool      // some parcel is due
+	reviewedTerm uint64    // the last term whose start showed which parcels were lost
 	nextSend     time.Duration
 	lastNumber   uint64
 	waiting      int // commands
@@ -41,16 +47,15 @@ type parcel struct {
 	done     []func(machine.Receipt, error) // nil once answered
 	bornAt   int                            // tick
 
-	sent   bool // ever: its commands may run, and no more can join it
-	due    bool // it should be sent
-	sentAt int  // tick
+	term   uint64 // to which it was last sent; from then on its commands may run
+	sentAt int    // tick
+	due    bool   // it should be sent
 
 	receipts []machine.Receipt // from its first appearance in the log, until a rewind
 }
 
 // Submit takes an encoded command. done runs once, on the loop, with a receipt
-// that a majority has attested, or with an *Unserved. A command may reach the
-// log twice, so one that changes records needs an id.
+// that a majority has attested, or with an *Unserved.
 func (r *Replica) Submit(command []byte, done func(machine.Receipt, error)) {
 	refusal := r.refusal
 	if refusal == nil && r.overloaded() {
@@ -73,7 +78,7 @@ func (r *Replica) admit(command []byte, done func(machine.Receipt, error)) {
 	if n := len(r.parcels); n > 0 {
 		p = r.parcels[n-1]
 	}
-	if p == nil || p.sent || p.done == nil || len(p.commands) > parcelBytes {
+	if p == nil || p.term != 0 || p.done == nil || len(p.commands) > parcelBytes {
 		r.lastNumber++
 		p = &parcel{number: r.lastNumber, bornAt: r.ticks, due: true}
 		r.parcels, r.unsent = append(r.parcels, p), true
@@ -85,14 +90,16 @@ func (r *Replica) admit(command []byte, done func(machine.Receipt, error)) {
 
 // forward sends the leader the parcels that it may lack.
 func (r *Replica) forward(now time.Duration) (wait time.Duration) {
-	leader := r.raft.Leader()
+	leader, term := r.raft.Leader(), r.raft.Term()
 	if leader == 0 {
 		return 0
 	}
-	if term := r.raft.Term(); term != r.sentTerm {
-		r.sentTerm, r.unsent = term, true
+	if term != r.reviewedTerm && r.tally != nil && r.head().Term == term {
+		r.reviewedTerm = term
 		for _, p := range r.parcels {
-			p.due = true
+			if p.term != term {
+				r.resend(p)
+			}
 		}
 	}
 	if !r.unsent {
@@ -103,12 +110,12 @@ func (r *Replica) forward(now time.Duration) (wait time.Duration) {
 	}
 	r.unsent, r.nextSend = false, now+parcelGap
 	for _, p := range r.parcels {
-		if p.due && p.done != nil && p.receipts == nil {
-			p.sent, p.sentAt = true, r.ticks
-			if data := encodeParcel(r.boot, p.number, p.commands); leader == r.Self {
-				r.enqueue(data)
+		if p.due && p.done != nil && p.receipts == nil && (p.term == 0 || p.term == term || r.reviewedTerm == term) {
+			p.term, p.sentAt = term, r.ticks
+			if out := (Parcel{term, encodeParcel(r.boot, p.number, p.commands)}); leader == r.Self {
+				r.enqueue(out)
 			} else {
-				r.send(leader, Packet{Parcel: data})
+				r.send(leader, Packet{Parcel: out})
 			}
 		}
 		p.due = false
@@ -116,18 +123,17 @@ func (r *Replica) forward(now time.Duration) (wait time.Duration) {
 	return 0
 }
 
-// reviewParcels sends again what was lost on the way, and gives up on what has
-// waited too long.
+// reviewParcels sends again what may have been lost on the way, and gives up on
+// what has waited too long.
 func (r *Replica) reviewParcels() {
 	for len(r.parcels) > 0 && r.ticks-r.parcels[0].bornAt > giveUpTicks {
 		r.fail(r.parcels[0], r.unserved("no_majority", "got no majority to confirm the command in time"))
 	}
-	// Only a replica that keeps up with the log can tell that a parcel is not in it.
 	if r.tally == nil || r.raft.Commit() > r.head().Index+keepingUp {
-		return
+		return // they are more likely in the backlog
 	}
 	for _, p := range r.parcels {
-		if p.sent && r.ticks-p.sentAt > resendTicks {
+		if r.ticks-p.sentAt > resendTicks {
 			r.resend(p)
 		}
 	}
@@ -159,7 +165,7 @@ func (r *Replica) answer(p *parcel) {
 
 func (r *Replica) fail(p *parcel, why *Unserved) {
 	err := *why
-	err.Unknown = p.sent
+	err.Unknown = p.term != 0
 	for _, done := range r.finish(p) {
 		done(machine.Receipt{}, &err)
 	}

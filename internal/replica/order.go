@@ -12,6 +12,8 @@ const (
 
 // ordering is the leader's queue of parcels that wait for a batch.
 type ordering struct {
+	term        uint64
+	taken       map[uint64]*taken // by boot
 	queue       [][]byte
 	queuedBytes int
 	nextBatch   time.Duration
@@ -19,20 +21,38 @@ type ordering struct {
 	buffer      []byte
 }
 
-// enqueue takes a parcel. If it drops one, its sender will send it again.
-func (r *Replica) enqueue(parcel []byte) {
-	if r.raft.Leads() && r.queuedBytes < mostQueuedBytes {
-		r.queue, r.queuedBytes = append(r.queue, parcel), r.queuedBytes+len(parcel)
+// taken holds the latest parcel number taken from one boot, for each remainder.
+// A parcel that is later than that by a whole round is dropped as if taken.
+type taken [4096]uint64
+
+// enqueue takes a parcel, once. If there is no room, its sender will try again.
+func (r *Replica) enqueue(p Parcel) {
+	if !r.checkOffice() || p.Term != r.term || r.queuedBytes > mostQueuedBytes {
+		return
 	}
+	header := reader{rest: p.Data}
+	boot, number := header.fixed(), header.number()
+	if r.taken[boot] == nil {
+		r.taken[boot] = new(taken)
+	}
+	if latest := &r.taken[boot][number%uint64(len(taken{}))]; *latest < number {
+		*latest = number
+		r.queue, r.queuedBytes = append(r.queue, p.Data), r.queuedBytes+len(p.Data)
+	}
+}
+
+// checkOffice reports whether this replica leads, and drops what it had taken
+// for an earlier term.
+func (r *Replica) checkOffice() bool {
+	if term := r.raft.Term(); term != r.term {
+		r.ordering = ordering{term: term, taken: map[uint64]*taken{}}
+	}
+	return r.raft.Leads()
 }
 
 // order proposes the queued parcels, if it is time for a batch.
 func (r *Replica) order(now time.Duration) (wait time.Duration) {
-	if !r.raft.Leads() {
-		r.queue, r.queuedBytes = nil, 0
-		return 0
-	}
-	if r.clock.agreedAt(now) == 0 {
+	if !r.checkOffice() || r.clock.agreedAt(now) == 0 {
 		return 0
 	}
 	if len(r.queue) == 0 {

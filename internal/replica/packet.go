@@ -17,8 +17,14 @@ import (
 type Packet struct {
 	consensus.Packet
 	Attestation attest.Attestation
-	Parcel      []byte // commands, for the leader
+	Parcel      Parcel
 	Note        *Note
+}
+
+// Parcel carries commands to the leader of one term.
+type Parcel struct {
+	Term uint64
+	Data []byte // as it will stand in a batch
 }
 
 // Note is a rare message, with one field set. It travels as JSON, so that
@@ -40,7 +46,7 @@ func (p *Packet) Marshal() []byte {
 	if p.Note != nil {
 		note, _ = json.Marshal(p.Note) // plain data cannot fail
 	}
-	b := make([]byte, 0, 96+len(p.Parcel)+len(note)+proto.Size(p.Raft))
+	b := make([]byte, 0, 96+len(p.Parcel.Data)+len(note)+proto.Size(p.Raft))
 	b = append(b, packetFormat, byte(p.Standing))
 	b = binary.LittleEndian.AppendUint64(b, p.FromBoot)
 	b = binary.LittleEndian.AppendUint64(b, p.ToBoot)
@@ -48,7 +54,8 @@ func (p *Packet) Marshal() []byte {
 	if b = binary.AppendUvarint(b, p.Attestation.Index); p.Attestation.Index != 0 {
 		b = append(binary.AppendUvarint(b, p.Attestation.Term), p.Attestation.Hash[:]...)
 	}
-	b = appendSized(appendSized(b, p.Parcel), note)
+	b = appendSized(binary.AppendUvarint(b, p.Parcel.Term), p.Parcel.Data)
+	b = appendSized(b, note)
 	if p.Raft != nil {
 		b, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(b, p.Raft) // it has no required fields
 	}
@@ -67,14 +74,10 @@ func ParsePacket(from, to int, b []byte) (Packet, error) {
 		p.Attestation.Term = r.number()
 		copy(p.Attestation.Hash[:], r.take(16))
 	}
-	parcel, note := r.sized(), r.sized()
-	if r.failed || p.Standing > consensus.Proven {
+	p.Parcel = Parcel{r.number(), r.sized()}
+	note := r.sized()
+	if r.failed || p.Standing > consensus.Proven || p.Parcel.Term != 0 && !validParcel(p.Parcel.Data) {
 		return p, errBadPacket
-	}
-	if len(parcel) > 0 {
-		if p.Parcel = parcel; !validParcel(parcel) {
-			return p, errBadPacket
-		}
 	}
 	if len(note) > 0 && json.Unmarshal(note, &p.Note) != nil {
 		return p, errBadPacket

@@ -136,18 +136,29 @@ func (r *Replica) Now() time.Time {
 	return time.Unix(0, max(r.clock.agreedAt(r.World.Elapsed()), r.clock.floor.Load()))
 }
 
-// setClock takes the lower median of a majority's clocks, so that one wrong
-// clock moves nothing, and an even split errs towards expiring nothing.
+// setClock takes the median of a majority's clocks, so that one wrong clock
+// moves nothing. Between two middle ones, it takes the one nearer to the time
+// that it last knew.
 func (r *Replica) setClock() {
-	clocks := append(make([]int64, 0, 16), r.World.Wall().UnixNano()-int64(r.World.Elapsed()))
+	now := int64(r.World.Elapsed())
+	clocks := append(make([]int64, 0, 16), r.World.Wall().UnixNano()-now)
 	for voter, p := range r.peers {
 		if r.heardWithin(voter, silenceTicks) {
 			clocks = append(clocks, p.report.Wall-int64(p.reportedAt))
 		}
 	}
-	if len(clocks) >= r.majority() {
-		slices.Sort(clocks)
-		r.clock.agreed.Store(clocks[(len(clocks)-1)/2])
+	if len(clocks) < r.majority() {
+		return
+	}
+	slices.Sort(clocks)
+	low, high, known := clocks[(len(clocks)-1)/2], clocks[len(clocks)/2], r.Now().UnixNano()
+	switch {
+	case known == 0 && high-low > int64(time.Minute):
+		// There is no telling which is right.
+	case known-now-low > high-(known-now):
+		r.clock.agreed.Store(high)
+	default:
+		r.clock.agreed.Store(low)
 	}
 }
 

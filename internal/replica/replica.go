@@ -156,7 +156,7 @@ func (r *Replica) Receive(p Packet) {
 	if p.Attestation.Index != 0 && r.tally != nil {
 		r.tally.Hear(p.From, p.Attestation)
 	}
-	if p.Parcel != nil {
+	if p.Parcel.Term != 0 {
 		r.enqueue(p.Parcel)
 	}
 	switch n := p.Note; {

@@ -28,14 +28,16 @@ const (
 // Status is one replica's account of itself and of its peers. Its index,
 // version and digest are ones that a majority has attested.
 type Status struct {
-	Name   string `json:"name"`
-	Site   string `json:"site"`
-	Role   Role   `json:"role"`
-	State  State  `json:"state"`
-	Reason string `json:"reason,omitempty"` // why it is not serving, and what to do
-	PID    int    `json:"pid"`
-	Leader string `json:"leader,omitempty"`
-	Term   uint64 `json:"term"`
+	Name    string `json:"name"`
+	Site    string `json:"site"`
+	Address string `json:"address"` // for clients
+	Role    Role   `json:"role"`
+	State   State  `json:"state"`
+	Reason  string `json:"reason,omitempty"` // why it is not serving, and what to do
+	Blank   bool   `json:"blank"`            // its disk was found empty, and has not yet been filled
+	PID     int    `json:"pid"`
+	Leader  string `json:"leader,omitempty"`
+	Term    uint64 `json:"term"`
 
 	Index     uint64     `json:"index"`
 	Version   uint32     `json:"version"`
@@ -89,6 +91,7 @@ const (
 type Peer struct {
 	Name      string `json:"name"`
 	Site      string `json:"site"`
+	Address   string `json:"address"` // for clients
 	Reachable bool   `json:"reachable"`
 	State     State  `json:"state,omitempty"`
 	Index     uint64 `json:"index"`

@@ -36,10 +36,29 @@ func (w *world) audit() {
 	for account := range accounts {
 		w.call("balance", args{From: strconv.Itoa(account)}, func() {})
 	}
+	for _, g := range w.gambles {
+		w.checkGamble(g)
+	}
 	w.settle("during the audit")
 	slices.SortFunc(w.requests, func(a, b *request) int { return cmp.Compare(a.receipt.Index, b.receipt.Index) })
 	w.checkOrder()
 	w.checkAnswers()
+}
+
+func (w *world) checkGamble(g *gamble) {
+	read, least := w.newCall("balance", args{From: g.account}), g.leastRuns
+	w.persist(read, func() {
+		if runs := (w.replyOf(read).Balance + stake - 1) / stake; runs < least || runs > g.mostRuns {
+			w.fail("wrong answer", "%s ran %d times, and its client was told %d to %d", g.account, runs, least, g.mostRuns)
+		}
+	})
+}
+
+func (w *world) replyOf(r *request) (got reply) {
+	if err := w.rules.programs[1].Description().Methods[0].Reply.Unmarshal(r.receipt.Reply, &got); err != nil {
+		w.fail("wrong answer", "the reply at index %d is malformed: %v", r.receipt.Index, err)
+	}
+	return got
 }
 
 func (w *world) checkOrder() {
@@ -64,7 +83,6 @@ func (w *world) checkOrder() {
 // nothing of layouts.
 func (w *world) checkAnswers() {
 	balances := map[string]int64{}
-	replyType := w.rules.programs[1].Description().Methods[0].Reply
 	for _, r := range w.requests {
 		upgrades, _ := slices.BinarySearch(w.activations, r.receipt.Index)
 		version := int64(upgrades + 1)
@@ -88,8 +106,7 @@ func (w *world) checkAnswers() {
 			balances[a.From] = want.Balance
 			balances[a.To] += a.Amount
 		}
-		var got reply
-		if err := replyType.Unmarshal(r.receipt.Reply, &got); err != nil || got != want || r.receipt.Outcome != outcome {
+		if got := w.replyOf(r); got != want || r.receipt.Outcome != outcome {
 			w.fail("wrong answer", "%v %s %v at index %d was %v (%s) %v, and should be %v %v",
 				r.Kind, r.Method, a, r.receipt.Index, r.receipt.Outcome, r.receipt.Reason, got, outcome, want)
 		}

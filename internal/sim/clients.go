@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"errors"
 	"strconv"
 	"time"
 
@@ -26,7 +27,15 @@ type request struct {
 	receipt    *machine.Receipt
 }
 
+type gamble struct {
+	account             string
+	leastRuns, mostRuns int64
+}
+
+const stake = 100
+
 type history struct {
+	gambles     []*gamble
 	requests    []*request
 	activations []uint64 // the index of each upgrade, from version 2
 	unanswered  int
@@ -41,6 +50,7 @@ func (w *world) startClients() {
 	gap := pick(w, 10*time.Millisecond, 40*time.Millisecond, 150*time.Millisecond)
 	w.call("open", args{Amount: accounts}, func() {
 		w.keepStriking(gap, w.anyCall)
+		w.keepStriking(5*gap, w.gamble)
 		w.upgradeTo(2)
 	})
 }
@@ -54,14 +64,38 @@ func (w *world) anyCall() {
 }
 
 func (w *world) call(method string, a args, then func()) {
+	w.issue(w.newCall(method, a), method != "balance", then)
+}
+
+// gamble sends a write once, with no id, to an account of its own. A negative
+// payment mints money there, so the audit can tell how often it ran.
+func (w *world) gamble() {
+	b := w.anyHost().boot
+	if b == nil {
+		return
+	}
+	g := &gamble{account: "gamble " + strconv.Itoa(len(w.gambles)), mostRuns: 1}
+	w.gambles = append(w.gambles, g)
+	command := w.newCall("pay", args{From: g.account, To: "the house", Amount: -stake}).Append(nil)
+	b.on(0, func() {
+		b.replica.Submit(command, func(_ machine.Receipt, err error) {
+			if unserved, ok := errors.AsType[*replica.Unserved](err); !ok {
+				g.leastRuns = 1
+			} else if !unserved.Unknown {
+				g.mostRuns = 0
+			}
+		})
+	})
+}
+
+func (w *world) newCall(method string, a args) *request {
 	description := w.rules.programs[1].Description()
 	at, _ := description.Method(method)
 	wire, err := description.Methods[at].Args.Marshal(nil, &a)
 	if err != nil {
 		panic(err)
 	}
-	r := &request{Command: machine.Command{Kind: machine.Call, Method: method, Args: wire}, args: a}
-	w.issue(r, !description.Methods[at].ReadOnly, then)
+	return &request{Command: machine.Command{Kind: machine.Call, Method: method, Args: wire}, args: a}
 }
 
 func (w *world) upgradeTo(version int) {

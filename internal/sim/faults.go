@@ -274,7 +274,7 @@ func (w *world) calm() {
 func (w *world) killSpares() {
 	var sound []*host
 	for _, i := range w.rng.Perm(w.voters()) {
-		if h := w.machines[i+1]; h.boot.proven && h.disk.state != nil && !h.disk.damaged {
+		if h := w.machines[i+1]; h.boot.proven && h.skew == 0 && h.disk.state != nil && !h.disk.damaged {
 			sound = append(sound, h)
 		}
 	}

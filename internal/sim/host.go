@@ -67,10 +67,11 @@ func (h *host) start() {
 // their end only to free memory, with the disk and the network gone.
 func (h *host) crash() {
 	b := h.boot
+	h.boot, h.pausedUntil, h.diskFails = nil, 0, false
 	if b == nil {
 		return
 	}
-	b.dead, h.boot, h.pausedUntil, h.diskFails = true, nil, 0, false
+	b.dead = true
 	for more := true; more; {
 		more = len(b.thens) > 0
 		for len(b.thens) > 0 {
