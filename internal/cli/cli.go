@@ -8,6 +8,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -19,8 +20,23 @@ import (
 type commands struct {
 	JSON bool `help:"Print the result, or the error, as one JSON object."`
 
-	Init  initCommand  `cmd:"" group:"Run a cluster" help:"Make a cluster's file, credentials and first disks."`
-	Serve serveCommand `cmd:"" group:"Run a cluster" help:"Run one replica."`
+	Dev         devCommand         `cmd:"" group:"Running a cluster:" help:"Run a cluster on this machine, to try things."`
+	Init        initCommand        `cmd:"" group:"Running a cluster:" help:"Make a cluster's file, credentials and first disks."`
+	Serve       serveCommand       `cmd:"" group:"Running a cluster:" help:"Run one replica."`
+	Credentials credentialsCommand `cmd:"" group:"Running a cluster:" help:"Admit another caller or operator."`
+	Status      statusCommand      `cmd:"" group:"Running a cluster:" help:"Show how every replica is."`
+	DevReplica  devReplicaCommand  `cmd:"" hidden:""`
+
+	Call     callCommand     `cmd:"" group:"Using and changing its rules:" help:"Call a method."`
+	Describe describeCommand `cmd:"" group:"Using and changing its rules:" help:"List the methods, with their arguments and replies."`
+	Build    buildCommand    `cmd:"" group:"Using and changing its rules:" help:"Build rules into a module, and check it."`
+	Upgrade  upgradeCommand  `cmd:"" group:"Using and changing its rules:" set:"timeout=1m" help:"Replace the rules, while the cluster serves."`
+	Versions versionsCommand `cmd:"" group:"Using and changing its rules:" help:"List the versions, and the indexes that each ruled."`
+
+	Backup  backupCommand  `cmd:"" group:"When things go wrong:" help:"Save a verified snapshot of a live cluster."`
+	Restore restoreCommand `cmd:"" group:"When things go wrong:" help:"Make a new cluster from a backup."`
+	Vouch   vouchCommand   `cmd:"" group:"When things go wrong:" set:"timeout=1m" help:"Resume without the voters that the cluster waits for."`
+	Resolve resolveCommand `cmd:"" group:"When things go wrong:" set:"timeout=1m" help:"Resume when no majority gets the same results."`
 }
 
 // Main runs a command line, and returns its exit code: 1 for a failure, and 2
@@ -29,7 +45,8 @@ func Main(args []string) int {
 	var all commands
 	parser := kong.Must(&all,
 		kong.Name("rulebook"),
-		kong.Description("Rulebook is a replicated ledger whose rules are replaced while it runs."),
+		kong.Description("Rulebook is a replicated ledger whose rules are replaced while it runs.\n\n"+
+			"To try it, run `rulebook dev --rules examples/lanterna/v1`, and then `rulebook describe`."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
 	)
 	if len(args) == 0 {
@@ -37,7 +54,7 @@ func Main(args []string) int {
 	}
 	command, err := parser.Parse(args)
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "rulebook: %v\n", err)
+		fmt.Fprintf(os.Stderr, "rulebook: %v\nSee `%s --help`.\n", err, helpFor(err))
 		return 2
 	}
 
@@ -51,4 +68,12 @@ func Main(args []string) int {
 		return 1
 	}
 	return 0
+}
+
+// helpFor names the command in which a mistake was made.
+func helpFor(mistake error) string {
+	if parse, ok := errors.AsType[*kong.ParseError](mistake); ok && parse.Context.Selected() != nil {
+		return "rulebook " + parse.Context.Selected().Name
+	}
+	return "rulebook"
 }

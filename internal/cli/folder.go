@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// draftFolder is where a cluster's folder is put together, inside that folder.
-	draftFolder = ".unfinished"
+	// unfinished names a draft: a folder inside the cluster's, or a file beside the real one.
+	unfinished = ".unfinished"
 	// lockWithin gives the replicas of a killed dev time to notice, and end.
 	lockWithin = 3 * time.Second
 )
@@ -61,15 +61,27 @@ func (f *folder) join(names ...string) string {
 	return filepath.Join(f.path, filepath.Join(names...))
 }
 
-func (f *folder) empty() bool {
-	entries, err := os.ReadDir(f.path)
-	return err == nil && !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != draftFolder })
+// makeFolder fills a folder that must be empty or absent.
+func makeFolder(ctx context.Context, path string, write func(draft string) error) error {
+	f, err := openFolder(path)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != unfinished }) {
+		return fmt.Errorf("%s is not empty, and nothing in it was changed: choose a new folder", path)
+	}
+	return f.fill(ctx, write)
 }
 
 // fill lets write put a cluster together in a draft, and then moves it into
 // the folder. It replaces nothing, and a failure leaves the folder as it was.
 func (f *folder) fill(ctx context.Context, write func(draft string) error) error {
-	draft := f.join(draftFolder)
+	draft := f.join(unfinished)
 	if err := errors.Join(os.RemoveAll(draft), os.Mkdir(draft, 0o700)); err != nil {
 		return err
 	}
@@ -105,4 +117,22 @@ func (f *folder) fill(ctx context.Context, write func(draft string) error) error
 func exists(path string) bool {
 	_, err := os.Lstat(path)
 	return err == nil
+}
+
+// writeWhole lets write fill a draft, which gets its name only if write succeeds.
+func writeWhole(path string, write func(*os.File) error) error {
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	draft, err := os.CreateTemp(parent.Name(), filepath.Base(path)+unfinished+"-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	if err := errors.Join(write(draft), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(draft.Name(), path), parent.Sync())
 }

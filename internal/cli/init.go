@@ -30,15 +30,7 @@ func (c *founding) found(ctx context.Context, out *console, writeDisks func(dir 
 	if err != nil {
 		return err
 	}
-	dir, err := openFolder(c.Dir)
-	if err != nil {
-		return err
-	}
-	defer dir.close()
-	if !dir.empty() {
-		return fmt.Errorf("%s is not empty, and nothing in it was changed: choose a new folder", c.Dir)
-	}
-	err = dir.fill(ctx, func(draft string) error {
+	err = makeFolder(ctx, c.Dir, func(draft string) error {
 		if err := cluster.Init(draft, file); err != nil {
 			return err
 		}
@@ -85,24 +77,4 @@ func createDisks(ctx context.Context, dir string, f cluster.File, rules string) 
 		return err
 	}
 	return node.CreateDisks(dir, f, module)
-}
-
-type restoreCommand struct {
-	Backup string `arg:"" name:"file" help:"A file written by rulebook backup."`
-	founding
-}
-
-func (*restoreCommand) Help() string {
-	return `Like init, but the new cluster carries on from the backup's index, with its records, its versions and any migration under way. Name as many replicas as the old cluster had.
-
-The new cluster has its own id and authority, so the old replicas cannot join it, and callers need new credentials. Commands answered after the backup was taken are not in it. Stop the old cluster first.
-
-	rulebook restore monday.backup --dir prod2 \
-	  --replica a1@A=10.0.1.1:7100:7200 \
-	  --replica b1@B=10.0.2.1:7100:7200 \
-	  --replica c1@C=10.0.3.1:7100:7200`
-}
-
-func (c *restoreCommand) Run(ctx context.Context, out *console) error {
-	return c.found(ctx, out, func(dir string, f cluster.File) error { return node.RestoreDisks(dir, f, c.Backup) })
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"io"
@@ -18,13 +17,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/machine"
 )
 
-const (
-	keyLife       = 24 * time.Hour
-	requestWithin = 10 * time.Second
-)
+const requestWithin = 10 * time.Second
 
 const frontPage = `This is a Rulebook replica.
 
@@ -132,8 +127,8 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 	}
 	command := &api.Command{Method: r.PathValue("method"), Json: cmp.Or(string(arguments), "{}")}
 	if key := r.Header.Get("Idempotency-Key"); key != "" {
-		sum := sha256.Sum256([]byte(key))
-		command.Id, command.Deadline = sum[:len(machine.ID{})], s.backend.Now().Add(keyLife).UnixNano()
+		id := api.KeyID(key)
+		command.Id, command.Deadline = id[:], s.backend.Now().Add(api.KeyLife).UnixNano()
 	}
 	a, refusal := s.call(r.Context(), command)
 	if refusal != nil {

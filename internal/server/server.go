@@ -50,6 +50,8 @@ type Backend interface {
 // Config is what a Server needs. Only Backend is required.
 type Config struct {
 	Backend Backend
+	// Without Recovery the server refuses Backup, Vouch and Resolve.
+	Recovery Recovery
 	// Without Credentials the server listens only on loopback, and everyone is an operator.
 	Credentials *cluster.Credentials
 	Log         *slog.Logger
@@ -60,6 +62,7 @@ type Config struct {
 // Server serves one replica's clients.
 type Server struct {
 	backend     Backend
+	recovery    Recovery
 	credentials *cluster.Credentials
 	log         *slog.Logger
 
@@ -76,6 +79,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		backend:     config.Backend,
+		recovery:    config.Recovery,
 		credentials: config.Credentials,
 		log:         cmp.Or(config.Log, slog.Default()),
 		health:      health.NewServer(),

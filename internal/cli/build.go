@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/schema"
+)
+
+type buildCommand struct {
+	Rules  string `arg:"" help:"A Go package folder, or a .wasm file to check."`
+	Output string `short:"o" placeholder:"FILE" help:"Where to write the module (default NAME-LABEL.wasm)."`
+}
+
+func (*buildCommand) Help() string {
+	return `It checks the module as a replica would. The same sources and version of Go always give the same bytes. init, dev and upgrade build a folder themselves, so this is for machines without Go, and for review.
+
+	rulebook build examples/lanterna/v2 -o v2.wasm`
+}
+
+func (c *buildCommand) Run(ctx context.Context, out *console) error {
+	module, err := build.Module(ctx, c.Rules)
+	if err != nil {
+		return err
+	}
+	d, err := describeModule(module)
+	if err != nil {
+		return err
+	}
+	path := cmp.Or(c.Output, filepath.Base(d.Name+"-"+d.Label+".wasm"))
+	err = writeWhole(path, func(f *os.File) error {
+		if _, err := f.Write(module); err != nil {
+			return err
+		}
+		return f.Chmod(0o644)
+	})
+	if err != nil {
+		return err
+	}
+	hash := machine.HashOf(module)
+	report := map[string]any{"file": path, "name": d.Name, "label": d.Label, "layout": d.Layout, "module": hash, "size": len(module)}
+	return out.result(report, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s: %s %s, layout %d, %s bytes.\nIts SHA-256 is %v.\n", path, d.Name, d.Label, d.Layout, count(uint64(len(module))), hash)
+	})
+}
+
+func describeModule(module []byte) (*schema.Description, error) {
+	program, err := sandbox.Load(module, sandbox.Options{})
+	if err != nil {
+		return nil, fmt.Errorf("a replica would not run these rules: %w", err)
+	}
+	defer program.Close()
+	return program.Description(), nil
+}

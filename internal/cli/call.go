@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/client"
+)
+
+type callCommand struct {
+	Method    string `arg:"" help:"One of the methods that rulebook describe lists."`
+	Arguments string `arg:"" optional:"" name:"json" default:"{}" help:"Its arguments as a JSON object, or - to read them from standard input."`
+	Key       string `placeholder:"KEY" help:"An idempotency key. For a day, a call with the same key gets the first answer, and does not run again."`
+	target
+}
+
+func (*callCommand) Help() string {
+	return `It exits with 0 if the outcome is ok or declined, and with 1 if the rules failed or there is no answer.
+
+	rulebook call open '{"account": "alice"}'
+	rulebook call topup '{"account": "alice", "amount": 5000000}' --key order-81`
+}
+
+// answerReport has the shape of an answer over HTTP.
+type answerReport struct {
+	Index   uint64          `json:"index"`
+	Version uint32          `json:"version"`
+	Time    time.Time       `json:"time"`
+	Outcome client.Outcome  `json:"outcome"`
+	Reason  string          `json:"reason,omitempty"`
+	Reply   json.RawMessage `json:"reply"`
+}
+
+func (c *callCommand) Run(ctx context.Context, out *console) error {
+	arguments, err := c.arguments()
+	if err != nil {
+		return err
+	}
+	cluster, _, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	command := client.Command{Method: c.Method, Args: arguments}
+	if c.Key != "" {
+		if err := cluster.Connect(ctx); err != nil {
+			return err
+		}
+		command.ID, command.Deadline = api.KeyID(c.Key), cluster.Now().Add(api.KeyLife)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	answer, err := cluster.Do(ctx, command)
+	switch {
+	case client.Unknown(err) && c.Key != "":
+		return fmt.Errorf("%w\nRepeat the call with the same --key to learn whether it ran", err)
+	case client.Unknown(err):
+		return fmt.Errorf("%w\nCheck whether it ran before you repeat it. With --key, a call is safe to repeat", err)
+	case err != nil:
+		return err
+	}
+	reply, err := answer.JSON()
+	if err != nil {
+		return err
+	}
+	report := answerReport{answer.Index, answer.Version, answer.Time, answer.Outcome, answer.Reason, reply}
+	if err := out.result(report, report.show); err != nil || answer.Outcome != client.Failed {
+		return err
+	}
+	return fmt.Errorf("the rules failed with %s, and no record changed; the replicas' logs say more", answer.Reason)
+}
+
+func (c *callCommand) arguments() (json.RawMessage, error) {
+	text := []byte(c.Arguments)
+	if c.Arguments == "-" {
+		var err error
+		if text, err = io.ReadAll(os.Stdin); err != nil {
+			return nil, err
+		}
+	}
+	if err := json.Unmarshal(text, new(map[string]json.RawMessage)); err != nil {
+		return nil, fmt.Errorf(`the arguments are not a JSON object (%w): quote them for the shell, as in '{"name": "value"}'`, err)
+	}
+	return text, nil
+}
+
+func (a answerReport) show(w io.Writer) {
+	fmt.Fprintf(w, "%s at index %s, under version %d", a.Outcome, count(a.Index), a.Version)
+	if a.Reason != "" {
+		fmt.Fprintf(w, ": %s", a.Reason)
+	}
+	fmt.Fprintln(w)
+	var reply bytes.Buffer
+	if a.Outcome != client.Failed && json.Indent(&reply, a.Reply, "", "  ") == nil {
+		fmt.Fprintln(w, &reply)
+	}
+}

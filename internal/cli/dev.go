@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/node"
+)
+
+const (
+	devPort     = 7100
+	devReplicas = 3
+	// Peer ports lie this far above client ports, and so all lie below --port plus 100.
+	mostDevReplicas = 50
+)
+
+type devCommand struct {
+	Rules        string        `placeholder:"RULES" help:"Version 1 of a new cluster: a Go package folder or a .wasm file."`
+	Dir          string        `default:".rulebook" placeholder:"DIR" help:"Where the cluster is kept (default ${default})."`
+	Replicas     int           `placeholder:"N" help:"How many replicas a new cluster has (default 3)."`
+	Port         int           `placeholder:"P" help:"The first client port (default 7100, or as before). All ports lie below P+100."`
+	RestartAfter time.Duration `default:"5s" placeholder:"TIME" help:"How long a replica that dies stays down (default ${default})."`
+}
+
+func (*devCommand) Help() string {
+	return `Each replica is a process of its own, with its own disk, on loopback and without credentials. A line that starts with "ready" says that they answer. Ctrl-C stops them all, and running dev again on the same folder resumes where it stopped.
+
+	rulebook dev --rules examples/lanterna/v1
+	rulebook dev --rules ./rules --replicas 7 --dir /tmp/trial --port 8100`
+}
+
+func (c *devCommand) Run(ctx context.Context, out *console) error {
+	dir, err := openFolder(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer dir.close()
+	prepare := c.create
+	if exists(dir.join(cluster.FileName)) {
+		prepare = c.resume
+	}
+	file, err := prepare(ctx, out, dir)
+	if err != nil {
+		return err
+	}
+	s := &supervisor{dir: dir, file: file, out: out, restartAfter: c.RestartAfter}
+	return s.run(ctx)
+}
+
+func (c *devCommand) create(ctx context.Context, out *console, dir *folder) (cluster.File, error) {
+	if c.Rules == "" {
+		return cluster.File{}, fmt.Errorf("there is no cluster in %s to resume: pass --rules to make one", c.Dir)
+	}
+	replicas, err := placeReplicas(cmp.Or(c.Replicas, devReplicas), cmp.Or(c.Port, devPort))
+	if err != nil {
+		return cluster.File{}, err
+	}
+	file, err := cluster.New(replicas)
+	if err != nil {
+		return file, err
+	}
+	out.say("making a cluster in %s, with the rules in %s", c.Dir, c.Rules)
+	return file, dir.fill(ctx, func(draft string) error {
+		if err := createDisks(ctx, draft, file, c.Rules); err != nil {
+			return err
+		}
+		return file.Save(filepath.Join(draft, cluster.FileName))
+	})
+}
+
+func (c *devCommand) resume(_ context.Context, out *console, dir *folder) (cluster.File, error) {
+	file, err := loadDevCluster(c.Dir)
+	if err != nil {
+		return file, err
+	}
+	n := len(file.Replicas)
+	if c.Replicas != 0 && c.Replicas != n {
+		return file, fmt.Errorf("the cluster in %s has %d replicas, not %d: leave out --replicas, or choose another --dir", c.Dir, n, c.Replicas)
+	}
+	if c.Port == 0 {
+		err = checkPorts(file.Replicas)
+	} else if file.Replicas, err = placeReplicas(n, c.Port); err == nil {
+		err = file.Save(dir.join(cluster.FileName))
+	}
+	if err == nil {
+		out.say("resuming the cluster in %s, with the rules that it has; `rulebook upgrade` changes them", c.Dir)
+	}
+	return file, err
+}
+
+// loadDevCluster refuses any cluster that was meant to have credentials.
+func loadDevCluster(dir string) (cluster.File, error) {
+	file, err := cluster.Load(filepath.Join(dir, cluster.FileName))
+	if err != nil {
+		return file, err
+	}
+	for _, r := range file.Replicas {
+		local := strings.HasPrefix(r.Client, loopback+":") && strings.HasPrefix(r.Peer, loopback+":")
+		if !local || exists(filepath.Join(dir, cluster.KeyFile)) || exists(filepath.Join(dir, r.Name, cluster.KeyFile)) {
+			return file, fmt.Errorf("the cluster in %s was not made by dev: run its replicas with `rulebook serve`", dir)
+		}
+	}
+	return file, nil
+}
+
+// placeReplicas names n replicas, and gives them ports that are free.
+func placeReplicas(n, port int) ([]cluster.Replica, error) {
+	if n < 1 || n > mostDevReplicas {
+		return nil, fmt.Errorf("--replicas must be from 1 to %d", mostDevReplicas)
+	}
+	if most := 1<<16 - mostDevReplicas - n; port < 1 || port > most {
+		return nil, fmt.Errorf("--port must be from 1 to %d", most)
+	}
+	replicas := make([]cluster.Replica, n)
+	for i := range replicas {
+		replicas[i] = cluster.Replica{
+			Name: fmt.Sprintf("r%d", i+1), Site: "local",
+			Client: loopbackPort(port + i), Peer: loopbackPort(port + mostDevReplicas + i),
+		}
+	}
+	return replicas, checkPorts(replicas)
+}
+
+func checkPorts(replicas []cluster.Replica) error {
+	for _, r := range replicas {
+		for _, address := range []string{r.Client, r.Peer} {
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return fmt.Errorf("%w: stop what is using that port, or choose another --port", err)
+			}
+			listener.Close()
+		}
+	}
+	return nil
+}
+
+// devReplicaCommand is what dev runs in each child. Its standard input is a
+// pipe that only dev holds open, so it ends when dev does, however dev ends.
+type devReplicaCommand struct {
+	Dir  string `arg:""`
+	Name string `arg:""`
+}
+
+func (c *devReplicaCommand) Run(ctx context.Context, out *console) error {
+	if info, err := os.Stdin.Stat(); err != nil || info.Mode()&os.ModeNamedPipe == 0 {
+		return errors.New("only `rulebook dev` may run a replica without credentials")
+	}
+	go func() {
+		io.Copy(io.Discard, os.Stdin)
+		os.Exit(1)
+	}()
+	file, err := loadDevCluster(c.Dir)
+	if err != nil {
+		return err
+	}
+	self, ok := file.Number(c.Name)
+	if !ok {
+		return fmt.Errorf("the cluster in %s has no replica %s", c.Dir, c.Name)
+	}
+	return serve(ctx, "", node.Config{File: file, Self: self, Data: cluster.DataDir(c.Dir, c.Name), Log: out.logger()})
+}

@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/rulebook/client"
+)
+
+// The two commands here restart a cluster that has stopped rather than guess.
+
+type vouchCommand struct {
+	consent
+	target
+}
+
+func (*vouchCommand) Help() string {
+	return `A replica that restarts cannot tell whether its disk is an old copy, so it is not believed until the others have confirmed it. When too many have restarted at once, as after a power cut, the cluster waits for every voter. The safe cure is to start the missing ones, even on empty disks.
+
+If they cannot be started, vouch gives your word for the disks of all the reachable replicas that are not blank. They must be a majority. If any of those disks is an old copy, such as a restored volume or a rolled-back virtual machine, acknowledged commands may be lost.
+
+	rulebook vouch --credentials prod/operator`
+}
+
+func (c *vouchCommand) Run(ctx context.Context, out *console) error {
+	config, members, err := c.survey(ctx)
+	if err != nil {
+		return err
+	}
+	disks, err := vouchable(members)
+	if err != nil {
+		return err
+	}
+	out.say("The cluster waits for: %v", members.absent())
+	out.say("You would vouch for the disks of: %v", disks)
+	out.say("If any of those disks is an old copy, commands that were acknowledged may be lost, for good.")
+	out.say("The safe way is to start the missing replicas, even on empty disks.")
+	if err := c.confirm(ctx, "Is each of those disks the one that its replica last wrote to?"); err != nil {
+		return err
+	}
+	// The operator's word holds only for the processes that were shown.
+	now, err := poll(ctx, config)
+	if err != nil {
+		return err
+	}
+	if still, _ := vouchable(now); !slices.EqualFunc(disks, still, sameProcess) {
+		return errors.New("the cluster has changed in the meantime, and nothing was vouched for: look at `rulebook status`")
+	}
+
+	cluster, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	var all errgroup.Group
+	for _, m := range disks {
+		all.Go(func() error { return cluster.Vouch(ctx, m.Name) })
+	}
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	out.say("vouched for %v", disks)
+	return awaitService(ctx, out, config)
+}
+
+// vouchable returns the replicas to vouch for, or why vouching would not help.
+func vouchable(members roster) (roster, error) {
+	disks := members.where(func(m member) bool { return m.Status != nil && !m.Status.Blank })
+	switch majority := len(members)/2 + 1; {
+	case len(members.serving()) > 0:
+		return nil, errors.New("the cluster is serving, so there is nothing to vouch for")
+	case len(disks) < majority:
+		return nil, fmt.Errorf("only %d of %d replicas are reachable with a disk that is not blank, and it takes %d, so nothing was vouched for. "+
+			"Start more of them, or make a new cluster with `rulebook restore`", len(disks), len(members), majority)
+	case len(members.absent()) == 0:
+		return nil, fmt.Errorf("the cluster waits for no voter, so vouching would not help: %s", members.lead().trouble())
+	}
+	return disks, nil
+}
+
+func (r roster) absent() roster { return r.where(func(m member) bool { return m.Status == nil }) }
+
+func sameProcess(a, b member) bool { return a.Name == b.Name && a.Status.PID == b.Status.PID }
+
+type resolveCommand struct {
+	Replica string `arg:"" help:"The name of the replica whose results are right."`
+	consent
+	target
+}
+
+func (*resolveCommand) Help() string {
+	return `A result leaves a replica only once a majority has the same one. If no majority agrees, the service stops, and no client has seen a disputed result. Each replica saves evidence, whose file "rulebook status" names. Use it to decide which machine and binary you trust.
+
+resolve makes that replica's results the cluster's. The others copy its snapshot and carry on, and any that stay halted need a restart. It cannot contradict an answer that was given: a replica that would is refused. If the cause remains, the cluster will stop again.
+
+	rulebook resolve a1 --credentials prod/operator`
+}
+
+func (c *resolveCommand) Run(ctx context.Context, out *console) error {
+	config, members, err := c.survey(ctx)
+	if err != nil {
+		return err
+	}
+	switch i := slices.Index(members.names(), c.Replica); {
+	case i < 0:
+		return fmt.Errorf("there is no replica %s: choose one of %v", c.Replica, members)
+	case len(members.serving()) > 0:
+		return errors.New("a majority agrees, and is serving: there is nothing to resolve")
+	case members[i].Status == nil:
+		return fmt.Errorf("start replica %s, or choose another: %s", c.Replica, members[i].Error)
+	}
+	out.say("Every other replica will drop its disputed results, and copy the state of %s.", c.Replica)
+	out.say("No answer that was given will change. If %s computed wrongly, its error becomes the cluster's.", c.Replica)
+	if err := c.confirm(ctx, fmt.Sprintf("Trust %s?", c.Replica)); err != nil {
+		return err
+	}
+	cluster, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if err := cluster.Resolve(ctx, c.Replica); err != nil {
+		return err
+	}
+	out.say("chose the results of %s", c.Replica)
+	return awaitService(ctx, out, config)
+}
+
+// awaitService waits until a majority serves, and then shows them all.
+func awaitService(ctx context.Context, out *console, config client.Config) error {
+	for deadline := time.Now().Add(config.Timeout); ; {
+		members, err := poll(ctx, config)
+		if err != nil {
+			return err
+		}
+		done := len(members.serving()) > len(members)/2
+		if !done && time.Now().Before(deadline) && pause(ctx, pollEvery) == nil {
+			continue
+		}
+		if members.lead().Status != nil {
+			err = out.result(members.report(), members.show)
+		}
+		if !done {
+			return errors.New("that was done, but the cluster does not serve yet. A large state takes a while to load: watch `rulebook status`, and restart any replica that is halted")
+		}
+		return err
+	}
+}

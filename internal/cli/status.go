@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/replica"
+)
+
+type statusCommand struct{ target }
+
+func (*statusCommand) Help() string {
+	return `It asks every replica, and needs no majority. Replicas record a digest at every 10,000th command; the last column compares each replica's with the leader's.
+
+With --json it prints one replica's status object, the same as GET /v1/status. If it was given more than one replica, that is the leader's, and all of them are under "replicas".
+
+	rulebook status
+	rulebook status --addr 127.0.0.1:7101 --json`
+}
+
+func (c *statusCommand) Run(ctx context.Context, out *console) error {
+	if out.json && (len(c.Addr) == 1 || len(c.Addr) == 0 && c.Credentials == "") {
+		cluster, status, err := c.connect(ctx)
+		if err != nil {
+			return err
+		}
+		cluster.Close()
+		return out.result(status, nil)
+	}
+	_, members, err := c.survey(ctx)
+	if err != nil {
+		return err
+	}
+	return out.result(members.report(), members.show)
+}
+
+func (r roster) show(w io.Writer) {
+	lead := r.lead().Status
+	fmt.Fprintf(w, "%d of %d replicas are serving.", len(r.serving()), len(r))
+	if lead.Version != 0 {
+		fmt.Fprintf(w, " Version %d is active, at index %s.", lead.Version, count(lead.Index))
+	}
+	fmt.Fprintln(w)
+	for _, layout := range slices.Sorted(maps.Keys(lead.Layouts)) {
+		fmt.Fprintf(w, "Records in layout %d: %s\n", layout, count(lead.Layouts[layout]))
+	}
+	if m := lead.Migration; m != nil {
+		fmt.Fprintf(w, "Migrating from layout %d to %d: %s, %s stuck\n", m.From, m.To, share(m.Converted, m.Total), count(m.Stuck))
+	}
+
+	fmt.Fprintf(w, "\nREPLICA\tSITE\tADDRESS\tROLE\tSTATE\tINDEX\tVERSION\tDIGEST\tAGAINST %s\n", lead.Name)
+	for _, m := range r {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", m.Name, m.Site, m.Address, statusCells(m.Status), agreement(lead, m.Name))
+	}
+	if notes := r.notes(); len(notes) > 0 {
+		fmt.Fprintln(w)
+		for _, note := range notes {
+			fmt.Fprintln(w, note)
+		}
+	}
+}
+
+func statusCells(s *client.Status) string {
+	switch {
+	case s == nil:
+		return "-\tunreachable\t-\t-\t-"
+	case s.Version == 0: // it has nothing yet that a majority has attested
+		return fmt.Sprintf("%s\t%s\t-\t-\t-", s.Role, s.State)
+	}
+	return fmt.Sprintf("%s\t%s\t%s\t%d\t%.8s at %s", s.Role, s.State, count(s.Index), s.Version, s.Digest.Value, count(s.Digest.Index))
+}
+
+// agreement is what lead found when it compared its digests with the named replica's.
+func agreement(lead *client.Status, name string) string {
+	i := slices.IndexFunc(lead.Peers, func(p replica.Peer) bool { return p.Name == name })
+	if i < 0 {
+		return "-"
+	}
+	p := lead.Peers[i]
+	if p.Digests == replica.Agreed {
+		return fmt.Sprintf("%s at %s", p.Digests, count(p.DigestIndex))
+	}
+	return string(p.Digests)
+}
+
+// notes are the members' alarms, and their reasons for not serving.
+func (r roster) notes() (notes []string) {
+	for _, m := range r {
+		var alarms []string
+		if m.Status != nil {
+			alarms = m.Status.Alarms
+		}
+		if trouble := m.trouble(); trouble != "" && !slices.Contains(alarms, trouble) {
+			notes = append(notes, fmt.Sprintf("%s: %s", m.Name, trouble))
+		}
+		for _, alarm := range alarms {
+			notes = append(notes, fmt.Sprintf("%s: ALARM: %s", m.Name, alarm))
+		}
+	}
+	return notes
+}
+
+func share(done, total uint64) string {
+	return fmt.Sprintf("%s of %s records (%d%%)", count(done), count(total), 100*done/max(total, 1))
+}

@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/replica"
+)
+
+const (
+	stopWithin = 5 * time.Second
+	// stragglersWithin is how long dev waits for the rest, once some replica serves.
+	stragglersWithin = 10 * time.Second
+	logName          = "log"
+)
+
+// supervisor keeps the replicas of a dev cluster running.
+type supervisor struct {
+	dir          *folder
+	file         cluster.File
+	out          *console
+	restartAfter time.Duration
+	ready        atomic.Bool
+}
+
+// run returns once every replica has ended. One that dies before the cluster
+// is ready is a failure. After that it is started again.
+func (s *supervisor) run(interrupt context.Context) error {
+	ctx, fail := context.WithCancelCause(interrupt)
+	defer fail(nil)
+	var replicas sync.WaitGroup
+	for _, r := range s.file.Replicas {
+		replicas.Go(func() { fail(s.keep(ctx, r.Name)) })
+	}
+	if err := s.announce(ctx); err != nil {
+		fail(err)
+	}
+	replicas.Wait()
+	if interrupt.Err() == nil {
+		return context.Cause(ctx)
+	}
+	s.out.say("stopped; the cluster is kept in %s", s.dir.path)
+	return nil
+}
+
+func (s *supervisor) keep(ctx context.Context, name string) error {
+	for {
+		err := s.runReplica(ctx, name)
+		if ctx.Err() != nil {
+			return nil
+		}
+		log := s.dir.join(name, logName)
+		if !s.ready.Load() {
+			return fmt.Errorf("replica %s did not start (%w). The end of %s:\n%s", name, err, log, lastLine(log))
+		}
+		s.out.say("replica %s ended (%v), and restarts in %v; its log is %s", name, err, s.restartAfter, log)
+		if pause(ctx, s.restartAfter) != nil {
+			return nil
+		}
+		s.out.say("restarting replica %s", name)
+	}
+}
+
+// runReplica runs one child to its end, and says how it ended.
+func (s *supervisor) runReplica(ctx context.Context, name string) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(s.dir.join(name), 0o700); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(s.dir.join(name, logName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+
+	child := exec.CommandContext(ctx, self, "dev-replica", "--", s.dir.path, name)
+	child.Args[0] = "rulebook"
+	child.Stdout, child.Stderr = log, log
+	child.ExtraFiles = []*os.File{s.dir.lock}               // the folder stays locked until the last child has gone
+	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is for dev alone
+	child.WaitDelay = stopWithin
+	child.Cancel = func() error {
+		return errors.Join(child.Process.Signal(syscall.SIGTERM), child.Process.Signal(syscall.SIGCONT))
+	}
+	if _, err := child.StdinPipe(); err != nil {
+		return err
+	}
+	if err := child.Run(); err != nil {
+		return err
+	}
+	return errors.New("stopped by a signal")
+}
+
+// announce waits until the replicas serve, and says so.
+func (s *supervisor) announce(ctx context.Context) error {
+	config, err := client.Load(s.dir.join(cluster.FileName))
+	if err != nil {
+		return err
+	}
+	var members roster
+	for patience, warned := time.Now().Add(stragglersWithin), false; ; {
+		if err := pause(ctx, pollEvery); err != nil {
+			return err
+		}
+		if members, err = poll(ctx, config); err != nil {
+			return err
+		}
+		serving, late := len(members.serving()), time.Now().After(patience)
+		if serving == len(members) || serving > 0 && late {
+			break
+		}
+		if late && !warned {
+			s.out.say("still waiting: %s", members.lead().trouble())
+			warned = true
+		}
+	}
+	s.ready.Store(true)
+
+	first, version := s.file.Replicas[0].Client, members.lead().Status.Version
+	// The line is the same for scripts, which wait for its first word.
+	fmt.Printf("ready: %d of %d replicas serve version %d, from http://%s\n", len(members.serving()), len(members), version, first)
+	return s.out.result(members.report(), func(w io.Writer) {
+		for _, m := range members {
+			if m.is(replica.Serving) {
+				fmt.Fprintf(w, "  %s\t%s\tpid %d\t%s\n", m.Name, m.Address, m.Status.PID, s.dir.join(m.Name, logName))
+			} else {
+				fmt.Fprintf(w, "  %s\n", m.trouble())
+			}
+		}
+	})
+}
+
+func lastLine(path string) string {
+	data, _ := os.ReadFile(path) // without a log, the error before it must do
+	text := strings.TrimSpace(string(data))
+	return text[strings.LastIndexByte(text, '\n')+1:]
+}

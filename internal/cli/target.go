@@ -1,0 +1,204 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/replica"
+)
+
+const (
+	// statusWithin is how long a replica has to say how it is, while others do.
+	statusWithin = 3 * time.Second
+	pollEvery    = 100 * time.Millisecond
+)
+
+// target holds the flags of every command that talks to a cluster.
+type target struct {
+	Addr        []string      `env:"RULEBOOK_ADDR" placeholder:"HOST:PORT" help:"A replica to talk to; repeat it to fail over. The default is every replica that the credentials list, or else 127.0.0.1:7100."`
+	Credentials string        `env:"RULEBOOK_CREDENTIALS" placeholder:"DIR" help:"A caller's or an operator's folder, from init. A dev cluster needs none."`
+	Timeout     time.Duration `default:"${timeout=10s}" placeholder:"TIME" help:"How long to keep trying each request (default ${default})."`
+}
+
+func (t *target) config() (client.Config, error) {
+	config := client.Addresses(loopbackPort(devPort))
+	if t.Credentials != "" {
+		var err error
+		if config, err = client.Load(t.Credentials); err != nil {
+			return config, fmt.Errorf("%w\n--credentials takes a folder made by `rulebook init`, such as prod/operator", err)
+		}
+	}
+	if len(t.Addr) > 0 {
+		config.Replicas = client.Addresses(t.Addr...).Replicas
+	}
+	if config.Timeout = t.Timeout; t.Timeout <= 0 {
+		return config, fmt.Errorf("--timeout must be above zero, and is %v", t.Timeout)
+	}
+	return config, nil
+}
+
+// connect returns a client and one replica's status. Where the client alone
+// would keep trying, it fails at once if no replica is there.
+func (t *target) connect(ctx context.Context) (*client.Client, client.Status, error) {
+	config, err := t.config()
+	if err != nil {
+		return nil, client.Status{}, err
+	}
+	c, err := client.New(config)
+	if err != nil {
+		return nil, client.Status{}, err
+	}
+	status, err := c.Status(ctx, "")
+	if err == nil {
+		return c, status, nil
+	}
+	c.Close()
+	hint := "Start a cluster with `rulebook dev`, or name one with --addr. One made by `rulebook init` also needs --credentials."
+	if config.Credentials != nil {
+		hint = "Check that the replicas run, and that the credentials are this cluster's. A dev cluster takes none."
+	}
+	return nil, status, fmt.Errorf("no replica answers: %w\n%s", err, hint)
+}
+
+// everyone returns a configuration that names all the replicas. Unless the
+// credentials list them, it learns of them from the one that was named.
+func (t *target) everyone(ctx context.Context) (client.Config, error) {
+	c, status, err := t.connect(ctx)
+	if err != nil {
+		return client.Config{}, err
+	}
+	c.Close()
+	config, err := t.config()
+	if err != nil || config.Replicas[0].Name != "" {
+		return config, err
+	}
+	if len(config.Replicas) == 1 {
+		status.Address = config.Replicas[0].Address // which is known to work from here
+	}
+	config.Replicas = []client.Replica{{Name: status.Name, Site: status.Site, Address: status.Address}}
+	for _, p := range status.Peers {
+		config.Replicas = append(config.Replicas, client.Replica{Name: p.Name, Site: p.Site, Address: p.Address})
+	}
+	slices.SortFunc(config.Replicas, func(a, b client.Replica) int {
+		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	return config, nil
+}
+
+// survey asks every replica how it is.
+func (t *target) survey(ctx context.Context) (client.Config, roster, error) {
+	config, err := t.everyone(ctx)
+	if err != nil {
+		return config, nil, err
+	}
+	members, err := poll(ctx, config)
+	if err == nil && members.lead().Status == nil {
+		err = fmt.Errorf("no replica answers any more: %s", members.lead().Error)
+	}
+	return config, members, err
+}
+
+// member is a replica's status, or why there is none.
+type member struct {
+	Name    string         `json:"name"`
+	Site    string         `json:"site"`
+	Address string         `json:"address"`
+	Status  *client.Status `json:"status"`
+	Error   string         `json:"error,omitempty"`
+}
+
+func (m member) is(state replica.State) bool { return m.Status != nil && m.Status.State == state }
+
+// trouble says why a member does not serve.
+func (m member) trouble() string {
+	if m.Status == nil {
+		return m.Error
+	}
+	return m.Status.Reason
+}
+
+// roster is every replica of a cluster.
+type roster []member
+
+// poll uses a new client, so that no replica's earlier absence delays the dialling.
+func poll(ctx context.Context, config client.Config) (roster, error) {
+	c, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, statusWithin)
+	defer cancel()
+	members := make(roster, len(config.Replicas))
+	var all sync.WaitGroup
+	for i, r := range config.Replicas {
+		all.Go(func() {
+			members[i] = member{Name: r.Name, Site: r.Site, Address: r.Address}
+			if status, err := c.Status(ctx, r.Name); err != nil {
+				members[i].Error = err.Error()
+			} else {
+				members[i].Status = &status
+			}
+		})
+	}
+	all.Wait()
+	return members, nil
+}
+
+func (r roster) where(keep func(member) bool) roster {
+	return slices.DeleteFunc(slices.Clone(r), func(m member) bool { return !keep(m) })
+}
+
+func (r roster) serving() roster {
+	return r.where(func(m member) bool { return m.is(replica.Serving) })
+}
+
+func (r roster) names() []string {
+	names := make([]string, len(r))
+	for i, m := range r {
+		names[i] = m.Name
+	}
+	return names
+}
+
+func (r roster) String() string { return strings.Join(r.names(), ", ") }
+
+// lead returns the member that speaks for the cluster: the serving leader, or
+// failing that any that serves, or any that answers.
+func (r roster) lead() member {
+	rank := func(m member) int {
+		switch {
+		case m.Status == nil:
+			return 0
+		case !m.is(replica.Serving):
+			return 1
+		case m.Status.Role != replica.Leader:
+			return 2
+		}
+		return 3
+	}
+	return slices.MaxFunc(r, func(a, b member) int { return rank(a) - rank(b) })
+}
+
+// report is the lead's status object, with every member's beside it.
+func (r roster) report() any {
+	return struct {
+		*client.Status
+		Replicas roster `json:"replicas"`
+	}{r.lead().Status, r}
+}
+
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine"
+)
+
+type upgradeCommand struct {
+	Rules    string `arg:"" help:"A Go package folder or a .wasm file."`
+	Replaces uint32 `placeholder:"N" help:"Go ahead only as the successor of version N, waiting for it if it is still to come."`
+	Repair   bool   `help:"Replace the running migration's conversion, and retry its stuck records."`
+	consent
+	target
+}
+
+func (*upgradeCommand) Help() string {
+	return `The cluster keeps serving. The module is uploaded, compiled by the voters, and activated by an ordinary command: every command after that index runs the new version. If the record layout changes, every record is then converted in the background, and upgrade returns when that has ended.
+
+Stopping it before the activation changes nothing. After the activation, the cluster finishes by itself.
+
+A record that the conversion fails on is kept as it was, and commands on it are refused. Then upgrade names those records and exits with 1: correct the conversion, and upgrade to it with --repair.
+
+	rulebook upgrade examples/lanterna/v2
+	rulebook upgrade v3.wasm --replaces 2 --yes --credentials prod/operator`
+}
+
+// upgradeReport is how far an upgrade got, and why it got no further.
+type upgradeReport struct {
+	client.Progress
+	Seconds   float64 `json:"seconds"`
+	Code      string  `json:"code,omitempty"`
+	Message   string  `json:"message,omitempty"`
+	Retryable bool    `json:"retryable,omitempty"`
+}
+
+func (c *upgradeCommand) Run(ctx context.Context, out *console) error {
+	cluster, _, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	module, err := build.Module(ctx, c.Rules)
+	if err != nil {
+		return err
+	}
+	options := client.UpgradeOptions{Replaces: c.Replaces, Repair: c.Repair}
+	if !c.Yes {
+		if options.Replaces, err = c.ask(ctx, out, cluster, module); err != nil {
+			return err
+		}
+	}
+
+	began, progress := time.Now(), newProgress()
+	p, err := cluster.Upgrade(ctx, module, options, progress.update)
+	progress.end()
+	report := upgradeReport{Progress: p, Seconds: time.Since(began).Seconds()}
+	if err == nil {
+		return out.result(report, report.show)
+	}
+	failure, known := errors.AsType[*client.Error](err)
+	if !known {
+		return err
+	}
+	err = fmt.Errorf("%w\n%s", err, aftermath(p, failure))
+	if out.json {
+		report.Code, report.Message, report.Retryable = failure.Code, err.Error(), failure.Retryable
+		out.result(report, nil)
+	}
+	return err
+}
+
+// ask shows what would change, and returns the version that the operator agreed to replace.
+func (c *upgradeCommand) ask(ctx context.Context, out *console, cluster *client.Client, module []byte) (uint32, error) {
+	d, err := describeModule(module)
+	if err != nil {
+		return 0, err
+	}
+	versions, err := cluster.Versions(ctx)
+	if err != nil {
+		return 0, err
+	}
+	active := versions[len(versions)-1]
+	replaces := cmp.Or(c.Replaces, active.Number)
+	out.say("Active  version %d: %s %s, layout %d, module %.12s", active.Number, active.Name, active.Label, active.Layout, active.Module)
+	out.say("Next    version %d: %s %s, layout %d, module %.12s", replaces+1, d.Name, d.Label, d.Layout, machine.HashOf(module))
+	switch {
+	case c.Repair:
+		out.say("The records that are still in the old layout will get this module's conversion.")
+	case d.Layout > active.Layout:
+		out.say("Every record will be rewritten in layout %d. That cannot be undone, so take a backup first.", d.Layout)
+	case machine.HashOf(module).String() == active.Module:
+		out.say("These are the rules that are already active.")
+	}
+	return replaces, c.confirm(ctx, "Upgrade?")
+}
+
+// aftermath says where a failed upgrade leaves the cluster.
+func aftermath(p client.Progress, failure *client.Error) string {
+	switch {
+	case failure.Code == client.CodeRecordsStuck:
+		return "Run `rulebook upgrade RULES --repair` with the corrected rules. --json lists up to 1,000 stuck records."
+	case p.Version != 0:
+		return fmt.Sprintf("Version %d is active, and the cluster finishes any migration by itself: `rulebook status` shows how far it is.", p.Version)
+	case failure.Unknown:
+		return "The activation may yet happen: `rulebook versions` tells."
+	}
+	return "The rules were not changed."
+}
+
+func (r upgradeReport) show(w io.Writer) {
+	fmt.Fprintf(w, "Version %d is active from index %s", r.Version, count(r.Index+1))
+	if r.Total > 0 {
+		fmt.Fprintf(w, ", and every record is converted (%s)", count(r.Total))
+	}
+	fmt.Fprintf(w, ". It took %.1f s.\n", r.Seconds)
+}

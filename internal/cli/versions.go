@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"example.com/rulebook/client"
+)
+
+var errIndexZero = errors.New("--at takes a command's index, and the first is 1")
+
+type versionsCommand struct {
+	At *uint64 `placeholder:"INDEX" help:"Show only the version that ran the command at this index."`
+	target
+}
+
+func (*versionsCommand) Help() string {
+	return `Every command runs under exactly one version: the one whose indexes include its own.
+
+	rulebook versions
+	rulebook versions --at 81`
+}
+
+func (c *versionsCommand) Run(ctx context.Context, out *console) error {
+	cluster, _, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	var number uint32
+	if c.At != nil {
+		if _, number, err = describeAt(ctx, cluster, *c.At); err != nil {
+			return err
+		}
+	}
+	versions, err := cluster.Versions(ctx)
+	if err != nil {
+		return err
+	}
+	var report any = map[string]any{"versions": versions}
+	if c.At != nil {
+		report, versions = versions[number-1], versions[number-1:number]
+	}
+	return out.result(report, func(w io.Writer) { showVersions(w, versions) })
+}
+
+func describeAt(ctx context.Context, cluster *client.Client, index uint64) (*client.Description, uint32, error) {
+	if index == 0 {
+		return nil, 0, errIndexZero
+	}
+	return cluster.DescribeAt(ctx, index)
+}
+
+func showVersions(w io.Writer, versions []client.Version) {
+	fmt.Fprintln(w, "VERSION\tRULES\tLAYOUT\tINDEXES\tMIGRATED AT\tACTIVATED (UTC)\tBY\tMODULE")
+	for _, v := range versions {
+		label, last, migrated, activated, by := v.Label, "now", "-", "-", "-"
+		if v.Repair {
+			label += " (repair)"
+		}
+		if v.Last != 0 {
+			last = count(v.Last)
+		}
+		if v.Migrated != 0 {
+			migrated = count(v.Migrated)
+		}
+		if v.Number > 1 { // no command activated the first
+			activated, by = v.ActivatedAt.Format(time.DateTime), v.By
+		}
+		fmt.Fprintf(w, "%d\t%s %s\t%d\t%s to %s\t%s\t%s\t%s\t%.12s\n",
+			v.Number, v.Name, label, v.Layout, count(v.First), last, migrated, activated, by, v.Module)
+	}
+}
+
+type describeCommand struct {
+	Version uint32  `placeholder:"N" xor:"which" help:"Describe this version, not the active one."`
+	At      *uint64 `placeholder:"INDEX" xor:"which" help:"Describe the version that ran the command at this index."`
+	target
+}
+
+func (*describeCommand) Help() string {
+	return `The names are those that JSON arguments and replies use.
+
+	rulebook describe
+	rulebook describe --version 1 --json`
+}
+
+func (c *describeCommand) Run(ctx context.Context, out *console) error {
+	cluster, _, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	var d *client.Description
+	var number uint32
+	if c.At != nil {
+		d, number, err = describeAt(ctx, cluster, *c.At)
+	} else {
+		d, number, err = cluster.Describe(ctx, c.Version)
+	}
+	if err != nil {
+		return err
+	}
+	report := descriptionReport{Version: number, Name: d.Name, Label: d.Label, Layout: d.Layout, Record: d.Record.String()}
+	for _, m := range d.Methods {
+		report.Methods = append(report.Methods, methodReport{m.Name, m.Doc, m.ReadOnly, m.Args.String(), m.Reply.String()})
+	}
+	return out.result(report, report.show)
+}
+
+type descriptionReport struct {
+	Version uint32         `json:"version"`
+	Name    string         `json:"name"`
+	Label   string         `json:"label"`
+	Layout  uint32         `json:"layout"`
+	Record  string         `json:"record"`
+	Methods []methodReport `json:"methods"`
+}
+
+type methodReport struct {
+	Name      string `json:"name"`
+	Doc       string `json:"doc"`
+	ReadOnly  bool   `json:"read_only"`
+	Arguments string `json:"arguments"`
+	Reply     string `json:"reply"`
+}
+
+func (d descriptionReport) show(w io.Writer) {
+	fmt.Fprintf(w, "Version %d is %s %s, with records of layout %d.\n", d.Version, d.Name, d.Label, d.Layout)
+	for _, m := range d.Methods {
+		fmt.Fprintf(w, "\n%s", m.Name)
+		if m.ReadOnly {
+			fmt.Fprint(w, " (read-only)")
+		}
+		if m.Doc != "" {
+			fmt.Fprintf(w, ": %s", m.Doc)
+		}
+		fmt.Fprintf(w, "\n  takes  %s\n  gives  %s\n", m.Arguments, m.Reply)
+	}
+}

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/replica"
+)
+
+const backupPartBytes = 256 << 10
+
+// Recovery is what an operator may ask of one replica, for when things go wrong.
+type Recovery interface {
+	// Backup returns a snapshot's file that holds every command answered so far.
+	Backup(ctx context.Context) (io.ReadCloser, error)
+	// Vouch takes an operator's word that this disk is not an old copy.
+	Vouch() error
+	// Resolve makes this replica's results the cluster's, where no majority agrees.
+	Resolve() error
+}
+
+// admit lets only an operator do the named thing, and logs who did.
+func (s *service) admit(ctx context.Context, what string) error {
+	m := connOf(ctx).member
+	switch {
+	case m.Role != cluster.Operator:
+		return grpcError(refuse(api.CodeForbidden, "%s has the role %s: %s needs an operator's credentials", m.Name, m.Role, what))
+	case s.recovery == nil:
+		return grpcError(refuse(api.CodeNotFound, "this server does not offer %s", what))
+	}
+	s.log.Info("an operator's request", "what", what, "by", m.Name)
+	return nil
+}
+
+func (s *service) Backup(_ *api.BackupRequest, stream grpc.ServerStreamingServer[api.BackupPart]) error {
+	if err := s.admit(stream.Context(), "backup"); err != nil {
+		return err
+	}
+	file, err := s.recovery.Backup(stream.Context())
+	if err != nil {
+		return recoveryError(err)
+	}
+	defer file.Close()
+	for {
+		data := make([]byte, backupPartBytes) // gRPC may keep what it is sent
+		n, readErr := file.Read(data)
+		if err := stream.Send(&api.BackupPart{Data: data[:n]}); err != nil || readErr == io.EOF {
+			return err
+		}
+		if readErr != nil {
+			return recoveryError(readErr)
+		}
+	}
+}
+
+func (s *service) Vouch(ctx context.Context, _ *api.VouchRequest) (*api.VouchReply, error) {
+	if err := s.admit(ctx, "vouch"); err != nil {
+		return nil, err
+	}
+	return &api.VouchReply{}, recoveryError(s.recovery.Vouch())
+}
+
+func (s *service) Resolve(ctx context.Context, _ *api.ResolveRequest) (*api.ResolveReply, error) {
+	if err := s.admit(ctx, "resolve"); err != nil {
+		return nil, err
+	}
+	return &api.ResolveReply{}, recoveryError(s.recovery.Resolve())
+}
+
+func recoveryError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if _, unserved := errors.AsType[*replica.Unserved](err); unserved {
+		return grpcError(refusalOf(nil, err))
+	}
+	return grpcError(refuse(api.CodeCannot, "%v", err))
+}
