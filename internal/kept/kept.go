@@ -87,7 +87,8 @@ type Set struct {
 	clearing pages.Addr // the next entry of buckets[0] to clear; 0 for its first
 
 	fields, entry, scratch []byte
-	fetched                uint64 // keeps the compiler from dropping the reads of Prefetch
+	slots                  []pages.Slot
+	fetched                byte // keeps the loads that prefetch from being compiled away
 }
 
 // New returns an empty set.
@@ -238,10 +239,10 @@ func (s *Set) Clear(settled int64, n int) {
 	for _, v := range s.views {
 		settled = min(settled, v.now)
 	}
-	for ; n > 0 && s.expired > 0 && s.buckets[0].end() <= settled; n-- {
+	for n > 0 && s.expired > 0 && s.buckets[0].end() <= settled {
 		b := s.buckets[0]
 		if b.count > 0 {
-			s.clearEntry(b)
+			n -= s.clearEntries(b, min(n, clearAtOnce))
 			continue
 		}
 		s.pool.Free(b.chain.Pages)
@@ -250,14 +251,41 @@ func (s *Set) Clear(settled int64, n int) {
 	}
 }
 
-func (s *Set) clearEntry(b *bucket) {
+const clearAtOnce = 32
+
+// clearEntries takes up to n entries out of the index, and returns how many.
+func (s *Set) clearEntries(b *bucket, n int) int {
 	if s.clearing == 0 {
 		s.clearing = b.chain.Start()
 	}
-	fields, room := read(s.pool, s.clearing, &s.scratch)
-	slot := slotOf(s.hash(fields), s.clearing)
-	s.index(slot.Hash()).Remove(slot)
-	if b.count--; b.count > 0 {
-		s.clearing = s.pool.Skip(s.clearing, room)
+	s.slots = s.slots[:0]
+	for len(s.slots) < n && b.count > 0 {
+		fields, room := read(s.pool, s.clearing, &s.scratch)
+		s.slots = append(s.slots, slotOf(s.hash(fields), s.clearing))
+		if b.count--; b.count > 0 {
+			s.clearing = s.pool.Skip(s.clearing, room)
+		}
 	}
+	s.prefetch()
+	for _, slot := range s.slots {
+		s.index(slot.Hash()).Remove(slot)
+	}
+	return len(s.slots)
+}
+
+// Prefetch draws into the processor's cache what Find and Keep will need for some ids.
+func (s *Set) Prefetch(ids [][16]byte) {
+	s.slots = s.slots[:0]
+	for i := range ids {
+		s.slots = append(s.slots, slotOf(s.hash(ids[i][:]), 0))
+	}
+	s.prefetch()
+}
+
+func (s *Set) prefetch() {
+	var seen byte
+	for _, slot := range s.slots {
+		seen += s.index(slot.Hash()).Prefetch(slot.Hash())
+	}
+	s.fetched += seen
 }

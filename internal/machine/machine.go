@@ -96,8 +96,8 @@ type Machine struct {
 	receipt Receipt
 	tx      transaction
 	step    step
+	ahead   ahead
 	buf     []byte
-	guesses [][]byte
 }
 
 // New returns the machine at index 0, on version 1.
@@ -208,7 +208,7 @@ func (m *Machine) Apply(time int64, commands [][]byte, emit func(i int, r *Recei
 	m.receipts.SetTime(m.time)
 	for i, command := range commands {
 		if i%prefetchRun == 0 {
-			m.prefetch(commands[i:])
+			m.prefetch(commands[i:min(i+prefetchRun, len(commands))])
 		}
 		mark := m.batch.records.Mark()
 		if err := m.apply(command); err != nil {

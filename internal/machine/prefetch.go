@@ -1,24 +1,32 @@
 package machine
 
-// prefetchRun commands are few enough that what they read stays in the cache until they run.
-const prefetchRun = 64
+// prefetchRun is the number of commands whose receipts and records are fetched from memory side by side.
+const prefetchRun = 32
 
-// prefetch starts the cache misses of the next commands all at once. Only the rules know which record
-// a call reads, but it is usually named by the first argument. A wrong guess costs time and nothing else.
+// ahead holds what the next commands will probably look up.
+type ahead struct {
+	ids  [][16]byte
+	keys [][]byte
+}
+
+// prefetch draws into the processor's cache what some commands will probably need.
+// Only the rules know their keys, but a call's first argument is usually one. A
+// wrong guess costs a little time, and no guess changes a result.
 func (m *Machine) prefetch(commands [][]byte) {
-	const firstString = 1<<3 | 2 // the tag of field 1, with a length
-	m.guesses = m.guesses[:0]
-	for _, encoded := range commands[:min(len(commands), prefetchRun)] {
-		c := &m.command
-		if _, err := c.parse(encoded); err != nil || c.Kind != Call {
-			continue
+	const firstString = 1<<3 | 2 // the tag of field 1, if it has a length
+	a, c := &m.ahead, &m.command
+	a.ids, a.keys = a.ids[:0], a.keys[:0]
+	for _, encoded := range commands {
+		if _, err := c.parse(encoded); err != nil {
+			break
 		}
 		if c.ID != (ID{}) {
-			m.receipts.Prefetch(c.ID[:])
+			a.ids = append(a.ids, c.ID)
 		}
-		if a := c.Args; len(a) > 2 && a[0] == firstString && 2+int(a[1]) <= len(a) {
-			m.guesses = append(m.guesses, a[2:2+int(a[1])])
+		if args := (decoder{rest: c.Args}); args.byte() == firstString {
+			a.keys = append(a.keys, args.bytes())
 		}
 	}
-	m.records.Prefetch(m.guesses)
+	m.receipts.Prefetch(a.ids)
+	m.records.Prefetch(a.keys)
 }

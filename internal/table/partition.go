@@ -10,8 +10,8 @@ import (
 
 const (
 	lastHash = math.MaxUint32
-	// A partition is compacted when its garbage passes a quarter of its records.
-	garbageShare = 4
+	// A partition is compacted when its garbage passes a sixth of its records.
+	garbageShare = 6
 	splitBytes   = 1 << 20
 )
 
@@ -74,7 +74,7 @@ func (t *Table) tidy(p *partition) {
 	switch {
 	case p.oversized():
 		t.split(p)
-	case p.garbage() <= p.live/garbageShare+pages.Size:
+	case p.garbage() <= max(p.live/garbageShare, pages.Size):
 	case p.garbage() > p.live || t.reader(p.chainEpoch, p) == nil:
 		// While a view holds the chain, compacting frees nothing and costs a copy.
 		t.compact(p)
@@ -83,6 +83,7 @@ func (t *Table) tidy(p *partition) {
 
 // compact moves the records of a writable partition to a new chain.
 func (t *Table) compact(p *partition) {
+	t.prefetch(p.Slots[:])
 	old, epoch := p.chain.Pages, p.chainEpoch
 	p.chain, p.used, p.chainEpoch = pages.Chain{}, 0, t.epoch
 	for pos, s := range &p.Slots {
@@ -96,6 +97,7 @@ func (t *Table) compact(p *partition) {
 // split replaces a writable partition with its two halves.
 func (t *Table) split(p *partition) {
 	id := t.directory.Find(p.Span().First)
+	t.prefetch(p.Slots[:])
 	lowSpan, highSpan := p.Span().Halves()
 	low, high := t.newPartition(lowSpan), t.newPartition(highSpan)
 	for _, s := range &p.Slots {

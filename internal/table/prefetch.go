@@ -2,18 +2,19 @@ package table
 
 import "example.com/rulebook/internal/pages"
 
-// Prefetch draws the records under keys into the processor's cache, and changes nothing else.
-// A Get waits for memory several times in a row. Here the waits of many keys overlap.
+// prefetchRun is the number of records that Scan fetches from memory side by side.
+const prefetchRun = 32
+
+// Prefetch draws the records under some keys into the processor's cache, which is
+// much quicker than waiting for each in turn. It changes nothing.
 func (t *Table) Prefetch(keys [][]byte) {
-	const line, lines = 64, 7 // a typical record's worth
-	var fetched uint64
 	t.hashes = t.hashes[:0]
 	for _, key := range keys {
 		t.hashes = append(t.hashes, t.hash(key))
 	}
+	var seen byte
 	for _, hash := range t.hashes {
-		p := t.partition(hash)
-		fetched += uint64(p.Len()) + uint64(p.Slots[pages.Home(hash)])
+		seen += t.partition(hash).Prefetch(hash)
 	}
 	t.order = t.order[:0]
 	for _, hash := range t.hashes {
@@ -21,15 +22,21 @@ func (t *Table) Prefetch(keys [][]byte) {
 		for p.Slots[pos] != 0 && p.Slots[pos].Hash() != hash {
 			pos = pages.Next(pos)
 		}
-		if p.Slots[pos] != 0 {
-			t.order = append(t.order, p.Slots[pos])
+		t.order = append(t.order, p.Slots[pos])
+	}
+	t.fetched += seen
+	t.prefetch(t.order)
+}
+
+// prefetch draws the records of some slots into the cache. It takes each to be of
+// average size, since reading its size would mean waiting for it.
+func (t *Table) prefetch(slots []pages.Slot) {
+	size := cellSize(bodyHeader + int(t.bytes/max(t.records, 1)))
+	var seen byte
+	for _, s := range slots {
+		if s != 0 {
+			seen += t.pool.Prefetch(cellOf(s), size)
 		}
 	}
-	for _, s := range t.order {
-		cell := t.pool.Peek(cellOf(s))
-		for at := 0; at < min(len(cell), line*lines); at += line {
-			fetched += uint64(cell[at])
-		}
-	}
-	t.fetched = fetched
+	t.fetched += seen
 }

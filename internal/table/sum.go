@@ -16,7 +16,15 @@ type Sum struct{ Hi, Lo uint64 }
 const SumBytes = 16
 
 // Hash returns the seeded hash of b.
-func Hash(b []byte, seed uint64) Sum { return Sum(xxh3.Hash128Seed(b, seed)) }
+func Hash(b []byte, seed uint64) Sum {
+	// Past this length xxh3 derives a table from the seed on every call. Seeding a hash of the hash is quicker.
+	const short = 240
+	if len(b) <= short {
+		return Sum(xxh3.Hash128Seed(b, seed))
+	}
+	var inner [SumBytes]byte
+	return Sum(xxh3.Hash128Seed(Sum(xxh3.Hash128(b)).Append(inner[:0]), seed))
+}
 
 // Plus returns s + t.
 func (s Sum) Plus(t Sum) Sum {

@@ -39,7 +39,7 @@ type Table struct {
 	scratch []byte // a record that lies across pages
 	order   []pages.Slot
 	hashes  []uint32
-	fetched uint64 // keeps the compiler from dropping the reads of Prefetch
+	fetched byte // keeps the loads that prefetch from being compiled away
 }
 
 type layoutCount struct {
@@ -202,7 +202,11 @@ func (t *Table) Scan(after []byte, visit func(Record) bool) {
 		from = t.hash(after)
 	}
 	for p := t.partition(from); ; p = t.partition(p.Span().Last() + 1) {
-		for _, s := range t.sorted(p, from) {
+		order := t.sorted(p, from)
+		for i, s := range order {
+			if i%prefetchRun == 0 {
+				t.prefetch(order[i:min(i+prefetchRun, len(order))])
+			}
 			b := read(t.pool, s, &t.scratch)
 			if s.Hash() == from && bytes.Compare(b.key(), after) <= 0 {
 				continue
