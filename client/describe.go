@@ -213,7 +213,7 @@ type Version struct {
 	Module      string    `json:"module"` // its SHA-256
 	Size        uint32    `json:"size"`
 	First       uint64    `json:"first_index"`
-	Last        uint64    `json:"last_index"` // 0 while it is active
+	Last        uint64    `json:"last_index"`            // 0 while it is active
 	ActivatedAt time.Time `json:"activated_at,omitzero"` // zero for version 1
 	By          string    `json:"by"`
 	Repair      bool      `json:"repair"`

@@ -1,0 +1,43 @@
+# When a client gives up on its replica
+
+**The problem.** No command may wait a second when a leader or a site is lost, even silently, and an election takes a
+good part of that. But a client that resends after a short timeout doubles the load on a cluster that is already slow.
+A timeout alone cannot tell the two apart.
+
+## What we considered
+
+We built only the last.
+
+- **A timeout on each command.** It must be under 300 ms, so every hiccup longer than that multiplies the load.
+  Three silent replicas at the client's own site cost 900 ms before another site is tried.
+- **Pings on the stream.** They find a paused replica. But one that is cut off from its peers answers them happily.
+- **A standby connection at another site.** It doubles the connections, and still does not say when to use it.
+- **Suspect quickly, and move only on proof.** After 100 ms without an answer the client asks for a pulse, which carries
+  the replica's index. No pulse means paused (275 ms). An index that stands still means cut off, or an election (500 ms).
+  A rising one means slow (2 s). Suspicion resends nothing. It starts a race to order a ping: first the current replica,
+  then a neighbour, then one from each other site, 30 ms or more apart. Commands follow the winner, and any answer from
+  the current replica ends the race.
+
+A false suspicion therefore costs a few pings and connections. When no replica can serve, none wins, and no command moves.
+
+## What we measured
+
+Seven real replicas in one process, with no delays between sites, and 300 clients sending 18,000 writes a second.
+The fault is silent, and is seen for 1.8 s. Three runs each, of 36,000 commands, on a busy machine:
+
+| Lost | Longest wait, ms | Attempts repeated |
+|---|---|---|
+| Nothing (one run) | 49 | 0 |
+| The leader, paused | 327 to 352 | 579 to 591 |
+| The leader, cut off from its peers | 339 to 357 | 554 to 564 |
+| The leader's site, paused | 405 to 469 | 1,711 to 1,764 |
+| The leader's site, cut off | 350 to 417 | 1,825 to 1,879 |
+
+That is about what the lost replicas' own clients sent in 300 ms. When a site was lost, exactly its 100 clients ended
+up elsewhere. When only the leader was, nobody did.
+
+## A mistake
+
+Deadlines are in the cluster's time, which the client learns from answers. At first only answers carried it, and refusals
+did not. A client whose clock had fallen a minute behind, as after a laptop's sleep, would get every write refused as too
+late, and so never learn better. Now everything that was ordered tells the time.
