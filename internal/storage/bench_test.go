@@ -1,11 +1,14 @@
 package storage
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,11 +20,18 @@ import (
 
 const benchState = 1 << 30
 
-// largeState repeats a state that compresses to about half.
+// records are short numbers between repeated names: hard work to compress.
+var records = sync.OnceValue(func() (data []byte) {
+	for r := rand.New(rand.NewPCG(1, 1)); len(data) < 4*blockSize; {
+		data = append(data, []string{"voice", "sms", "data-week", "4477009"}[r.IntN(4)]...)
+		data = binary.AppendUvarint(data, r.Uint64()>>(20+r.IntN(44)))
+	}
+	return data[:4*blockSize]
+})
+
 var largeState = writerTo(func(w io.Writer) (n int64, err error) {
-	_, data := state(1, 4*blockSize)
-	for ; n < benchState && err == nil; n += int64(len(data)) {
-		_, err = w.Write(data)
+	for ; n < benchState && err == nil; n += int64(len(records())) {
+		_, err = w.Write(records())
 	}
 	return n, err
 })
@@ -113,6 +123,7 @@ func BenchmarkSnapshot(b *testing.B) {
 			check(b, err)
 		}
 	})
+	b.Logf("%d bytes of state in a file of %d", benchState, s.Size)
 	b.Run("read", func(b *testing.B) {
 		b.SetBytes(benchState)
 		for b.Loop() {

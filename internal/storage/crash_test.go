@@ -94,6 +94,7 @@ func (c *crasher) verify(t *testing.T, stateSize int, more func(*Disk)) int {
 }
 
 func TestCrashAtEveryPoint(t *testing.T) {
+	t.Parallel()
 	const stateSize = 10 << 10
 	crashes := 0
 	for seed := range uint64(scaled(6)) {
@@ -167,6 +168,7 @@ func TestCrashWhileSettingAsideStillEndsBlank(t *testing.T) {
 
 // Each change to the disk fails in turn, alone or with all that follow it.
 func TestFailureAtEveryPoint(t *testing.T) {
+	t.Parallel()
 	stride := int64(6 / scaled(6))
 	for failAt := int64(1); ; failAt += stride {
 		var changes atomic.Int64

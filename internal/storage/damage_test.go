@@ -64,6 +64,7 @@ func (u usedDisk) judge(t *testing.T, fs vfs.FS) string {
 }
 
 func TestDamageNeverYieldsWrongData(t *testing.T) {
+	t.Parallel()
 	harms := map[string]func(data []byte, at int) []byte{
 		"flipped bit":   func(data []byte, at int) []byte { data[at] ^= 1 << (at % 8); return data },
 		"zeroed sector": func(data []byte, at int) []byte { clear(data[at&^511 : min(at|511+1, len(data))]); return data },

@@ -2,15 +2,18 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/rulebook/internal/consensus"
 )
@@ -120,26 +123,45 @@ func ReadSnapshotFile(r io.Reader) (consensus.SnapshotMeta, io.Reader, error) {
 	return meta, state, nil
 }
 
+// stateReader expands a few blocks ahead of its caller, side by side.
 type stateReader struct {
-	chunks chunkReader
-	block  []byte
-	unread []byte // of block
-	err    error
+	chunks  chunkReader
+	end     error        // why there are no more chunks
+	ahead   []*expansion // in order
+	current *expansion
+	unread  []byte // of current
+}
+
+const readAhead = 3
+
+// expansion is one block being decompressed.
+type expansion struct {
+	done         sync.WaitGroup
+	packed, data []byte
+	err          error
 }
 
 func (r *stateReader) Read(p []byte) (int, error) {
 	for len(r.unread) == 0 {
-		if r.err != nil {
-			return 0, r.err
+		if r.current != nil && r.current.err != nil {
+			return 0, r.current.err
 		}
-		r.err = r.nextBlock()
+		for r.end == nil && len(r.ahead) < readAhead {
+			r.end = r.startNext()
+		}
+		if len(r.ahead) == 0 {
+			return 0, r.end
+		}
+		r.current, r.ahead = r.ahead[0], r.ahead[1:]
+		r.current.done.Wait()
+		r.unread = r.current.data
 	}
 	n := copy(p, r.unread)
 	r.unread = r.unread[n:]
 	return n, nil
 }
 
-func (r *stateReader) nextBlock() error {
+func (r *stateReader) startNext() error {
 	c, err := r.chunks.next()
 	if err != nil {
 		return err
@@ -151,14 +173,23 @@ func (r *stateReader) nextBlock() error {
 		}
 		return err
 	}
-	if size, err := s2.DecodedLen(c.payload()); err != nil || size > blockSize {
-		return damaged("the snapshot has an impossible block before byte %d", r.chunks.offset)
-	}
-	if r.block, err = s2.Decode(r.block[:cap(r.block)], c.payload()); err != nil {
-		return damaged("the snapshot has an unreadable block before byte %d: %w", r.chunks.offset, err)
-	}
-	r.unread = r.block
+	// The block just read out gives its buffers to the next.
+	e := cmp.Or(r.current, new(expansion))
+	r.current, r.ahead = nil, append(r.ahead, e)
+	e.packed, r.chunks.buffer = c, e.packed
+	e.done.Go(func() { e.data, e.err = expand(e.data, c.payload()) })
 	return nil
+}
+
+func expand(buffer, payload []byte) ([]byte, error) {
+	if size, err := s2.DecodedLen(payload); err != nil || size > blockSize {
+		return nil, damaged("the snapshot has a block of an impossible size")
+	}
+	data, err := s2.Decode(buffer[:cap(buffer)], payload)
+	if err != nil {
+		return nil, damaged("the snapshot has an unreadable block: %w", err)
+	}
+	return data, nil
 }
 
 // encodeSnapshot writes a snapshot's file, one chunk to each Write, and returns
@@ -168,50 +199,61 @@ func encodeSnapshot(w io.Writer, meta consensus.SnapshotMeta, state io.WriterTo,
 	if err != nil {
 		return chain{}, err
 	}
-	e := &encoder{w: w, pace: pace, block: make([]byte, 0, blockSize), buffer: make([]byte, lengthSize, lengthSize+maxPayload+sumSize)}
-	e.emit(append(e.buffer, header...))
-	if _, err := state.WriteTo(e); err != nil {
+	e := &encoder{w: w, pace: pace, buffer: make([]byte, lengthSize, lengthSize+maxPayload+sumSize)}
+	if err := e.emit(append(e.buffer, header...)); err != nil {
 		return chain{}, err
 	}
-	e.flush()
-	e.emit(e.buffer)
-	return e.chain, e.err
+	if _, err = state.WriteTo(e); err == nil && len(e.filling) > 0 {
+		err = e.flush()
+	}
+	if err := cmp.Or(err, e.behind.Wait()); err != nil {
+		return chain{}, err
+	}
+	err = e.emit(e.buffer)
+	return e.chain, err
 }
 
+// encoder compresses one block while its caller fills the next.
 type encoder struct {
+	filling []byte
+	behind  errgroup.Group // owns the rest, and keeps the first error
+
 	chain
-	w      io.Writer
-	pace   func(int) error
-	block  []byte
-	buffer []byte // room for a length, and capacity for the rest of a chunk
-	err    error
+	w       io.Writer
+	pace    func(int) error
+	packing []byte
+	buffer  []byte // room for a length, and capacity for the rest of a chunk
 }
 
-func (e *encoder) Write(p []byte) (n int, _ error) {
-	for n < len(p) && e.err == nil {
-		taken := min(len(p)-n, blockSize-len(e.block))
-		e.block = append(e.block, p[n:n+taken]...)
-		if n += taken; len(e.block) == blockSize {
-			e.flush()
+func (e *encoder) Write(p []byte) (n int, err error) {
+	for n < len(p) && err == nil {
+		taken := min(len(p)-n, blockSize-len(e.filling))
+		e.filling = append(e.filling, p[n:n+taken]...)
+		if n += taken; len(e.filling) == blockSize {
+			err = e.flush()
 		}
 	}
-	return n, e.err
+	return n, err
 }
 
-func (e *encoder) flush() {
-	if len(e.block) == 0 || e.err != nil {
-		return
+func (e *encoder) flush() error {
+	if err := e.behind.Wait(); err != nil {
+		return err
 	}
-	e.err = e.pace(len(e.block))
-	payload := s2.Encode(e.buffer[lengthSize:cap(e.buffer)], e.block) // fits, so it is in place
-	e.emit(e.buffer[:lengthSize+len(payload)])
-	e.block = e.block[:0]
+	e.filling, e.packing = e.packing[:0], e.filling
+	e.behind.Go(func() error {
+		if err := e.pace(len(e.packing)); err != nil {
+			return err
+		}
+		payload := s2.Encode(e.buffer[lengthSize:cap(e.buffer)], e.packing) // fits, so it is in place
+		return e.emit(e.buffer[:lengthSize+len(payload)])
+	})
+	return nil
 }
 
-func (e *encoder) emit(buffer []byte) {
-	if e.err == nil {
-		_, e.err = e.w.Write(e.seal(buffer))
-	}
+func (e *encoder) emit(buffer []byte) error {
+	_, err := e.w.Write(e.seal(buffer))
+	return err
 }
 
 // describe reads a file's header and its last chunk, and nothing between.

@@ -24,7 +24,7 @@ const snapshotsDir = testDir + "/snapshots"
 
 func TestSnapshotsOfEverySizeComeBack(t *testing.T) {
 	fs := vfs.NewMem()
-	for i, size := range []int{0, 1, blockSize - 1, blockSize, 2*blockSize + 1} {
+	for i, size := range []int{0, 1, blockSize - 1, blockSize, 2*readAhead*blockSize + 1} {
 		d := openTiny(t, fs)
 		s, data := writeState(t, d, uint64(10-i), size)
 		check(t, d.Close())
@@ -184,7 +184,8 @@ func TestAnInterruptedTransferResumesAfterACrash(t *testing.T) {
 }
 
 func TestCrashAtEveryPointOfAFetch(t *testing.T) {
-	const size = 2*blockSize + 100
+	t.Parallel()
+	size := scaled(6)*blockSize/3 + 100
 	source := openTiny(t, vfs.NewMem())
 	defer source.Close()
 	want, data := writeState(t, source, 5, size)
