@@ -1,0 +1,35 @@
+# One loop, four lanes, and our own election timer
+
+## The problem
+
+The simulator must run the production code, and most bugs that lose data lie in the wiring between consensus, execution and snapshots,
+not in Raft. So the wiring itself had to be free of I/O, and still keep a disk, a core and a compiler busy at once.
+
+## Options
+
+1. **A goroutine for each stage, joined by channels.** The usual Go shape. A seed cannot replay it, so only `consensus` could be simulated.
+2. **A pure core that returns lists of commands,** as Raft's `Ready` does. Each slow step needs a request type, a result type and a dispatcher,
+   twice over, and one story such as "fetch, load, replay" is cut into pieces.
+3. **A pure core that hands closures to lanes.** `World.Do(lane, work)` runs `work` aside, and what it returns on the loop.
+
+We chose the third without building the others. The real world takes 100 lines and the simulated one 170, and each story reads from top to bottom.
+The price is discipline: a closure must touch only its lane's data. The race detector checks that on real nodes.
+
+## Elections
+
+The library picks its candidate by a random timeout, drawn from a global source. We tick it only while it leads, and time elections ourselves:
+
+- The voter that would give the farthest clients the shortest wait campaigns first, and the others follow 40 ms apart. A random winner at site B
+  or C would cost those clients 10 ms more, and then a second change of leader.
+- A closed connection ends the lease at once.
+- Ticks that a starved process missed are not made up, so it does not blame its leader.
+- A seed replays exactly, and seeds can run side by side in one process.
+
+Nobody configures the best site. Each voter reports its round trips, and the leader hands over when another would be better by 3 ms and a tenth.
+
+## Time
+
+The leader stamps a batch with the median of the clocks that it hears. Our first rule took the lower of two middle clocks, on the reasoning that
+an early time expires nothing. The simulator's seed 355 logged a time a year early that way, with one of three voters away, and whatever was
+bought then would have expired when the time jumped back. Now the middle clock nearer to the last known time wins, and with no time known yet the
+replica waits. For the same reason genesis has no time: it would come from one machine.
