@@ -3,3 +3,5 @@
 package pages
 
 func preferHugePages([]byte) {}
+
+func populate([]byte) {}

@@ -33,6 +33,9 @@ const (
 	// A pool's first 2 MiB come from the heap, so that a small pool costs no system call.
 	heapChunks = 9
 	maxChunks  = 24 // 64 GiB
+	// The system backs memory a huge page at a time, which in a virtual machine can take milliseconds.
+	hugePage = 1 << heapChunks
+	lead     = 4 * hugePage
 )
 
 // Pool hands out pages. It keeps freed pages for reuse until its last holder lets go.
@@ -88,20 +91,35 @@ func (p *Pool) Take() ID {
 		return id
 	}
 	p.highest++
-	if id := p.highest; id&(id-1) == 0 {
-		p.grow(bits.TrailingZeros32(uint32(id)))
+	p.reserve(p.highest)
+	if p.highest%hugePage == 0 {
+		p.prepare(p.highest + lead)
 	}
 	return p.highest
 }
 
-func (p *Pool) grow(k int) {
-	switch {
+// prepare has the system back the huge page at id in the background, so that the
+// writer does not wait for it later. That changes none of its bytes.
+func (p *Pool) prepare(id ID) {
+	p.reserve(id)
+	first := p.page(id)
+	p.Hold()
+	go func() {
+		defer p.Release()
+		populate(unsafe.Slice((*byte)(unsafe.Pointer(first)), hugePage*pageBytes))
+	}()
+}
+
+// reserve makes sure that id's chunk exists.
+func (p *Pool) reserve(id ID) {
+	switch k := bits.Len32(uint32(id)) - 1; {
+	case k >= maxChunks:
+		panic(fmt.Sprintf("pages: out of memory: a pool holds at most %d GiB", pageBytes<<maxChunks>>30))
+	case p.chunks[k] != nil:
 	case k < heapChunks:
 		p.chunks[k] = make([]page, 1<<k)
-	case k < maxChunks:
-		p.chunks[k] = mapPages(1 << k)
 	default:
-		panic(fmt.Sprintf("pages: out of memory: a pool holds at most %d GiB", p.Bytes()>>30))
+		p.chunks[k] = mapPages(1 << k)
 	}
 }
 
