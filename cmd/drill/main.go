@@ -117,6 +117,7 @@ func writePage(path string, result *report.Result) error {
 type runCommand struct {
 	workloadFlags
 	resultFlags
+	KeepLogs bool `help:"Keep the replicas' logs even if all goes well."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -124,7 +125,9 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.present(drill.Run(ctx, c.options(file)))
+	options := c.options(file)
+	options.KeepLogs = c.KeepLogs
+	return c.present(drill.Run(ctx, options))
 }
 
 // clusterFlags say how to reach a cluster on other machines.

@@ -39,6 +39,8 @@ type Options struct {
 	Dir string
 	// Progress is told how the drill is going.
 	Progress io.Writer
+	// KeepLogs keeps the logs of replicas that the drill started, even if all went well.
+	KeepLogs bool
 }
 
 // drill is one run.

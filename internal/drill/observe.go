@@ -37,7 +37,11 @@ func (d *drill) observe(ctx context.Context) {
 
 func (d *drill) showProgress(seconds int) {
 	progress, view := d.history.TakeProgress(), d.watch.View()
-	line := fmt.Sprintf("%s answers/s, longest wait %v, version %d", report.Count(progress.Answered/seconds), report.Millis(progress.Longest), view.Version())
+	if progress.Answered == 0 {
+		d.eventf("no answers")
+		return
+	}
+	line := fmt.Sprintf("%s answers/s, longest wait %v", report.Count(progress.Answered/seconds), report.Millis(progress.Longest))
 	if _, share := math.Modf(view.Migrated()); share > 0 {
 		line += fmt.Sprintf(", %.0f%% rewritten", 100*share)
 	}
