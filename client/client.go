@@ -6,8 +6,8 @@
 // without its running twice.
 //
 // When its replica breaks, refuses or falls silent, the client holds its
-// commands and asks others to order a ping. It moves only to one that succeeds.
-// A cluster that is merely slow therefore never gets a command twice.
+// commands and asks others to order a ping. It moves only if one succeeds before
+// its own answers anything, so slowness alone does not multiply the load.
 //
 // An answer means that the command was ordered and saved. An error means that it
 // did not happen, unless Error.Unknown is set.

@@ -15,7 +15,7 @@ We built only the last.
 - **Suspect quickly, and move only on proof.** After 100 ms without an answer the client asks for a pulse, which carries
   the replica's index. No pulse means paused (275 ms). An index that stands still means cut off, or an election (500 ms).
   A rising one means slow (2 s). Suspicion resends nothing. It starts a race to order a ping: first the current replica,
-  then a neighbour, then one from each other site, 30 ms or more apart. Commands follow the winner, and any answer from
+  then a neighbour, then one from each other site, at gaps that grow from 30 ms. Commands follow the winner, and any answer from
   the current replica ends the race.
 
 A false suspicion therefore costs a few pings and connections. When no replica can serve, none wins, and no command moves.

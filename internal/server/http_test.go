@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -133,7 +134,7 @@ func TestHTTPAcrossAnUpgrade(t *testing.T) {
 }
 
 func TestHTTPWithCredentials(t *testing.T) {
-	cluster, other := servertest.Start(t, true, "a"), servertest.Start(t, true, "z")
+	cluster := servertest.Start(t, true, "a")
 	address := cluster.Replicas[0].Client
 	as := func(name string) curl { return newCurl(t, address, cluster.Credentials(t, name).ClientTLS("")) }
 
@@ -145,7 +146,7 @@ func TestHTTPWithCredentials(t *testing.T) {
 		t.Errorf("not JSON: %s", plain)
 	}
 
-	for _, certificates := range [][]tls.Certificate{nil, other.Credentials(t, "operator").ClientTLS("").Certificates} {
+	for _, certificates := range [][]tls.Certificate{nil, foreignOperator(t, cluster.File).ClientTLS("").Certificates} {
 		config := cluster.Credentials(t, "caller").ClientTLS("")
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			if certificates == nil {
@@ -157,6 +158,15 @@ func TestHTTPWithCredentials(t *testing.T) {
 			t.Errorf("a stranger got %s", got)
 		}
 	}
+}
+
+// foreignOperator is from an authority that has copied everything public about a cluster.
+func foreignOperator(t *testing.T, file cluster.File) *cluster.Credentials {
+	authority, err := cluster.NewAuthority(file.ID)
+	must(t, err)
+	credentials, err := authority.Issue(file, "operator", cluster.Operator)
+	must(t, err)
+	return credentials
 }
 
 // everywhere is a loopback listener that claims to be on every interface.
