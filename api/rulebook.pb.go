@@ -89,7 +89,7 @@ type Command struct {
 	Arguments []byte `protobuf:"bytes,3,opt,name=arguments,proto3" json:"arguments,omitempty"`
 	Json      string `protobuf:"bytes,4,opt,name=json,proto3" json:"json,omitempty"`
 	// 16 bytes. Sent again with the same id before its deadline, a command does
-	// not run again. A write without an id gets a random one.
+	// not run again. Without an id, no receipt is kept.
 	Id []byte `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	// Goes with an id. If it is 0, the deadline is a minute from now.
 	Deadline      int64 `protobuf:"fixed64,6,opt,name=deadline,proto3" json:"deadline,omitempty"`

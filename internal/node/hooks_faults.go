@@ -24,6 +24,7 @@ import (
 //	fail_sync    while it exists, every sync fails
 //	full_disk    while it exists, every write fails
 //	old_host     if it exists at start, only modules that ran here before can run
+//	wrong_rules  if it exists at start, it is the module that runs in place of every other
 //	diverge      miscomputes one write, and is removed
 //	flip_bit     damages one record in memory, and is removed
 type hooks struct {
@@ -38,6 +39,9 @@ func (h hooks) fs() vfs.FS { return h.disk }
 func (h hooks) programs(real replica.Programs) replica.Programs {
 	if h.folder == "" {
 		return real
+	}
+	if wasm, err := os.ReadFile(filepath.Join(h.folder, "wrong_rules")); err == nil {
+		return wrongPrograms{real, wasm}
 	}
 	return agedPrograms{real, h, h.on("old_host")}
 }
@@ -87,4 +91,14 @@ func (p agedPrograms) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error
 		}
 	}
 	return p.Programs.Load(h, wasm)
+}
+
+// wrongPrograms plays a host whose fault is lasting: a replay goes wrong again.
+type wrongPrograms struct {
+	replica.Programs
+	wasm []byte
+}
+
+func (p wrongPrograms) Load(h machine.Hash, _ []byte) (*sandbox.Program, error) {
+	return p.Programs.Load(h, p.wasm)
 }

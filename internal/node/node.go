@@ -182,6 +182,9 @@ func (n *Node) Now() time.Time { return n.replica.Now() }
 // Catalog returns the catalog as of the last released command, or nil.
 func (n *Node) Catalog() *machine.Catalog { return n.replica.Catalog() }
 
+// Index returns the last released index.
+func (n *Node) Index() uint64 { return n.replica.Index() }
+
 // Status describes the replica and its peers.
 func (n *Node) Status() (s replica.Status) {
 	if err := n.ask(func() { s = n.replica.Status() }); err != nil {

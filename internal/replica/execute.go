@@ -172,6 +172,7 @@ func (r *Replica) publish(s *stop) {
 	}
 	r.shown = *s
 	r.catalog.Store(s.catalog)
+	r.index.Store(s.command)
 	r.clock.floor.Store(s.time)
 	if n := len(r.checkpoints); n == 0 || r.checkpoints[n-1] != s.checkpoint {
 		r.checkpoints = append(r.checkpoints[max(0, n-mostCheckpoints):], s.checkpoint)

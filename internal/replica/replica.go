@@ -123,6 +123,7 @@ type Replica struct {
 	placement
 
 	catalog atomic.Pointer[machine.Catalog]
+	index   atomic.Uint64
 }
 
 // New starts a replica. Call Flush next.
@@ -144,6 +145,9 @@ func New(cfg Config) *Replica {
 // Catalog returns the catalog as of the last released command, or nil. Any
 // goroutine may call it.
 func (r *Replica) Catalog() *machine.Catalog { return r.catalog.Load() }
+
+// Index returns that of the last released command. Any goroutine may call it.
+func (r *Replica) Index() uint64 { return r.index.Load() }
 
 // Receive takes a packet from another voter.
 func (r *Replica) Receive(p Packet) {

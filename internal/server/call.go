@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
 	"strings"
 	"time"
@@ -101,10 +100,8 @@ func (s *Server) encode(c *api.Command, catalog *machine.Catalog) (command []byt
 	if limit := catalog.Limits.ArgsBytes; int64(len(call.Args)) > limit {
 		return nil, refuse(api.CodeTooLarge, "the arguments take %d bytes, and the limit is %d", len(call.Args), limit), false
 	}
-	if len(c.Id) > 0 || !readOnly(catalog.Active().Description, c.Method) {
-		if refusal = s.identify(&call, c.Id, c.Deadline); refusal != nil {
-			return nil, refusal, false
-		}
+	if refusal = s.identify(&call, c.Id, c.Deadline); refusal != nil {
+		return nil, refusal, false
 	}
 	return call.Append(make([]byte, 0, commandOverhead+len(call.Method)+len(call.Args))), nil, false
 }
@@ -118,17 +115,15 @@ func (s *Server) encodeAfterPing(ctx context.Context, c *api.Command) ([]byte, *
 	return command, refusal
 }
 
-// identify gives a write its id and deadline. It needs them even if its client
-// never resends, because a replica may pass it to the leader more than once.
+// identify gives a command its id and deadline, if its client chose an id.
 func (s *Server) identify(command *machine.Command, id []byte, deadline int64) *api.Refusal {
-	switch {
-	case len(id) == 0:
-		rand.Read(command.ID[:])
-	case len(id) != len(command.ID) || machine.ID(id) == machine.ID{}:
-		return refuse(api.CodeBadRequest, "an id is %d bytes, not all of them zero", len(command.ID))
-	default:
-		command.ID = machine.ID(id)
+	if len(id) == 0 {
+		return nil
 	}
+	if len(id) != len(command.ID) || machine.ID(id) == (machine.ID{}) {
+		return refuse(api.CodeBadRequest, "an id is %d bytes, not all of them zero", len(command.ID))
+	}
+	command.ID = machine.ID(id)
 	if command.Deadline = deadline; deadline == 0 {
 		command.Deadline = s.backend.Now().Add(api.DefaultLife).UnixNano()
 	}
@@ -173,11 +168,6 @@ func methodOf(d *schema.Description, name string) *schema.Method {
 		return &d.Methods[i]
 	}
 	return nil
-}
-
-func readOnly(d *schema.Description, name string) bool {
-	method := methodOf(d, name)
-	return method != nil && method.ReadOnly
 }
 
 func fillAnswer(a *api.Answer, r *machine.Receipt) {

@@ -45,6 +45,8 @@ type Backend interface {
 	// Catalog is at least as new as any receipt given out, or nil while there is none.
 	Catalog() *machine.Catalog
 	Status() replica.Status
+	// Index is the last released index. Unlike Status, it never waits.
+	Index() uint64
 }
 
 // Config is what a Server needs. Only Backend is required.

@@ -287,7 +287,7 @@ func (st *stream) compose(results []result, pulse bool) int {
 		st.message.Time = st.backend.Now().UnixNano()
 	}
 	if pulse {
-		st.message.Pulse = &api.Pulse{Index: st.backend.Status().Index}
+		st.message.Pulse = &api.Pulse{Index: st.backend.Index()}
 	}
 	return n
 }
