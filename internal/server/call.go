@@ -117,11 +117,11 @@ func (s *Server) encodeAfterPing(ctx context.Context, c *api.Command) ([]byte, *
 
 // identify gives a command its id and deadline, if its client chose an id.
 func (s *Server) identify(command *machine.Command, id []byte, deadline int64) *api.Refusal {
-	if len(id) == 0 {
+	if len(id) == 0 && deadline == 0 {
 		return nil
 	}
 	if len(id) != len(command.ID) || machine.ID(id) == (machine.ID{}) {
-		return refuse(api.CodeBadRequest, "an id is %d bytes, not all of them zero", len(command.ID))
+		return refuse(api.CodeBadRequest, "an id is %d bytes, not all of them zero, and a deadline needs one", len(command.ID))
 	}
 	command.ID = machine.ID(id)
 	if command.Deadline = deadline; deadline == 0 {

@@ -110,7 +110,7 @@ func TestGRPC(t *testing.T) {
 			{Method: "add", Id: []byte{1}},
 			{Method: "add", Id: make([]byte, 16)},
 			{Method: "add", Arguments: []byte{0}, Json: `{}`},
-			{Method: "add", Deadline: 1<<63 - 1},
+			{Method: "add", Id: []byte("0123456789abcdef"), Deadline: 1<<63 - 1},
 			{Method: "garble"},
 		}
 		want := []string{"", "bad_request", "unknown_method", "bad_arguments", "bad_request", "bad_request", "bad_request", "deadline_too_far", ""}
