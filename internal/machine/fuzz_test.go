@@ -86,6 +86,7 @@ func TestRestoreRefusesWhatIsCutOrChanged(t *testing.T) {
 
 // FuzzRestore checks that no input panics, and that whatever is restored can be
 // saved again. It seals the header itself, or nothing would get past that hash.
+// Its inputs are large, so run it with -fuzzminimizetime=1x.
 func FuzzRestore(f *testing.F) {
 	saved, options := smallSnapshot(f)
 	d := decoder{rest: saved[len(magic):]}

@@ -77,6 +77,9 @@ func (a *author) call() {
 		{"get", fmt.Sprintf(`{"key": %q}`, a.key())},
 	}
 	call := calls[a.IntN(len(calls))]
+	if call.method == "crash" && a.IntN(8) > 0 { // a panic is slow in the interpreter
+		call = calls[0]
+	}
 	c := Command{Kind: Call, Method: call.method, Args: arguments(a.t, a.m, call.method, call.args)}
 	if a.IntN(4) > 0 {
 		copy(c.ID[:], strconv.Itoa(a.IntN(1000)))

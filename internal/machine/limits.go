@@ -15,8 +15,8 @@ type Limits struct {
 	ArgsBytes   int64 `json:"args_bytes"`   // 64 KiB
 	ReplyBytes  int64 `json:"reply_bytes"`  // at most 128 KiB, the default
 	Writes      int64 `json:"writes"`       // records that one command may write: 1,024
-	// StateBytes bounds keys and records, with 32 bytes more for each: 16 GiB. It refuses only
-	// commands that would add bytes, so deletes, sweeps and upgrades go on.
+	// StateBytes bounds keys and records, with 32 bytes more for each: 16 GiB. It refuses
+	// only commands that would add bytes, so deletes, sweeps and upgrades go on.
 	StateBytes int64 `json:"state_bytes"`
 
 	// A receipt whose deadline is within ShortLife (10 minutes) counts against

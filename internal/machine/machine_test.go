@@ -128,10 +128,11 @@ func TestHundredsOfVersionsShareTheirModules(t *testing.T) {
 }
 
 func TestOnlyTheFirstStuckKeysAreListed(t *testing.T) {
-	m := startBank(t)
+	m := start(t, Genesis{Voters: 1, Module: variant(t, "whole"), Limits: Limits{RecordBytes: 10}}, Options{})
+	defer m.Close()
 	const n = MaxStuckKeys + 5
 	for i := range n {
-		apply(t, m, call(t, m, "set", `{"key": "%d", "note": "panic"}`, i))
+		apply(t, m, call(t, m, "set", `{"key": "%d", "note": "too long"}`, i))
 	}
 	upgrade(t, m, variant(t, "tenths"))
 	for !m.Catalog().Migration.Swept {

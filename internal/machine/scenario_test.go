@@ -70,11 +70,12 @@ func (s *story) play(input string) string {
 			s.do(parseLine(words))
 		}
 	}
-	saved := save(s.t, s.m.Snapshot())
-	restored := restore(s.t, saved, s.options())
-	s.expectSame("restoring", observe(restored), observe(s.m))
-	s.m.Close()
-	s.m = restored
+	if !testing.Short() {
+		restored := restore(s.t, save(s.t, s.m.Snapshot()), s.options())
+		s.expectSame("restoring", observe(restored), observe(s.m))
+		s.m.Close()
+		s.m = restored
+	}
 	return s.out.String()
 }
 

@@ -3,7 +3,7 @@
 //
 // Records are spread over partitions by the top bits of a seeded hash of their
 // keys. A partition is one page of index and a chain of cells, and splits when it
-// holds 400 records or a megabyte, so no operation ever moves more than that.
+// holds 400 records or a megabyte, so no operation moves much more than that.
 // Records are ordered by hash and then by key, and their sum ignores order, so
 // nothing that a caller sees depends on how the table happens to be partitioned.
 //

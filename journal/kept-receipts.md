@@ -1,0 +1,27 @@
+# Keeping receipts
+
+A resend must get the first receipt, so receipts are state until their deadlines. At 120,000 commands a second and a
+minute each, 7 million are alive, in a process that also holds 5 million records in 4 GiB.
+
+We weighed these on paper, and built the last.
+
+| Option | Why not |
+|---|---|
+| A Go map, and a heap of deadlines | The collector scans them and keeps slack for them. After a jump in time, one command would expire millions |
+| A map for each second of deadline | A resend over HTTP names another deadline, so a lookup would try every map |
+| A sequence number for each client | Less memory, but it needs sessions, and an `Idempotency-Key` has none |
+| **A bucket for each second, and one index of ids** | |
+
+A bucket is a chain of pages with its own sum and size. It expires by a subtraction, and a jump of a day costs one for each
+of at most about 2,100 buckets. Long-lived receipts go by the minute: by the second, a trickle of them would take 86,400 pages.
+So a receipt outlives its deadline by up to a second or a minute, the same on every replica.
+
+Clearing the index is not replicated. It removes two expired ids for each command that is settled, and a lookup ignores
+those that remain. That is also why expiry can be rewound: nothing is gone until its time is settled.
+
+A receipt holds four bytes of a hash of its command, where a copy would have doubled it. A client that reuses an id by
+mistake goes unnoticed once in four billion times.
+
+With Lanterna's mix, 3.35 million receipts counted 57 bytes each against their quota, 16 of them for the index. The
+default quota of 4 GiB therefore holds a minute of over a million commands a second. It is not a memory budget: a
+small replica needs a smaller one at genesis. An activation is exempt, so that a flood of calls cannot keep an upgrade out.
