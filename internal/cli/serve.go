@@ -35,7 +35,7 @@ func (*serveCommand) Help() string {
 func (c *serveCommand) Run(ctx context.Context, out *console) error {
 	credentials, err := cluster.LoadCredentials(c.Dir)
 	if err != nil {
-		return fmt.Errorf("%w\nA replica needs credentials: --dir must be one replica's folder from `rulebook init`, such as prod/a1. Only `rulebook dev` runs without", err)
+		return fmt.Errorf("%w\nA replica needs credentials: --dir must be one replica's folder, such as prod/a1. Only `rulebook dev` runs without", err)
 	}
 	self, ok := credentials.File.Number(credentials.Name)
 	if !ok || credentials.Role != cluster.Voter {

@@ -1,0 +1,10 @@
+package main
+
+import (
+	"example.com/rulebook/cmd/rulebook/testdata/jars"
+	"example.com/rulebook/sdk"
+)
+
+func init() { sdk.Register(jars.Converted("broken", "13")) }
+
+func main() {}

@@ -1,0 +1,180 @@
+package main
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+)
+
+// patience bounds a wait for something that must happen. It is no measure of speed.
+const patience = 2 * time.Minute
+
+var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []string){
+	"start": start, "signal": signal, "finish": finish, "await": await, "until": until,
+	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "shows": shows,
+}
+
+type processesKey struct{}
+
+// processes are those that a script has started, by name.
+type processes map[string]*exec.Cmd
+
+func running(ts *testscript.TestScript) processes { return ts.Value(processesKey{}).(processes) }
+
+func (p processes) killAll() {
+	for _, cmd := range p {
+		cmd.Process.Kill()
+		cmd.Wait()
+	}
+}
+
+// start NAME [VARIABLE=VALUE] PROGRAM ARGUMENTS... runs a program in the
+// background, with its output in NAME.log.
+func start(ts *testscript.TestScript, _ bool, args []string) {
+	log, err := os.Create(ts.MkAbs(args[0] + ".log"))
+	ts.Check(err)
+	defer log.Close()
+	cmd := exec.Command("env", args[1:]...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = ts.MkAbs("."), log, log
+	cmd.Env = append(cmd.Environ(), "PATH="+ts.Getenv("PATH"), "RULEBOOK_ADDR="+ts.Getenv("RULEBOOK_ADDR"), "RULEBOOK_CREDENTIALS="+ts.Getenv("RULEBOOK_CREDENTIALS"))
+	ts.Check(cmd.Start())
+	running(ts)[args[0]] = cmd
+}
+
+var signals = map[string]syscall.Signal{"INT": syscall.SIGINT, "TERM": syscall.SIGTERM, "KILL": syscall.SIGKILL}
+
+// signal SIGNAL NAMES... ends programs. Unless they were killed, they must exit with 0.
+func signal(ts *testscript.TestScript, _ bool, args []string) {
+	for _, name := range args[1:] {
+		ts.Check(running(ts)[name].Process.Signal(signals[args[0]]))
+	}
+	finish(ts, args[0] == "KILL", args[1:])
+}
+
+// [!] finish NAMES... waits for programs to succeed, or to fail.
+func finish(ts *testscript.TestScript, negated bool, names []string) {
+	for _, name := range names {
+		cmd := running(ts)[name]
+		delete(running(ts), name)
+		hung := time.AfterFunc(patience, func() { cmd.Process.Kill() })
+		if err := cmd.Wait(); !hung.Stop() || (err != nil) != negated {
+			ts.Fatalf("%s ended with %v:\n%s", name, err, ts.ReadFile(name+".log"))
+		}
+	}
+}
+
+// await FILE PATTERN waits until a file matches.
+func await(ts *testscript.TestScript, _ bool, args []string) {
+	eventually(ts, args[1], func() string { return ts.ReadFile(args[0]) })
+}
+
+// until PATTERN PROGRAM ARGUMENTS... repeats a program until its output matches.
+func until(ts *testscript.TestScript, _ bool, args []string) {
+	eventually(ts, args[0], func() string {
+		cmd := exec.Command(filepath.Join(bin, args[1]), args[2:]...)
+		cmd.Dir = ts.MkAbs(".")
+		cmd.Env = []string{"RULEBOOK_ADDR=" + ts.Getenv("RULEBOOK_ADDR"), "RULEBOOK_CREDENTIALS=" + ts.Getenv("RULEBOOK_CREDENTIALS")}
+		output, _ := cmd.CombinedOutput() // failing may be what is awaited
+		return string(output)
+	})
+}
+
+func eventually(ts *testscript.TestScript, pattern string, look func() string) {
+	want := regexp.MustCompile("(?m)" + pattern)
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		got := look()
+		if want.MatchString(got) {
+			fmt.Fprint(ts.Stdout(), got)
+			return
+		}
+		if time.Since(began) > patience {
+			ts.Fatalf("never matched %#q; the last was:\n%s", pattern, got)
+		}
+	}
+}
+
+// kill-replica ADDRESS sends SIGKILL to one of dev's children.
+func killReplica(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Check(ts.Exec("rulebook", "status", "--json", "--addr", args[0]))
+	var status struct{ PID int }
+	if err := json.Unmarshal([]byte(ts.ReadFile("stdout")), &status); err != nil || status.PID <= 0 {
+		ts.Fatalf("the status has no pid: %v", err)
+	}
+	ts.Check(syscall.Kill(status.PID, syscall.SIGKILL))
+}
+
+// fill fills 20,000 jars.
+func fill(ts *testscript.TestScript, _ bool, _ []string) {
+	for first := 1; first <= 20_000; first += 25 {
+		response, err := http.Post("http://"+ts.Getenv("RULEBOOK_ADDR")+"/v1/call/fill", "", strings.NewReader(fmt.Sprintf(`{"first": %d, "last": %d}`, first, first+24)))
+		ts.Check(err)
+		response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			ts.Fatalf("fill got %s", response.Status)
+		}
+	}
+}
+
+// flip FILE changes one bit in the middle of a file.
+func flip(ts *testscript.TestScript, _ bool, args []string) {
+	data := []byte(ts.ReadFile(args[0]))
+	data[len(data)/2] ^= 1
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), data, 0o600))
+}
+
+// [!] curl URL FLAGS... is as much of curl as the scripts and the README use,
+// so that the tests need only Go. The status code goes to standard error.
+func curl(ts *testscript.TestScript, negated bool, args []string) {
+	flags := flag.NewFlagSet("curl", flag.ContinueOnError)
+	data, header := flags.String("d", "", ""), flags.String("H", "", "")
+	authority, certificate, key := flags.String("cacert", "", ""), flags.String("cert", "", ""), flags.String("key", "", "")
+	ts.Check(flags.Parse(args[1:]))
+
+	url, method := args[0], http.MethodGet
+	if !strings.Contains(url, "://") {
+		url = "http://" + url
+	}
+	if *data != "" {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequest(method, url, strings.NewReader(*data))
+	ts.Check(err)
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	if name, value, ok := strings.Cut(*header, ": "); ok {
+		request.Header.Set(name, value)
+	}
+	security := &tls.Config{RootCAs: x509.NewCertPool()}
+	if *authority != "" {
+		security.RootCAs.AppendCertsFromPEM([]byte(ts.ReadFile(*authority)))
+	}
+	if *certificate != "" {
+		pair, err := tls.LoadX509KeyPair(ts.MkAbs(*certificate), ts.MkAbs(cmp.Or(*key, *certificate)))
+		ts.Check(err)
+		security.Certificates = []tls.Certificate{pair}
+	}
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: security, DisableKeepAlives: true}, Timeout: patience}
+	response, err := client.Do(request)
+	if (err != nil) != negated {
+		ts.Fatalf("curl ended with %v", err)
+	}
+	if err == nil {
+		defer response.Body.Close()
+		fmt.Fprintln(ts.Stderr(), response.StatusCode)
+		_, err = io.Copy(ts.Stdout(), response.Body)
+		ts.Check(err)
+	}
+}

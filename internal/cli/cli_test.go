@@ -1,0 +1,50 @@
+// Whole commands are tested in cmd/rulebook, against real processes.
+
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/replica"
+)
+
+func TestTimeLeft(t *testing.T) {
+	began := time.Unix(0, 0)
+	g := progress{since: began, from: 1_000}
+	for _, c := range []struct {
+		converted, stuck uint64
+		want             string
+	}{
+		{1_000, 0, "1,000 of 1,001,000 records (0%)"},
+		{101_000, 0, "101,000 of 1,001,000 records (10%), about 1m30s left"},
+		{1_000_998, 1, "1,000,998 of 1,001,000 records (99%), 1 stuck, about 1s left"},
+		{1_000_999, 1, "1,000,999 of 1,001,000 records (99%), 1 stuck"},
+	} {
+		p := client.Progress{Phase: client.Migrating, Total: 1_001_000, Converted: c.converted, Stuck: c.stuck}
+		if got := g.describe(p, began.Add(10*time.Second)); got != c.want {
+			t.Errorf("got %q, want %q", got, c.want)
+		}
+	}
+}
+
+func TestStatusShowsAgreementOnlyWhereDigestsWereCompared(t *testing.T) {
+	follower := &client.Status{State: replica.Serving}
+	members := roster{
+		{Name: "b1", Status: follower}, {Name: "b2", Status: follower}, {Name: "b3", Status: follower},
+		{Name: "a1", Status: &client.Status{Name: "a1", Role: replica.Leader, State: replica.Serving, Peers: []replica.Peer{
+			{Name: "b1", Digests: replica.Agreed, DigestIndex: 20_000},
+			{Name: "b2", Digests: replica.NotCompared},
+			{Name: "b3", Digests: replica.Differs},
+		}}},
+	}
+	var table strings.Builder
+	members.show(&table)
+	for _, want := range []string{"AGAINST a1\nb1", "\tagreed at 20,000\nb2", "\tnot compared\nb3", "\tdiffers\na1"} {
+		if !strings.Contains(table.String(), want) {
+			t.Errorf("%q is missing from:\n%s", want, &table)
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package lint
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+)
+
+// layers lists the packages from the bottom up. Each may import only those
+// before it. A package that is not listed belongs to the folder above it.
+var layers = []string{
+	"sdk",
+	"internal/schema", "internal/meter", "internal/sandbox",
+	"internal/pages", "internal/table", "internal/kept", "internal/machine",
+	"internal/build", "sdk/sdktest",
+	"internal/cluster",
+	"internal/consensus", "internal/attest", "internal/replica",
+	"internal/storage", "internal/transport", "internal/node",
+	"api", "internal/server", "client",
+	"internal/cli", "cmd/rulebook",
+	"examples", "workloads",
+	"internal/replay", "internal/sim", "internal/drill", "cmd/drill",
+	"internal/lint",
+}
+
+var (
+	// The state machine gives the same results on every host.
+	deterministic = []string{
+		"internal/schema", "internal/meter", "internal/sandbox", "internal/pages", "internal/table", "internal/kept", "internal/machine",
+	}
+	// The protocol is handed its clock, dice, disk and network, so that the simulator can run it.
+	simulated = []string{"internal/consensus", "internal/attest", "internal/replica"}
+
+	// outside is the packages that reach the world, with those below them.
+	outside = []string{
+		"os", "net", "syscall", "io/ioutil", "path/filepath", "plugin", "crypto/rand", "crypto/tls", "math/rand", "hash/maphash",
+		"golang.org/x/sys", "golang.org/x/net", "google.golang.org/grpc", "github.com/cockroachdb/pebble",
+	}
+	clocks = []string{
+		"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTicker", "time.NewTimer",
+		"time.Local", "context.WithTimeout", "context.WithDeadline",
+	}
+)
+
+// A rule returns what is wrong with a tree of sources.
+type rule func(files []file) (faults []string)
+
+var rules = map[string]rule{
+	"imports point down":             importsPointDown,
+	"the core has no world":          coreHasNoWorld,
+	"rulebook knows no rules":        rulebookKnowsNoRules,
+	"the model stands alone":         standsAlone("examples/lanterna/model"),
+	"the sdk stands alone":           standsAlone("sdk"),
+	"the rules do not use the model": rulesIgnoreModel,
+}
+
+func TestRules(t *testing.T) {
+	files := repository(t)
+	for name, check := range rules {
+		for _, fault := range check(files) {
+			t.Errorf("%s: %s", name, fault)
+		}
+	}
+	for _, pkg := range layers {
+		if !slices.ContainsFunc(files, func(f file) bool { return within(f.pkg, pkg) }) {
+			t.Errorf("%s is listed, but has no sources", pkg)
+		}
+	}
+}
+
+func TestRulesCatchPlantedFaults(t *testing.T) {
+	for _, plant := range []struct{ rule, pkg, source string }{
+		{"imports point down", "internal/table", `import "example.com/rulebook/internal/machine"`},
+		{"imports point down", "internal/unheard", ``},
+		{"the core has no world", "internal/machine", `import clock "time"; var _ = clock.Now()`},
+		{"the core has no world", "internal/machine", `import "math/rand/v2"`},
+		{"the core has no world", "internal/replica", `import "math/rand/v2"; var _ = rand.IntN(6)`},
+		{"the core has no world", "internal/replica", `import "net/http"`},
+		{"the core has no world", "internal/consensus", `func f() { go f() }`},
+		{"the core has no world", "internal/pages", `import "golang.org/x/sys/unix"; var _ = unix.Open`},
+		{"rulebook knows no rules", "cmd/rulebook", `import "example.com/rulebook/examples/lanterna/model"`},
+		{"the model stands alone", "examples/lanterna/model", `import "example.com/rulebook/examples/lanterna/tariff"`},
+		{"the sdk stands alone", "sdk", `import "github.com/zeebo/xxh3"`},
+		{"the rules do not use the model", "examples/lanterna/tariff", `import "example.com/rulebook/examples/lanterna/model"`},
+	} {
+		files := read(t, fstest.MapFS{plant.pkg + "/x.go": {Data: []byte("package x; " + plant.source)}})
+		if len(rules[plant.rule](files)) == 0 {
+			t.Errorf("%q missed this in %s: %s", plant.rule, plant.pkg, plant.source)
+		}
+	}
+}
+
+// layerOf returns -1 for a package that has no place.
+func layerOf(pkg string) int {
+	for {
+		parent := strings.LastIndexByte(pkg, '/')
+		if i := slices.Index(layers, pkg); i >= 0 || parent < 0 {
+			return i
+		}
+		pkg = pkg[:parent]
+	}
+}
+
+func importsPointDown(files []file) (faults []string) {
+	for _, f := range files {
+		if layerOf(f.pkg) < 0 {
+			faults = append(faults, fmt.Sprintf("%s has no place: add it to the layers", f.pkg))
+			continue
+		}
+		for _, pkg := range f.ours {
+			if layerOf(pkg) > layerOf(f.pkg) {
+				faults = append(faults, fmt.Sprintf("%s imports %s, which lies above it", f.path, pkg))
+			}
+		}
+	}
+	return faults
+}
+
+func coreHasNoWorld(files []file) (faults []string) {
+	for _, f := range files {
+		if !within(f.pkg, deterministic...) && !within(f.pkg, simulated...) {
+			continue
+		}
+		for _, pkg := range f.imports {
+			if within(pkg, outside...) && !mayImport(f.pkg, pkg) {
+				faults = append(faults, fmt.Sprintf("%s imports %s", f.path, pkg))
+			}
+		}
+		for _, name := range f.uses {
+			if touchesWorld(name) {
+				faults = append(faults, fmt.Sprintf("%s uses %s", f.path, name))
+			}
+		}
+		if f.starts && within(f.pkg, simulated...) {
+			faults = append(faults, fmt.Sprintf("%s starts a goroutine, which the simulator cannot order", f.path))
+		}
+	}
+	return faults
+}
+
+// mayImport holds the exceptions. touchesWorld says how little of each may be used.
+func mayImport(importer, pkg string) bool {
+	return pkg == "math/rand/v2" && within(importer, simulated...) ||
+		pkg == "golang.org/x/sys/unix" && within(importer, deterministic...)
+}
+
+func touchesWorld(name string) bool {
+	switch pkg, symbol, _ := strings.Cut(name, "."); pkg {
+	case "rand": // only a source that it is handed
+		return symbol != "Rand"
+	case "unix": // only memory
+		return !slices.ContainsFunc([]string{"Mmap", "Munmap", "Madvise", "MAP_", "MADV_", "PROT_"},
+			func(prefix string) bool { return strings.HasPrefix(symbol, prefix) })
+	}
+	return slices.Contains(clocks, name)
+}
+
+func rulebookKnowsNoRules(files []file) (faults []string) {
+	for _, pkg := range reach(files, "cmd/rulebook") {
+		if within(pkg, "examples", "internal/drill") {
+			faults = append(faults, "cmd/rulebook depends on "+pkg)
+		}
+	}
+	return faults
+}
+
+// standsAlone allows a package only the standard library.
+func standsAlone(alone string) rule {
+	return func(files []file) (faults []string) {
+		for _, f := range files {
+			for _, pkg := range f.imports {
+				if f.pkg == alone && !standard(f, pkg) {
+					faults = append(faults, fmt.Sprintf("%s imports %s", f.path, pkg))
+				}
+			}
+		}
+		return faults
+	}
+}
+
+// rulesIgnoreModel keeps the model a second opinion.
+func rulesIgnoreModel(files []file) (faults []string) {
+	for _, f := range files {
+		if within(f.pkg, "examples") && slices.Contains(f.ours, "examples/lanterna/model") {
+			faults = append(faults, f.path+" imports the model")
+		}
+	}
+	return faults
+}
