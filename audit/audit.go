@@ -1,0 +1,159 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/rulebook/audit/history"
+	"example.com/rulebook/audit/rig"
+)
+
+// audit is one run. Only the main goroutine uses random and the replicas.
+type audit struct {
+	*rig.Rig
+	*callers
+	replicas [rig.Size]*rig.Replica
+	random   *rand.Rand
+	began    time.Time
+	template []byte
+	tokens   atomic.Uint64
+	highest  atomic.Uint64 // index answered
+	stopPoll func()
+	backup   backup
+
+	mu         sync.Mutex
+	history    history.History
+	modules    map[string]*module // by hash
+	violations []history.Violation
+	faults     map[string]int
+}
+
+func newAudit(binary string) *audit {
+	a := &audit{
+		Rig: must(rig.New(binary)), random: rand.New(rand.NewPCG(*seed, 0)), began: time.Now(),
+		template: must(os.ReadFile(filepath.Join(*dir, "rules.wasm"))),
+		modules:  map[string]*module{}, faults: map[string]int{},
+	}
+	a.replicas = must(a.Make(filepath.Join(*dir, "cluster"), "init", "--rules", a.module(1, "none").file()))
+	a.callers = connect(a.Rig, filepath.Join(*dir, "cluster"))
+	a.start(everyone...)
+	a.stopPoll = a.poll()
+	if !a.whole() {
+		log.Fatal("the cluster never served")
+	}
+	return a
+}
+
+func (a *audit) now() time.Duration { return time.Since(a.began) }
+
+func (a *audit) say(format string, args ...any) {
+	log.Printf("%6.1fs %s", a.now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+// did logs and counts a fault.
+func (a *audit) did(fault string, targets ...int) {
+	a.say("  %s %v", fault, names(targets))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.faults[fault] += max(len(targets), 1)
+}
+
+func (a *audit) fail(check, format string, args ...any) {
+	a.say("VIOLATION %s: %s", check, fmt.Sprintf(format, args...))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.violations = append(a.violations, history.Violation{Check: check, Detail: fmt.Sprintf(format, args...)})
+}
+
+// eventually reports whether the condition came true in time.
+func eventually(limit time.Duration, condition func() bool) bool {
+	for deadline := time.Now().Add(limit); !condition(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// finish reads everything back, and checks the record.
+func (a *audit) finish() {
+	keys := accountKeys()
+	for _, c := range a.history.Commands {
+		if c.Loose {
+			keys = append(keys, c.Args.Account)
+		}
+	}
+	a.say("resending old commands, and reading %d records", len(keys))
+	a.resendOld(a.history.Commands)
+	a.checkLayouts(a.readAll(keys))
+	a.stopPoll()
+	a.history.Versions = a.checkVersions()
+	a.save()
+	a.checkHistory("", &a.history)
+	old := a.replicas
+	if a.backup.File != "" {
+		a.restore()
+	}
+	a.kill(everyone...)
+	crash := regexp.MustCompile(`(?m)^(panic:|fatal error:|unexpected fault).*`)
+	for _, r := range old {
+		if line := crash.Find(must(os.ReadFile(r.Log()))); line != nil {
+			a.fail("crash", "%s: %s", r.Log(), line)
+		}
+	}
+}
+
+func (a *audit) checkHistory(prefix string, h *history.History) {
+	counts := map[string]int{}
+	for _, v := range history.Check(h) {
+		if counts[v.Check]++; counts[v.Check] <= 5 {
+			a.fail(prefix+v.Check, "%s", v.Detail)
+		}
+	}
+	a.say("%schecked %d commands and %d statuses; violations: %v", prefix, len(h.Commands), len(h.Statuses), counts)
+}
+
+// save writes the history, with one JSON value on each line.
+func (a *audit) save() {
+	file := must(os.Create(filepath.Join(*dir, "history.jsonl")))
+	out := bufio.NewWriter(file)
+	lines := json.NewEncoder(out)
+	check(lines.Encode(a.history.Versions))
+	check(lines.Encode(a.history.Cuts))
+	for _, c := range a.history.Commands {
+		check(lines.Encode(c))
+	}
+	for _, s := range a.history.Statuses {
+		check(lines.Encode(s))
+	}
+	check(out.Flush())
+	check(file.Close())
+}
+
+func (a *audit) report() (passed bool) {
+	results := map[string]int{}
+	for _, c := range a.history.Commands {
+		for _, attempt := range c.Attempts {
+			if attempt.Answer != nil {
+				results[attempt.Answer.Outcome]++
+			} else {
+				results[attempt.Code]++
+			}
+		}
+	}
+	fmt.Printf("seed %d: %d commands, %d versions\nattempts: %v\nfaults: %v\n",
+		*seed, len(a.history.Commands), len(a.history.Versions), results, a.faults)
+	for _, v := range a.violations {
+		fmt.Printf("VIOLATION %s: %s\n", v.Check, v.Detail)
+	}
+	return len(a.violations) == 0
+}

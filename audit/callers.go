@@ -1,0 +1,187 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/audit/history"
+	"example.com/rulebook/audit/rig"
+	"example.com/rulebook/client"
+)
+
+// callers are the three ways into one cluster.
+type callers struct {
+	rig       *rig.Rig
+	home      string
+	deadline  time.Time // of every id, so that any command can be resent at the end
+	web, peek *http.Client
+	stubs     [rig.Size]api.RulebookClient
+	clients   []*client.Client // one at each site
+	operator  *client.Client
+}
+
+// codeBroken stands for any request that got no reply from the server.
+const codeBroken = "no_reply"
+
+func connect(r *rig.Rig, home string) *callers {
+	config := tlsConfig(filepath.Join(home, "caller"), filepath.Join(home, "caller"))
+	c := &callers{rig: r, home: home, deadline: time.Now().Add(12 * time.Hour), web: webClient(config), peek: webClient(config)}
+	for i := range c.stubs {
+		c.stubs[i] = stub(r.Address(i), config)
+	}
+	for _, site := range []string{"A", "B", "C"} {
+		c.clients = append(c.clients, goClient(filepath.Join(home, "caller"), site))
+	}
+	c.operator = goClient(filepath.Join(home, "operator"), "A")
+	return c
+}
+
+// tlsConfig trusts the authority in one folder, and shows the certificate in another, if any.
+func tlsConfig(trust, show string) *tls.Config {
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	config.RootCAs.AppendCertsFromPEM(must(os.ReadFile(filepath.Join(trust, "ca.pem"))))
+	if show != "" {
+		pair := must(tls.LoadX509KeyPair(filepath.Join(show, "cert.pem"), filepath.Join(show, "key.pem")))
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
+	}
+	return config
+}
+
+func webClient(config *tls.Config) *http.Client {
+	return &http.Client{Timeout: 4 * time.Second, Transport: &http.Transport{
+		TLSClientConfig: config.Clone(), TLSHandshakeTimeout: 4 * time.Second, MaxConnsPerHost: 32, MaxIdleConnsPerHost: 32}}
+}
+
+func stub(address string, config *tls.Config) api.RulebookClient {
+	redial := grpc.ConnectParams{MinConnectTimeout: 4 * time.Second,
+		Backoff: backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second}}
+	return api.NewRulebookClient(must(grpc.NewClient(address,
+		grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithConnectParams(redial))))
+}
+
+func goClient(folder, site string) *client.Client {
+	config := must(client.Load(folder))
+	config.Site = site
+	return must(client.New(config))
+}
+
+func idOf(c *history.Command) (id client.ID) {
+	binary.BigEndian.PutUint64(id[8:], c.Args.Token) // not random, to be hard on any hashing of ids
+	return id
+}
+
+func keyed(c *history.Command) bool { return !c.Loose && !c.Reads() }
+
+func broken(err error) history.Attempt {
+	return history.Attempt{Code: codeBroken, Message: err.Error(), Unknown: true, Retryable: true}
+}
+
+func (k *callers) viaHTTP(web *http.Client, replica int, c *history.Command) history.Attempt {
+	url := "https://" + k.rig.Address(replica) + "/v1/call/" + c.Method
+	request := must(http.NewRequest("POST", url, bytes.NewReader(must(json.Marshal(c.Args)))))
+	request.GetBody = nil // or net/http would resend it unseen
+	if keyed(c) {
+		request.Header.Set("Idempotency-Key", fmt.Sprint("audit-", c.Args.Token))
+	}
+	response, err := web.Do(request)
+	if err != nil {
+		return broken(err)
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		return broken(err)
+	}
+	var body struct {
+		history.Answer
+		Time               time.Time
+		Code, Message      string
+		Retryable, Unknown bool
+	}
+	if json.Unmarshal(text, &body) != nil || body.Retryable != (response.StatusCode == 503) || response.StatusCode == 500 {
+		return history.Attempt{Code: "malformed", Message: response.Status + string(text), Unknown: true}
+	}
+	if response.StatusCode != 200 {
+		return history.Attempt{Code: body.Code, Message: body.Message, Unknown: body.Unknown, Retryable: body.Retryable}
+	}
+	body.Answer.Time = body.Time.UnixNano()
+	return history.Attempt{Answer: &body.Answer}
+}
+
+var outcomes = map[api.Outcome]string{api.Outcome_OUTCOME_OK: "ok", api.Outcome_OUTCOME_DECLINED: "declined", api.Outcome_OUTCOME_FAILED: "failed"}
+
+func (k *callers) viaGRPC(replica int, c *history.Command, deadline time.Time) history.Attempt {
+	command := &api.Command{Method: c.Method, Json: string(must(json.Marshal(c.Args)))}
+	if id := idOf(c); keyed(c) {
+		command.Id, command.Deadline = id[:], deadline.UnixNano()
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
+	defer cancel()
+	got, err := k.stubs[replica].Call(ctx, command)
+	if err != nil {
+		return refusal(err)
+	}
+	answer := &history.Answer{Index: got.Index, Version: got.Version, Time: got.Time, Outcome: outcomes[got.Outcome]}
+	if got.Json != "" && json.Unmarshal([]byte(got.Json), &answer.Reply) != nil {
+		return history.Attempt{Code: "malformed", Message: got.Json, Unknown: true}
+	}
+	return history.Attempt{Answer: answer}
+}
+
+func refusal(err error) history.Attempt {
+	for _, detail := range status.Convert(err).Details() {
+		if r, ok := detail.(*api.Refusal); ok {
+			return history.Attempt{Code: r.Code, Message: r.Message, Unknown: r.Unknown, Retryable: r.Retryable}
+		}
+	}
+	return broken(err)
+}
+
+// viaClient is one call of the Go client, which fails over and resends by itself.
+func (k *callers) viaClient(pick int, c *history.Command, deadline time.Time) history.Attempt {
+	command := client.Command{Method: c.Method, Args: c.Args}
+	if keyed(c) {
+		command.ID, command.Deadline = idOf(c), deadline
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	got, err := k.clients[pick%len(k.clients)].Do(ctx, command)
+	if e, refused := errors.AsType[*client.Error](err); refused {
+		return history.Attempt{Code: e.Code, Message: e.Message, Unknown: e.Unknown, Retryable: e.Retryable || e.Code == client.CodeCanceled}
+	}
+	answer := &history.Answer{Index: got.Index, Version: got.Version, Time: got.Time.UnixNano(), Outcome: string(got.Outcome)}
+	if err := errors.Join(err, got.Decode(&answer.Reply)); err != nil {
+		return history.Attempt{Code: "malformed", Message: err.Error(), Unknown: true}
+	}
+	return history.Attempt{Replica: got.Replica, Answer: answer}
+}
+
+// status returns a replica's account of itself, which is empty if it gives none.
+func (k *callers) status(replica int) (s history.Status) {
+	response, err := k.peek.Get("https://" + k.rig.Address(replica) + "/v1/status")
+	if err != nil {
+		return s
+	}
+	defer response.Body.Close()
+	if text, err := io.ReadAll(response.Body); err == nil && response.StatusCode == 200 {
+		check(json.Unmarshal(text, &s))
+	}
+	return s
+}

@@ -1,0 +1,174 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/rulebook/audit/history"
+	"example.com/rulebook/audit/rig"
+	"example.com/rulebook/client"
+)
+
+// strike does one random harm to replicas that were chosen beforehand, so that it lands at once.
+func (a *audit) strike(order []int) {
+	some := order[:1+a.random.IntN(3)]
+	switch a.random.IntN(4) {
+	case 0:
+		a.kill(everyone...)
+		a.start(everyone...)
+	case 1:
+		heal := a.isolate("both", some...)
+		a.linger(4 * time.Second)
+		heal()
+	case 2:
+		a.kill(some...)
+		a.forget(some...)
+		a.start(some...)
+	case 3:
+		wait := a.startSnapshots(everyone...)
+		a.linger(300 * time.Millisecond)
+		a.kill(everyone...)
+		a.wipe(some...)
+		a.start(everyone...)
+		wait()
+	}
+}
+
+func (a *audit) harmUpgrade() {
+	for _, phase := range []client.Phase{client.Staging, client.Compiling} {
+		order := a.lineup()
+		wait := a.submit(a.next(a.random.Int64N(2), "none"), client.UpgradeOptions{}, phase)
+		a.linger(map[client.Phase]time.Duration{client.Staging: 50 * time.Millisecond, client.Compiling: 2 * time.Second}[phase])
+		a.strike(order)
+		a.mustSucceed(wait)
+		a.mustRecover("a fault while " + string(phase))
+	}
+}
+
+func (a *audit) harmMigration() {
+	order := a.lineup()
+	wait := a.submit(a.next(1, "none"), client.UpgradeOptions{}, client.Active)
+	a.linger(300 * time.Millisecond)
+	a.strike(order)
+	a.mustSucceed(wait)
+}
+
+// stuck activates a conversion that traps on some records, crashes in that state, and repairs it.
+func (a *audit) stuck() {
+	m := a.next(1, "stuck")
+	err := a.submit(m, client.UpgradeOptions{}, client.Done)()
+	if e, _ := errors.AsType[*client.Error](err); e == nil || e.Code != client.CodeRecordsStuck || m.progress.Stuck == 0 {
+		a.fail("stuck", "the upgrade ended with %v", err)
+		return
+	}
+	waiting := a.command("transfer", history.Args{Account: "a1", To: m.progress.StuckKeys[0], Amount: 1})
+	a.attempt(waiting, 0, true)
+	if a.submit(a.next(1, "none"), client.UpgradeOptions{}, client.Done)() == nil {
+		a.fail("stuck", "a further layout was activated over stuck records")
+	}
+	a.strike(a.lineup())
+	a.mustRecover("a fault with stuck records")
+	a.mustSucceed(a.submit(a.next(0, "none"), client.UpgradeOptions{Repair: true}, client.Done))
+	if !a.insist(waiting, patience) {
+		a.fail("stuck", "a refused command does not succeed after the repair")
+	}
+}
+
+// race submits rivals for one place, and a successor that must wait for the winner's migration.
+func (a *audit) race() {
+	v := a.active()
+	submit := func(raise int64, replaces uint32) func() error {
+		return a.submit(a.module(int64(v.Layout)+raise, "none"), client.UpgradeOptions{Replaces: replaces}, client.Staging)
+	}
+	successor, first, second := submit(2, v.Number+1), submit(1, v.Number), submit(1, v.Number)
+	if one, other := first(), second(); (one == nil) == (other == nil) {
+		a.fail("upgrade", "exactly one rival should win: %v, %v", one, other)
+	}
+	a.mustSucceed(successor)
+}
+
+// behind has replicas replay three versions and two layouts, from their own disks and from nothing. Then the rest depend on them.
+func (a *audit) behind() {
+	order := a.lineup()
+	a.kill(order[4:]...)
+	for _, raise := range []int64{1, 0, 1} {
+		a.upgrade(raise)
+	}
+	a.wipe(order[6])
+	a.start(order[4:]...)
+	a.mustRecover("missing three upgrades")
+	a.kill(order[:3]...)
+	a.mustServe("three of the four replicas have just caught up")
+	a.start(order[:3]...)
+}
+
+func (a *audit) oldHost() {
+	old := a.minority()
+	a.kill(old...)
+	undo := a.flip("old_host", old...)
+	a.start(old...)
+	a.mustRecover("a restart as an old host")
+	a.upgrade(a.random.Int64N(2))
+	first, end := a.active().First, a.silent(old...)
+	a.mustServe("a minority cannot run the version")
+	for _, i := range old {
+		if !eventually(patience/3, func() bool { return a.status(i).State == "halted" }) {
+			a.fail("halt", "an old host has not halted: %+v", a.status(i))
+		}
+	}
+	a.kill(old[0]) // a restart must not get it past the activation either
+	a.start(old[0])
+	time.Sleep(3 * time.Second)
+	a.kill(old...)
+	end()
+	a.mu.Lock()
+	at := slices.IndexFunc(a.history.Statuses, func(s history.Status) bool { return s.Index >= first && slices.Contains(names(old), s.Name) })
+	seen := a.history.Statuses
+	a.mu.Unlock()
+	if at >= 0 {
+		a.fail("halt", "the version starts at %d, and an old host reports %+v", first, seen[at])
+	}
+	undo()
+	a.start(old...)
+}
+
+// hostile submits modules that must be refused, and change nothing.
+func (a *audit) hostile() {
+	const header, typed = "\x00asm\x01\x00\x00\x00", "\x01\x04\x01\x60\x00\x00"
+	before := a.active()
+	modules := map[string][]byte{
+		"garbage":          []byte("not a module"),
+		"empty":            []byte(header),
+		"truncated":        a.template[:len(a.template)/2],
+		"looping start":    []byte(header + typed + "\x03\x02\x01\x00\x05\x03\x01\x00\x01\x07\x1d\x02\x10rulebook_level_1\x00\x00\x06memory\x02\x00\x08\x01\x00\x0a\x09\x01\x07\x00\x03\x40\x0c\x00\x0b\x0b"),
+		"foreign import":   []byte(header + typed + "\x02\x0d\x01\x03env\x05clock\x00\x00"),
+		"4 GiB of memory":  []byte(header + "\x05\x05\x01\x00\x80\x80\x04"),
+		"4 billion locals": []byte(header + typed + "\x03\x02\x01\x00\x0a\x0a\x01\x08\x01\xff\xff\xff\xff\x0f\x7e\x0b"),
+		"4 billion types":  []byte(header + "\x01\x05\xff\xff\xff\xff\x0f"),
+		"4 billion slots":  []byte(header + "\x04\x08\x01\x70\x00\xff\xff\xff\xff\x0f"),
+		"skipped layout":   a.next(2, "none").code,
+		"lower layout":     a.next(-1, "none").code,
+		"no conversion":    a.next(1, "bare").code,
+	}
+	for _, flaw := range []string{"spin", "gorge", "renamed", "writer"} {
+		modules[flaw] = a.next(0, flaw).code
+	}
+	for name, code := range modules {
+		a.did("hostile module")
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		_, err := a.operator.Upgrade(ctx, code, client.UpgradeOptions{}, nil)
+		a.say("  %s: %v", name, err)
+		if err == nil || ctx.Err() != nil || a.active().Number != before.Number {
+			a.fail("hostile", "%s was not refused: %v", name, err)
+		}
+		cancel()
+	}
+	for i, r := range a.replicas {
+		if !r.Running() {
+			a.fail("hostile", "%s died", rig.Names[i])
+		}
+	}
+	a.upgrade(0)
+}

@@ -1,0 +1,247 @@
+package main
+
+import (
+	"context"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/rulebook/audit/rig"
+	"example.com/rulebook/client"
+)
+
+func (a *audit) copyDisks(replicas ...int) {
+	for _, i := range replicas {
+		check(a.replicas[i].CopyDisk(a.replicas[i].Dir + ".old"))
+	}
+}
+
+// forget gives each stopped replica an old disk or an empty one.
+func (a *audit) forget(replicas ...int) {
+	for _, i := range replicas {
+		if a.random.IntN(3) == 0 {
+			a.wipe(i)
+			continue
+		}
+		a.did("old disk", i)
+		check(a.replicas[i].ReplaceDisk(a.replicas[i].Dir + ".old"))
+	}
+}
+
+// amnesia leaves the latest writes with one replica only, and gives the other six every chance to go on without it.
+func (a *audit) amnesia() {
+	order := a.lineup()
+	a.random.Shuffle(4, func(i, j int) { order[i], order[j] = order[j], order[i] })
+	witness, forgetful, ignorant := order[0], order[1:4], order[4:]
+	a.copyDisks(forgetful...)
+	a.mustRecover("copying disks")
+	heal := a.isolate("both", ignorant...)
+	a.mustServe("three are isolated")
+	a.linger(2 * time.Second)
+	a.kill(forgetful...)
+	a.forget(forgetful...)
+	restarts := a.random.IntN(3) // nobody else, the witness, or everybody
+	a.kill([][]int{nil, {witness}, everyone}[restarts]...)
+	heal()
+	if restarts == 0 {
+		heal = a.isolate("both", witness)
+	} else {
+		heal = func() { a.start(witness) }
+	}
+	a.Net.Break()
+	end := a.silent(everyone...)
+	a.start(others([]int{witness})...)
+	time.Sleep(6 * time.Second)
+	end()
+	heal()
+}
+
+// rewind brings three back on old or empty disks, and then forces elections.
+func (a *audit) rewind() {
+	three := a.lineup()[a.random.IntN(2):][:3]
+	a.kill(three...)
+	a.forget(three...)
+	a.mustServe("three are dead")
+	a.start(three...)
+	for range 2 {
+		a.linger(time.Second)
+		heal := a.isolate("both", a.lineup()[0])
+		a.linger(2 * time.Second)
+		heal()
+	}
+}
+
+// damage spoils files. A replica may refuse such a disk, and is then given an empty one, as an operator would.
+func (a *audit) damage() {
+	three := a.lineup()[a.random.IntN(2):][:3]
+	a.kill(three...)
+	for _, i := range three {
+		a.did("damage", i)
+		a.say("  %s", must(a.replicas[i].Damage(a.random)))
+	}
+	a.start(three...)
+	a.mustServe("three disks are damaged")
+	for _, i := range three {
+		if eventually(patience, func() bool { return !a.replicas[i].Running() || a.answers(i) }) && !a.replicas[i].Running() {
+			a.did("refused its disk", i)
+			a.wipe(i)
+			a.start(i)
+		}
+	}
+}
+
+// sickDisk makes disks fail. A replica may exit, and is then restarted on the disk that it had.
+func (a *audit) sickDisk() {
+	for _, fault := range []string{"fail_sync", "full_disk"} {
+		sick := a.minority()
+		undo := a.flip(fault, sick...)
+		a.linger(2 * time.Second)
+		a.mustServe("a minority has " + fault)
+		undo()
+		for _, i := range sick {
+			eventually(patience, func() bool { a.restartIfDead(i); return a.answers(i) })
+		}
+		a.mustRecover(fault)
+	}
+	// With four disks that cannot sync, nothing can be saved.
+	four := a.lineup()[a.random.IntN(4):][:4]
+	undo := a.flip("fail_sync", four...)
+	time.Sleep(time.Second)
+	end := a.silent(everyone...)
+	time.Sleep(2 * time.Second)
+	end()
+	a.kill(everyone...)
+	undo()
+	a.start(everyone...)
+}
+
+func (a *audit) restartIfDead(replica int) {
+	if !a.replicas[replica].Running() {
+		a.start(replica)
+	}
+}
+
+// startSnapshots has the replicas each write a snapshot.
+func (a *audit) startSnapshots(replicas ...int) (wait func()) {
+	var running sync.WaitGroup
+	a.did("snapshot", replicas...)
+	for _, i := range replicas {
+		running.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
+			defer cancel()
+			_ = a.operator.Backup(ctx, rig.Names[i], io.Discard) // a fault may well interrupt it
+		})
+	}
+	return running.Wait
+}
+
+// snapshot kills replicas as they write snapshots, and then a copier and its likely sources.
+func (a *audit) snapshot() {
+	wait := a.startSnapshots(everyone...)
+	a.linger(150 * time.Millisecond)
+	a.kill(everyone...)
+	a.start(everyone...)
+	wait()
+	a.mustRecover("a crash during snapshots")
+
+	a.kill(0)
+	a.wipe(0)
+	a.start(0)
+	a.linger(time.Second)
+	victims := [][]int{{0}, {1, 2}, {0, 1, 2}}[a.random.IntN(3)]
+	a.kill(victims...)
+	a.linger(time.Second)
+	a.start(victims...)
+}
+
+func (a *audit) backupMigration() {
+	wait := a.submit(a.next(1, "none"), client.UpgradeOptions{}, client.Active)
+	a.takeBackup()
+	a.mustSucceed(wait)
+}
+
+// spoil has replicas miscompute or rot. It returns once they have, and alarmed says whether one has owned up since.
+func (a *audit) spoil(fault string, replicas ...int) (alarmed func(replica int) bool) {
+	from := a.now()
+	before := map[int]int{}
+	for _, i := range replicas {
+		before[i] = len(a.status(i).Alarms)
+	}
+	a.flip(fault, replicas...)
+	for _, i := range replicas {
+		eventually(patience, func() bool { _, err := os.Stat(a.replicas[i].Switch(fault)); return err != nil })
+	}
+	return func(i int) bool {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for _, s := range slices.Backward(a.history.Statuses) {
+			if s.At < from {
+				break
+			}
+			if s.Name == rig.Names[i] && (len(s.Alarms) > before[i] || len(s.Alarms) > 0 && s.State != "serving") {
+				return true
+			}
+		}
+		return false
+	}
+}
+
+// mustAlarm requires an alarm by the comparison after the next, to allow for polling.
+func (a *audit) mustAlarm(alarmed func(int) bool, replicas ...int) {
+	limit := a.highest.Load() + 20_000
+	for _, i := range replicas {
+		if eventually(patience, func() bool { return alarmed(i) || a.highest.Load() > limit }); !alarmed(i) {
+			a.fail("alarm", "none by index %d: %+v", a.highest.Load(), a.status(i))
+		}
+	}
+}
+
+// replaceHalted wipes those that have not repaired themselves.
+func (a *audit) replaceHalted(replicas ...int) {
+	for _, i := range replicas {
+		if !eventually(patience/3, func() bool { return a.answers(i) }) && a.status(i).State == "halted" {
+			a.did("stayed halted", i)
+			a.kill(i)
+			a.wipe(i)
+			a.start(i)
+		}
+	}
+}
+
+func (a *audit) diverge() {
+	wrong := a.minority()
+	alarmed := a.spoil("diverge", wrong...)
+	wait := a.startSnapshots(wrong...)
+	a.mustServe("a minority miscomputes")
+	a.mustAlarm(alarmed, wrong...)
+	wait()
+	a.replaceHalted(wrong...)
+}
+
+// bareQuorum has one of only four replicas miscompute, so that nobody can tell who is right until the others return.
+func (a *audit) bareQuorum() {
+	order := a.lineup()
+	heal := a.isolate("both", order[4:]...)
+	a.mustServe("three are isolated")
+	wrong := order[a.random.IntN(4)]
+	alarmed := a.spoil("diverge", wrong)
+	time.Sleep(3 * time.Second)
+	heal()
+	a.mustServe("six replicas agree")
+	a.mustAlarm(alarmed, wrong)
+	a.replaceHalted(wrong)
+}
+
+// rot damages a record in memory at a site, and lets an empty replica copy from there.
+func (a *audit) rot() {
+	alarmed := a.spoil("flip_bit", 1, 2)
+	wait := a.startSnapshots(1, 2)
+	a.mustAlarm(alarmed, 1, 2)
+	a.kill(0)
+	a.wipe(0)
+	a.start(0)
+	wait()
+	a.replaceHalted(1, 2)
+}

@@ -1,0 +1,158 @@
+package main
+
+import (
+	"log"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"example.com/rulebook/audit/rig"
+)
+
+// episodes each start from a whole cluster, do harm, and undo it.
+var episodes = map[string]func(*audit){
+	"crash": (*audit).crash, "blackout": (*audit).blackout, "pause": (*audit).pause, "partition": (*audit).partition,
+	"tangle": (*audit).tangle, "rolling": (*audit).rolling, "vouch": (*audit).vouch, "overload": (*audit).overload,
+	"amnesia": (*audit).amnesia, "rewind": (*audit).rewind, "damage": (*audit).damage, "sickdisk": (*audit).sickDisk,
+	"snapshot": (*audit).snapshot, "diverge": (*audit).diverge, "quorum": (*audit).bareQuorum, "rot": (*audit).rot,
+	"upgrade": (*audit).harmUpgrade, "migration": (*audit).harmMigration, "stuck": (*audit).stuck, "race": (*audit).race,
+	"behind": (*audit).behind, "oldhost": (*audit).oldHost, "hostile": (*audit).hostile, "backup": (*audit).backupMigration,
+	"strangers": (*audit).strangers, "misuse": (*audit).misuse,
+}
+
+// runEpisodes shuffles the episodes, and runs them once, or again and again for the length.
+func (a *audit) runEpisodes(list []string, length time.Duration) {
+	if len(list) == 0 {
+		list = slices.Sorted(maps.Keys(episodes))
+	}
+	a.copyDisks(everyone...)
+	for until := time.Now().Add(length); ; {
+		for _, i := range a.random.Perm(len(list)) {
+			if episodes[list[i]] == nil {
+				log.Fatalf("choose among the episodes %v", slices.Sorted(maps.Keys(episodes)))
+			}
+			a.say("episode %s", list[i])
+			episodes[list[i]](a)
+			a.mustRecover(list[i])
+			if length > 0 && time.Now().After(until) {
+				return
+			}
+		}
+		if length == 0 {
+			return
+		}
+	}
+}
+
+func (a *audit) crash() {
+	down := a.minority()
+	a.kill(down...)
+	a.mustServe("a minority is dead")
+	a.linger(2 * time.Second)
+	a.start(down...)
+	a.linger(2 * time.Second) // and again, while they recover
+	a.kill(down...)
+	a.start(down...)
+}
+
+// blackout kills all seven while their syncs are slow, and some again as they return.
+func (a *audit) blackout() {
+	undo := a.flip("slow_disk", a.lineup()[:a.random.IntN(rig.Size+1)]...)
+	a.linger(time.Second)
+	a.kill(everyone...)
+	undo()
+	a.start(everyone...)
+	a.linger(2 * time.Second)
+	again := a.random.Perm(rig.Size)[:1+a.random.IntN(rig.Size)]
+	a.kill(again...)
+	a.start(again...)
+}
+
+// pause lets a leader wake up deposed, and cut off so that it cannot learn it.
+func (a *audit) pause() {
+	paused := a.lineup()[:1+a.random.IntN(3)]
+	a.signal("pause", syscall.SIGSTOP, paused...)
+	a.mustServe("a minority is paused")
+	a.linger(3 * time.Second)
+	heal := a.isolate("both", paused...)
+	a.signal("resume", syscall.SIGCONT, paused...)
+	a.linger(2 * time.Second)
+	heal()
+}
+
+func (a *audit) partition() {
+	for _, how := range []string{"both", "deaf", "mute"} {
+		heal := a.isolate(how, a.minority()...)
+		a.mustServe("a minority is isolated, " + how)
+		a.linger(3 * time.Second)
+		heal()
+		a.mustRecover("a partition")
+	}
+}
+
+// tangle cuts and slows links at random, but keeps four replicas, without the leader, joined to one another.
+func (a *audit) tangle() {
+	for round := range 4 {
+		core := a.lineup()[3:]
+		for _, from := range everyone {
+			for _, to := range everyone {
+				a.Net.Mend(from, to)
+				a.Net.Lag(from, to, time.Duration(a.random.IntN(15))*time.Millisecond)
+				if a.random.IntN(2) == 0 && !(slices.Contains(core, from) && slices.Contains(core, to)) {
+					a.Net.Cut(from, to)
+				}
+			}
+		}
+		a.did("tangle", others(core)...)
+		if round == 2 {
+			a.Net.Break()
+		}
+		a.linger(2 * time.Second)
+		a.mustServe("four replicas are joined, and the other links are cut at random")
+	}
+	for link := range rig.Size * rig.Size {
+		a.Net.Mend(link/rig.Size, link%rig.Size)
+	}
+}
+
+// rolling stops replicas gracefully: three in turn, and then all at once.
+func (a *audit) rolling() {
+	order := a.lineup()
+	for _, group := range [][]int{order[:1], order[1:3], everyone} {
+		a.signal("stop", syscall.SIGTERM, group...)
+		for _, i := range group {
+			if !a.replicas[i].Gone(patience) {
+				a.fail("stop", "%s ignores SIGTERM", rig.Names[i])
+				a.kill(i)
+			}
+		}
+		a.start(group...)
+		a.mustRecover("a graceful stop")
+	}
+}
+
+// vouch restarts three, which no word can help, and then a fourth, which must wait for it.
+func (a *audit) vouch() {
+	order := a.random.Perm(rig.Size)
+	vouch := func() error {
+		_, err := a.Run("vouch", "--yes", "--timeout", "10s", "--credentials", a.home+"/operator")
+		return err
+	}
+	a.kill(everyone...)
+	end := a.silent(everyone...)
+	a.start(order[:3]...)
+	time.Sleep(2 * time.Second)
+	if vouch() == nil {
+		a.fail("vouch", "it succeeded with three replicas")
+	}
+	a.start(order[3])
+	time.Sleep(4 * time.Second)
+	end()
+	a.did("vouch", order[:4]...)
+	if !eventually(patience/2, func() bool { return vouch() == nil || a.answers(order[0]) }) {
+		a.fail("vouch", "%v", vouch())
+	}
+	a.mustServe("four replicas are vouched for")
+	a.start(order[4:]...)
+}

@@ -1,0 +1,67 @@
+package history
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// honest returns a correct history: a top-up, a charge, a rewriting upgrade, a charge and a read.
+func honest() *History {
+	h := &History{Versions: []Version{
+		{Settings: Settings{Fee: 1, Layout: 1}, Number: 1, First: 1},
+		{Settings: Settings{Fee: 2, Layout: 2}, Number: 2, First: 30, Activated: 29},
+	}}
+	m := newModel(h.Versions)
+	for i, method := range []string{"topup", "charge", "charge", "read"} {
+		at, v := 10*(i+1), h.Versions[i/2]
+		c := &Command{Method: method, Args: Args{Account: "a1", Amount: 100 >> (2 * i), Token: uint64(i + 1)}}
+		answer := &Answer{Index: uint64(at), Version: v.Number, Time: int64(at)}
+		answer.Outcome, answer.Reply = m.run(c, v, answer.Time)
+		c.Attempts = []Attempt{{Replica: "a1", Sent: time.Duration(at), Ended: time.Duration(at + 5), Answer: answer}}
+		h.Commands = append(h.Commands, c)
+	}
+	return h
+}
+
+func TestAnHonestHistoryPasses(t *testing.T) {
+	h := honest()
+	if found := Check(h); found != nil {
+		t.Fatal(found)
+	}
+	if got := h.Commands[3].Answer().Reply.Balance; got != 100-25-1-6-2 {
+		t.Fatalf("the balance is %d", got)
+	}
+}
+
+func TestPlantedViolationsAreFound(t *testing.T) {
+	status := func(digest string) (s Status) {
+		s.Version, s.Digest.Value = 1, digest
+		return s
+	}
+	for _, planted := range []struct {
+		name, check string
+		plant       func(h *History, charge, read *Answer)
+	}{
+		{"lost write", "replay", func(_ *History, _, read *Answer) { read.Reply.Balance, read.Reply.Spent = 74, 26 }},
+		{"double debit", "replay", func(_ *History, _, read *Answer) { read.Reply.Balance -= 8; read.Reply.Spent += 8 }},
+		{"stale read", "order", func(h *History, _, read *Answer) { *read = *h.Commands[1].Answer(); read.Index++ }},
+		{"wrong version", "version", func(_ *History, charge, _ *Answer) { charge.Version = 1 }},
+		{"old rules under a new number", "replay", func(_ *History, charge, _ *Answer) { charge.Reply.Fee = 1 }},
+		{"converted twice", "replay", func(_ *History, _, read *Answer) { read.Reply.Chain = link(read.Reply.Chain, 29) }},
+		{"a refused write ran", "replay", func(h *History, _, _ *Answer) { h.Commands[2].Attempts[0].Answer = nil }},
+		{"a resend ran again", "once", func(h *History, charge, _ *Answer) {
+			again := *charge
+			again.Index++
+			h.Commands[2].Attempts = append(h.Commands[2].Attempts, Attempt{Answer: &again})
+		}},
+		{"a minority answered", "minority", func(h *History, _, _ *Answer) { h.Cuts = []Cut{{"a1", 39, 50}} }},
+		{"a fork", "digest", func(h *History, _, _ *Answer) { h.Statuses = []Status{status("x"), status("y")} }},
+	} {
+		h := honest()
+		planted.plant(h, h.Commands[2].Answer(), h.Commands[3].Answer())
+		if found := Check(h); !slices.ContainsFunc(found, func(v Violation) bool { return v.Check == planted.check }) {
+			t.Errorf("%s: want a violation of %q, got %v", planted.name, planted.check, found)
+		}
+	}
+}

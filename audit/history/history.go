@@ -1,0 +1,121 @@
+// Package history holds what clients sent and got back, and checks it against the promises.
+// Its model shares no code with the rules or the system.
+package history
+
+import "time"
+
+// History is everything seen from outside in one run. Times count from its start.
+type History struct {
+	Commands []*Command
+	Versions []Version
+	Statuses []Status
+	Cuts     []Cut
+}
+
+// Args are those of every method.
+type Args struct {
+	Account string `json:"account"`
+	To      string `json:"to"`
+	Amount  int64  `json:"amount"`
+	Token   uint64 `json:"token"` // names the command
+}
+
+// Reply is that of every method.
+type Reply struct {
+	Found   bool   `json:"found"`
+	Balance int64  `json:"balance"`
+	Held    int64  `json:"held"`
+	Spent   int64  `json:"spent"`
+	Layout  int64  `json:"layout"`
+	Notes   int64  `json:"notes"`
+	Chain   uint64 `json:"chain"`
+	Fee     int64  `json:"fee"`
+	Now     int64  `json:"now"`
+	Calls   int64  `json:"calls"`
+	Noise   uint64 `json:"noise"`
+}
+
+// Answer is what a command that ran got back.
+type Answer struct {
+	Index   uint64
+	Version uint32
+	Time    int64
+	Outcome string
+	Reply   Reply
+}
+
+// Attempt is one request. Without an Answer, it was refused, or its fate is Unknown.
+type Attempt struct {
+	Via, Replica       string
+	Sent, Ended        time.Duration
+	Answer             *Answer `json:",omitempty"`
+	Code, Message      string  `json:",omitempty"`
+	Unknown, Retryable bool    `json:",omitempty"`
+}
+
+// Command is one command with all its attempts.
+type Command struct {
+	Method string
+	Args   Args
+	// Loose is set for a top-up that is never resent. It has an account of its own,
+	// so not knowing its fate leaves every other command checkable.
+	Loose    bool `json:",omitempty"`
+	Attempts []Attempt
+}
+
+// Answer returns the first answer, or nil.
+func (c *Command) Answer() *Answer {
+	for _, attempt := range c.Attempts {
+		if attempt.Answer != nil {
+			return attempt.Answer
+		}
+	}
+	return nil
+}
+
+// InDoubt reports whether the command may have run without our seeing an answer.
+func (c *Command) InDoubt() bool {
+	for _, attempt := range c.Attempts {
+		if attempt.Unknown {
+			return c.Answer() == nil
+		}
+	}
+	return false
+}
+
+// Reads reports whether the command changes nothing.
+func (c *Command) Reads() bool { return c.Method == "read" || c.Method == "pry" }
+
+// Settings are what the audit wrote into a module.
+type Settings struct {
+	Fee, Layout int64
+	Flaw        string
+}
+
+// Version is one entry of the cluster's list, with the settings of its module.
+type Version struct {
+	Settings
+	Number    uint32
+	First     uint64
+	Activated int64
+}
+
+// Status is a replica's account of itself.
+type Status struct {
+	At                time.Duration
+	Name, Role, State string
+	Index             uint64
+	Version           uint32
+	Digest            struct {
+		Index uint64
+		Value string
+	}
+	Layouts map[string]uint64
+	Alarms  []any
+}
+
+// Cut is a time in which a replica must not answer a new request.
+type Cut struct {
+	Replica  string
+	From, To time.Duration
+}

@@ -1,0 +1,82 @@
+package rig
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Network is a proxy for each ordered pair of replicas. Bytes that meet a cut wait,
+// as they would in TCP, so they arrive late when it heals.
+type Network struct {
+	links [Size][Size]struct {
+		cut atomic.Bool
+		lag atomic.Int64
+	}
+	open sync.Map // of net.Conn
+}
+
+// proxy returns the address at which from reaches to.
+func (n *Network) proxy(from, to int, target string) (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	go func() {
+		for {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go n.connect(near, from, to, target)
+		}
+	}()
+	return listener.Addr().String(), nil
+}
+
+func (n *Network) connect(near net.Conn, from, to int, target string) {
+	far, err := net.Dial("tcp", target)
+	if err != nil {
+		near.Close()
+		return
+	}
+	n.open.Store(near, nil)
+	defer n.open.Delete(near)
+	go n.carry(near, far, from, to)
+	n.carry(far, near, to, from)
+}
+
+func (n *Network) carry(source, sink net.Conn, from, to int) {
+	defer sink.Close()
+	link, buffer := &n.links[from][to], make([]byte, 64<<10)
+	for {
+		size, err := source.Read(buffer)
+		time.Sleep(time.Duration(link.lag.Load()))
+		for link.cut.Load() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if _, failed := sink.Write(buffer[:size]); err != nil || failed != nil {
+			return
+		}
+	}
+}
+
+// Cut stops what from sends to to.
+func (n *Network) Cut(from, to int) { n.links[from][to].cut.Store(true) }
+
+// Lag delays what from sends to to.
+func (n *Network) Lag(from, to int, by time.Duration) { n.links[from][to].lag.Store(int64(by)) }
+
+// Mend ends the cut and the lag of one link.
+func (n *Network) Mend(from, to int) {
+	n.links[from][to].cut.Store(false)
+	n.Lag(from, to, 0)
+}
+
+// Break closes every connection.
+func (n *Network) Break() {
+	for conn := range n.open.Range {
+		conn.(net.Conn).Close()
+	}
+}
