@@ -29,7 +29,7 @@ func (d *drill) measure(ctx context.Context) error {
 
 	whole := tally.Between(0, figures.Forever).All()
 	r.Commands, r.Unanswered, r.Refused = tally.Commands, tally.Unanswered, tally.Refused
-	r.Declined, r.Failed, r.Resent = tally.Declined, tally.Failed, tally.Resent
+	r.Declined, r.Failed, r.Resent, r.Refusals = tally.Declined, tally.Failed, tally.Resent, tally.Refusals
 	r.P50, r.P99, r.Max = report.Millis(whole.Percentile(50)), report.Millis(whole.Percentile(99)), report.Millis(whole.Max())
 	r.LagP99, r.LagMax = report.Millis(tally.Lag.Percentile(99)), report.Millis(tally.Lag.Max())
 	r.LongestGap = report.Millis(tally.LongestSilence())

@@ -37,11 +37,13 @@ func (d *drill) observe(ctx context.Context) {
 
 func (d *drill) showProgress(seconds int) {
 	progress, view := d.history.TakeProgress(), d.watch.View()
-	if progress.Answered == 0 {
-		d.eventf("no answers")
-		return
-	}
 	line := fmt.Sprintf("%s answers/s, longest wait %v", report.Count(progress.Answered/seconds), report.Millis(progress.Longest))
+	if progress.Answered == 0 {
+		line = "no answers"
+	}
+	if d.now() > d.result.Duration+report.Seconds(time.Second) {
+		line = "after the load: " + line
+	}
 	if _, share := math.Modf(view.Migrated()); share > 0 {
 		line += fmt.Sprintf(", %.0f%% rewritten", 100*share)
 	}

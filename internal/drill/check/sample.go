@@ -64,7 +64,7 @@ func (s *Sample) Add(r *history.Record) {
 	for account := range r.Op.Accounts {
 		if records, ok := s.histories[account]; ok {
 			kept := *r
-			kept.Index, kept.Again = 0, history.Receipt{}
+			kept.Index, kept.Refusal, kept.Again = 0, nil, history.Receipt{}
 			kept.Reason, kept.Reply = slices.Clone(r.Reason), slices.Clone(r.Reply)
 			s.histories[account] = append(records, kept)
 		}

@@ -42,6 +42,8 @@ type Span struct {
 // Tally gathers the figures of one load.
 type Tally struct {
 	Commands, Unanswered, Refused, Resent, Declined, Failed int
+	// Refusals counts the refused commands by the code of their last refusal.
+	Refusals map[string]int
 	// Lag is how long after they were due commands were sent: the generator's own part of the wait.
 	Lag Histogram
 
@@ -53,7 +55,7 @@ type Tally struct {
 
 // NewTally returns a Tally for a load of the given length.
 func NewTally(length time.Duration) *Tally {
-	return &Tally{seconds: make([]Waits, (length+time.Second-1)/time.Second)}
+	return &Tally{Refusals: map[string]int{}, seconds: make([]Waits, (length+time.Second-1)/time.Second)}
 }
 
 // Follow returns a Span that later calls of Add fill.
@@ -72,7 +74,10 @@ func (t *Tally) Add(r *history.Record) {
 		t.noteAnswer(r)
 	}
 	countIf(&t.Unanswered, wait == Forever)
-	countIf(&t.Refused, r.Refused)
+	if len(r.Refusal) > 0 {
+		t.Refused++
+		t.Refusals[string(r.Refusal)]++
+	}
 	countIf(&t.Resent, r.Resent)
 	countIf(&t.Declined, r.Fate == history.Declined)
 	countIf(&t.Failed, r.Fate == history.Failed)

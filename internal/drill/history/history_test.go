@@ -12,7 +12,7 @@ import (
 
 var full = Record{
 	Op:    workload.Op{Kind: workload.Transfer, Service: 1, Zone: 2, Offer: 3, Session: 4, Account: 5, To: 6, Amount: 7, Want: 8},
-	Clock: 9, Due: -10, Sent: 11, Done: time.Hour, Refused: true, Resent: true,
+	Clock: 9, Due: -10, Sent: 11, Done: time.Hour, Refusal: []byte("joining"), Resent: true,
 	Receipt: Receipt{Declined, 1 << 40, 2, 1.8e18, []byte("no"), []byte{1, 2}},
 	Again:   Receipt{Failed, 3, 4, -5, []byte("trap"), []byte{3}},
 }

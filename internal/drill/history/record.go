@@ -62,29 +62,21 @@ type Record struct {
 	// start of the load. Sent is the first attempt, and Done the answer or giving up.
 	Clock           uint32
 	Due, Sent, Done time.Duration
-	Refused         bool // some attempt met a refusal
+	Refusal         []byte // the code of the last that any attempt met
 	Receipt
 	// Resent is set if the command was sent again under its id, and Again came back.
 	Resent bool
 	Again  Receipt
 }
 
-const (
-	refusedFlag = 1 << iota
-	resentFlag
-)
-
 func (r *Record) append(b []byte) []byte {
-	var flags byte
-	if r.Refused {
-		flags |= refusedFlag
-	}
+	var resent byte
 	if r.Resent {
-		flags |= resentFlag
+		resent = 1
 	}
 	op := &r.Op
-	b = r.Receipt.append(b)
-	b = append(b, flags, byte(op.Kind), op.Service, op.Zone, op.Offer, op.Session)
+	b = appendBytes(r.Receipt.append(b), r.Refusal)
+	b = append(b, resent, byte(op.Kind), op.Service, op.Zone, op.Offer, op.Session)
 	for _, n := range [...]uint32{op.Account, op.To, op.Amount, op.Want, r.Clock} {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
@@ -102,8 +94,11 @@ func (r *Receipt) append(b []byte) []byte {
 	b = binary.AppendUvarint(b, r.Index)
 	b = binary.AppendUvarint(b, uint64(r.Version))
 	b = binary.AppendVarint(b, r.Time)
-	b = append(binary.AppendUvarint(b, uint64(len(r.Reason))), r.Reason...)
-	return append(binary.AppendUvarint(b, uint64(len(r.Reply))), r.Reply...)
+	return appendBytes(appendBytes(b, r.Reason), r.Reply)
+}
+
+func appendBytes(b, more []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(more))), more...)
 }
 
 var errDamaged = errors.New("a block of the history is damaged")
@@ -116,8 +111,7 @@ type decoder struct {
 
 func (d *decoder) record(r *Record) {
 	d.receipt(&r.Receipt)
-	flags := d.byte()
-	r.Refused, r.Resent = flags&refusedFlag != 0, flags&resentFlag != 0
+	r.Refusal, r.Resent = d.bytes(), d.byte() != 0
 	r.Op = workload.Op{
 		Kind: workload.Kind(d.byte()), Service: d.byte(), Zone: d.byte(), Offer: d.byte(), Session: d.byte(),
 		Account: d.uint32(), To: d.uint32(), Amount: d.uint32(), Want: d.uint32(),

@@ -73,6 +73,7 @@ type instant struct {
 func (b *instant) Submit(_ []byte, done func(machine.Receipt, error)) {
 	done(machine.Receipt{Index: b.index.Add(1), Version: 1, Time: time.Now().UnixNano(), Reply: make([]byte, 12)}, nil)
 }
+func (b *instant) Index() uint64             { return b.index.Load() }
 func (b *instant) Now() time.Time            { return time.Now() }
 func (b *instant) Catalog() *machine.Catalog { return b.catalog }
 func (b *instant) Status() replica.Status    { return replica.Status{State: replica.Serving} }
@@ -91,7 +92,10 @@ func serveInstantly(b *testing.B) client.Config {
 	must(b, cluster.Init(dir, file))
 	credentials, err := cluster.LoadCredentials(filepath.Join(dir, "a1"))
 	must(b, err)
-	catalog := &machine.Catalog{Versions: []machine.Version{{Number: 1, First: 1, Description: program.Description()}}}
+	catalog := &machine.Catalog{
+		Versions: []machine.Version{{Number: 1, First: 1, Description: program.Description()}},
+		Limits:   machine.Limits{ArgsBytes: 1 << 10, LongLife: int64(time.Hour)},
+	}
 	s := server.New(server.Config{Backend: &instant{catalog: catalog}, Credentials: credentials, Log: slog.New(slog.DiscardHandler)})
 	go s.Serve(listener)
 	b.Cleanup(s.Stop)
@@ -125,7 +129,10 @@ func BenchmarkOffer(b *testing.B) {
 		tally := figures.NewTally(file.Duration.Duration())
 		must(b, log.Scan(b.Context(), tally.Add))
 		must(b, log.Close())
-		b.ReportMetric(float64(tally.Commands-tally.Unanswered)/float64(file.Duration), "answers/s")
+		if tally.Unanswered > 0 {
+			b.Fatalf("%d commands were not answered: %v", tally.Unanswered, tally.Refusals)
+		}
+		b.ReportMetric(float64(tally.Commands)/float64(file.Duration), "answers/s")
 		b.ReportMetric(float64(bytes.Load())/float64(tally.Commands), "B/record")
 		b.ReportMetric(tally.Lag.Percentile(99).Seconds()*1000, "p99-lag-ms")
 		b.ReportMetric(tally.Between(0, figures.Forever).All().Percentile(99).Seconds()*1000, "p99-wait-ms")

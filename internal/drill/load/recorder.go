@@ -39,7 +39,7 @@ type call struct {
 	op        workload.Op
 	command   client.Command
 	due, sent time.Duration
-	refused   atomic.Bool
+	refusal   atomic.Pointer[client.Error]
 }
 
 func (r *recorder) begin(op workload.Op, due time.Duration) *call {
@@ -54,7 +54,7 @@ func (r *recorder) begin(op workload.Op, due time.Duration) *call {
 // noteRefusal hears of every attempt at every call.
 func noteRefusal(a client.Attempt) {
 	if a.Err != nil && isRefusal(a.Err) {
-		a.Tag.(*call).refused.Store(true)
+		a.Tag.(*call).refusal.Store(a.Err)
 	}
 }
 
@@ -116,8 +116,13 @@ func (k *call) endPair(first, second result) {
 func (k *call) record(r, again *result) {
 	record := history.Record{
 		Op: k.op, Clock: k.recorder.clock, Due: k.due, Sent: k.sent, Done: r.at,
-		Refused: k.refused.Load() || r.err != nil && isRefusal(r.failure()),
 		Receipt: r.receipt(),
+	}
+	if r.err != nil && isRefusal(r.failure()) {
+		k.refusal.Store(r.failure()) // the client's own refusals are not attempts
+	}
+	if refusal := k.refusal.Load(); refusal != nil {
+		record.Refusal = []byte(refusal.Code)
 	}
 	if again != nil {
 		record.Resent, record.Again = true, again.receipt()

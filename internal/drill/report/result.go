@@ -30,25 +30,26 @@ type Result struct {
 	ReplicaPeakRSS int64     `json:"replica_peak_rss_bytes"`
 	ReplicaCores   float64   `json:"replica_cores"`
 
-	Name                  string    `json:"name"`
-	Accounts              int       `json:"accounts"`
-	Duration              Seconds   `json:"duration_s"`
-	WorstSlidingWindowP99 Millis    `json:"worst_sliding_window_p99_ms"`
-	LagP99                Millis    `json:"generator_lag_p99_ms"`
-	LagMax                Millis    `json:"generator_lag_max_ms"`
-	Declined              int       `json:"declined"`
-	Failed                int       `json:"failed"`
-	Resent                int       `json:"resent"`
-	AccountsChecked       int       `json:"accounts_checked"`
-	DigestsCompared       int       `json:"digests_compared"`
-	Linearizable          int       `json:"porcupine_linearizable"`
-	Undecided             int       `json:"porcupine_undecided"`
-	SnapshotsAt           []Seconds `json:"snapshots_s"`
-	ReplicaPeakDisk       int64     `json:"replica_peak_disk_bytes"`
-	AllReplicaCores       float64   `json:"all_replica_cores"`
-	DrillCores            float64   `json:"drill_cores"`
-	Notes                 []string  `json:"notes,omitempty"`
-	Logs                  string    `json:"logs,omitempty"`
+	Name                  string         `json:"name"`
+	Accounts              int            `json:"accounts"`
+	Duration              Seconds        `json:"duration_s"`
+	WorstSlidingWindowP99 Millis         `json:"worst_sliding_window_p99_ms"`
+	LagP99                Millis         `json:"generator_lag_p99_ms"`
+	LagMax                Millis         `json:"generator_lag_max_ms"`
+	Declined              int            `json:"declined"`
+	Failed                int            `json:"failed"`
+	Resent                int            `json:"resent"`
+	Refusals              map[string]int `json:"refusals"`
+	AccountsChecked       int            `json:"accounts_checked"`
+	DigestsCompared       int            `json:"digests_compared"`
+	Linearizable          int            `json:"porcupine_linearizable"`
+	Undecided             int            `json:"porcupine_undecided"`
+	SnapshotsAt           []Seconds      `json:"snapshots_s"`
+	ReplicaPeakDisk       int64          `json:"replica_peak_disk_bytes"`
+	AllReplicaCores       float64        `json:"all_replica_cores"`
+	DrillCores            float64        `json:"drill_cores"`
+	Notes                 []string       `json:"notes,omitempty"`
+	Logs                  string         `json:"logs,omitempty"`
 
 	// EachSecond is like Windows, and is what the page draws.
 	EachSecond []Window `json:"-"`

@@ -3,6 +3,8 @@ package report
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 )
@@ -17,6 +19,9 @@ func (r *Result) lines() []line {
 	}
 	add("commands", "%s on %s accounts: %s unanswered, %s met a refusal, %s resent",
 		Count(r.Commands), Count(r.Accounts), Count(r.Unanswered), Count(r.Refused), Count(r.Resent))
+	for _, code := range slices.Sorted(maps.Keys(r.Refusals)) {
+		add("refused", "%s as %s", Count(r.Refusals[code]), code)
+	}
 	add("wait", "p50 %v, p99 %v, longest %v", r.P50, r.P99, r.Max)
 	add("worst 5 s", "write p99 %v", r.WorstWindowP99)
 	for _, u := range r.Upgrades {
