@@ -35,11 +35,23 @@ func must[T any](value T, err error) func(testing.TB) T {
 	}
 }
 
+// loaded keeps programs from one test to the next, since each takes a second to load.
+var loaded = map[loadedKey]*Program{}
+
+type loadedKey struct {
+	wasm *byte
+	Options
+}
+
 func startInstance(t testing.TB, wasm []byte, o Options) *Instance {
 	t.Helper()
-	p := must(Load(wasm, o))(t)
-	t.Cleanup(p.Close)
-	return must(p.NewInstance())(t)
+	key := loadedKey{&wasm[0], o}
+	if loaded[key] == nil {
+		loaded[key] = must(Load(wasm, o))(t)
+	}
+	in := must(loaded[key].NewInstance())(t)
+	t.Cleanup(in.Close)
+	return in
 }
 
 // A shelf holds records. While it is frozen it drops writes.
