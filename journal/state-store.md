@@ -72,3 +72,7 @@ We have not found what the few long ones are. Writing the view took 4.1 s, and w
 
 With Lanterna's 5 million accounts (`BenchmarkRewrite5m`), the whole process took 1.24 times the records' bytes when
 provisioned, 1.50 with a minute of receipts, and 1.45 after two migrations.
+
+We wanted everything outside the sandbox to cost well under 1 µs a command, and it does not. In a profile of that
+benchmark, on an overloaded machine, it took about 2.1 µs of 4.3: storing the record 0.6, reading ahead 0.4, finding
+the record 0.25 and keeping the receipt 0.2.
