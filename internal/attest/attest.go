@@ -103,10 +103,11 @@ func (t *Tally) Confirm(index uint64, hash Hash, decided uint64) bool {
 // Disputes reports whether a voter's latest word contradicts our results.
 func (t *Tally) Disputes(voter int) bool { return t.voters[voter-1].disputed != 0 }
 
-// Dispute returns how many voters contradict us, and an index by which they all do.
+// Dispute returns how many voters contradict a result that is not yet released,
+// and an index by which they all do.
 func (t *Tally) Dispute() (voters int, index uint64) {
 	for _, v := range t.voters {
-		if v.disputed != 0 {
+		if v.disputed > t.own[0].Index {
 			voters, index = voters+1, max(index, v.disputed)
 		}
 	}
@@ -124,7 +125,7 @@ func (t *Tally) compare(v *voter) {
 		case !ok || own.Term != a.Term:
 			return a.Index < t.own[0].Index
 		case own.Hash != a.Hash:
-			if v.disputed == 0 {
+			if v.disputed <= t.own[0].Index {
 				v.disputed = a.Index
 			}
 		case a.Index >= v.agreed.Index:

@@ -27,12 +27,16 @@ type timer struct {
 	ticks    int
 	quiet    int // ticks since a leader was heard
 	rank     int
+	slack    int // ticks
 	attempts int // campaigns since then
 	retryAt  int // the value of quiet for the next one
 }
 
 // SetRank says how many voters should get their turn to campaign before this one.
 func (n *Node) SetRank(rank int) { n.rank = rank }
+
+// SetSlack lengthens the wait for other voters by some ticks.
+func (n *Node) SetSlack(ticks int) { n.slack = ticks }
 
 // Tick moves time on by one TickInterval.
 func (n *Node) Tick() {
@@ -48,7 +52,7 @@ func (n *Node) Tick() {
 // need to sit out its lease.
 func (n *Node) Lost(voter int) {
 	if voter == n.leader {
-		n.quiet = max(n.quiet, leaseTicks)
+		n.quiet = max(n.quiet, leaseTicks+n.slack)
 	}
 }
 
@@ -62,7 +66,10 @@ func (n *Node) HandOver(to int) {
 }
 
 func (n *Node) tickLeader() {
-	n.raft.Tick()
+	// The library's wait for a majority is fixed, so only its clock can be slowed.
+	if n.ticks%min(1+n.slack/leaseTicks, 3) == 0 {
+		n.raft.Tick()
+	}
 	if n.drain(); !n.Leads() {
 		n.cfg.Log.Warn("no longer leading: a majority has gone quiet", "term", n.hard.Term)
 		return
@@ -92,12 +99,12 @@ func (n *Node) remindOfSnapshots() {
 }
 
 func (n *Node) tickFollower() {
-	if n.quiet++; n.quiet >= leaseTicks && n.leader != 0 {
+	if n.quiet++; n.quiet >= leaseTicks+n.slack && n.leader != 0 {
 		n.cfg.Log.Warn("the leader has gone quiet", "leader", n.leader, "term", n.hard.Term)
 		_ = n.raft.ForgetLeader() // cannot fail
 		n.drain()
 	}
-	if n.quiet < max(n.retryAt, leaseTicks+marginTicks+n.rank*turnTicks) {
+	if n.quiet < max(n.retryAt, leaseTicks+n.slack+marginTicks+n.rank*turnTicks) {
 		return
 	}
 	// Later attempts wait longer, in case votes take long to save, and at

@@ -108,8 +108,7 @@ func (r *Replica) onExecuted(y yield) {
 		}
 		r.stops = append(r.stops, s)
 		r.tally.Executed(s.Attestation)
-		if !r.tally.Confirm(s.seal.index, s.seal.hash, s.Term) {
-			r.contradicted(s.seal.index)
+		if !r.confirm(&s) {
 			return
 		}
 	}
@@ -171,6 +170,7 @@ func (r *Replica) publish(s *stop) {
 		return // it is rebuilding what it had shown before
 	}
 	r.shown = *s
+	_, r.shownBy = r.tally.Released()
 	r.catalog.Store(s.catalog)
 	r.index.Store(s.command)
 	r.clock.floor.Store(s.time)

@@ -17,6 +17,13 @@ const (
 	// leaderlessTicks is how long commands wait for an election.
 	leaderlessTicks = 100
 
+	// farBehind is in batches, of which there is at most one a millisecond.
+	farBehind = 1000
+
+	// A tick that comes later than lateTick is made up for with slack.
+	lateTick  = 4 * consensus.TickInterval
+	mostSlack = 100 // ticks
+
 	slowSync       = 60 * time.Millisecond
 	slowDiskFor    = 400 * time.Millisecond // of slow syncs in a row
 	slowDiskMemory = 3 * time.Second
@@ -34,12 +41,30 @@ type health struct {
 	goalTicks  int
 	leaderless int // ticks
 
+	tickedAt time.Duration
+	slack    int // ticks
+
 	savingSince time.Duration // 0 while the log lane is idle
 	slowFor     time.Duration
 	slowUntil   time.Duration
 
-	shown       stop // the furthest state released in this boot
+	shown       stop   // the furthest state released in this boot
+	shownBy     uint64 // a term by which that was final
 	checkpoints []machine.Checkpoint
+}
+
+// checkStarved makes a replica that is short of processor time slower to blame
+// the others for their silence, since they may share its machine or its fate.
+// The slack wears off by a tick in ten.
+func (r *Replica) checkStarved() {
+	now := r.World.Elapsed()
+	if late := now - r.tickedAt - lateTick; late > 0 && r.ticks > 1 {
+		r.slack = min(r.slack+int(2*late/consensus.TickInterval), mostSlack)
+	} else if r.ticks%10 == 0 {
+		r.slack = max(r.slack-1, 0)
+	}
+	r.tickedAt = now
+	r.raft.SetSlack(r.slack)
 }
 
 // checkHealth runs at every tick, and when the state is abandoned.
@@ -71,21 +96,26 @@ func (r *Replica) checkCurrent() {
 	if r.goal == 0 {
 		r.goal, r.goalTicks = r.raft.Commit(), 0
 	}
-	if r.goalTicks++; r.released().Index < r.goal {
-		r.current = r.current && r.goalTicks < behindTicks
-		return
-	}
-	r.current, r.goalTicks = r.current || r.goalTicks <= currentTicks, 0
+	var furthest uint64
 	for voter, p := range r.peers {
 		if r.reachable(voter) {
-			r.goal = max(r.goal, p.report.Released)
+			furthest = max(furthest, p.report.Released)
 		}
+	}
+	released := r.released().Index
+	if r.goalTicks++; released >= r.goal {
+		r.current = r.current || r.goalTicks <= currentTicks+r.slack
+		r.goal, r.goalTicks = max(r.goal, furthest), 0
+	}
+	if r.goalTicks > behindTicks+2*r.slack || furthest > released+farBehind {
+		r.current = false
 	}
 }
 
 // diagnose says why the replica cannot answer, or returns nil.
 func (r *Replica) diagnose() *Unserved {
 	standings, silent := r.roster()
+	stopped, split := r.outOfAction()
 	switch heard := r.voters() - len(silent); {
 	case r.halt != "":
 		return r.unserved("halted", "has halted, because "+r.halt)
@@ -95,16 +125,19 @@ func (r *Replica) diagnose() *Unserved {
 	case !consensus.IsQuorum(standings) && len(silent) > 0 && (r.leaderless > 0 || !r.current):
 		return r.unserved("no_majority", fmt.Sprintf("waits for %s: too many voters have restarted to rule out old disks. "+
 			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", ")))
-	case r.stalled > stalledTicks || r.pastFork != 0 && !r.anyServing():
+	case r.stalled > stalledTicks || r.pastFork != 0 && !r.anyServing() || split && heard-len(stopped) < r.majority():
 		return r.unserved("no_majority", "has stopped, because no majority gets the same results. "+
 			"No client saw a disputed one. See `rulebook resolve --help`")
+	case heard-len(stopped) < r.majority():
+		return r.unserved("no_majority", fmt.Sprintf("waits for %s: too many voters have halted. Their status says why",
+			strings.Join(append(stopped, silent...), ", ")))
 	case r.tally == nil && r.copying:
 		return r.unserved("joining", "is fetching a snapshot; try another replica")
 	case r.tally == nil:
 		return r.unserved("joining", "is loading its state; try another replica")
 	case !r.current:
 		return r.unserved("joining", "is catching up; try another replica")
-	case r.leaderless > leaderlessTicks:
+	case r.leaderless > leaderlessTicks+r.slack:
 		return r.unserved("no_majority", "reaches no leader; try another replica")
 	case r.clock.agreed.Load() == 0:
 		return r.unserved("no_majority", "finds no majority of clocks that agree; set them right")
@@ -128,6 +161,17 @@ func (r *Replica) roster() (standings []consensus.Standing, silent []string) {
 		}
 	}
 	return standings, silent
+}
+
+// outOfAction names the voters within reach that cannot attest, and reports
+// whether a fork is the reason for any.
+func (r *Replica) outOfAction() (names []string, split bool) {
+	for voter, p := range r.peers {
+		if r.reachable(voter) && (p.report.Split || p.report.State == Halted) {
+			names, split = append(names, r.name(voter)), split || p.report.Split
+		}
+	}
+	return names, split
 }
 
 func (r *Replica) anyServing() bool {

@@ -57,7 +57,7 @@ func (r *Replica) order(now time.Duration) (wait time.Duration) {
 	}
 	if len(r.queue) == 0 {
 		// The last answers before a lull get their seal in a batch of its own.
-		if r.tally != nil && r.released().command > r.sealed && now > r.nextBatch+20*batchGap {
+		if r.sealable() && r.shown.command > r.sealed && now > r.nextBatch+20*batchGap {
 			r.propose(now)
 		}
 		return 0
@@ -70,13 +70,16 @@ func (r *Replica) order(now time.Duration) (wait time.Duration) {
 	return 0
 }
 
+// sealable reports whether this leader's log holds what it has released. A
+// deposed one may have copied a later term's snapshot.
+func (r *Replica) sealable() bool { return r.shownBy <= r.term }
+
 // propose makes one batch from the front of the queue.
 func (r *Replica) propose(now time.Duration) bool {
 	var s seal
 	sealed := r.sealed
-	if r.tally != nil {
-		last := r.released()
-		s, sealed = seal{last.Index, last.Hash}, last.command
+	if r.sealable() {
+		s, sealed = seal{r.shown.Index, r.shown.Hash}, r.shown.command
 	}
 	b := appendBatchHeader(r.buffer[:0], r.clock.agreedAt(now), s)
 	header, n := len(b), 0

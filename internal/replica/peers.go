@@ -22,12 +22,13 @@ const (
 // Report is what each replica keeps telling the others about itself. Reports
 // steer and inform. No promise rests on one.
 type Report struct {
-	State      State
-	Fit        bool    // to lead
-	Busy       float64 // the share of its time spent executing
-	Wall       int64
-	Index      uint64 // the last command released
-	Checkpoint machine.Checkpoint
+	State         State
+	Fit           bool    // to lead
+	Split, Chosen bool    // a fork holds it up; an operator chose its results
+	Busy          float64 // the share of its time spent executing
+	Wall          int64
+	Index         uint64 // the last command released
+	Checkpoint    machine.Checkpoint
 
 	Released, Last, Snapshot uint64 // batches
 
@@ -64,7 +65,7 @@ func (r *Replica) heardWithin(voter, ticks int) bool {
 
 // reachable reports whether packets pass both ways between us and another voter.
 func (r *Replica) reachable(voter int) bool {
-	return r.heardWithin(voter, silenceTicks) && r.peers[voter].report.RoundTrips[r.Self] != 0
+	return r.heardWithin(voter, silenceTicks+r.slack) && r.peers[voter].report.RoundTrips[r.Self] != 0
 }
 
 func (p *neighbour) roundTrip() time.Duration {
@@ -77,7 +78,7 @@ func (r *Replica) sendReports() {
 	r.busyBefore = r.busy
 	r.own = Report{
 		State: r.state(), Fit: r.fit(), Busy: (r.own.Busy + min(busy, 1.5)) / 2, Wall: r.World.Wall().UnixNano(),
-		Index: r.shown.command, Checkpoint: r.shown.checkpoint,
+		Index: r.shown.command, Checkpoint: r.shown.checkpoint, Split: r.split(), Chosen: r.chosen,
 		Released: r.shown.Index, Last: r.raft.Last(), Snapshot: r.snapshot.Index,
 		RoundTrips: make([]time.Duration, len(r.peers)), Sent: now,
 	}
@@ -86,7 +87,7 @@ func (r *Replica) sendReports() {
 		if r.ticks%roundTripTicks == 1 && p.roundTrips[0] != 0 {
 			p.roundTrips = [2]time.Duration{0, p.roundTrips[0]}
 		}
-		if r.heardWithin(voter, silenceTicks) {
+		if r.heardWithin(voter, silenceTicks+r.slack) {
 			r.own.RoundTrips[voter] = p.roundTrip()
 		}
 	}

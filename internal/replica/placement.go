@@ -55,7 +55,7 @@ func (r *Replica) placeLeader() {
 // successor returns the best placed other voter that is fit to lead, or 0.
 func (r *Replica) successor() (best int) {
 	for voter, p := range r.peers {
-		if r.present(voter) && p.report.Fit && (best == 0 || r.longestWait(voter) < r.longestWait(best)) {
+		if r.present(voter) && p.report.Fit && p.report.Released+farBehind/4 >= r.shown.Index && (best == 0 || r.longestWait(voter) < r.longestWait(best)) {
 			best = voter
 		}
 	}

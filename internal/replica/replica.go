@@ -190,6 +190,7 @@ func (r *Replica) Tick() {
 		r.sendReports()
 		r.paceSweep()
 	}
+	r.checkStarved()
 	r.setClock()
 	r.checkHealth()
 	r.placeLeader()

@@ -148,7 +148,7 @@ func (r *Replica) writeSnapshot() {
 	switch {
 	case v.Index <= released.Index:
 		v.Decided = decided
-	case r.chosen && v.Index <= r.raft.Commit() && r.raft.Holds(v.Position):
+	case r.owesSnapshot(v.Index) && v.Index <= r.raft.Commit() && r.raft.Holds(v.Position):
 		v.Decided = r.raft.Term()
 	default:
 		return
