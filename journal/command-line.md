@@ -9,6 +9,10 @@ so a `dev` started right after a killed one waits until the last of them has let
 **Should `dev` hand its children their sockets?** It would close the gap between checking a port and using it. But a killed replica's port
 would then still accept connections, and a client would see silence where a real crash gives a refusal. Each child listens for itself.
 
+**When is `dev` ready?** At first it waited 10 s for every replica, and then settled for any. The README's test failed once on two busy cores.
+With 24 spinning processes beside it we saw "ready: 1 of 3", and a 503 from a replica that was still loading. Now it waits for every
+replica that has not halted, however long that takes, and says what it is waiting for.
+
 **Why is there no `serve --insecure`?** A flag that exists gets used in production. `dev` runs a hidden command, which refuses any cluster
 that has credentials or an address off loopback.
 

@@ -20,9 +20,9 @@ import (
 
 const (
 	stopWithin = 5 * time.Second
-	// stragglersWithin is how long dev waits for the rest, once some replica serves.
-	stragglersWithin = 10 * time.Second
-	logName          = "log"
+	// explainAfter is how long dev waits for the replicas before it says why.
+	explainAfter = 10 * time.Second
+	logName      = "log"
 )
 
 // supervisor keeps the replicas of a dev cluster running.
@@ -105,27 +105,27 @@ func (s *supervisor) runReplica(ctx context.Context, name string) error {
 	return errors.New("stopped by a signal")
 }
 
-// announce waits until the replicas serve, and says so.
+// announce waits until every replica serves, but for any that has halted, and says so.
 func (s *supervisor) announce(ctx context.Context) error {
 	config, err := client.Load(s.dir.join(cluster.FileName))
 	if err != nil {
 		return err
 	}
 	var members roster
-	for patience, warned := time.Now().Add(stragglersWithin), false; ; {
+	for began, explained := time.Now(), false; ; {
 		if err := pause(ctx, pollEvery); err != nil {
 			return err
 		}
 		if members, err = poll(ctx, config); err != nil {
 			return err
 		}
-		serving, late := len(members.serving()), time.Now().After(patience)
-		if serving == len(members) || serving > 0 && late {
+		awaited := members.where(func(m member) bool { return !m.is(replica.Serving) && !m.is(replica.Halted) })
+		if len(awaited) == 0 && len(members.serving()) > 0 {
 			break
 		}
-		if late && !warned {
-			s.out.say("still waiting: %s", members.lead().trouble())
-			warned = true
+		if !explained && time.Since(began) > explainAfter {
+			s.out.say("still waiting:\n%s", strings.Join(members.notes(), "\n"))
+			explained = true
 		}
 	}
 	s.ready.Store(true)
