@@ -21,7 +21,7 @@ var layers = []string{
 	"api", "internal/server", "client",
 	"internal/cli", "cmd/rulebook",
 	"examples", "workloads",
-	"internal/replay", "internal/sim", "internal/drill", "cmd/drill",
+	"internal/replay", "internal/sim", "internal/drill", "cmd/drill", "audit",
 	"internal/lint",
 }
 
@@ -58,14 +58,14 @@ var rules = map[string]rule{
 
 func TestRules(t *testing.T) {
 	files := repository(t)
-	for name, check := range rules {
-		for _, fault := range check(files) {
-			t.Errorf("%s: %s", name, fault)
+	for _, pkg := range slices.Concat(deterministic, simulated, []string{"cmd/rulebook", "examples/lanterna/model", "sdk"}) {
+		if !slices.ContainsFunc(files, func(f file) bool { return f.pkg == pkg }) {
+			t.Errorf("a rule names %s, which has no sources", pkg)
 		}
 	}
-	for _, pkg := range layers {
-		if !slices.ContainsFunc(files, func(f file) bool { return within(f.pkg, pkg) }) {
-			t.Errorf("%s is listed, but has no sources", pkg)
+	for name, check := range rules {
+		for _, fault := range slices.Compact(check(files)) {
+			t.Errorf("%s: %s", name, fault)
 		}
 	}
 }
