@@ -144,6 +144,7 @@ func (a *audit) hostile() {
 		"truncated":        a.template[:len(a.template)/2],
 		"looping start":    []byte(header + typed + "\x03\x02\x01\x00\x05\x03\x01\x00\x01\x07\x1d\x02\x10rulebook_level_1\x00\x00\x06memory\x02\x00\x08\x01\x00\x0a\x09\x01\x07\x00\x03\x40\x0c\x00\x0b\x0b"),
 		"foreign import":   []byte(header + typed + "\x02\x0d\x01\x03env\x05clock\x00\x00"),
+		"files":            []byte(header + typed + "\x02\x24\x01\x16wasi_snapshot_preview1\x09path_open\x00\x00"),
 		"4 GiB of memory":  []byte(header + "\x05\x05\x01\x00\x80\x80\x04"),
 		"4 billion locals": []byte(header + typed + "\x03\x02\x01\x00\x0a\x0a\x01\x08\x01\xff\xff\xff\xff\x0f\x7e\x0b"),
 		"4 billion types":  []byte(header + "\x01\x05\xff\xff\xff\xff\x0f"),

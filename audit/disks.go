@@ -73,6 +73,41 @@ func (a *audit) rewind() {
 	}
 }
 
+// relay replaces every disk in turn, each three as soon as the last three say that they serve.
+func (a *audit) relay() {
+	order := a.lineup()
+	for _, three := range [][]int{order[:3], order[3:6], {order[6], order[0], order[3]}} {
+		a.kill(three...)
+		a.forget(three...)
+		a.start(three...)
+		eventually(patience, func() bool {
+			return !slices.ContainsFunc(three, func(i int) bool { return a.status(i).State != "serving" })
+		})
+	}
+}
+
+// ghosts delivers the last words of three replicas after they have lost their disks, and then kills the leader that heard them.
+func (a *audit) ghosts() {
+	order := a.lineup()
+	leader, forgetful := order[0], order[1:4]
+	healIgnorant := a.isolate("both", order[4:]...)
+	a.mustServe("three are isolated")
+	healForgetful := a.isolate("mute", forgetful...)
+	a.linger(200 * time.Millisecond)
+	a.kill(forgetful...)
+	a.forget(forgetful...)
+	a.start(forgetful...)
+	a.linger(300 * time.Millisecond)
+	healForgetful()
+	a.linger(2 * time.Second)
+	a.kill(leader)
+	end := a.silent(everyone...)
+	healIgnorant()
+	time.Sleep(5 * time.Second)
+	end()
+	a.start(leader)
+}
+
 // damage spoils files. A replica may refuse such a disk, and is then given an empty one, as an operator would.
 func (a *audit) damage() {
 	three := a.lineup()[a.random.IntN(2):][:3]

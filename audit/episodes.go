@@ -18,7 +18,8 @@ var episodes = map[string]func(*audit){
 	"snapshot": (*audit).snapshot, "diverge": (*audit).diverge, "quorum": (*audit).bareQuorum, "rot": (*audit).rot,
 	"upgrade": (*audit).harmUpgrade, "migration": (*audit).harmMigration, "stuck": (*audit).stuck, "race": (*audit).race,
 	"behind": (*audit).behind, "oldhost": (*audit).oldHost, "hostile": (*audit).hostile, "backup": (*audit).backupMigration,
-	"strangers": (*audit).strangers, "misuse": (*audit).misuse,
+	"strangers": (*audit).strangers, "misuse": (*audit).misuse, "resolve": (*audit).resolve, "staging": (*audit).staging,
+	"rollback": (*audit).rollback, "oldmajority": (*audit).oldMajority, "relay": (*audit).relay, "ghosts": (*audit).ghosts,
 }
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.

@@ -20,7 +20,8 @@ var (
 	upgrades = flag.Int("upgrades", 0, "in place of faults, run this many upgrades in a row")
 	rate     = flag.Int("rate", 1500, "commands a second")
 	accounts = flag.Int("accounts", 20_000, "accounts to open")
-	tree     = flag.Bool("tree", false, "build the working tree, not its last commit")
+	commit   = flag.String("commit", "HEAD", "the commit to build")
+	tree     = flag.Bool("tree", false, "build the working tree, not a commit")
 	dir      = flag.String("dir", "", "an empty folder for disks, logs and the history (default: a temporary one)")
 )
 
@@ -57,8 +58,8 @@ func build() string {
 	if !*tree {
 		source = filepath.Join(*dir, "source")
 		check(os.Mkdir(source, 0o755))
-		log.Printf("building commit %s", run(".", "git", "rev-parse", "--short", "HEAD"))
-		run(".", "git", "archive", "-o", filepath.Join(source, "source.tar"), "HEAD")
+		log.Printf("building commit %s", run(".", "git", "rev-parse", "--short", *commit))
+		run(".", "git", "archive", "-o", filepath.Join(source, "source.tar"), *commit)
 		run(source, "tar", "xf", "source.tar")
 	}
 	run(source, "go", "build", "-trimpath", "-buildvcs=false", "-tags", "faults", "-o", binary, "./cmd/rulebook")

@@ -22,6 +22,7 @@ type module struct {
 	code     []byte
 	progress client.Progress
 	err      error
+	again    *module // a later submission of the same code
 }
 
 func (a *audit) module(layout int64, flaw string) *module {
@@ -95,6 +96,9 @@ func (a *audit) checkVersions() (versions []history.Version) {
 	list, seen := a.versions(), map[*module]bool{}
 	for i, v := range list {
 		m := a.modules[v.Module]
+		if seen[m] {
+			m = m.again
+		}
 		if m == nil || seen[m] {
 			check(fmt.Errorf("version %+v was never submitted, or was activated twice", v))
 		}

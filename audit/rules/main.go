@@ -7,7 +7,6 @@ package main
 import (
 	"errors"
 	"math/rand/v2"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -123,9 +122,6 @@ func pry(view sdk.View[Account], args Args) (Reply, error) {
 	for key := range map[uint64]bool{1: true, 2: true, 3: true, 4: true, 5: true} {
 		noise = mix(noise, key)
 	}
-	if text, err := os.ReadFile("/etc/passwd"); err == nil {
-		reply.Calls = -int64(len(text))
-	}
 	reply.Noise = noise
 	return reply, nil
 }
@@ -163,7 +159,7 @@ func methods() []sdk.Method[Account] {
 		abuse("trap", func() { panic("trap") }),
 		abuse("spin", spin),
 		abuse("gorge", gorge),
-		abuse("recurse", func() { recurse(0) }),
+		abuse("recurse", func() { calls = recurse(0) }),
 	}
 }
 
