@@ -51,7 +51,7 @@ func (w *world) startClients() {
 	w.call("open", args{Amount: accounts}, func() {
 		w.keepStriking(gap, w.anyCall)
 		w.keepStriking(5*gap, w.gamble)
-		w.upgradeTo(2)
+		w.keepUpgrading(2)
 	})
 }
 
@@ -98,42 +98,51 @@ func (w *world) newCall(method string, a args) *request {
 	return &request{Command: machine.Command{Kind: machine.Call, Method: method, Args: wire}, args: a}
 }
 
-func (w *world) upgradeTo(version int) {
+// keepUpgrading activates a version and then each later one, at random times.
+func (w *world) keepUpgrading(version int) {
 	if version > w.finalGoal {
 		return
 	}
-	code := module(version)
-	hash := machine.HashOf(code)
 	w.unanswered++
 	w.after(w.upTo(stormLasts/time.Duration(w.finalGoal)), func() {
 		w.unanswered--
-		left := (len(code) + machine.ChunkSize - 1) / machine.ChunkSize
-		activate := &request{Command: machine.Command{Kind: machine.Activate, Module: hash, Replaces: uint32(version - 1)}}
-		for offset := 0; offset < len(code); offset += machine.ChunkSize {
-			chunk := code[offset:min(len(code), offset+machine.ChunkSize)]
-			stage := machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk}
-			w.issue(&request{Command: stage}, false, func() {
-				if left--; left > 0 {
-					return
-				}
-				w.issue(activate, true, func() {
-					w.note("upgrade", version)
-					w.activations = append(w.activations, activate.receipt.Index)
-					w.upgradeTo(version + 1)
-				})
-			})
-		}
+		w.upgrade(version, func() { w.keepUpgrading(version + 1) })
 	})
+}
+
+func (w *world) upgrade(version int, then func()) {
+	code := module(version)
+	hash := machine.HashOf(code)
+	left := (len(code) + machine.ChunkSize - 1) / machine.ChunkSize
+	activate := &request{Command: machine.Command{Kind: machine.Activate, Module: hash, Replaces: uint32(version - 1)}}
+	for offset := 0; offset < len(code); offset += machine.ChunkSize {
+		chunk := code[offset:min(len(code), offset+machine.ChunkSize)]
+		stage := machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk}
+		w.issue(&request{Command: stage}, false, func() {
+			if left--; left > 0 {
+				return
+			}
+			w.issue(activate, true, func() {
+				w.note("upgrade", version)
+				w.activations = append(w.activations, activate.receipt.Index)
+				then()
+			})
+		})
+	}
 }
 
 // issue records a request, and sends it until it is answered.
 func (w *world) issue(r *request, withID bool, then func()) {
+	w.enter(r, withID)
+	w.persist(r, then)
+}
+
+func (w *world) enter(r *request, withID bool) {
 	w.requests, r.sentAt = append(w.requests, r), w.now
 	if withID {
 		binary.BigEndian.PutUint64(r.ID[:], uint64(len(w.requests)))
 		r.Deadline = epoch.Add(w.now + 5*time.Minute).UnixNano()
 	}
-	w.persist(r, then)
 }
 
 // persist sends a request to one replica after another. Every answer counts,

@@ -103,7 +103,7 @@ func (d disk) Save(writes []consensus.Write) error {
 	for _, w := range writes {
 		committed := d.disk.Commit
 		d.disk.apply(w)
-		d.w.checkCommitted(d.host, committed)
+		d.w.checkDisk(d.host, committed)
 		if w.Proven {
 			d.proven, d.stale = true, false
 		}
@@ -140,6 +140,7 @@ func (d disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) erro
 		return err
 	}
 	d.w.stats["snapshot"]++
+	d.w.checkFinal(d.host, meta.Position)
 	d.disk.meta, d.disk.state, d.disk.damaged = meta, b.Bytes(), false
 	return nil
 }
@@ -168,7 +169,11 @@ func (d disk) DiscardSnapshot() error {
 }
 
 func (d disk) SaveEvidence(e replica.Evidence) (string, error) {
+	if d.dead {
+		return "", errDisk
+	}
 	d.w.note("fork found", d.voter, e.Cause)
+	d.w.checkEvidence(d.host, e)
 	d.evidence = append(d.evidence, e)
 	return "the simulator", nil
 }

@@ -24,6 +24,11 @@ type weather struct {
 	miscomputer, oldHost, wrongClock *host
 }
 
+var fairWeather = weather{
+	jitter:    time.Millisecond / 10,
+	laneTakes: [...]time.Duration{time.Millisecond, time.Millisecond / 5, 20 * time.Millisecond, 50 * time.Millisecond},
+}
+
 const year = 365 * 24 * time.Hour
 
 // brewStorm draws the weather. Each run has only some kinds of fault, so that
@@ -179,13 +184,13 @@ func (w *world) pause() {
 func (w *world) slowDisk() {
 	h := w.victim()
 	w.note("slow disk", h.voter)
-	h.diskSlowUntil = w.now + w.upTo(2*time.Second)
+	*pick(w, &h.diskSlowUntil, &h.diskStalledUntil) = w.now + w.upTo(2*time.Second)
 }
 
 func (w *world) failDisk() {
 	h := w.victim()
 	w.note("disk fails", h.voter)
-	h.diskFails = true
+	h.diskFails, h.mayHalt = true, true
 	w.after(w.upTo(time.Second), func() {
 		if w.stormy {
 			w.kill(h)
@@ -210,6 +215,7 @@ func (w *world) damageSnapshot() {
 func (w *world) miscompute() {
 	h := w.miscomputer
 	w.note("miscomputing", h.voter)
+	h.miscomputes, h.mayHalt = true, true
 	if h.programs.wrongLoads = pick(w, 2, 3, 6, 100); w.chance(.7) {
 		w.kill(h)
 	}
@@ -218,6 +224,7 @@ func (w *world) miscompute() {
 func (w *world) ageHost() {
 	h := w.oldHost
 	w.note("old host", h.voter)
+	h.mayHalt = true
 	w.kill(h)
 	if h.programs.newest == 0 {
 		h.programs.newest = len(w.activations) + 2 // the upgrade under way may have activated
@@ -249,19 +256,17 @@ func (w *world) leave() {
 // that the promises say can be spared.
 func (w *world) calm() {
 	w.note("calm")
-	miscomputer := w.miscomputer
-	w.weather = weather{jitter: time.Millisecond / 10}
-	w.laneTakes = [...]time.Duration{time.Millisecond, time.Millisecond / 5, 20 * time.Millisecond, 50 * time.Millisecond}
+	w.weather = fairWeather
 	w.partition(0, false)
 	w.each(func(h *host) {
-		if h.programs.newest != 0 || h.diskFails || h == miscomputer && w.stats["miscomputing"] > 0 {
+		if h.programs.newest != 0 || h.diskFails || h.miscomputes {
 			h.crash()
 		}
-		h.programs, h.pausedUntil, h.diskSlowUntil = programs{rules: w.rules}, min(h.pausedUntil, w.now), 0
+		h.programs, h.pausedUntil, h.diskSlowUntil, h.diskStalledUntil = programs{rules: w.rules}, 0, 0, 0
 	})
 	w.runFor(250 * time.Millisecond) // those that were leaving have left
 	w.each(func(h *host) {
-		if h.boot != nil && h.boot.replica.Status().State == replica.Halted {
+		if h.boot != nil && w.checkStatus(h).State == replica.Halted {
 			h.crash()
 		}
 		h.start()
@@ -272,9 +277,12 @@ func (w *world) calm() {
 }
 
 func (w *world) killSpares() {
+	// Two clocks that disagree can be told apart only by a time in the log.
+	needsRightClocks := w.majority() == 2 && w.stats["answer"] == 0
 	var sound []*host
 	for _, i := range w.rng.Perm(w.voters()) {
-		if h := w.machines[i+1]; h.boot.proven && h.skew == 0 && h.disk.state != nil && !h.disk.damaged {
+		h := w.machines[i+1]
+		if h.boot.proven && h.disk.state != nil && !h.disk.damaged && (h.skew == 0 || !needsRightClocks) {
 			sound = append(sound, h)
 		}
 	}

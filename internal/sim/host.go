@@ -21,11 +21,16 @@ type host struct {
 	stale    bool    // rolled back, and not proven since
 	evidence []replica.Evidence
 
-	programs      programs
-	skew          time.Duration
-	pausedUntil   time.Duration
-	diskSlowUntil time.Duration
-	diskFails     bool
+	programs         programs
+	skew             time.Duration
+	pausedUntil      time.Duration
+	diskSlowUntil    time.Duration
+	diskStalledUntil time.Duration
+	diskFails        bool
+	frozen           bool // it gets no ticks, so none of its timers runs out
+
+	miscomputes bool // it has been given a wrong program
+	mayHalt     bool // it has had a fault that is a reason to halt
 }
 
 // boot is one life of a replica, and its replica.World.
@@ -87,7 +92,9 @@ func (h *host) crash() {
 }
 
 func (b *boot) tick() {
-	b.replica.Tick()
+	if !b.frozen {
+		b.replica.Tick()
+	}
 	b.on(consensus.TickInterval*9/10+b.w.upTo(consensus.TickInterval/5), b.tick)
 }
 
@@ -140,8 +147,12 @@ func (b *boot) Do(lane replica.Lane, work func() func()) {
 func (b *boot) startWork(lane replica.Lane) {
 	w := b.w
 	takes := w.upTo(w.laneTakes[lane])
-	if lane == replica.LogLane && b.diskSlowUntil > w.now {
-		takes += pick(w, 100*time.Millisecond, b.diskSlowUntil-w.now)
+	switch {
+	case lane != replica.LogLane:
+	case b.diskStalledUntil > w.now:
+		takes += b.diskStalledUntil - w.now
+	case b.diskSlowUntil > w.now:
+		takes += 100 * time.Millisecond
 	}
 	b.at(takes, func() {
 		if b.nextWork(lane) {

@@ -13,6 +13,8 @@ type network struct {
 	hold bool     // a cut delays packets, where it would otherwise lose them
 	held []replica.Packet
 	sent int
+	// censor, if set, sees each packet as it is sent. It may cut it short, or keep it.
+	censor func(*replica.Packet) (passes bool)
 }
 
 func (w *world) isCut(from, to int) bool { return w.cut[from]>>to&1 != 0 }
@@ -30,7 +32,9 @@ func (w *world) send(p replica.Packet) {
 	if w.sent++; w.sent > 200_000+int(w.now/(10*time.Microsecond)) {
 		w.fail("stuck", "a storm of packets")
 	}
-	w.checkPacket(p)
+	if w.checkPacket(p); w.censor != nil && !w.censor(&p) {
+		return
+	}
 	if w.encode {
 		var err error
 		if p, err = replica.ParsePacket(p.From, p.To, p.Marshal()); err != nil {

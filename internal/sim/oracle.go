@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -49,25 +50,52 @@ func (w *world) checkPacket(p replica.Packet) {
 	}
 }
 
-// checkCommitted checks the batches that a disk has just come to hold as committed.
-func (w *world) checkCommitted(h *host, before uint64) {
-	for index := max(before, h.disk.base.Index) + 1; index <= h.disk.Commit; index++ {
-		term := h.disk.entry(index).GetTerm()
-		if other, known := w.committed[index]; known && other != term {
-			w.fail("lost", "r%d commits batch %d of term %d, where one of term %d was committed", h.voter, index, term, other)
+// checkDisk checks a disk after a write, given its commit index before.
+func (w *world) checkDisk(h *host, committed uint64) {
+	if h.disk.base.Term > h.disk.Term {
+		w.fail("forked log", "r%d follows the leader of term %d from a snapshot of term %d", h.voter, h.disk.Term, h.disk.base.Term)
+	}
+	for index := max(committed, h.disk.base.Index) + 1; index <= h.disk.Commit; index++ {
+		w.checkFinal(h, consensus.Position{Term: h.disk.entry(index).GetTerm(), Index: index})
+	}
+}
+
+// checkFinal checks a batch that a host has committed, or has put in a snapshot.
+func (w *world) checkFinal(h *host, p consensus.Position) {
+	if other, known := w.committed[p.Index]; known && other != p.Term {
+		w.fail("lost", "r%d takes batch %d of term %d as final, where one of term %d was", h.voter, p.Index, p.Term, other)
+	}
+	w.committed[p.Index] = p.Term
+}
+
+// checkEvidence requires a fork to have a cause. Repair would otherwise hide
+// every bug that makes one replica differ.
+func (w *world) checkEvidence(h *host, e replica.Evidence) {
+	wrong := 0
+	w.each(func(other *host) {
+		if other.miscomputes {
+			wrong++
 		}
-		w.committed[index] = term
+	})
+	// One wrong host can keep a bare majority from agreeing, but outvotes nobody.
+	if wrong == 0 || wrong == 1 && !h.miscomputes && !strings.HasPrefix(e.Cause, "no majority") {
+		w.fail("false fork", "r%d is sound, and gave up its state after index %d: %s", h.voter, e.AgreedThrough, e.Cause)
 	}
 }
 
 func (w *world) pollStatus() {
-	h := w.anyHost()
-	if h.boot == nil {
-		return
+	if h := w.anyHost(); h.boot != nil {
+		w.checkStatus(h)
 	}
+}
+
+func (w *world) checkStatus(h *host) replica.Status {
 	s := h.boot.replica.Status()
+	if s.State == replica.Halted && !h.mayHalt {
+		w.fail("false halt", "%s", s.Reason)
+	}
 	if s.Version == 0 {
-		return
+		return s
 	}
 	if s.Digest.Index != s.Index/digestEvery*digestEvery {
 		w.fail("wrong digest", "%s is at index %d, and its last digest at %d", s.Name, s.Index, s.Digest.Index)
@@ -79,4 +107,5 @@ func (w *world) pollStatus() {
 	if newest := h.programs.newest; newest != 0 && int(s.Version) > newest {
 		w.fail("wrong version", "%s shows version %d, which it cannot run", s.Name, s.Version)
 	}
+	return s
 }

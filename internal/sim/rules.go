@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -54,6 +55,8 @@ type programs struct {
 	// wrongLoads is how many more times the host will run a version's twin in
 	// its place, as a compiler with a bug might.
 	wrongLoads int
+	// instead, if not 0, is the version that the host runs whatever it is given.
+	instead int
 }
 
 func (p *programs) Keep([]machine.Hash) {}
@@ -67,5 +70,5 @@ func (p *programs) Load(_ machine.Hash, wasm []byte) (*sandbox.Program, error) {
 		p.wrongLoads--
 		version += version%2*2 - 1 // the other one of the same layout
 	}
-	return p.rules.programs[version], nil
+	return p.rules.programs[cmp.Or(p.instead, version)], nil
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/replica"
 )
 
 // epoch is the true time at which every run starts.
@@ -63,7 +64,7 @@ type world struct {
 func Run(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	w := newWorld(rules, rng, []int{3, 5, 7, 7}[rng.IntN(4)], trace)
-	return w.stats, w.play(func() {
+	return w.stats, w.play(w.pickSizes(), func() {
 		w.brewStorm()
 		w.startClients()
 		w.runFor(stormLasts)
@@ -84,7 +85,7 @@ func newWorld(rules *Rules, rng *rand.Rand, voters int, trace io.Writer) *world 
 }
 
 // play starts the replicas on their first disks, and runs a script.
-func (w *world) play(script func()) (err error) {
+func (w *world) play(sizes replica.Sizes, script func()) (err error) {
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
@@ -96,7 +97,7 @@ func (w *world) play(script func()) (err error) {
 		}
 		w.each((*host).crash)
 	}()
-	first, sizes := w.firstDisk(), w.pickSizes()
+	first := w.firstDisk()
 	for voter := 1; voter <= w.voters(); voter++ {
 		w.machines[voter] = &host{w: w, voter: voter, disk: first, images: []image{first}, sizes: sizes}
 	}

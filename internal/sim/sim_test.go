@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -13,6 +14,7 @@ import (
 var (
 	seeds = flag.Uint64("seeds", 300, "how many seeds to simulate")
 	first = flag.Uint64("first", 1, "the first seed")
+	most  = flag.Uint64("failures", 10, "stop after this many seeds have failed")
 	trace = flag.Bool("trace", false, "print the replicas' logs and the faults; use with -seeds 1")
 )
 
@@ -28,7 +30,6 @@ func rules(t *testing.T) *Rules {
 }
 
 func TestSeeds(t *testing.T) {
-	const mostFailures = 10
 	r, count := rules(t), *seeds
 	if testing.Short() {
 		count = min(count, 16)
@@ -39,8 +40,8 @@ func TestSeeds(t *testing.T) {
 	total := Stats{}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < count && failures.Load() < mostFailures; i = next.Add(1) - 1 {
-				stats, err := runSeed(r, *first+i)
+			for i := next.Add(1) - 1; i < count && failures.Load() < *most; i = next.Add(1) - 1 {
+				stats, err := Run(r, *first+i, tracer())
 				if err != nil {
 					failures.Add(1)
 					t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run Seeds -seeds 1 -trace -first %d", *first+i, err, *first+i)
@@ -57,11 +58,11 @@ func TestSeeds(t *testing.T) {
 	t.Log(total)
 }
 
-func runSeed(r *Rules, seed uint64) (Stats, error) {
+func tracer() io.Writer {
 	if *trace {
-		return Run(r, seed, os.Stdout)
+		return os.Stdout
 	}
-	return Run(r, seed, nil)
+	return nil
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

@@ -1,0 +1,320 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
+)
+
+// tellings is how often each story is run, with its small delays drawn afresh.
+const tellings = 3
+
+// TestStories runs the files in stories/. Each starts from seven serving voters
+// under r1, in fair weather, and ends with the same audit as a seed.
+// stories/README.md lists the verbs.
+func TestStories(t *testing.T) {
+	files, err := filepath.Glob("stories/*.txt")
+	if err != nil || len(files) == 0 {
+		t.Fatal("found no stories", err)
+	}
+	for _, file := range files {
+		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
+			t.Parallel()
+			text, err := os.ReadFile(file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for seed := range uint64(tellings) {
+				s := &story{world: newWorld(rules(t), rand.New(rand.NewPCG(seed, 0)), 7, tracer()), place: "the opening"}
+				if err := s.tell(file, string(text)); err != nil {
+					t.Fatalf("%s (telling %d): %v", s.place, seed, err)
+				}
+				if testing.Short() {
+					break
+				}
+			}
+		})
+	}
+}
+
+type story struct {
+	*world
+	place string // in the file
+
+	filters []*filter
+	backups map[*host]image
+	marked  Stats
+	last    *attempt
+}
+
+// attempt is a write that was sent once.
+type attempt struct{ outcome string }
+
+// line is a verb and what follows it: the hosts that it names, and its other words.
+type line struct {
+	hosts, to []*host // before and after the word "to"
+	words     []string
+	quote     string
+}
+
+func (s *story) tell(file, text string) error {
+	sizes := replica.Sizes{LogCache: 4 << 10, LogKept: 1 << 20, LogMost: 1 << 20, SnapshotEvery: 20 * time.Second}
+	s.weather, s.censor, s.backups = fairWeather, s.passes, map[*host]image{}
+	return s.play(sizes, func() {
+		s.call("open", args{Amount: accounts}, func() {})
+		s.elect(line{hosts: s.machines[1:2]})
+		s.settle("at the start")
+		s.heal(line{})
+		s.runFor(100 * time.Millisecond)
+		s.marked = maps.Clone(s.stats)
+		for i, text := range strings.Split(text, "\n") {
+			if text != "" && text[0] != '#' {
+				s.place = fmt.Sprintf("%s:%d: %s", file, i+1, text)
+				s.note("story", text)
+				s.do(text)
+			}
+		}
+		s.place = "the audit"
+		s.heal(line{})
+		s.each(func(h *host) { h.frozen = false })
+		s.audit()
+	})
+}
+
+func (s *story) do(text string) {
+	text, quote, _ := strings.Cut(text, `"`)
+	words := strings.Fields(text)
+	l := line{quote: strings.TrimSuffix(quote, `"`)}
+	hosts := &l.hosts
+	for _, word := range words[1:] {
+		switch voter := slices.IndexFunc(s.machines[1:], func(h *host) bool { return h.name() == word }) + 1; {
+		case voter != 0:
+			*hosts = append(*hosts, s.machines[voter])
+		case word == "all":
+			*hosts = append(*hosts, s.machines[1:]...)
+		case word == "to":
+			hosts = &l.to
+		case word != "from" && word != "via":
+			l.words = append(l.words, word)
+		}
+	}
+	if verb := hostVerbs[words[0]]; verb != nil {
+		for _, h := range l.hosts {
+			verb(s, h, l)
+		}
+	} else if verb := verbs[words[0]]; verb != nil {
+		verb(s, l)
+	} else {
+		s.fail("story", "there is no such verb")
+	}
+}
+
+func (h *host) name() string { return h.w.file.Voter(h.voter).Name }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (l line) number(at int) int             { return must(strconv.Atoi(l.words[at])) }
+func (l line) duration(at int) time.Duration { return must(time.ParseDuration(l.words[at])) }
+
+// limit is how long a line may take to come true.
+func (l line) limit() time.Duration {
+	if at := slices.Index(l.words, "within"); at >= 0 {
+		return l.duration(at + 1)
+	}
+	return 10 * time.Second
+}
+
+var verbs = map[string]func(*story, line){
+	"wait":      func(s *story, l line) { s.runFor(l.duration(0)) },
+	"part":      func(s *story, l line) { s.part(l.hosts, false) },
+	"deafen":    func(s *story, l line) { s.part(l.hosts, true) },
+	"drop":      func(s *story, l line) { s.addFilter("drop", l) },
+	"hold":      func(s *story, l line) { s.addFilter("hold", l) },
+	"clip":      func(s *story, l line) { s.addFilter("clip", l) },
+	"pass":      func(s *story, l line) { s.addFilter("pass", l) },
+	"heal":      (*story).heal,
+	"nominate":  (*story).nominate,
+	"elect":     (*story).elect,
+	"pay":       (*story).pay,
+	"send":      (*story).sendOnce,
+	"ask-again": func(s *story, _ line) { s.persist(s.requests[len(s.requests)-1], func() {}); s.awaitAnswers() },
+	"flood":     (*story).flood,
+	"offer":     func(s *story, l line) { s.upgrade(l.number(0), func() {}) },
+	"upgrade":   func(s *story, l line) { s.upgrade(l.number(0), func() {}); s.awaitAnswers() },
+	"outcome":   (*story).checkOutcome,
+	"until":     (*story).until,
+	"mark":      func(s *story, _ line) { s.marked = maps.Clone(s.stats) },
+	"counted":   (*story).checkCount,
+}
+
+var hostVerbs = map[string]func(*story, *host, line){
+	"crash":     func(s *story, h *host, _ line) { h.crash(); s.hangUp(h) },
+	"start":     func(_ *story, h *host, _ line) { h.start() },
+	"restart":   func(_ *story, h *host, _ line) { h.crash(); h.start() },
+	"back-up":   func(s *story, h *host, _ line) { s.backups[h] = h.disk },
+	"roll-back": func(s *story, h *host, _ line) { h.crash(); h.swapDisk(s.backups[h]); h.start() },
+	"wipe":      func(_ *story, h *host, _ line) { h.crash(); h.swapDisk(image{blank: true}); h.start() },
+	"freeze":    func(_ *story, h *host, _ line) { h.frozen = true },
+	"thaw":      func(_ *story, h *host, _ line) { h.frozen = false },
+
+	"slow-disk":  func(s *story, h *host, l line) { h.diskSlowUntil = s.now + l.duration(0) },
+	"stall-disk": func(s *story, h *host, l line) { h.diskStalledUntil = s.now + l.duration(0) },
+	"fail-disk":  func(_ *story, h *host, _ line) { h.diskFails, h.mayHalt = true, true },
+	"skew":       func(_ *story, h *host, l line) { h.skew = time.Duration(l.number(0)) * year },
+	"age":        func(_ *story, h *host, l line) { h.programs.newest, h.mayHalt = l.number(0), true },
+	"miscompute": (*story).giveWrongProgram,
+	"mend":       func(s *story, h *host, _ line) { h.programs = programs{rules: s.rules} },
+
+	"snapshot": (*story).snapshot,
+	"vouch":    func(s *story, h *host, l line) { s.checkRefusal(h.boot.replica.Vouch(), l) },
+	"resolve":  func(s *story, h *host, l line) { s.checkRefusal(h.boot.replica.Resolve(), l) },
+	"evidence": (*story).checkEvidenceOf,
+}
+
+func (s *story) giveWrongProgram(h *host, l line) {
+	if h.miscomputes, h.mayHalt = true, true; l.words[0] == "once" {
+		h.programs.wrongLoads = 1
+	} else {
+		h.programs.instead = l.number(1)
+	}
+}
+
+func (s *story) payment() *request {
+	return s.newCall("pay", args{strconv.Itoa(s.rng.IntN(accounts)), strconv.Itoa(s.rng.IntN(accounts)), 1 + s.rng.Int64N(9)})
+}
+
+// pay makes payments as a client does, through whichever replica will serve.
+func (s *story) pay(l line) {
+	for range l.number(0) {
+		s.issue(s.payment(), true, func() {})
+		s.awaitAnswers()
+	}
+}
+
+func (s *story) awaitAnswers() {
+	if !s.runUntil(10*time.Second, func() bool { return s.unanswered == 0 }) {
+		s.fail("stuck", "a command is unanswered")
+	}
+}
+
+// sendOnce gives one replica a payment, and does not wait. The audit sends it again.
+func (s *story) sendOnce(l line) {
+	r, a, b := s.payment(), &attempt{"unanswered"}, l.hosts[0].boot
+	s.enter(r, true)
+	s.last = a
+	b.on(0, func() {
+		b.replica.Submit(r.Append(nil), func(receipt machine.Receipt, err error) {
+			if unserved, ok := errors.AsType[*replica.Unserved](err); !ok {
+				a.outcome = "answered"
+				s.record(r, receipt)
+			} else if !unserved.Unknown {
+				a.outcome = unserved.Code
+			}
+		})
+	})
+	s.runFor(2 * time.Millisecond)
+}
+
+func (s *story) checkOutcome(l line) {
+	if !s.runUntil(l.limit(), func() bool { return s.last.outcome == l.words[0] }) {
+		s.fail("story", "the write is %s", s.last.outcome)
+	}
+}
+
+// flood gives a replica many commands at once, and counts what becomes of them.
+func (s *story) flood(l line) {
+	command := (&machine.Command{Kind: machine.Call, Method: "nothing", Args: make([]byte, l.number(2))}).Append(nil)
+	b := l.hosts[0].boot
+	for range l.number(0) {
+		b.replica.Submit(command, func(_ machine.Receipt, err error) {
+			if unserved, ok := errors.AsType[*replica.Unserved](err); ok {
+				s.stats[unserved.Code]++
+			} else {
+				s.stats["served"]++
+			}
+		})
+	}
+}
+
+func (s *story) snapshot(h *host, l line) {
+	done := false
+	r := h.boot.replica
+	r.Snapshot(r.Status().Index, func(err error) { done = err == nil })
+	if !s.runUntil(l.limit(), func() bool { return done }) {
+		s.fail("story", "%s wrote no snapshot", h.name())
+	}
+}
+
+// describe puts a status in the words that stories look for.
+func describe(s replica.Status) string {
+	text := fmt.Sprintf("%s, %s, term %d, version %d, led by %s; %s; ", s.Role, s.State, s.Term, s.Version, s.Leader, s.Reason)
+	if s.Snapshot != nil && s.Snapshot.Unconverted > 0 {
+		text += "its snapshot is mid-migration; "
+	}
+	if len(s.Alarms) == 0 {
+		text += "no alarm"
+	}
+	return text + strings.Join(s.Alarms, "; ")
+}
+
+// until waits for all the hosts, or with "one of" for any, to say something at once.
+func (s *story) until(l line) {
+	var others []string
+	done := s.runUntil(l.limit(), func() bool {
+		others = others[:0]
+		for _, h := range l.hosts {
+			if said := describe(s.checkStatus(h)); !strings.Contains(said, l.quote) {
+				others = append(others, h.name()+": "+said)
+			}
+		}
+		return len(others) == 0 || slices.Contains(l.words, "one") && len(others) < len(l.hosts)
+	})
+	if !done {
+		s.fail("story", "it never came true:\n%s", strings.Join(others, "\n"))
+	}
+}
+
+func (s *story) checkCount(l line) {
+	least, most, ranged := strings.Cut(l.words[0], "..")
+	if !ranged {
+		most = least
+	}
+	if n := s.stats[l.quote] - s.marked[l.quote]; n < must(strconv.Atoi(least)) || n > must(strconv.Atoi(most)) {
+		s.fail("story", "there were %d", n)
+	}
+}
+
+// checkRefusal wants an error that holds the line's quotation, or none if it has none.
+func (s *story) checkRefusal(err error, l line) {
+	if (err == nil) != (l.quote == "") || err != nil && !strings.Contains(err.Error(), l.quote) {
+		s.fail("story", "the error is %v", err)
+	}
+}
+
+// checkEvidenceOf wants a host's first evidence to name the last payment and its accounts.
+func (s *story) checkEvidenceOf(h *host, l line) {
+	if !s.runUntil(l.limit(), func() bool { return len(h.evidence) > 0 }) {
+		s.fail("story", "%s saved no evidence", h.name())
+	}
+	e, r := h.evidence[0], s.requests[len(s.requests)-1]
+	keys := slices.Compact([]string{r.args.From, r.args.To})
+	if e.FirstDifference != r.receipt.Index || !slices.Equal(e.Keys, keys) || !slices.Equal(e.WitnessKeys, keys) {
+		s.fail("story", "the payment has index %d and keys %v, and the evidence is %+v", r.receipt.Index, keys, e)
+	}
+}
