@@ -955,6 +955,8 @@ type Version struct {
 	Repair bool   `protobuf:"varint,11,opt,name=repair,proto3" json:"repair,omitempty"`
 	// Where the migration that it started or repaired ended, or 0.
 	MigratedIndex uint64 `protobuf:"varint,12,opt,name=migrated_index,json=migratedIndex,proto3" json:"migrated_index,omitempty"`
+	// What came of its rehearsal, in a line. Empty if there was none.
+	Rehearsal     string `protobuf:"bytes,13,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1073,13 @@ func (x *Version) GetMigratedIndex() uint64 {
 		return x.MigratedIndex
 	}
 	return 0
+}
+
+func (x *Version) GetRehearsal() string {
+	if x != nil {
+		return x.Rehearsal
+	}
+	return ""
 }
 
 type StatusRequest struct {
@@ -1620,8 +1629,10 @@ type Activation struct {
 	// Replace the running migration's conversion, and retry its stuck records.
 	Repair bool `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`
 	// As in a Command.
-	Id            []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
-	Deadline      int64  `protobuf:"fixed64,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Id       []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline int64  `protobuf:"fixed64,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// What came of the rehearsal, for the list of versions. 512 bytes are kept.
+	Rehearsal     string `protobuf:"bytes,6,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1700,13 @@ func (x *Activation) GetDeadline() int64 {
 		return x.Deadline
 	}
 	return 0
+}
+
+func (x *Activation) GetRehearsal() string {
+	if x != nil {
+		return x.Rehearsal
+	}
+	return ""
 }
 
 type Activated struct {
@@ -2043,7 +2061,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x0fVersionsRequest\"U\n" +
 	"\vVersionList\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\bversions\x18\x02 \x03(\v2\x14.rulebook.v1.VersionR\bversions\"\xc1\x02\n" +
+	"\bversions\x18\x02 \x03(\v2\x14.rulebook.v1.VersionR\bversions\"\xdf\x02\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2059,7 +2077,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x02by\x18\n" +
 	" \x01(\tR\x02by\x12\x16\n" +
 	"\x06repair\x18\v \x01(\bR\x06repair\x12%\n" +
-	"\x0emigrated_index\x18\f \x01(\x04R\rmigratedIndex\"\x0f\n" +
+	"\x0emigrated_index\x18\f \x01(\x04R\rmigratedIndex\x12\x1c\n" +
+	"\trehearsal\x18\r \x01(\tR\trehearsal\"\x0f\n" +
 	"\rStatusRequest\"!\n" +
 	"\vStatusReply\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\tR\x04json\"_\n" +
@@ -2096,14 +2115,15 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05stuck\x18\x06 \x01(\x04R\x05stuck\x12\x1d\n" +
 	"\n" +
 	"stuck_keys\x18\a \x03(\fR\tstuckKeys\x12\x14\n" +
-	"\x05swept\x18\b \x01(\bR\x05swept\"\x84\x01\n" +
+	"\x05swept\x18\b \x01(\bR\x05swept\"\xa2\x01\n" +
 	"\n" +
 	"Activation\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\rR\breplaces\x12\x16\n" +
 	"\x06repair\x18\x03 \x01(\bR\x06repair\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\fR\x02id\x12\x1a\n" +
-	"\bdeadline\x18\x05 \x01(\x10R\bdeadline\"O\n" +
+	"\bdeadline\x18\x05 \x01(\x10R\bdeadline\x12\x1c\n" +
+	"\trehearsal\x18\x06 \x01(\tR\trehearsal\"O\n" +
 	"\tActivated\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +

@@ -219,6 +219,8 @@ type Version struct {
 	Repair      bool      `json:"repair"`
 	// Migrated is the index at which the migration that it started or repaired ended, or 0.
 	Migrated uint64 `json:"migrated_index"`
+	// Rehearsal is what came of its rehearsal, in a line. It is empty if there was none.
+	Rehearsal string `json:"rehearsal"`
 }
 
 // Versions lists every version, oldest first. The last is active.
@@ -229,7 +231,7 @@ func (c *Client) Versions(ctx context.Context) (versions []Version, err error) {
 			versions = append(versions, Version{
 				Number: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
 				First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: api.Time(v.ActivatedAt), By: v.By,
-				Repair: v.Repair, Migrated: v.MigratedIndex,
+				Repair: v.Repair, Migrated: v.MigratedIndex, Rehearsal: v.Rehearsal,
 			})
 		}
 		return err

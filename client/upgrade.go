@@ -35,6 +35,8 @@ type UpgradeOptions struct {
 	Replaces uint32
 	// Repair replaces the running migration's conversion, and retries its stuck records.
 	Repair bool
+	// Rehearsal is kept with the version, to say what came of rehearsing it.
+	Rehearsal string
 	// Grace is how long to wait for the other voters once a majority has compiled
 	// the module. One that is late delays its own clients. The default is 300 ms.
 	Grace time.Duration
@@ -240,7 +242,7 @@ func notReady(votes []*api.Vote) *Error {
 func (u *upgrade) activate(ctx context.Context) error {
 	id := NewID()
 	activation := &api.Activation{
-		Module: u.Module, Replaces: u.options.Replaces, Repair: u.options.Repair,
+		Module: u.Module, Replaces: u.options.Replaces, Repair: u.options.Repair, Rehearsal: u.options.Rehearsal,
 		Id: id[:], Deadline: u.client.Now().Add(u.client.config.Timeout).UnixNano(),
 	}
 	return u.client.invoke(ctx, true, func(ctx context.Context, rpc api.RulebookClient) error {

@@ -129,6 +129,7 @@ func (m *Machine) addVersion(c *Command, position int, d *schema.Description) {
 	next := Version{
 		Number: c.Replaces + 1, Module: c.Module, Size: s.Size, First: m.index + 2,
 		ActivatedAt: m.time, By: clip(c.By, byBytes), Repair: c.Repair, Description: d,
+		Rehearsal: clip(c.Rehearsal, rehearsalBytes),
 	}
 	left := m.unconverted()
 	switch {

@@ -35,6 +35,7 @@ type Version struct {
 	First, Last uint64 // Last is 0 while it is active
 	ActivatedAt int64
 	By          string
+	Rehearsal   string // its verdict, as the operator's client gave it; empty if there was none
 	Repair      bool
 	// MigratedAt is the index at which the migration that this version started
 	// or repaired ended. It is 0 until then, and for a version that did neither.

@@ -85,9 +85,10 @@ type Command struct {
 	Incapable bool   // the fault lies with the voter's host, not with the module
 
 	// Activate.
-	Replaces uint32 // the version that must be active
-	Repair   bool   // replace the running migration's conversion, and retry its stuck records
-	By       string
+	Replaces  uint32 // the version that must be active
+	Repair    bool   // replace the running migration's conversion, and retry its stuck records
+	By        string
+	Rehearsal string // what came of a rehearsal, in a line; empty if there was none
 
 	// Sweep.
 	Records uint32 // at most this many; Limits bound a step too
@@ -125,7 +126,8 @@ func (c *Command) Append(dst []byte) []byte {
 		dst = append(dst, c.Refusal...)
 	case Activate:
 		dst = binary.AppendUvarint(append(dst, c.Module[:]...), uint64(c.Replaces))
-		dst = append(append(dst, flag(c.Repair)), c.By...)
+		dst = binary.AppendUvarint(append(dst, flag(c.Repair)), uint64(len(c.Rehearsal)))
+		dst = append(append(dst, c.Rehearsal...), c.By...)
 	case Sweep:
 		dst = binary.AppendUvarint(dst, uint64(c.Records))
 	}
@@ -162,7 +164,8 @@ func (c *Command) parse(b []byte) (method []byte, err error) {
 	case Ready:
 		c.Module, c.Voter, c.Incapable, c.Refusal = d.hash(), d.byte(), d.flag(), string(d.all())
 	case Activate:
-		c.Module, c.Replaces, c.Repair, c.By = d.hash(), d.uint32(), d.flag(), string(d.all())
+		c.Module, c.Replaces, c.Repair = d.hash(), d.uint32(), d.flag()
+		c.Rehearsal, c.By = string(d.bytes()), string(d.all())
 	case Sweep:
 		c.Records = d.uint32()
 	default:

@@ -35,6 +35,7 @@ func (u *upgrades) encodeVersions(e *encoder) {
 		e.uint64(v.Last)
 		e.int64(v.ActivatedAt)
 		e.string(v.By)
+		e.string(v.Rehearsal)
 		e.flag(v.Repair)
 		e.uint64(v.MigratedAt)
 	}
@@ -59,7 +60,7 @@ func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
 		hash, mod := d.hash(), module{b.decode(d), b.decode(d)}
 		v := Version{
 			Number: uint32(i + 1), Module: hash, Size: uint32(len(mod.code.bytes)), First: d.uint64(), Last: d.uint64(),
-			ActivatedAt: d.int64(), By: d.string(), Repair: d.flag(), MigratedAt: d.uint64(),
+			ActivatedAt: d.int64(), By: d.string(), Rehearsal: d.string(), Repair: d.flag(), MigratedAt: d.uint64(),
 			Description: descriptions[mod.description.sum],
 		}
 		if v.Description == nil {

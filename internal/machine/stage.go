@@ -139,8 +139,9 @@ func (m *Machine) findComplete(h Hash) (int, bool) {
 
 // The state keeps this much of a command's free text.
 const (
-	refusalBytes = 1024
-	byBytes      = 256
+	refusalBytes   = 1024
+	byBytes        = 256
+	rehearsalBytes = 512
 )
 
 func clip(text string, n int) string {

@@ -143,6 +143,7 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 		return nil, grpcError(refusal)
 	}
 	command := machine.Command{Kind: machine.Activate, Module: module, Replaces: a.Replaces, Repair: a.Repair, By: operator.Name}
+	command.Rehearsal = a.Rehearsal
 	if refusal := s.identify(&command, a.Id, a.Deadline); refusal != nil {
 		return nil, grpcError(refusal)
 	}

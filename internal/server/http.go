@@ -67,6 +67,7 @@ type versionBody struct {
 	By          string    `json:"by"`
 	Repair      bool      `json:"repair"`
 	Migrated    uint64    `json:"migrated_index"`
+	Rehearsal   string    `json:"rehearsal"`
 }
 
 type connKey struct{}
@@ -172,7 +173,7 @@ func (s *Server) getVersions(r *http.Request) (any, *api.Refusal) {
 		body.Versions = append(body.Versions, versionBody{
 			Version: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
 			First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: api.Time(v.ActivatedAt),
-			By: v.By, Repair: v.Repair, Migrated: v.MigratedIndex,
+			By: v.By, Repair: v.Repair, Migrated: v.MigratedIndex, Rehearsal: v.Rehearsal,
 		})
 	}
 	return body, nil
