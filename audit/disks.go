@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -127,7 +128,7 @@ func (a *audit) damage() {
 	}
 }
 
-// sickDisk makes disks fail. A replica may exit, and is then restarted on the disk that it had.
+// sickDisk makes disks fail. A replica may halt, and is then restarted on the disk that it had.
 func (a *audit) sickDisk() {
 	for _, fault := range []string{"fail_sync", "full_disk"} {
 		sick := a.minority()
@@ -135,9 +136,7 @@ func (a *audit) sickDisk() {
 		a.linger(2 * time.Second)
 		a.mustServe("a minority has " + fault)
 		undo()
-		for _, i := range sick {
-			eventually(patience, func() bool { a.restartIfDead(i); return a.answers(i) })
-		}
+		a.restartHalted()
 		a.mustRecover(fault)
 	}
 	// With four disks that cannot sync, nothing can be saved.
@@ -150,12 +149,6 @@ func (a *audit) sickDisk() {
 	a.kill(everyone...)
 	undo()
 	a.start(everyone...)
-}
-
-func (a *audit) restartIfDead(replica int) {
-	if !a.replicas[replica].Running() {
-		a.start(replica)
-	}
 }
 
 // startSnapshots has the replicas each write a snapshot.
@@ -200,22 +193,25 @@ func (a *audit) backupMigration() {
 // spoil has replicas miscompute or rot. It returns once they have, and alarmed says whether one has owned up since.
 func (a *audit) spoil(fault string, replicas ...int) (alarmed func(replica int) bool) {
 	from := a.now()
-	before := map[int]int{}
+	before := map[int][]string{}
 	for _, i := range replicas {
-		before[i] = len(a.status(i).Alarms)
+		before[i] = a.status(i).Alarms
 	}
 	a.flip(fault, replicas...)
 	for _, i := range replicas {
 		eventually(patience, func() bool { _, err := os.Stat(a.replicas[i].Switch(fault)); return err != nil })
 	}
 	return func(i int) bool {
+		fork := func(alarm string) bool {
+			return strings.Contains(alarm, "differ") && !slices.Contains(before[i], alarm)
+		}
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		for _, s := range slices.Backward(a.history.Statuses) {
 			if s.At < from {
 				break
 			}
-			if s.Name == rig.Names[i] && (len(s.Alarms) > before[i] || len(s.Alarms) > 0 && s.State != "serving") {
+			if s.Name == rig.Names[i] && slices.ContainsFunc(s.Alarms, fork) {
 				return true
 			}
 		}

@@ -48,7 +48,7 @@ func (a *audit) resolve() {
 	a.restartHalted()
 }
 
-// restartHalted is what the manual asks for after a resolve.
+// restartHalted is what the manual asks for after a resolve, or once a disk is mended.
 func (a *audit) restartHalted() {
 	eventually(patience/3, func() bool {
 		return !slices.ContainsFunc(everyone, func(i int) bool { return a.status(i).State != "halted" && !a.answers(i) })

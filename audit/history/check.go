@@ -151,6 +151,10 @@ func (c *checker) statuses() {
 		if s.Digest.Value == "" {
 			continue // it has no state yet
 		}
+		if s.Version == 0 {
+			c.fail("placeholder", "a digest of no state: %+v", s)
+			continue
+		}
 		if other, seen := digests[s.Digest.Index]; seen && other.Digest != s.Digest {
 			c.fail("digest", "%+v differs from %+v", s, other)
 		}

@@ -111,7 +111,7 @@ type Status struct {
 		Value string
 	}
 	Layouts map[string]uint64
-	Alarms  []any
+	Alarms  []string
 }
 
 // Cut is a time in which a replica must not answer a new request.
