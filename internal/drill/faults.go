@@ -81,8 +81,10 @@ func (d *drill) runFault(ctx context.Context, event workload.Event) error {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.result.Faults = append(d.result.Faults, result)
-		for _, i := range s.numbers {
-			d.struck[i]--
+		if result.CaughtUp != report.Never {
+			for _, i := range s.numbers {
+				d.struck[i]--
+			}
 		}
 	}()
 	return s.run(ctx, &result)

@@ -41,13 +41,16 @@ func (d *drill) showProgress(seconds int) {
 	if progress.Answered == 0 {
 		line = "no answers"
 	}
-	if d.now() > d.result.Duration+report.Seconds(time.Second) {
-		line = "after the load: " + line
+	_, share := math.Modf(view.Migrated())
+	loading := d.now() < d.result.Duration+report.Seconds(time.Second)
+	switch {
+	case loading && share > 0:
+		d.eventf("%s, %.0f%% rewritten", line, 100*share)
+	case loading:
+		d.eventf("%s", line)
+	case share > 0:
+		d.eventf("%.0f%% rewritten", 100*share)
 	}
-	if _, share := math.Modf(view.Migrated()); share > 0 {
-		line += fmt.Sprintf(", %.0f%% rewritten", 100*share)
-	}
-	d.eventf("%s", line)
 }
 
 // noteSnapshots marks when a snapshot of each index is first seen.

@@ -109,7 +109,7 @@ func (d *drill) agreedVersions(ctx context.Context) (agreed []client.Version, er
 	view := d.watch.View()
 	for i, r := range d.direct.Replicas {
 		if d.excused(i, view[i]) {
-			d.notef("%s was not serving at the end, so its versions and last digest were not compared", r.Name)
+			d.notef("%s had not caught up by the end, so its versions and last digest were not compared", r.Name)
 			continue
 		}
 		versions, err := d.versionsAt(ctx, r)

@@ -55,6 +55,9 @@ func (r *Result) verdict() string {
 	if len(r.Violations) > 0 {
 		return "FAILED: promises were broken."
 	}
+	if r.Unanswered > 0 {
+		return fmt.Sprintf("No violations, but %s commands got no answer.", Count(r.Unanswered))
+	}
 	return "No violations."
 }
 

@@ -1,0 +1,30 @@
+# What the drill's checks trust
+
+**Indexes are a witness, and not a premise.** A search for a linearization cannot handle millions of commands, so the drill replays
+in the order that the cluster claims, and checks that this order agrees with real time. Planted faults show why both halves are needed.
+A stale read under a fresh index is caught only by the model, and one under its old index only by real time.
+
+Porcupine is the second opinion, and is told no index. Its search is exponential in the commands that wait at once, so it gets the 200
+busiest accounts that have at most 300 commands, and it may use logged times and versions to prune. A transfer's other end is played by one stand-in
+account, since following transfers would join most accounts into one history. It decided all 200 in `every-fault`, through an outage of 13 s.
+
+**Unknown fates.** We planned to settle them by resending at the end of the run. That cannot work: the client already resends until
+the deadline, and after it no receipt is kept. Trying both possibilities doubles the work for each unknown command on an account.
+So from the moment that such a write was sent, its account is in doubt, and so is any account that trades with one in doubt. Those answers are
+not compared, and `checked` says so. With all seven dead for 64 s, 532 of 4,831 commands went unanswered, and 4,218 answers were still
+checked. In an overloaded `rewrite-5m`, 110,441 unanswered commands cost 1.3 million checks, since the busiest accounts are hit first.
+
+**Clocks on other machines** agree only within tens of milliseconds, which is longer than a command takes. So no wall clock is
+used. Each load process is told to start after some delay, and the round trip of that message bounds its error. Its own commands are
+compared exactly, and others' only beyond that bound and an allowance for drift. A stale read across machines by less than that is missed.
+
+**The first runs** found no wrong answer. They shared 32 cores with other work, at load averages of 50 to 100, so their waits say little.
+
+| Workload | Commands | Unanswered | Violations | Longest wait |
+|---|--:|--:|--:|--:|
+| `every-fault` | 9,000,000 | 0 | 0 | 13.1 s, when all seven were killed |
+| `failover`, at a quarter of its rate | 5,100,000 | 0 | 0 | 1.9 s |
+| `rewrite-5m` | 6,000,000 | 110,441 | 0 | Infinite: it got 21 cores, and stayed overloaded |
+
+They did show that the lead could move to a replica that was still catching up, and then move again three times in 1.5 s. And `smoke`,
+on two cores that other work also used, had one election and one refusal while its replicas compiled an upgrade.
