@@ -25,7 +25,7 @@ const patience = 2 * time.Minute
 
 var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []string){
 	"start": start, "signal": signal, "finish": finish, "await": await, "until": until,
-	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "shows": shows,
+	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "shows": shows, "edit": edit,
 }
 
 type processesKey struct{}

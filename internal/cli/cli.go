@@ -27,6 +27,7 @@ type commands struct {
 	Status      statusCommand      `cmd:"" group:"Running a cluster:" help:"Show how every replica is."`
 	DevReplica  devReplicaCommand  `cmd:"" hidden:""`
 
+	New      newCommand      `cmd:"" group:"Using and changing its rules:" help:"Make a project with working rules and a test."`
 	Call     callCommand     `cmd:"" group:"Using and changing its rules:" help:"Call a method."`
 	Describe describeCommand `cmd:"" group:"Using and changing its rules:" help:"List the methods, with their arguments and replies."`
 	Build    buildCommand    `cmd:"" group:"Using and changing its rules:" help:"Build rules into a module, and check it."`

@@ -78,7 +78,7 @@ func makeFolder(ctx context.Context, path string, write func(draft string) error
 	return f.fill(ctx, write)
 }
 
-// fill lets write put a cluster together in a draft, and then moves it into
+// fill lets write put a cluster or a project together in a draft, and then moves it into
 // the folder. It replaces nothing, and a failure leaves the folder as it was.
 func (f *folder) fill(ctx context.Context, write func(draft string) error) error {
 	draft := f.join(unfinished)
@@ -96,17 +96,18 @@ func (f *folder) fill(ctx context.Context, write func(draft string) error) error
 	if err != nil {
 		return err
 	}
-	var names []string
+	var names, last []string
 	for _, e := range entries {
 		if exists(f.join(e.Name())) {
 			return fmt.Errorf("%s is in the way, and nothing was changed: choose a new folder", f.join(e.Name()))
 		}
-		if e.Name() != cluster.FileName {
+		if e.Name() == cluster.FileName { // it says that the rest is there
+			last = append(last, e.Name())
+		} else {
 			names = append(names, e.Name())
 		}
 	}
-	// The cluster file comes last, since it says that the rest is there.
-	for _, name := range append(names, cluster.FileName) {
+	for _, name := range append(names, last...) {
 		if err := errors.Join(os.Rename(filepath.Join(draft, name), f.join(name)), f.lock.Sync()); err != nil {
 			return err
 		}

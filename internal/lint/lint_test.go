@@ -14,7 +14,7 @@ var layers = []string{
 	"sdk",
 	"internal/schema", "internal/meter", "internal/sandbox",
 	"internal/pages", "internal/table", "internal/kept", "internal/machine",
-	"internal/build", "sdk/sdktest",
+	"internal/build", "sdk/sdktest", ".", "internal/project",
 	"internal/cluster",
 	"internal/consensus", "internal/attest", "internal/replica",
 	"internal/storage", "internal/transport", "internal/node",

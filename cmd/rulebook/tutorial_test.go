@@ -1,0 +1,40 @@
+package main
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+)
+
+// TestTutorial follows the tutorial in an empty folder, with only the program and Go.
+func TestTutorial(t *testing.T) {
+	t.Parallel()
+	if err := buildPrograms(); err != nil {
+		t.Fatal(err)
+	}
+	follow(t, "../../docs/tutorial.md", setUp)
+}
+
+// edit FILE makes the changes that a diff block shows. Each begins with "--- NAME",
+// and the lines that it keeps or removes must occur exactly once in that file.
+func edit(ts *testscript.TestScript, _ bool, args []string) {
+	for _, change := range strings.Split("\n"+strings.TrimRight(ts.ReadFile(args[0]), "\n"), "\n--- ")[1:] {
+		name, lines, _ := strings.Cut(change, "\n")
+		var before, after string
+		for line := range strings.Lines(lines + "\n") {
+			if line[0] != '+' {
+				before += line[1:]
+			}
+			if line[0] != '-' {
+				after += line[1:]
+			}
+		}
+		text := ts.ReadFile(name)
+		if n := strings.Count(text, before); n != 1 {
+			ts.Fatalf("%s holds this %d times:\n%s", name, n, before)
+		}
+		ts.Check(os.WriteFile(ts.MkAbs(name), []byte(strings.Replace(text, before, after, 1)), 0o600))
+	}
+}
