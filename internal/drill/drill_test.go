@@ -82,7 +82,7 @@ func TestEveryFault(t *testing.T) { run(t, "testdata/every-fault.json") }
 
 func TestFailover(t *testing.T) { run(t, "testdata/failover.json") }
 
-func TestLoadFromOtherProcesses(t *testing.T) {
+func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
 	file := read(t, "../../workloads/smoke.json")
 	file.Accounts, file.Duration, file.ResendShare = file.Accounts/5, 6, 0.02
 	file.Events = []workload.Event{{At: 1, Upgrade: "v3"}, {At: 1, Upgrade: "v4"}, {At: 1, Upgrade: "v5"}} // they wait their turn
