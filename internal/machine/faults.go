@@ -13,6 +13,8 @@ type faults struct{ miscompute atomic.Bool }
 // Miscompute makes the next record that a call writes silently wrong. Any goroutine may call it.
 func (m *Machine) Miscompute() { m.faults.miscompute.Store(true) }
 
+func (f *faults) due() bool { return f.miscompute.Load() }
+
 // tamper changes the last byte to another that can end a number or a string,
 // so that the record still decodes.
 func (f *faults) tamper(value []byte) []byte {
@@ -26,10 +28,10 @@ func (f *faults) tamper(value []byte) []byte {
 // empty, as failing memory might. It reports whether there was such a record.
 func (m *Machine) FlipBit(key string) bool {
 	if key == "" {
-		m.records.Scan(nil, func(r table.Record) bool {
+		m.table.Scan(nil, func(r table.Record) bool {
 			key = string(r.Key)
 			return false
 		})
 	}
-	return m.records.FlipBit([]byte(key))
+	return m.table.FlipBit([]byte(key))
 }

@@ -183,7 +183,7 @@ func TestRewindLeavesNoTrace(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(seeds()) {
 		history, r := compose(t, seed), rand.New(rand.NewPCG(seed, 2))
-		m := start(t, genesis(t, seed), Options{PartitionBits: int(seed * 3 % 10), TraceSteps: 100})
+		m := start(t, genesis(t, seed), Options{PartitionBits: int(seed * 3 % 10), TraceSteps: 100, Workers: 4 - int(seed), Grain: 1})
 		boundaries := []uint64{0} // from the last one settled
 		var snapshots []*Snapshot
 		for m.Index() < uint64(len(history)-1) {

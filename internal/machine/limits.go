@@ -14,7 +14,7 @@ type Limits struct {
 	RecordBytes int64 `json:"record_bytes"` // at most 64 KiB, the default
 	ArgsBytes   int64 `json:"args_bytes"`   // 64 KiB
 	ReplyBytes  int64 `json:"reply_bytes"`  // at most 128 KiB, the default
-	Writes      int64 `json:"writes"`       // records that one command may write: 1,024
+	Touches     int64 `json:"touches"`      // records that one command may read or write, and so convert: 128
 	// StateBytes bounds keys and records, with 32 bytes more for each: 16 GiB. It refuses
 	// only commands that would add bytes, so deletes, sweeps and upgrades go on.
 	StateBytes int64 `json:"state_bytes"`
@@ -57,7 +57,7 @@ func (l *Limits) each() []limit {
 		{"RecordBytes", &l.RecordBytes, table.MaxValue, table.MaxValue},
 		{"ArgsBytes", &l.ArgsBytes, 64 << 10, 1 << 20},
 		{"ReplyBytes", &l.ReplyBytes, 128 << 10, 128 << 10},
-		{"Writes", &l.Writes, 1024, 1 << 16},
+		{"Touches", &l.Touches, 128, 1 << 16},
 		{"StateBytes", &l.StateBytes, 16 << 30, 24 << 30},
 		{"ShortLife", &l.ShortLife, 10 * minute, hour},
 		{"LongLife", &l.LongLife, 25 * hour, 8 * 24 * hour},

@@ -10,6 +10,10 @@
 // What the rules do wrong is a receipt. What this host cannot do is never a
 // receipt, since another host might manage it: Apply halts before that command.
 //
+// Commands take effect one at a time, in order. To go faster, workers attempt
+// them ahead of their turn, and an attempt counts only if it saw what it would have
+// seen in its turn: see attempt.go.
+//
 // One goroutine uses a Machine. A Catalog, a module's bytes and a Snapshot may be
 // used from any other.
 package machine
@@ -18,9 +22,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/rulebook/internal/crew"
 	"example.com/rulebook/internal/kept"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/table"
@@ -47,6 +53,10 @@ type Options struct {
 	Loader Loader
 	// PartitionBits starts the table with 2^PartitionBits partitions. It adds more as it grows.
 	PartitionBits int
+	// Workers is the most goroutines that work at once, the caller's included. 0 means 1, which starts none.
+	Workers int
+	// Grain is the number of calls or conversions that make it worth waking one more worker; 0 means 24.
+	Grain int
 	// TraceSteps is the number of commands that Trace remembers; 0 means 100,000.
 	TraceSteps int
 	// OnFailure, if set, hears what the rules printed in a call or conversion that failed.
@@ -80,11 +90,14 @@ type head struct {
 type Machine struct {
 	constants
 	head
-	records  *table.Table
+	table    *table.Table
+	records  *table.Draft // the table, and the changes that Apply has yet to store
 	receipts *kept.Set
 
 	options          Options
-	rules, converter runner
+	crew             *crew.Crew
+	workers          []*worker
+	loading          sync.Mutex // the Loader hears from one worker at a time
 	unsettled, spare []*batch
 	batch            *batch // the one being applied
 	trace            trace
@@ -92,9 +105,10 @@ type Machine struct {
 	closed           bool
 
 	// Reused from one command to the next.
-	command Command
+	run     []order
+	tasks   []task
+	lanes   []*lane
 	receipt Receipt
-	tx      transaction
 	step    step
 	ahead   ahead
 	buf     []byte
@@ -130,12 +144,16 @@ func newMachine(c constants, h head, o Options) *Machine {
 	m := &Machine{
 		constants: c,
 		head:      h,
-		records:   table.New(c.seed, o.PartitionBits),
+		crew:      crew.New(o.Workers),
+		table:     table.New(c.seed, o.PartitionBits),
 		receipts:  kept.New(c.seed, h.time),
 		options:   o,
 		trace:     newTrace(h.index, o.TraceSteps),
 	}
-	m.tx.m = m
+	m.records = m.table.NewDraft()
+	for range m.crew.Size() {
+		m.workers = append(m.workers, &worker{m: m})
+	}
 	return m
 }
 
@@ -145,9 +163,12 @@ func (m *Machine) Close() {
 		return
 	}
 	m.closed = true
-	m.rules.close()
-	m.converter.close()
-	m.records.Close()
+	m.crew.Close()
+	for _, w := range m.workers {
+		w.rules.close()
+		w.converter.close()
+	}
+	m.table.Close()
 	m.receipts.Close()
 }
 
@@ -206,55 +227,76 @@ func (m *Machine) Apply(time int64, commands [][]byte, emit func(i int, r *Recei
 	m.begin()
 	m.time = max(m.time, time)
 	m.receipts.SetTime(m.time)
-	for i, command := range commands {
+	for m.applied() < len(commands) {
+		err := m.applyRun(commands[m.applied():], emit)
+		if err == nil {
+			continue
+		}
+		if m.applied() == 0 {
+			m.undoBatch()
+		}
+		return &Halt{Index: m.index + 1, Cause: err}
+	}
+	return nil
+}
+
+// applied returns the number of commands that the current batch has applied.
+func (m *Machine) applied() int { return int(m.index - m.batch.before.index) }
+
+// applyRun applies the first run of some commands.
+func (m *Machine) applyRun(commands [][]byte, emit func(i int, r *Receipt)) error {
+	if err := m.parseRun(commands); err != nil {
+		return err
+	}
+	defer m.store()
+	attempted := m.attemptCalls()
+	for i := range m.run {
 		if i%prefetchRun == 0 {
-			m.prefetch(commands[i:min(i+prefetchRun, len(commands))])
+			m.prefetch(m.run[i:min(i+prefetchRun, len(m.run))], attempted)
 		}
-		mark := m.batch.records.Mark()
-		if err := m.apply(command); err != nil {
+		mark := m.records.Mark()
+		if err := m.apply(&m.run[i]); err != nil {
 			// All that a command changes before it can halt is the records that it converts.
-			m.records.Revert(&m.batch.records, mark)
-			if i == 0 {
-				m.undoBatch()
-			}
-			return &Halt{Index: m.index + 1, Cause: err}
+			m.records.Revert(mark)
+			return err
 		}
-		m.advance()
+		m.advance(m.records.Since(mark))
 		if emit != nil {
-			emit(i, &m.receipt)
+			emit(m.applied()-1, &m.receipt)
 		}
 	}
 	return nil
 }
 
+// store moves the changes of a run into the table.
+func (m *Machine) store() {
+	const stepsPerTask = 4 // storing a record is much less work than computing it
+	m.table.Store(m.records, &m.batch.records, m.crew, m.workersFor(m.records.Mark()/stepsPerTask))
+}
+
 // apply carries out the command at m.index+1, and leaves its answer in m.receipt.
-func (m *Machine) apply(encoded []byte) error {
-	c := &m.command
-	method, err := c.parse(encoded)
-	if err != nil {
-		return err
-	}
-	m.trace.begin()
+func (m *Machine) apply(o *order) error {
+	c := &o.Command
 	m.receipt = Receipt{Index: m.index + 1, Version: m.upgrades.active().Number, Time: m.time}
 	if c.ID == (ID{}) {
-		return m.execute(c, method)
+		return m.execute(o)
 	}
 	// The deadline is left out, since a resend may name another.
-	fingerprint := uint32(xxh3.HashSeed(encoded[idHeaderBytes:], m.seed+uint64(c.Kind)))
+	fingerprint := uint32(xxh3.HashSeed(o.encoded[idHeaderBytes:], m.seed+uint64(c.Kind)))
 	if m.resent(c, fingerprint) || !m.admit(c) {
 		return nil
 	}
-	if err := m.execute(c, method); err != nil || m.receipt.Outcome == Refused {
+	if err := m.execute(o); err != nil || m.receipt.Outcome == Refused {
 		return err
 	}
 	m.keep(c, fingerprint)
 	return nil
 }
 
-func (m *Machine) execute(c *Command, method []byte) error {
-	switch c.Kind {
+func (m *Machine) execute(o *order) error {
+	switch c := &o.Command; c.Kind {
 	case Call:
-		return m.call(method, c.Args)
+		return m.call(o.task)
 	case Stage:
 		m.stage(c)
 	case Ready:
@@ -269,18 +311,17 @@ func (m *Machine) execute(c *Command, method []byte) error {
 
 // refuse makes the receipt a refusal.
 func (m *Machine) refuse(reason, format string, args ...any) {
-	m.receipt.Outcome, m.receipt.Reason, m.receipt.Detail = Refused, reason, fmt.Sprintf(format, args...)
+	m.receipt.refuse(reason, format, args...)
 }
 
 // refuseForNow makes the receipt a refusal that is worth retrying.
 func (m *Machine) refuseForNow(reason, format string, args ...any) {
-	m.refuse(reason, format, args...)
-	m.receipt.Retryable = true
+	m.receipt.refuseForNow(reason, format, args...)
 }
 
 // advance counts the command, and links its receipt and the state's sums into the
 // chain. Detail is left out: its wording may differ between binaries.
-func (m *Machine) advance() {
+func (m *Machine) advance(steps table.Steps) {
 	m.index++
 	r := &m.receipt
 	b := m.chain.Append(m.buf[:0])
@@ -296,7 +337,7 @@ func (m *Machine) advance() {
 	if m.index%uint64(m.limits.DigestEvery) == 0 {
 		m.recordDigest()
 	}
-	m.trace.end(m.index, m.chain)
+	m.trace.note(m.index, m.chain, steps)
 }
 
 func (m *Machine) recordDigest() {

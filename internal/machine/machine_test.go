@@ -98,7 +98,9 @@ func TestInstancesAreClosedOnceIdle(t *testing.T) {
 	m := startBank(t)
 	apply(t, m, call(t, m, "spread", `{"key": "k", "amount": 2}`))
 	upgrade(t, m, variant(t, "tenths"))
-	open := func() [2]bool { return [2]bool{m.rules.instance != nil, m.converter.instance != nil} }
+	open := func() [2]bool {
+		return [2]bool{m.workers[0].rules.instance != nil, m.workers[0].converter.instance != nil}
+	}
 	got := [][2]bool{open()}
 	apply(t, m, call(t, m, "get", `{"key": "k0"}`))
 	got = append(got, open())
@@ -178,7 +180,7 @@ func TestTheCatalogChangesOnlyWithWhatItDescribes(t *testing.T) {
 func TestASnapshotFindsDamage(t *testing.T) {
 	for name, damage := range map[string]func(*Machine) []string{
 		"a record": func(m *Machine) []string {
-			r, _ := m.records.Get([]byte("a"))
+			r, _ := m.table.Get([]byte("a"))
 			r.Value[0] ^= 1
 			return []string{"a"}
 		},

@@ -39,41 +39,52 @@ func (e *stuckError) Error() string {
 
 // touch returns a record in the active layout, converting it first if need be.
 // The conversion stays whatever becomes of the command, since no command can tell.
-func (m *Machine) touch(key []byte) (value []byte, found bool, err error) {
-	r, found := m.records.Get(key)
-	g := m.upgrades.migration
+func (w *worker) touch(key []byte) (value []byte, found bool, err error) {
+	r, found := w.records.Get(key)
+	g := w.m.upgrades.migration
 	if !found || g == nil || r.Layout == g.To {
 		return r.Value, found, nil
 	}
-	result, err := m.convert(r)
+	result, err := w.convert(r)
 	if err != nil {
 		return nil, false, err
 	}
 	if result.Outcome != sandbox.OK {
 		return nil, false, &stuckError{string(key), result.Reason, g.To}
 	}
-	m.trace.wrote(key)
-	m.records.Put(table.Record{Key: key, Value: result.Reply, Layout: g.To}, &m.batch.records)
-	return result.Reply, true, nil
+	return w.tx.hold(result.Reply), true, nil
 }
 
-// convert is a pure function of one record and of what the migration fixed at its start.
-func (m *Machine) convert(r table.Record) (sandbox.Result, error) {
-	g := m.upgrades.migration
-	if err := m.open(&m.converter, g.Version); err != nil {
+// sweep converts one record for a sweep step.
+func (w *worker) sweep(key []byte) error {
+	r, _ := w.records.Get(key)
+	result, err := w.convert(r)
+	if w.task.fuel = result.Fuel; result.Outcome != sandbox.OK {
+		w.task.answer.Outcome = Failed
+	}
+	return err
+}
+
+// convert replaces a record, if all goes well, with a pure function of that
+// record and of what the migration fixed at its start.
+func (w *worker) convert(r table.Record) (sandbox.Result, error) {
+	g := w.m.upgrades.migration
+	if err := w.m.open(&w.converter, g.Version); err != nil {
 		return sandbox.Result{}, err
 	}
-	result, err := m.converter.instance.Convert(r.Key, r.Value, g.StartedAt)
+	result, err := w.converter.instance.Convert(r.Key, r.Value, g.StartedAt)
 	if err != nil {
-		m.converter.close()
+		w.converter.close()
 		// Not wrapped, lest it pass for an error in the arguments of the call that touched the record.
 		return result, fmt.Errorf("converting record %q: %v", r.Key, err)
 	}
-	if int64(len(result.Reply)) > m.limits.RecordBytes {
+	if int64(len(result.Reply)) > w.m.limits.RecordBytes {
 		result.Outcome, result.Reason = sandbox.Failed, RecordTooLarge
 	}
-	if result.Outcome != sandbox.OK {
-		m.report(fmt.Sprintf("conversion of %q", r.Key), result.Reason, result.Printed)
+	if result.Outcome == sandbox.OK {
+		w.records.Put(table.Record{Key: r.Key, Value: result.Reply, Layout: g.To})
+	} else {
+		w.report(fmt.Sprintf("conversion of %q", r.Key), result.Reason, result.Printed)
 	}
 	return result, nil
 }
@@ -84,37 +95,32 @@ const (
 	stepBytes      = 2 << 20 // of old records
 )
 
-// step holds the records of one sweep step.
+// step holds the keys of one sweep step.
 type step struct {
-	old, converted []table.Record
-	arena          []byte // their keys and values
-	last           []byte // the last key that gather passed
+	keys  [][]byte
+	arena []byte // their bytes
+	last  []byte // the last key that gather passed
 }
 
-func (s *step) hold(b []byte) []byte {
-	s.arena = append(s.arena, b...)
-	return s.arena[len(s.arena)-len(b):]
-}
-
-// gather copies the next records of the old layout. How far it gets depends only
+// gather finds the next records of the old layout. How far it gets depends only
 // on the records, in their order, and never on the table's partitions.
 func (s *step) gather(records *table.Table, g *migration, most int) {
-	s.old, s.converted, s.arena = s.old[:0], s.converted[:0], s.arena[:0]
-	s.last = append(s.last[:0], g.cursor...)
-	looks := most * looksPerRecord
+	s.keys, s.arena, s.last = s.keys[:0], s.arena[:0], append(s.last[:0], g.cursor...)
+	looks, bytes := most*looksPerRecord, 0
 	records.Scan([]byte(g.cursor), func(r table.Record) bool {
 		if r.Layout == g.From {
-			s.old = append(s.old, table.Record{Key: s.hold(r.Key), Value: s.hold(r.Value)})
+			s.arena = append(s.arena, r.Key...)
+			s.keys = append(s.keys, s.arena[len(s.arena)-len(r.Key):])
+			bytes += len(r.Key) + len(r.Value)
 		}
 		s.last = append(s.last[:0], r.Key...)
 		looks--
-		return looks > 0 && len(s.old) < most && len(s.arena) < stepBytes
+		return looks > 0 && len(s.keys) < most && bytes < stepBytes
 	})
 }
 
-// sweep takes one step in three parts: gather, convert, and store. Conversions
-// share nothing, and their results are taken in order until the fuel is spent,
-// so running them side by side, or running too many, would give the same step.
+// sweep takes one step. Its conversions count in order until the fuel is spent,
+// however many the workers have attempted.
 func (m *Machine) sweep(records uint32) error {
 	if m.upgrades.migration == nil || m.upgrades.migration.Swept {
 		return nil
@@ -124,26 +130,23 @@ func (m *Machine) sweep(records uint32) error {
 	if records > 0 {
 		most = min(most, int64(records))
 	}
-	s.gather(m.records, &g, int(most))
+	s.gather(m.table, &g, int(most))
 	g.cursor = string(s.last)
 	fuel := m.limits.SweepFuel
-	for _, r := range s.old {
-		result, err := m.convert(r)
-		if err != nil {
+	m.attemptConversions(s.keys)
+	for i := range m.tasks {
+		t := &m.tasks[i]
+		if err := m.complete(t); err != nil {
 			return err
 		}
-		if result.Outcome == sandbox.OK {
-			m.trace.wrote(r.Key)
-			s.converted = append(s.converted, table.Record{Key: r.Key, Value: s.hold(result.Reply), Layout: g.To})
-		} else {
-			g.addStuck(r.Key)
+		if t.answer.Outcome != OK {
+			g.addStuck(t.key)
 		}
-		if fuel -= result.Fuel; fuel <= 0 {
-			g.cursor = string(r.Key)
+		if fuel -= t.fuel; fuel <= 0 {
+			g.cursor = string(t.key)
 			break
 		}
 	}
-	m.records.Rewrite(s.converted, &m.batch.records)
 	if g.Left = m.unconverted(); g.Left == 0 {
 		m.endMigration()
 		return nil

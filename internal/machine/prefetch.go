@@ -9,24 +9,19 @@ type ahead struct {
 	keys [][]byte
 }
 
-// prefetch draws into the processor's cache what some commands will probably need.
-// Only the rules know their keys, but a call's first argument is usually one. A
-// wrong guess costs a little time, and no guess changes a result.
-func (m *Machine) prefetch(commands [][]byte) {
-	const firstString = 1<<3 | 2 // the tag of field 1, if it has a length
-	a, c := &m.ahead, &m.command
+// prefetch draws into the processor's cache what some commands will probably need in their turns.
+func (m *Machine) prefetch(orders []order, attempted bool) {
+	a := &m.ahead
 	a.ids, a.keys = a.ids[:0], a.keys[:0]
-	for _, encoded := range commands {
-		if _, err := c.parse(encoded); err != nil {
-			break
+	for i := range orders {
+		o := &orders[i]
+		if o.ID != (ID{}) {
+			a.ids = append(a.ids, o.ID)
 		}
-		if c.ID != (ID{}) {
-			a.ids = append(a.ids, c.ID)
-		}
-		if args := (decoder{rest: c.Args}); args.byte() == firstString {
-			a.keys = append(a.keys, args.bytes())
+		if o.task != nil && !attempted {
+			a.keys = append(a.keys, o.task.key)
 		}
 	}
 	m.receipts.Prefetch(a.ids)
-	m.records.Prefetch(a.keys)
+	m.table.Prefetch(a.keys)
 }

@@ -37,6 +37,15 @@ type Receipt struct {
 	Reply     []byte
 }
 
+func (r *Receipt) refuse(reason, format string, args ...any) {
+	r.Outcome, r.Reason, r.Detail = Refused, reason, fmt.Sprintf(format, args...)
+}
+
+func (r *Receipt) refuseForNow(reason, format string, args ...any) {
+	r.refuse(reason, format, args...)
+	r.Retryable = true
+}
+
 // Reasons for refusing any command with an id.
 const (
 	IDReused       = "id_reused"        // the id was used for another command
@@ -61,7 +70,7 @@ const (
 	BadKey         = "bad_key" // empty, or beyond Limits.KeyBytes
 	RecordTooLarge = "record_too_large"
 	ReplyTooLarge  = "reply_too_large"
-	TooManyWrites  = "too_many_writes"
+	TooManyRecords = "too_many_records"
 )
 
 // Reasons for refusing a step of an upgrade.

@@ -6,7 +6,7 @@ import (
 	"example.com/rulebook/internal/sandbox"
 )
 
-// runner is an instance of one module, made when it is first needed. The rules
+// runner is a worker's instance of one module, made when it is first needed. The rules
 // and the converter have one each, since a conversion runs in the middle of a call.
 type runner struct {
 	module   Hash
@@ -16,6 +16,8 @@ type runner struct {
 
 // load asks the Loader for a version's program.
 func (m *Machine) load(number uint32) (*sandbox.Program, error) {
+	m.loading.Lock()
+	defer m.loading.Unlock()
 	program, err := m.options.Loader.Load(m.upgrades.versions[number-1].Module, m.upgrades.modules[number-1].code.bytes)
 	if err != nil {
 		return nil, fmt.Errorf("this host cannot run version %d: %w", number, err)
@@ -53,10 +55,12 @@ func (r *runner) close() {
 // closeIdleRunners follows every change of m.upgrades, so an open runner is always the right one.
 func (m *Machine) closeIdleRunners() {
 	u := m.upgrades
-	if m.rules.module != u.active().Module {
-		m.rules.close()
-	}
-	if u.migration == nil || m.converter.module != u.versions[u.migration.Version-1].Module {
-		m.converter.close()
+	for _, w := range m.workers {
+		if w.rules.module != u.active().Module {
+			w.rules.close()
+		}
+		if u.migration == nil || w.converter.module != u.versions[u.migration.Version-1].Module {
+			w.converter.close()
+		}
 	}
 }

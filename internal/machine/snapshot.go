@@ -54,7 +54,7 @@ func (m *Machine) Snapshot() *Snapshot {
 	if g := m.upgrades.migration; g != nil {
 		cursor = []byte(g.cursor)
 	}
-	return &Snapshot{constants: m.constants, head: m.head, digest: m.Digest(), receipts: m.receipts.View(), records: m.records.View(cursor)}
+	return &Snapshot{constants: m.constants, head: m.head, digest: m.Digest(), receipts: m.receipts.View(), records: m.table.View(cursor)}
 }
 
 // Index returns the index of the last command that the snapshot includes.
@@ -239,7 +239,7 @@ func (m *Machine) fill(r *bufio.Reader, want Digest) error {
 	if err := m.receipts.Load(r); err != nil {
 		return err
 	}
-	if err := m.records.Load(r); err != nil {
+	if err := m.table.Load(r); err != nil {
 		return err
 	}
 	if _, err := r.ReadByte(); err == nil {

@@ -11,14 +11,13 @@ type trace struct {
 	base   uint64 // the machine's index when it was made
 	steps  uint64
 	blocks []*[traceBlock]traced // made as the ring first fills
-	keys   []byte                // of the command being applied, each after its length
 }
 
 // traced takes a cache line.
 type traced struct {
 	index uint64
 	chain table.Sum
-	keys  [traceKeyBytes]byte
+	keys  [traceKeyBytes]byte // each after its length
 }
 
 const (
@@ -34,22 +33,20 @@ func newTrace(index uint64, steps int) trace {
 	return trace{base: index, steps: uint64(steps)}
 }
 
-func (t *trace) begin() { t.keys = t.keys[:0] }
-
-// wrote notes a key if it fits. The first is cut to fit.
-func (t *trace) wrote(key []byte) {
-	if len(t.keys) == 0 {
-		key = key[:min(len(key), traceKeyBytes-1)]
-	}
-	if len(t.keys)+1+len(key) <= traceKeyBytes {
-		t.keys = append(append(t.keys, byte(len(key))), key...)
-	}
-}
-
-func (t *trace) end(index uint64, chain table.Sum) {
+// note remembers a command, and as many of the keys that it wrote as fit. The first is cut to fit.
+func (t *trace) note(index uint64, chain table.Sum, steps table.Steps) {
 	s := t.slot(index)
 	*s = traced{index: index, chain: chain}
-	copy(s.keys[:], t.keys)
+	keys := s.keys[:0]
+	for key := range steps.Written {
+		if len(keys) == 0 {
+			key = key[:min(len(key), traceKeyBytes-1)]
+		}
+		if len(keys)+1+len(key) > traceKeyBytes {
+			return
+		}
+		keys = append(append(keys, byte(len(key))), key...)
+	}
 }
 
 func (t *trace) slot(index uint64) *traced {

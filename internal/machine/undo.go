@@ -46,7 +46,7 @@ func (m *Machine) undoBatch() {
 	last := len(m.unsettled) - 1
 	b := m.unsettled[last]
 	m.unsettled = slices.Delete(m.unsettled, last, last+1)
-	m.records.Revert(&b.records, 0)
+	m.table.Revert(&b.records, 0)
 	m.receipts.Revert(&b.receipts)
 	m.head = b.before
 	m.receipts.SetTime(m.time)

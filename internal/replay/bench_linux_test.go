@@ -29,7 +29,7 @@ func BenchmarkRewrite5m(b *testing.B) {
 	}
 	for b.Loop() {
 		next, stop := iter.Pull(file.Commands())
-		r := &rig{b: b, population: file.Population(), next: next, now: launch}
+		r := &rig{b: b, population: file.Population(), next: next, now: launch, life: time.Minute}
 		r.machine = must(machine.New(machine.Genesis{Seed: 1, Voters: voters, Time: launch, Module: module(b, "v1")}, machine.Options{Loader: compiler}))(b)
 
 		r.report("provisioned", r.provision)
@@ -56,6 +56,7 @@ type rig struct {
 	population workload.Population
 	next       func() (workload.Command, bool)
 	now        int64
+	life       time.Duration // of a receipt
 	batch      [][]byte
 	text, args []byte // of the batch, and of one call; reused, so that the rig's garbage stays small
 	busy       time.Duration
@@ -94,7 +95,7 @@ func (r *rig) addCall(args model.Args) {
 	if !m.ReadOnly {
 		binary.LittleEndian.PutUint64(c.ID[:], rand.Uint64())
 		binary.LittleEndian.PutUint64(c.ID[8:], rand.Uint64())
-		c.Deadline = r.now + int64(time.Minute)
+		c.Deadline = r.now + int64(r.life)
 	}
 	r.add(&c)
 }

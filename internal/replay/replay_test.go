@@ -41,7 +41,9 @@ func TestOneHistoryGivesOneResult(t *testing.T) {
 		"in the interpreter":     {engine: interpreter, batch: 64},
 		"with rewinds":           {engine: compiler, batch: 16, bits: 1, rewinds: true},
 		"with restores":          {engine: compiler, batch: 16, bits: 10, restores: true},
-		"with everything":        {engine: compiler, batch: 40, bits: 5, rewinds: true, restores: true},
+		"on two workers":         {engine: compiler, batch: 64, bits: 4, workers: 2},
+		"on many workers":        {engine: compiler, batch: math.MaxInt, workers: 8},
+		"with everything":        {engine: compiler, batch: 40, workers: 4, bits: 5, rewinds: true, restores: true},
 	} {
 		t.Run(name, func(t *testing.T) { w.replay(t, h) })
 	}
@@ -80,6 +82,7 @@ type way struct {
 	engine   *loader
 	batch    int // the most commands in one
 	bits     int // of partitions; each restore chooses anew
+	workers  int
 	rewinds  bool
 	restores bool
 }
@@ -96,7 +99,7 @@ type replayer struct {
 
 func (w way) replay(t *testing.T, h *history) {
 	r := &replayer{t: t, way: w, Rand: rand.New(rand.NewPCG(uint64(w.batch), uint64(w.bits))), steps: h.steps, unsettled: []uint64{0}}
-	r.machine = must(machine.New(h.genesis, machine.Options{Loader: w.engine, PartitionBits: w.bits}))(t)
+	r.machine = must(machine.New(h.genesis, machine.Options{Loader: w.engine, PartitionBits: w.bits, Workers: w.workers, Grain: 2}))(t)
 	defer func() { r.machine.Close() }()
 	for !r.done() {
 		r.applyBatch()
@@ -177,7 +180,7 @@ func (r *replayer) restore() {
 	var file bytes.Buffer
 	must(snapshot.WriteTo(&file))(r.t)
 	r.machine.Close()
-	r.machine = must(machine.Restore(&file, machine.Options{Loader: r.engine, PartitionBits: 1 + r.IntN(10)}))(r.t)
+	r.machine = must(machine.Restore(&file, machine.Options{Loader: r.engine, PartitionBits: 1 + r.IntN(10), Workers: r.workers, Grain: 2}))(r.t)
 	r.unsettled = []uint64{r.machine.Index()}
 	r.compare("a restore")
 	if r.machine.Usage().Unconverted > 0 {

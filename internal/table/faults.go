@@ -7,7 +7,7 @@ package table
 func (t *Table) FlipBit(key []byte) bool {
 	hash := t.hash(key)
 	p := t.partition(hash)
-	pos, b := t.find(p, hash, key)
+	pos, b := t.find(p, hash, key, &t.scratch)
 	if b != nil {
 		t.pool.Peek(t.pool.Skip(cellOf(p.Slots[pos]), cellHeader+len(b)-1))[0] ^= 1
 	}

@@ -53,10 +53,6 @@ func (t *Table) newPartition(span pages.Span) *partition {
 // writable returns the partition for a hash, in a page that no view reads.
 func (t *Table) writable(hash uint32) *partition {
 	p := t.partition(hash)
-	if len(t.views) == 0 {
-		return p
-	}
-	t.reclaim()
 	if t.reader(p.epoch, p) == nil {
 		return p
 	}
@@ -71,24 +67,29 @@ func (t *Table) writable(hash uint32) *partition {
 
 // tidy splits or compacts a writable partition if it is due.
 func (t *Table) tidy(p *partition) {
-	switch {
-	case p.oversized():
+	if p.oversized() {
 		t.split(p)
-	case p.garbage() <= max(p.live/garbageShare, pages.Size):
-	case p.garbage() > p.live || t.reader(p.chainEpoch, p) == nil:
-		// While a view holds the chain, compacting frees nothing and costs a copy.
-		t.compact(p)
+	} else if t.wasteful(p) {
+		t.compact(p, &t.scratch)
 	}
 }
 
+func (t *Table) wasteful(p *partition) bool {
+	if p.garbage() <= max(p.live/garbageShare, pages.Size) {
+		return false
+	}
+	// While a view holds the chain, compacting frees nothing yet. So it waits for as much garbage as a sweep leaves.
+	return p.garbage() > p.live/2 || t.reader(p.chainEpoch, p) == nil
+}
+
 // compact moves the records of a writable partition to a new chain.
-func (t *Table) compact(p *partition) {
-	t.prefetch(p.Slots[:])
+func (t *Table) compact(p *partition, scratch *[]byte) {
+	t.prefetch(p.Slots[:], t.usualCell())
 	old, epoch := p.chain.Pages, p.chainEpoch
 	p.chain, p.used, p.chainEpoch = pages.Chain{}, 0, t.epoch
 	for pos, s := range &p.Slots {
 		if s != 0 {
-			p.Slots[pos] = t.move(s, p)
+			p.Slots[pos] = t.move(s, p, scratch)
 		}
 	}
 	t.retire(old, epoch, p)
@@ -97,7 +98,7 @@ func (t *Table) compact(p *partition) {
 // split replaces a writable partition with its two halves.
 func (t *Table) split(p *partition) {
 	id := t.directory.Find(p.Span().First)
-	t.prefetch(p.Slots[:])
+	t.prefetch(p.Slots[:], t.usualCell())
 	lowSpan, highSpan := p.Span().Halves()
 	low, high := t.newPartition(lowSpan), t.newPartition(highSpan)
 	for _, s := range &p.Slots {
@@ -105,9 +106,9 @@ func (t *Table) split(p *partition) {
 		case s == 0:
 		case s.Hash() < highSpan.First:
 			low.sum = low.sum.Plus(Hash(read(t.pool, s, &t.scratch), t.seed))
-			low.Insert(t.move(s, low))
+			low.Insert(t.move(s, low, &t.scratch))
 		default:
-			high.Insert(t.move(s, high))
+			high.Insert(t.move(s, high, &t.scratch))
 		}
 	}
 	// Subtracting, where hashing afresh would not, leaves any damage to be found.
@@ -118,10 +119,10 @@ func (t *Table) split(p *partition) {
 }
 
 // move copies a record to the smallest cell that holds it, in dst's chain.
-func (t *Table) move(s pages.Slot, dst *partition) pages.Slot {
+func (t *Table) move(s pages.Slot, dst *partition, scratch *[]byte) pages.Slot {
 	_, header := peek(t.pool, s)
 	size := cellSize(header.size())
-	cell := dst.append(t.pool, t.pool.Read(cellOf(s), size, &t.scratch))
+	cell := dst.append(t.pool, t.pool.Read(cellOf(s), size, scratch))
 	binary.LittleEndian.PutUint16(t.pool.Peek(cell), uint16(size/unit))
 	return slotOf(s.Hash(), cell)
 }

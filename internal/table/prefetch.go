@@ -1,42 +1,50 @@
 package table
 
-import "example.com/rulebook/internal/pages"
+import (
+	"runtime"
+	"slices"
 
-// prefetchRun is the number of records that Scan fetches from memory side by side.
+	"example.com/rulebook/internal/pages"
+)
+
+// prefetchRun is the number of records that are fetched from memory side by side.
 const prefetchRun = 32
 
 // Prefetch draws the records under some keys into the processor's cache, which is
-// much quicker than waiting for each in turn. It changes nothing.
+// much quicker than waiting for each in turn. Like a draft, it only reads the table.
 func (t *Table) Prefetch(keys [][]byte) {
-	t.hashes = t.hashes[:0]
-	for _, key := range keys {
-		t.hashes = append(t.hashes, t.hash(key))
-	}
-	var seen byte
-	for _, hash := range t.hashes {
-		seen += t.partition(hash).Prefetch(hash)
-	}
-	t.order = t.order[:0]
-	for _, hash := range t.hashes {
-		p, pos := t.partition(hash), pages.Home(hash)
-		for p.Slots[pos] != 0 && p.Slots[pos].Hash() != hash {
-			pos = pages.Next(pos)
+	for run := range slices.Chunk(keys, prefetchRun) {
+		var hashes [prefetchRun]uint32
+		var slots [prefetchRun]pages.Slot
+		for i, key := range run {
+			hashes[i] = t.hash(key)
 		}
-		t.order = append(t.order, p.Slots[pos])
+		var seen byte
+		for _, hash := range hashes[:len(run)] {
+			seen += t.partition(hash).Prefetch(hash)
+		}
+		runtime.KeepAlive(seen)
+		for i, hash := range hashes[:len(run)] {
+			p, pos := t.partition(hash), pages.Home(hash)
+			for p.Slots[pos] != 0 && p.Slots[pos].Hash() != hash {
+				pos = pages.Next(pos)
+			}
+			slots[i] = p.Slots[pos]
+		}
+		t.prefetch(slots[:len(run)], t.usualCell())
 	}
-	t.fetched += seen
-	t.prefetch(t.order)
 }
 
-// prefetch draws the records of some slots into the cache. It takes each to be of
-// average size, since reading its size would mean waiting for it.
-func (t *Table) prefetch(slots []pages.Slot) {
-	size := cellSize(bodyHeader + int(t.bytes/max(t.records, 1)))
+// usualCell is the size of an average record's cell. Reading a record's own size would mean waiting for it.
+func (t *Table) usualCell() int { return cellSize(bodyHeader + int(t.bytes/max(t.records, 1))) }
+
+// prefetch draws the first bytes of some slots' cells into the cache.
+func (t *Table) prefetch(slots []pages.Slot, bytes int) {
 	var seen byte
 	for _, s := range slots {
 		if s != 0 {
-			seen += t.pool.Prefetch(cellOf(s), size)
+			seen += t.pool.Prefetch(cellOf(s), bytes)
 		}
 	}
-	t.fetched += seen
+	runtime.KeepAlive(seen)
 }

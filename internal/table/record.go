@@ -18,6 +18,12 @@ type Record struct {
 	Layout     uint32
 }
 
+func (r *Record) check() {
+	if len(r.Key) == 0 || len(r.Key) > MaxKey || len(r.Value) > MaxValue {
+		panic("table: a key or value is out of bounds")
+	}
+}
+
 // body is a record as it is hashed, logged for undo and written out: four bytes
 // of layout, one of key length, three of value length, the key and the value.
 type body []byte
@@ -69,9 +75,9 @@ func read(pool *pages.Pool, s pages.Slot, scratch *[]byte) body {
 	return pool.Read(cellOf(s)+cellHeader, header.size(), scratch)
 }
 
-// appendCell appends the smallest cell that holds r.
-func appendCell(dst []byte, r Record) []byte {
-	size := bodyHeader + len(r.Key) + len(r.Value)
-	dst = binary.LittleEndian.AppendUint16(dst, uint16(cellSize(size)/unit))
-	return append(appendBody(dst, r), make([]byte, cellSize(size)-cellHeader-size)...)
+// appendCell appends the smallest cell that holds b.
+func appendCell(dst []byte, b body) []byte {
+	size := cellSize(len(b))
+	dst = binary.LittleEndian.AppendUint16(dst, uint16(size/unit))
+	return append(append(dst, b...), make([]byte, size-cellHeader-len(b))...)
 }

@@ -7,9 +7,10 @@
 // Records are ordered by hash and then by key, and their sum ignores order, so
 // nothing that a caller sees depends on how the table happens to be partitioned.
 //
-// One goroutine uses a Table. A View may be written out from any other: while it
-// needs a partition, the table copies that index before changing it, and only
-// appends to that chain.
+// One goroutine uses a Table. While it leaves the table alone, others may prepare
+// changes in Drafts, and storing a draft shares out the partitions among workers.
+// A View may be written out at any time: while it needs a partition, the table
+// copies that index before changing it, and only appends to that chain.
 package table
 
 import (
@@ -27,24 +28,15 @@ type Table struct {
 	pool      *pages.Pool
 	directory pages.Directory
 
-	sum     Sum
-	records uint64
-	bytes   uint64
-	layouts []layoutCount // none is zero
+	tally
 
 	epoch uint32  // rises with each view
 	views []*View // open ones, oldest first
 
-	cell    []byte // the record being put
-	scratch []byte // a record that lies across pages
+	body    body   // the record being put
+	scratch []byte // a record that lies across pages, or a cell being made
 	order   []pages.Slot
-	hashes  []uint32
-	fetched byte // keeps the loads that prefetch from being compiled away
-}
-
-type layoutCount struct {
-	layout uint32
-	count  uint64
+	shares  []share
 }
 
 // New returns an empty table of 2^partitionBits partitions. It adds more as it grows.
@@ -73,33 +65,26 @@ func (t *Table) Bytes() uint64 { return t.bytes }
 func (t *Table) Memory() uint64 { return t.pool.Bytes() }
 
 // Count returns the number of records in a layout.
-func (t *Table) Count(layout uint32) uint64 {
-	for _, l := range t.layouts {
-		if l.layout == layout {
-			return l.count
-		}
-	}
-	return 0
-}
+func (t *Table) Count(layout uint32) uint64 { return t.inLayout(layout) }
 
 func (t *Table) hash(key []byte) uint32 { return uint32(xxh3.HashSeed(key, t.seed) >> 32) }
 
 // Get returns the record under key. It is valid until the next call on the table.
 func (t *Table) Get(key []byte) (Record, bool) {
 	hash := t.hash(key)
-	if _, b := t.find(t.partition(hash), hash, key); b != nil {
+	if _, b := t.find(t.partition(hash), hash, key, &t.scratch); b != nil {
 		return b.record(), true
 	}
 	return Record{}, false
 }
 
-// find returns the position and body of key's record, or a nil body.
-func (t *Table) find(p *partition, hash uint32, key []byte) (int, body) {
+// find returns the position and body of key's record, or a nil body. The body is in place or in *scratch.
+func (t *Table) find(p *partition, hash uint32, key []byte, scratch *[]byte) (int, body) {
 	for pos := pages.Home(hash); p.Slots[pos] != 0; pos = pages.Next(pos) {
 		if p.Slots[pos].Hash() != hash {
 			continue
 		}
-		if b := read(t.pool, p.Slots[pos], &t.scratch); bytes.Equal(b.key(), key) {
+		if b := read(t.pool, p.Slots[pos], scratch); bytes.Equal(b.key(), key) {
 			return pos, b
 		}
 	}
@@ -107,90 +92,65 @@ func (t *Table) find(p *partition, hash uint32, key []byte) (int, body) {
 }
 
 // Put stores a copy of r, and notes in u, unless it is nil, how to take that back.
-func (t *Table) Put(r Record, u *Undo) { t.tidy(t.put(r, u)) }
-
-// Rewrite puts records that are in the table's order. It compacts each partition
-// once, as it leaves it, where a run of Puts would do so several times.
-func (t *Table) Rewrite(records []Record, u *Undo) {
-	for i, r := range records {
-		p := t.put(r, u)
-		leaving := i+1 == len(records) || t.hash(records[i+1].Key) > p.Span().Last()
-		if p.oversized() {
-			t.split(p)
-		} else if leaving && p.garbage() > p.live/garbageShare {
-			t.compact(p)
-		}
-	}
-}
-
-func (t *Table) put(r Record, u *Undo) *partition {
-	if len(r.Key) == 0 || len(r.Key) > MaxKey || len(r.Value) > MaxValue {
-		panic("table: a key or value is out of bounds")
-	}
-	t.cell = appendCell(t.cell[:0], r)
-	b := body(t.cell[cellHeader:][:bodyHeader+len(r.Key)+len(r.Value)])
+func (t *Table) Put(r Record, u *Undo) {
+	r.check()
+	t.reclaim()
+	t.body = appendBody(t.body[:0], r)
+	b := t.body
 	hash := t.hash(b.key())
 	p := t.writable(hash)
-	pos, old := t.find(p, hash, b.key())
-	if old == nil {
+	if pos, old := t.find(p, hash, b.key(), &t.scratch); old != nil {
+		u.present(old)
+		t.countOut(p, old)
+		t.overwrite(p, pos, b, &t.scratch)
+	} else {
 		u.absent(b.key())
 		for ; p.Full(); p = t.partition(hash) {
 			t.split(p)
 		}
-		p.Insert(slotOf(hash, p.append(t.pool, t.cell)))
-	} else {
-		u.present(old)
-		t.subtract(p, old)
-		if room, _ := peek(t.pool, p.Slots[pos]); len(t.cell) <= room && t.reader(p.chainEpoch, p) == nil {
-			t.pool.Write(cellOf(p.Slots[pos])+cellHeader, b)
-		} else {
-			p.Slots[pos] = slotOf(hash, p.append(t.pool, t.cell))
-		}
+		t.scratch = appendCell(t.scratch[:0], b)
+		p.Insert(slotOf(hash, p.append(t.pool, t.scratch)))
 	}
-	t.add(p, b)
-	return p
+	t.countIn(p, b)
+	t.tidy(p)
+}
+
+// overwrite puts b in the cell at pos if it fits and no view reads it, or else in a new cell.
+func (t *Table) overwrite(p *partition, pos int, b body, scratch *[]byte) {
+	s := p.Slots[pos]
+	if room, _ := peek(t.pool, s); cellSize(len(b)) <= room && t.reader(p.chainEpoch, p) == nil {
+		t.pool.Write(cellOf(s)+cellHeader, b)
+		return
+	}
+	*scratch = appendCell((*scratch)[:0], b)
+	p.Slots[pos] = slotOf(s.Hash(), p.append(t.pool, *scratch))
 }
 
 // Delete removes the record under key, if there is one, and notes that in u as Put does.
 func (t *Table) Delete(key []byte, u *Undo) {
+	t.reclaim()
 	hash := t.hash(key)
 	p := t.writable(hash)
-	if pos, old := t.find(p, hash, key); old != nil {
+	if pos, old := t.find(p, hash, key, &t.scratch); old != nil {
 		u.present(old)
-		t.subtract(p, old)
+		t.countOut(p, old)
 		p.Remove(p.Slots[pos])
 		t.tidy(p)
 	}
 }
 
-func (t *Table) add(p *partition, b body) {
+func (t *Table) countIn(p *partition, b body) {
 	sum := Hash(b, t.seed)
 	p.sum, t.sum = p.sum.Plus(sum), t.sum.Plus(sum)
 	p.live += uint32(cellSize(len(b)))
-	t.records++
-	t.bytes += uint64(len(b) - bodyHeader)
-	t.countLayout(b.layout(), +1)
+	t.count(b.layout(), len(b), +1)
 }
 
-func (t *Table) subtract(p *partition, b body) {
+func (t *Table) countOut(p *partition, b body) {
 	sum := Hash(b, t.seed)
 	p.sum, t.sum = p.sum.Minus(sum), t.sum.Minus(sum)
 	p.live -= uint32(cellSize(len(b)))
-	t.records--
-	t.bytes -= uint64(len(b) - bodyHeader)
-	t.countLayout(b.layout(), -1)
-}
-
-func (t *Table) countLayout(layout uint32, change int) {
-	for i := range t.layouts {
-		if l := &t.layouts[i]; l.layout == layout {
-			if l.count += uint64(change); l.count == 0 {
-				t.layouts = slices.Delete(t.layouts, i, i+1)
-			}
-			return
-		}
-	}
-	t.layouts = append(t.layouts, layoutCount{layout, uint64(change)})
+	t.count(b.layout(), len(b), -1)
 }
 
 // Scan visits, in the table's order, the records that come after the given key,
@@ -205,7 +165,7 @@ func (t *Table) Scan(after []byte, visit func(Record) bool) {
 		order := t.sorted(p, from)
 		for i, s := range order {
 			if i%prefetchRun == 0 {
-				t.prefetch(order[i:min(i+prefetchRun, len(order))])
+				t.prefetch(order[i:min(i+prefetchRun, len(order))], unit)
 			}
 			b := read(t.pool, s, &t.scratch)
 			if s.Hash() == from && bytes.Compare(b.key(), after) <= 0 {
@@ -241,5 +201,5 @@ func (t *Table) sorted(p *partition, from uint32) []pages.Slot {
 }
 
 func (t *Table) keyBefore(a, b pages.Slot) bool {
-	return bytes.Compare(read(t.pool, a, &t.scratch).key(), read(t.pool, b, &t.cell).key()) < 0
+	return bytes.Compare(read(t.pool, a, &t.scratch).key(), read(t.pool, b, (*[]byte)(&t.body)).key()) < 0
 }

@@ -17,6 +17,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"example.com/rulebook/internal/crew"
 	"example.com/rulebook/internal/pages"
 )
 
@@ -194,7 +195,7 @@ func (tr *trial) sweep(t *rapid.T) {
 	if len(rewritten) != min(most, len(want)) {
 		t.Fatalf("the scan met %d records, want %d", len(rewritten), min(most, len(want)))
 	}
-	tr.table.Rewrite(rewritten, &tr.undo)
+	store(tr.table, rewritten, &tr.undo)
 	for _, r := range rewritten {
 		tr.model[string(r.Key)] = r
 	}
@@ -265,6 +266,17 @@ func TestViewsAreWrittenBesideChanges(t *testing.T) {
 	}
 }
 
+var workers = crew.New(3)
+
+// store puts records by way of a draft.
+func store(table *Table, records []Record, u *Undo) {
+	d := table.NewDraft()
+	for _, r := range records {
+		d.Put(r)
+	}
+	table.Store(d, u, workers, 1+len(records)%workers.Size())
+}
+
 // sweep rewrites the next n records with more bytes, and returns the last key, or nil at the end.
 func sweep(table *Table, after []byte, n, more int) []byte {
 	var step []Record
@@ -272,7 +284,7 @@ func sweep(table *Table, after []byte, n, more int) []byte {
 		step = append(step, Record{bytes.Clone(r.Key), make([]byte, len(r.Value)+more), r.Layout + 1})
 		return len(step) < n
 	})
-	if table.Rewrite(step, nil); len(step) < n {
+	if store(table, step, new(Undo)); len(step) < n {
 		return nil
 	}
 	return step[n-1].Key
@@ -305,7 +317,7 @@ func TestWriteFindsDamage(t *testing.T) {
 			defer table.Close()
 			fill(table, 2000, 100, 1)
 			p := table.partition(table.hash(key))
-			pos, _ := table.find(p, table.hash(key), key)
+			pos, _ := table.find(p, table.hash(key), key, new([]byte))
 			table.pool.Peek(table.pool.Skip(cellOf(p.Slots[pos]), cellHeader+offset))[0] ^= 0x40
 
 			view := table.View(nil)

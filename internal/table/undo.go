@@ -1,6 +1,9 @@
 package table
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // Undo is a log of what changes replaced. Its zero value is empty.
 type Undo struct {
@@ -18,8 +21,19 @@ func (u *Undo) Reset() { u.log = u.log[:0] }
 
 func (u *Undo) present(old body) {
 	if u != nil {
-		u.log = binary.LittleEndian.AppendUint32(append(u.log, old...), uint32(len(old)))
+		u.fill(u.reserve(len(old)), old)
 	}
+}
+
+// reserve makes room for an old body of some size, which any goroutine may then fill in.
+func (u *Undo) reserve(size int) (at int) {
+	at = len(u.log)
+	u.log = slices.Grow(u.log, size+4)[:at+size+4]
+	return at
+}
+
+func (u *Undo) fill(at int, old body) {
+	binary.LittleEndian.PutUint32(u.log[at+copy(u.log[at:], old):], uint32(len(old)))
 }
 
 func (u *Undo) absent(key []byte) {

@@ -1,0 +1,241 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+)
+
+// A Draft is the table as some changes would leave it. It only reads the table,
+// so many goroutines may each use a draft while the table stands still. When the
+// table changes, its drafts must be empty, or be reset before their next use.
+//
+// A draft notes each read and write as a step, and another can adopt those steps
+// if it holds what they saw. So work that was done out of order can be put in order.
+type Draft struct {
+	table  *Table
+	change tally
+	steps  Steps
+
+	entries []entry
+	index   []int32 // of entries, from 1, by linear probing; a power of two long
+
+	// These only grow until Reset, so what was handed out never changes.
+	versions []version
+	arena    []byte
+
+	scratch []byte
+}
+
+// A version is what a key holds at some point. Versions are told apart by their addresses.
+type version struct {
+	body    body     // only the key counts, unless the record is present
+	stored  *version // what the table holds; nil if that is this version
+	gain    Sum      // over the table's sum
+	hash    uint32
+	layout  uint32
+	keyLen  uint8
+	present bool
+}
+
+func (v *version) key() []byte { return v.body[bodyHeader:][:v.keyLen:v.keyLen] }
+
+// entry is the latest version of a key.
+type entry struct {
+	hash   uint32
+	latest *version
+}
+
+// Steps are some reads and writes of a draft. They last until it is reset or reverted.
+type Steps []step
+
+type step struct {
+	saw  *version
+	left *version // nil for a read
+}
+
+// Written yields the key of each write.
+func (steps Steps) Written(yield func(key []byte) bool) {
+	for _, s := range steps {
+		if s.left != nil && !yield(s.left.key()) {
+			return
+		}
+	}
+}
+
+// NewDraft returns an empty draft.
+func (t *Table) NewDraft() *Draft { return &Draft{table: t, index: make([]int32, 16)} }
+
+// Reset empties the draft.
+func (d *Draft) Reset() {
+	const keptBytes = 4 << 20
+	if len(d.entries) > 0 {
+		clear(d.index)
+	}
+	if cap(d.arena) > keptBytes {
+		*d = *d.table.NewDraft()
+	}
+	d.change.reset()
+	d.steps, d.entries, d.versions, d.arena = d.steps[:0], d.entries[:0], d.versions[:0], d.arena[:0]
+}
+
+// Sum is like the table's.
+func (d *Draft) Sum() Sum { return d.table.sum.Plus(d.change.sum) }
+
+// Len is like the table's.
+func (d *Draft) Len() uint64 { return d.table.records + d.change.records }
+
+// Bytes is like the table's.
+func (d *Draft) Bytes() uint64 { return d.table.bytes + d.change.bytes }
+
+// Count is like the table's.
+func (d *Draft) Count(layout uint32) uint64 {
+	return d.table.inLayout(layout) + d.change.inLayout(layout)
+}
+
+// Get returns the record under key. It is valid until the draft is reset or the table changes.
+func (d *Draft) Get(key []byte) (Record, bool) {
+	if len(key) > MaxKey {
+		return Record{}, false
+	}
+	v := d.entry(key).latest
+	d.steps = append(d.steps, step{saw: v})
+	if !v.present {
+		return Record{}, false
+	}
+	return v.body.record(), true
+}
+
+// Put writes a copy of r.
+func (d *Draft) Put(r Record) {
+	r.check()
+	d.write(r, true)
+}
+
+// Delete removes the record under a key that is within bounds.
+func (d *Draft) Delete(key []byte) { d.write(Record{Key: key}, false) }
+
+func (d *Draft) write(r Record, present bool) {
+	e := d.entry(r.Key)
+	v := version{body: d.hold(r), stored: e.latest.stored, hash: e.hash, layout: r.Layout, keyLen: uint8(len(r.Key)), present: present}
+	if v.stored == nil {
+		v.stored = e.latest
+	}
+	if v.present {
+		v.gain = Hash(v.body, d.table.seed)
+	}
+	if v.stored.present {
+		v.gain = v.gain.Minus(Hash(v.stored.body, d.table.seed))
+	}
+	d.take(e, step{e.latest, d.keep(v)})
+}
+
+// take takes a step that writes.
+func (d *Draft) take(e *entry, s step) {
+	e.latest = s.left
+	d.change.change(s.saw, s.left)
+	d.steps = append(d.steps, s)
+}
+
+// Mark returns the number of steps so far.
+func (d *Draft) Mark() int { return len(d.steps) }
+
+// Since returns the steps since a mark.
+func (d *Draft) Since(mark int) Steps { return d.steps[mark:] }
+
+// Revert takes back the steps since a mark.
+func (d *Draft) Revert(mark int) {
+	for _, s := range slices.Backward(d.steps[mark:]) {
+		if s.left != nil {
+			d.find(s.saw.hash, s.saw.key()).latest = s.saw
+			d.change.change(s.left, s.saw)
+		}
+	}
+	d.steps = d.steps[:mark]
+}
+
+// Adopt takes over steps from another draft of the same table, if every one of them
+// would have seen the same here. Otherwise it changes nothing, and reports false.
+// The other draft must not be reset before this one is.
+func (d *Draft) Adopt(steps Steps) bool {
+	mark := d.Mark()
+	for _, s := range steps {
+		e := d.find(s.saw.hash, s.saw.key())
+		untouched := e == nil || e.latest.stored == nil
+		if untouched && s.saw.stored != nil || !untouched && s.saw != e.latest {
+			d.Revert(mark)
+			return false
+		}
+		if s.left == nil {
+			continue
+		}
+		if e == nil {
+			e = d.add(s.saw)
+		}
+		d.take(e, s)
+	}
+	return true
+}
+
+// entry returns a key's entry, starting it with what the table holds if need be.
+func (d *Draft) entry(key []byte) *entry {
+	t := d.table
+	hash := t.hash(key)
+	if e := d.find(hash, key); e != nil {
+		return e
+	}
+	v := version{hash: hash, keyLen: uint8(len(key))}
+	switch _, b := t.find(t.partition(hash), hash, key, &d.scratch); {
+	case b == nil:
+		v.body = d.hold(Record{Key: key})
+	case len(d.scratch) > 0 && &b[0] == &d.scratch[0]:
+		v.body, v.layout, v.present = d.hold(b.record()), b.layout(), true
+	default:
+		v.body, v.layout, v.present = b, b.layout(), true
+	}
+	return d.add(d.keep(v))
+}
+
+func (d *Draft) hold(r Record) body {
+	start := len(d.arena)
+	d.arena = appendBody(d.arena, r)
+	return d.arena[start:len(d.arena):len(d.arena)]
+}
+
+func (d *Draft) keep(v version) *version {
+	d.versions = append(d.versions, v)
+	return &d.versions[len(d.versions)-1]
+}
+
+// home returns where the search for a hash starts. The low bits vary even within a partition.
+func (d *Draft) home(hash uint32) int { return int(hash) & (len(d.index) - 1) }
+
+func (d *Draft) next(pos int) int { return (pos + 1) & (len(d.index) - 1) }
+
+func (d *Draft) find(hash uint32, key []byte) *entry {
+	for pos := d.home(hash); d.index[pos] != 0; pos = d.next(pos) {
+		if e := &d.entries[d.index[pos]-1]; e.hash == hash && bytes.Equal(e.latest.key(), key) {
+			return e
+		}
+	}
+	return nil
+}
+
+func (d *Draft) add(v *version) *entry {
+	if 2*len(d.entries) >= len(d.index) {
+		d.index = make([]int32, 2*len(d.index))
+		for i := range d.entries {
+			d.place(i)
+		}
+	}
+	d.entries = append(d.entries, entry{v.hash, v})
+	d.place(len(d.entries) - 1)
+	return &d.entries[len(d.entries)-1]
+}
+
+func (d *Draft) place(i int) {
+	pos := d.home(d.entries[i].hash)
+	for d.index[pos] != 0 {
+		pos = d.next(pos)
+	}
+	d.index[pos] = int32(i + 1)
+}
