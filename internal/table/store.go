@@ -25,7 +25,11 @@ type replacement struct {
 func (t *Table) Store(d *Draft, u *Undo, c *crew.Crew, workers int) {
 	t.reclaim()
 	shares := t.shareOut(d, u, workers)
-	c.Each(len(shares), workers, func(_, i int) { t.replaceAll(&shares[i], u) })
+	if len(shares) == 1 {
+		t.replaceAll(&shares[0], u)
+	} else {
+		c.Each(len(shares), workers, func(_, i int) { t.replaceAll(&shares[i], u) })
+	}
 	for i := range shares {
 		t.add(&shares[i].change)
 		for _, hash := range shares[i].oversized {
