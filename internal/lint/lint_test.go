@@ -13,7 +13,7 @@ import (
 var layers = []string{
 	"sdk",
 	"internal/schema", "internal/meter", "internal/sandbox",
-	"internal/pages", "internal/table", "internal/kept", "internal/machine",
+	"internal/crew", "internal/pages", "internal/table", "internal/kept", "internal/machine",
 	"internal/build", "sdk/sdktest", ".", "internal/project",
 	"internal/cluster",
 	"internal/consensus", "internal/attest", "internal/replica",
@@ -28,8 +28,11 @@ var layers = []string{
 var (
 	// The state machine gives the same results on every host.
 	deterministic = []string{
-		"internal/schema", "internal/meter", "internal/sandbox", "internal/pages", "internal/table", "internal/kept", "internal/machine",
+		"internal/schema", "internal/meter", "internal/sandbox",
+		"internal/crew", "internal/pages", "internal/table", "internal/kept", "internal/machine",
 	}
+	// It starts goroutines only for its crew, whose order the tests in replay vary, and to have memory backed.
+	concurrent = []string{"internal/crew", "internal/pages"}
 	// The protocol is handed its clock, dice, disk and network, so that the simulator can run it.
 	simulated = []string{"internal/consensus", "internal/attest", "internal/replica"}
 
@@ -78,6 +81,7 @@ func TestRulesCatchPlantedFaults(t *testing.T) {
 		{"the core has no world", "internal/machine", `import "math/rand/v2"`},
 		{"the core has no world", "internal/replica", `import "math/rand/v2"; var _ = rand.IntN(6)`},
 		{"the core has no world", "internal/replica", `import "net/http"`},
+		{"the core has no world", "internal/machine", `func f() { go f() }`},
 		{"the core has no world", "internal/consensus", `func f() { go f() }`},
 		{"the core has no world", "internal/pages", `import "golang.org/x/sys/unix"; var _ = unix.Open`},
 		{"rulebook knows no rules", "cmd/rulebook", `import "example.com/rulebook/examples/lanterna/model"`},
@@ -133,7 +137,7 @@ func coreHasNoWorld(files []file) (faults []string) {
 				faults = append(faults, fmt.Sprintf("%s uses %s", f.path, name))
 			}
 		}
-		if f.starts && within(f.pkg, simulated...) {
+		if f.starts && !within(f.pkg, concurrent...) {
 			faults = append(faults, fmt.Sprintf("%s starts a goroutine, which the simulator cannot order", f.path))
 		}
 	}

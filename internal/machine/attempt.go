@@ -3,34 +3,35 @@ package machine
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
 	"example.com/rulebook/internal/table"
 )
 
-// A run is applied in three parts.
+// Commands are applied a run at a time, in four parts.
 //
-//  1. Attempt, on all workers. The tasks are dealt into lanes by the key that each
+//  1. Plan. Each call is a task, and so is each record that a sweep step will convert.
+//  2. Attempt, on all workers. The tasks are dealt into lanes by the key that each
 //     will probably touch. A lane's tasks run in order, on a draft of its own.
-//  2. Complete, in order. The machine's draft adopts an attempt's steps if they saw
+//  3. Complete, in order. The machine's draft adopts an attempt's steps if they saw
 //     what it now holds. If not, or if there was no attempt, the task runs now.
-//  3. Store, on all workers, each in its own partitions of the table.
+//  4. Store, on all workers, each in its own partitions of the table.
 //
-// A task is a pure function of what it reads, the time and the version, and a run
-// changes neither of the last two. So an attempt that is adopted is exactly what the
-// task would have done in its turn, and skipping the first part changes only the speed.
+// A task is a pure function of what it reads, its time and the version, and a run
+// has one version. So an attempt that is adopted is exactly what the task would
+// have done in its turn, and skipping the second part changes only the speed.
 
 const (
-	usualGrain     = 24
-	lanesPerWorker = 3 // so that the work evens out
+	usualGrain     = 40
+	lanesPerWorker = 6 // so that the work evens out
 )
 
 // A task is a call, or the conversion of one record for a sweep step.
 type task struct {
 	key          []byte // for a call, a guess
 	method, args []byte
+	time         int64
 	conversion   bool
 	result
 }
@@ -64,42 +65,27 @@ func (m *Machine) workersFor(tasks int) int {
 	return min(max(tasks/cmp.Or(m.options.Grain, usualGrain), 1), m.crew.Size())
 }
 
-// attemptCalls attempts the run's calls, if that is worth it, and reports whether it did.
-func (m *Machine) attemptCalls() bool {
-	return m.attempt(func(i, lanes int) int {
-		if key := m.tasks[i].key; key != nil {
-			return int(xxh3.HashSeed(key, m.seed) % uint64(lanes))
-		}
-		return i % lanes
-	})
-}
-
-// attemptConversions makes a task of each key. Neighbours in the table share a lane.
-func (m *Machine) attemptConversions(keys [][]byte) {
-	m.tasks = m.tasks[:0]
-	for _, key := range keys {
-		m.tasks = append(m.tasks, task{key: key, conversion: true})
-	}
-	if !m.attempt(func(i, lanes int) int { return i * lanes / len(keys) }) {
-		m.table.Prefetch(keys)
-	}
-}
-
-// attempt has the workers attempt m.tasks, unless they are too few.
-func (m *Machine) attempt(laneOf func(task, lanes int) int) bool {
+// attempt has the workers attempt m.tasks, and reports whether they were enough to be worth it.
+func (m *Machine) attempt() bool {
 	workers := m.workersFor(len(m.tasks))
 	if workers == 1 || m.faults.due() {
 		return false
 	}
 	lanes := m.emptyLanes(workers * lanesPerWorker)
 	for i := range m.tasks {
-		t, l := &m.tasks[i], lanes[laneOf(i, len(lanes))]
+		t, spread := &m.tasks[i], uint64(i)
+		if t.key != nil {
+			spread = xxh3.HashSeed(t.key, m.seed)
+		}
+		l := lanes[spread%uint64(len(lanes))]
 		l.tasks, l.keys = append(l.tasks, t), append(l.keys, t.key)
 	}
 	// A hot key makes a long lane, which must not be the last to start.
 	slices.SortFunc(lanes, func(a, b *lane) int { return len(b.tasks) - len(a.tasks) })
-	var fuel atomic.Int64
-	m.crew.Each(len(lanes), workers, func(worker, i int) { m.workers[worker].attempt(lanes[i], &fuel) })
+	for _, w := range m.workers {
+		w.sweepFuel = 0
+	}
+	m.crew.Each(len(lanes), workers, func(worker, i int) { m.workers[worker].attempt(lanes[i]) })
 	return true
 }
 
@@ -113,14 +99,14 @@ func (m *Machine) emptyLanes(n int) []*lane {
 	return m.lanes[:n]
 }
 
-// attempt runs a lane. It stops at trouble, which the task will meet again in its turn if
-// it is real, and once the lanes together have spent more fuel than a sweep step may.
-func (w *worker) attempt(l *lane, sweepFuel *atomic.Int64) {
-	const fuelBetweenLooks = 100_000
+// attempt runs a lane. It stops at trouble, which the task will meet again in its turn if it is real.
+func (w *worker) attempt(l *lane) {
 	l.records.Reset()
 	w.m.table.Prefetch(l.keys)
-	var fuel int64
 	for _, t := range l.tasks {
+		if t.conversion && w.sweepFuel >= w.m.limits.SweepFuel {
+			continue // conversions are so costly that a step will end early
+		}
 		mark := l.records.Mark()
 		if w.run(t, l.records) != nil {
 			return
@@ -128,12 +114,7 @@ func (w *worker) attempt(l *lane, sweepFuel *atomic.Int64) {
 		l.replies = append(l.replies, t.answer.Reply...)
 		t.answer.Reply = l.replies[len(l.replies)-len(t.answer.Reply):]
 		t.steps, t.attempted = l.records.Since(mark), true
-		if fuel += t.fuel; fuel >= fuelBetweenLooks {
-			if sweepFuel.Add(fuel) >= w.m.limits.SweepFuel {
-				return
-			}
-			fuel = 0
-		}
+		w.sweepFuel += t.fuel
 	}
 }
 

@@ -27,6 +27,7 @@ func (m *Machine) call(t *task) error {
 type worker struct {
 	m                *Machine
 	rules, converter runner
+	sweepFuel        int64 // spent on this run's attempts
 
 	// Of the task in hand.
 	task    *task
@@ -60,7 +61,7 @@ func (w *worker) call(method, args []byte) error {
 		return nil
 	}
 	w.tx.reset(w)
-	result, err := w.rules.instance.Call(position, args, m.time, &w.tx)
+	result, err := w.rules.instance.Call(position, args, w.task.time, &w.tx)
 	if err == nil {
 		w.conclude(&result)
 	} else if err = w.interrupted(err); err != nil {

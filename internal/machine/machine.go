@@ -55,7 +55,7 @@ type Options struct {
 	PartitionBits int
 	// Workers is the most goroutines that work at once, the caller's included. 0 means 1, which starts none.
 	Workers int
-	// Grain is the number of calls or conversions that make it worth waking one more worker; 0 means 24.
+	// Grain is the number of calls or conversions that make it worth waking one more worker; 0 means 40.
 	Grain int
 	// TraceSteps is the number of commands that Trace remembers; 0 means 100,000.
 	TraceSteps int
@@ -98,18 +98,19 @@ type Machine struct {
 	crew             *crew.Crew
 	workers          []*worker
 	loading          sync.Mutex // the Loader hears from one worker at a time
-	unsettled, spare []*batch
-	batch            *batch // the one being applied
+	unsettled, spare []*undo
+	undo             *undo // of the batch being applied
 	trace            trace
 	faults           faults
 	closed           bool
 
-	// Reused from one command to the next.
+	// Reused from one run to the next.
 	run     []order
 	tasks   []task
+	steps   []*step
 	lanes   []*lane
+	single  [1]Batch
 	receipt Receipt
-	step    step
 	ahead   ahead
 	buf     []byte
 }
@@ -214,66 +215,6 @@ func (m *Machine) Usage() Usage {
 	}
 }
 
-// Apply applies one batch of encoded commands at a logged time, or at the last
-// batch's if that is later. It passes each receipt to emit, which may be nil; the
-// receipt is valid until emit returns. A batch without commands changes nothing,
-// not even the time. The error, if any, is a *Halt.
-//
-// The machine remembers how to undo each batch until it is settled.
-func (m *Machine) Apply(time int64, commands [][]byte, emit func(i int, r *Receipt)) error {
-	if len(commands) == 0 {
-		return nil
-	}
-	m.begin()
-	m.time = max(m.time, time)
-	m.receipts.SetTime(m.time)
-	for m.applied() < len(commands) {
-		err := m.applyRun(commands[m.applied():], emit)
-		if err == nil {
-			continue
-		}
-		if m.applied() == 0 {
-			m.undoBatch()
-		}
-		return &Halt{Index: m.index + 1, Cause: err}
-	}
-	return nil
-}
-
-// applied returns the number of commands that the current batch has applied.
-func (m *Machine) applied() int { return int(m.index - m.batch.before.index) }
-
-// applyRun applies the first run of some commands.
-func (m *Machine) applyRun(commands [][]byte, emit func(i int, r *Receipt)) error {
-	if err := m.parseRun(commands); err != nil {
-		return err
-	}
-	defer m.store()
-	attempted := m.attemptCalls()
-	for i := range m.run {
-		if i%prefetchRun == 0 {
-			m.prefetch(m.run[i:min(i+prefetchRun, len(m.run))], attempted)
-		}
-		mark := m.records.Mark()
-		if err := m.apply(&m.run[i]); err != nil {
-			// All that a command changes before it can halt is the records that it converts.
-			m.records.Revert(mark)
-			return err
-		}
-		m.advance(m.records.Since(mark))
-		if emit != nil {
-			emit(m.applied()-1, &m.receipt)
-		}
-	}
-	return nil
-}
-
-// store moves the changes of a run into the table.
-func (m *Machine) store() {
-	const stepsPerTask = 4 // storing a record is much less work than computing it
-	m.table.Store(m.records, &m.batch.records, m.crew, m.workersFor(m.records.Mark()/stepsPerTask))
-}
-
 // apply carries out the command at m.index+1, and leaves its answer in m.receipt.
 func (m *Machine) apply(o *order) error {
 	c := &o.Command
@@ -296,7 +237,7 @@ func (m *Machine) apply(o *order) error {
 func (m *Machine) execute(o *order) error {
 	switch c := &o.Command; c.Kind {
 	case Call:
-		return m.call(o.task)
+		return m.call(&m.tasks[o.first])
 	case Stage:
 		m.stage(c)
 	case Ready:
@@ -304,7 +245,7 @@ func (m *Machine) execute(o *order) error {
 	case Activate:
 		return m.activate(c)
 	case Sweep:
-		return m.sweep(c.Records)
+		return m.sweep(o.step, m.tasks[o.first:o.end])
 	}
 	return nil
 }

@@ -57,7 +57,10 @@ func (w *worker) touch(key []byte) (value []byte, found bool, err error) {
 
 // sweep converts one record for a sweep step.
 func (w *worker) sweep(key []byte) error {
-	r, _ := w.records.Get(key)
+	r, found := w.records.Get(key)
+	if !found || r.Layout != w.m.upgrades.migration.From {
+		return nil // only in an attempt, after another that converted it
+	}
 	result, err := w.convert(r)
 	if w.task.fuel = result.Fuel; result.Outcome != sandbox.OK {
 		w.task.answer.Outcome = Failed
@@ -87,75 +90,6 @@ func (w *worker) convert(r table.Record) (sandbox.Result, error) {
 		w.report(fmt.Sprintf("conversion of %q", r.Key), result.Reason, result.Printed)
 	}
 	return result, nil
-}
-
-// Beside the replicated limits, these bound a sweep step. Changing them changes results.
-const (
-	looksPerRecord = 16      // records that it may pass over, for each that it may convert
-	stepBytes      = 2 << 20 // of old records
-)
-
-// step holds the keys of one sweep step.
-type step struct {
-	keys  [][]byte
-	arena []byte // their bytes
-	last  []byte // the last key that gather passed
-}
-
-// gather finds the next records of the old layout. How far it gets depends only
-// on the records, in their order, and never on the table's partitions.
-func (s *step) gather(records *table.Table, g *migration, most int) {
-	s.keys, s.arena, s.last = s.keys[:0], s.arena[:0], append(s.last[:0], g.cursor...)
-	looks, bytes := most*looksPerRecord, 0
-	records.Scan([]byte(g.cursor), func(r table.Record) bool {
-		if r.Layout == g.From {
-			s.arena = append(s.arena, r.Key...)
-			s.keys = append(s.keys, s.arena[len(s.arena)-len(r.Key):])
-			bytes += len(r.Key) + len(r.Value)
-		}
-		s.last = append(s.last[:0], r.Key...)
-		looks--
-		return looks > 0 && len(s.keys) < most && bytes < stepBytes
-	})
-}
-
-// sweep takes one step. Its conversions count in order until the fuel is spent,
-// however many the workers have attempted.
-func (m *Machine) sweep(records uint32) error {
-	if m.upgrades.migration == nil || m.upgrades.migration.Swept {
-		return nil
-	}
-	g, s := *m.upgrades.migration, &m.step
-	most := m.limits.SweepRecords
-	if records > 0 {
-		most = min(most, int64(records))
-	}
-	s.gather(m.table, &g, int(most))
-	g.cursor = string(s.last)
-	fuel := m.limits.SweepFuel
-	m.attemptConversions(s.keys)
-	for i := range m.tasks {
-		t := &m.tasks[i]
-		if err := m.complete(t); err != nil {
-			return err
-		}
-		if t.answer.Outcome != OK {
-			g.addStuck(t.key)
-		}
-		if fuel -= t.fuel; fuel <= 0 {
-			g.cursor = string(t.key)
-			break
-		}
-	}
-	if g.Left = m.unconverted(); g.Left == 0 {
-		m.endMigration()
-		return nil
-	}
-	g.Swept = g.Left == g.Stuck
-	u := *m.upgrades
-	u.migration = &g
-	m.publish(u)
-	return nil
 }
 
 func (g *migration) addStuck(key []byte) {

@@ -18,10 +18,19 @@ func (m *Machine) prefetch(orders []order, attempted bool) {
 		if o.ID != (ID{}) {
 			a.ids = append(a.ids, o.ID)
 		}
-		if o.task != nil && !attempted {
-			a.keys = append(a.keys, o.task.key)
+		if o.Kind == Call && !attempted {
+			a.keys = append(a.keys, m.tasks[o.first].key)
 		}
 	}
 	m.receipts.Prefetch(a.ids)
+	m.table.Prefetch(a.keys)
+}
+
+func (m *Machine) prefetchRecords(tasks []task) {
+	a := &m.ahead
+	a.keys = a.keys[:0]
+	for i := range tasks {
+		a.keys = append(a.keys, tasks[i].key)
+	}
 	m.table.Prefetch(a.keys)
 }

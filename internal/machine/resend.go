@@ -55,5 +55,5 @@ func (m *Machine) keep(c *Command, fingerprint uint32) {
 	m.receipts.Keep(&kept.Receipt{
 		ID: c.ID, Fingerprint: fingerprint, Index: r.Index, Version: r.Version, Time: r.Time,
 		Outcome: uint8(r.Outcome), Reason: m.buf, Reply: r.Reply,
-	}, c.Deadline, class, &m.batch.receipts)
+	}, c.Deadline, class, &m.undo.receipts)
 }

@@ -2,38 +2,154 @@ package machine
 
 import "slices"
 
-// longestRun bounds the memory of a run's drafts, and keeps them in the processor's cache.
-const longestRun = 1024
-
-// An order is a command that has been parsed.
-type order struct {
-	Command
-	encoded []byte
-	task    *task // of a Call
+// Batch is some encoded commands with one logged time.
+type Batch struct {
+	Time     int64 // the last batch's counts instead, if that is later
+	Commands [][]byte
+	// Emit, if set, hears each receipt, which is valid until it returns.
+	Emit func(i int, r *Receipt)
+	// Done, if set, is called once the batch is applied. Like Emit, it may ask for
+	// the machine's index, time, hashes, catalog and usage, and for nothing else.
+	Done func()
 }
 
-// parseRun fills m.run with the first of some commands, and m.tasks with its calls.
-// A run is some calls and pings, which all meet the same rules, or one other command.
-func (m *Machine) parseRun(commands [][]byte) error {
-	commands = commands[:min(len(commands), longestRun)]
-	m.run, m.tasks = slices.Grow(m.run[:0], len(commands)), slices.Grow(m.tasks[:0], len(commands))
-	for i, encoded := range commands {
-		o := &m.run[:i+1][i]
-		method, err := o.parse(encoded)
-		alone := err != nil || o.Kind != Call && o.Kind != Ping
-		if alone && i > 0 {
-			return nil
-		}
-		m.run, o.encoded, o.task = m.run[:i+1], encoded, nil
-		if alone {
-			return err
-		}
-		if o.Kind == Call {
-			m.tasks = append(m.tasks, task{key: guessKey(o.Args), method: method, args: o.Args})
-			o.task = &m.tasks[len(m.tasks)-1]
+// Apply applies one batch, as ApplyAll does.
+func (m *Machine) Apply(time int64, commands [][]byte, emit func(i int, r *Receipt)) error {
+	m.single[0] = Batch{Time: time, Commands: commands, Emit: emit}
+	return m.ApplyAll(m.single[:])
+}
+
+// ApplyAll applies batches in order. That is quicker than one by one, since workers
+// can share more at a time. A batch without commands changes nothing, not even the
+// time. The error, if any, is a *Halt.
+//
+// The machine remembers how to undo each batch until it is settled.
+func (m *Machine) ApplyAll(batches []Batch) error {
+	q := queue{batches: batches}
+	for q.finish(); len(q.batches) > 0; {
+		if err := m.applyRun(&q); err != nil {
+			return &Halt{Index: m.index + 1, Cause: err}
 		}
 	}
 	return nil
+}
+
+// queue is the commands that are yet to be applied.
+type queue struct {
+	batches []Batch
+	next    int // in the first batch
+}
+
+// finish passes the batches that have no commands left.
+func (q *queue) finish() {
+	for ; len(q.batches) > 0 && q.next == len(q.batches[0].Commands); q.batches, q.next = q.batches[1:], 0 {
+		if done := q.batches[0].Done; done != nil {
+			done()
+		}
+	}
+}
+
+// applyRun applies at least one command, or fails.
+func (m *Machine) applyRun(q *queue) error {
+	if err := m.plan(*q); err != nil {
+		return err
+	}
+	attempted := m.attempt()
+	defer m.store()
+	for i := range m.run {
+		o := &m.run[i]
+		if o.Kind == Sweep && !m.stillFits(o.step) {
+			return nil // the next run plans it afresh
+		}
+		if i%prefetchRun == 0 {
+			m.prefetch(m.run[i:min(i+prefetchRun, len(m.run))], attempted)
+		}
+		if err := m.takeTurn(o, q); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeTurn applies the queue's next command, or changes nothing.
+func (m *Machine) takeTurn(o *order, q *queue) error {
+	b := &q.batches[0]
+	if q.next == 0 {
+		m.begin(b.Time)
+	}
+	mark := m.records.Mark()
+	if err := m.apply(o); err != nil {
+		// All that a command changes before it can halt is the records that it converts.
+		if m.records.Revert(mark); q.next == 0 {
+			m.undoBatch()
+		}
+		return err
+	}
+	steps := m.records.Since(mark)
+	m.undo.records.Note(steps)
+	m.advance(steps)
+	if b.Emit != nil {
+		b.Emit(q.next, &m.receipt)
+	}
+	q.next++
+	q.finish()
+	return nil
+}
+
+// store moves the changes of a run into the table.
+func (m *Machine) store() {
+	const stepsPerTask = 12 // storing a read and a write takes about a sixth of the time of a task
+	m.table.Store(m.records, m.crew, m.workersFor(m.records.Mark()/stepsPerTask))
+}
+
+// longestRun, in commands or in tasks, keeps a run's drafts in the processor's cache.
+const longestRun = 1024
+
+// An order is a command that has been planned.
+type order struct {
+	Command
+	encoded    []byte
+	first, end int   // of its tasks
+	step       *step // of a Sweep that has work to do
+}
+
+// plan fills m.run with the next commands, and m.tasks with their work. A run is some
+// calls, sweeps and pings, which all meet the same rules, or else one other command.
+func (m *Machine) plan(q queue) error {
+	m.run, m.tasks, m.steps = m.run[:0], m.tasks[:0], m.steps[:0]
+	time := m.time
+	for _, b := range q.batches {
+		for _, encoded := range b.Commands[q.next:] {
+			time = max(time, b.Time)
+			if more, err := m.planCommand(encoded, time); !more {
+				return err
+			}
+		}
+		q.next = 0
+	}
+	return nil
+}
+
+// planCommand adds a command to the run if it belongs there, and reports whether more may follow.
+func (m *Machine) planCommand(encoded []byte, time int64) (more bool, err error) {
+	n := len(m.run)
+	m.run = slices.Grow(m.run, 1)[:n+1]
+	o := &m.run[n]
+	method, err := o.parse(encoded)
+	alone := err != nil || o.Kind != Call && o.Kind != Sweep && o.Kind != Ping
+	if alone && n > 0 {
+		m.run = m.run[:n]
+		return false, nil
+	}
+	o.encoded, o.first, o.step = encoded, len(m.tasks), nil
+	switch o.Kind {
+	case Call:
+		m.tasks = append(m.tasks, task{key: guessKey(o.Args), method: method, args: o.Args, time: time})
+	case Sweep:
+		o.step = m.planStep(o.Records)
+	}
+	o.end = len(m.tasks)
+	return !alone && max(len(m.run), len(m.tasks)) < longestRun, err
 }
 
 // guessKey returns a call's first argument, if that is a string. Only the rules know

@@ -8,8 +8,8 @@ import (
 	"example.com/rulebook/internal/table"
 )
 
-// batch is what it takes to undo one batch.
-type batch struct {
+// undo is what it takes to undo one batch.
+type undo struct {
 	before   head
 	records  table.Undo
 	receipts kept.Undo
@@ -21,20 +21,22 @@ const (
 	spareBytes   = 1 << 20
 )
 
-func (m *Machine) begin() {
+func (m *Machine) begin(time int64) {
 	if n := len(m.spare); n > 0 {
-		m.batch, m.spare = m.spare[n-1], m.spare[:n-1]
+		m.undo, m.spare = m.spare[n-1], m.spare[:n-1]
 	} else {
-		m.batch = new(batch)
+		m.undo = new(undo)
 	}
-	m.batch.before = m.head
-	m.unsettled = append(m.unsettled, m.batch)
+	m.undo.before = m.head
+	m.unsettled = append(m.unsettled, m.undo)
+	m.time = max(m.time, time)
+	m.receipts.SetTime(m.time)
 }
 
 // Rewind undoes the batches after index, which must be the end of a batch and
 // not before the last index settled.
 func (m *Machine) Rewind(index uint64) {
-	if index != m.index && !slices.ContainsFunc(m.unsettled, func(b *batch) bool { return b.before.index == index }) {
+	if index != m.index && !slices.ContainsFunc(m.unsettled, func(b *undo) bool { return b.before.index == index }) {
 		panic(fmt.Sprintf("machine: cannot rewind from index %d to %d, where no unsettled batch begins", m.index, index))
 	}
 	for m.index > index {
@@ -46,7 +48,7 @@ func (m *Machine) undoBatch() {
 	last := len(m.unsettled) - 1
 	b := m.unsettled[last]
 	m.unsettled = slices.Delete(m.unsettled, last, last+1)
-	m.table.Revert(&b.records, 0)
+	m.table.Revert(&b.records)
 	m.receipts.Revert(&b.receipts)
 	m.head = b.before
 	m.receipts.SetTime(m.time)
@@ -81,8 +83,8 @@ func (m *Machine) headAfter(n int) *head {
 	return &m.unsettled[n].before
 }
 
-func (m *Machine) recycle(b *batch) {
-	if len(m.spare) < spareBatches && b.records.Mark() <= spareBytes {
+func (m *Machine) recycle(b *undo) {
+	if len(m.spare) < spareBatches && b.records.Bytes() <= spareBytes {
 		b.before = head{}
 		b.records.Reset()
 		b.receipts.Reset()

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -81,7 +82,7 @@ func Start(cfg Config) (*Node, error) {
 	cryptorand.Read(seed[:])
 	n.replica = replica.New(replica.Config{
 		File: cfg.File, Self: cfg.Self, World: n.world, Disk: d, Programs: hooks.programs(n.programs),
-		Machine: machine.Options{OnFailure: newFailureLog(cfg.Log).note},
+		Machine: machine.Options{Workers: workers(), OnFailure: newFailureLog(cfg.Log).note},
 		Sizes:   replica.DefaultSizes(), Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
 	})
 	n.world.mesh = transport.Start(transport.Config{
@@ -259,3 +260,6 @@ func (n *Node) Close() {
 		}
 	})
 }
+
+// workers leaves a quarter of the cores to the rest of the replica. Beyond six, the machine's serial part is the limit.
+func workers() int { return min(max(runtime.GOMAXPROCS(0)*3/4, 1), 6) }

@@ -102,11 +102,11 @@ func (w way) replay(t *testing.T, h *history) {
 	r.machine = must(machine.New(h.genesis, machine.Options{Loader: w.engine, PartitionBits: w.bits, Workers: w.workers, Grain: 2}))(t)
 	defer func() { r.machine.Close() }()
 	for !r.done() {
-		r.applyBatch()
+		r.applyBatches()
 		if w.rewinds && r.IntN(8) == 0 {
 			r.rewind()
 		}
-		if w.restores && r.IntN(len(h.steps)) < 15*w.batch {
+		if w.restores && r.IntN(len(h.steps)) < 40*w.batch {
 			r.restore()
 		}
 		if keep := r.IntN(12); keep < len(r.unsettled)-1 {
@@ -121,27 +121,41 @@ func (w way) replay(t *testing.T, h *history) {
 
 func (r *replayer) done() bool { return r.machine.Index() == uint64(len(r.steps)) }
 
-// applyBatch applies the next few commands that share a time, and checks what they came to.
-func (r *replayer) applyBatch() {
-	steps := r.steps[r.machine.Index():]
-	var batch [][]byte
+// applyBatches applies the next few batches together, and checks what they came to.
+func (r *replayer) applyBatches() {
+	var batches []machine.Batch
+	steps, receipts := r.steps[r.machine.Index():], 0
+	for n := 1 + r.IntN(4); n > 0 && len(steps) > 0; n-- {
+		b := r.nextBatch(steps, &receipts)
+		batches, steps = append(batches, b), steps[len(b.Commands):]
+	}
+	began := r.machine.Index()
+	check(r.t, r.machine.ApplyAll(batches))
+	if end := len(r.steps) - len(steps); r.machine.Index() != uint64(end) || receipts != end-int(began) {
+		r.t.Fatalf("the commands from %d to %d got %d receipts, and led to index %d", began, end, receipts, r.machine.Index())
+	}
+	r.compare("some batches")
+}
+
+// nextBatch takes a few commands that share a time.
+func (r *replayer) nextBatch(steps []step, receipts *int) machine.Batch {
+	b := machine.Batch{Time: steps[0].time}
 	for _, s := range steps[:min(len(steps), 1+r.IntN(r.batch))] {
-		if s.time != steps[0].time {
+		if s.time != b.Time {
 			break
 		}
-		batch = append(batch, s.command)
+		b.Commands = append(b.Commands, s.command)
 	}
-	receipts := 0
-	check(r.t, r.machine.Apply(steps[0].time, batch, func(i int, got *machine.Receipt) {
-		if receipts++; !sameReceipt(*got, steps[i].receipt) {
+	b.Emit = func(i int, got *machine.Receipt) {
+		if *receipts++; !sameReceipt(*got, steps[i].receipt) {
 			r.t.Fatalf("index %d got %+v, not %+v", steps[i].after.index, *got, steps[i].receipt)
 		}
-	}))
-	if receipts != len(batch) {
-		r.t.Fatalf("%d commands got %d receipts", len(batch), receipts)
 	}
-	r.unsettled = append(r.unsettled, r.machine.Index())
-	r.compare("a batch")
+	b.Done = func() {
+		r.unsettled = append(r.unsettled, r.machine.Index())
+		r.compare("a batch")
+	}
+	return b
 }
 
 func (r *replayer) compare(after string) {
@@ -172,7 +186,7 @@ func (r *replayer) restore() {
 	snapshot := r.machine.Snapshot()
 	defer snapshot.Close()
 	for i := r.IntN(4); i > 0 && !r.done(); i-- {
-		r.applyBatch()
+		r.applyBatches()
 	}
 	if r.rewinds {
 		r.rewind()

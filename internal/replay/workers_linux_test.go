@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	catchingUp = flag.Bool("catching-up", false, "BenchmarkWorkers leaves no pause between batches")
+	catchingUp = flag.Bool("catching-up", false, "BenchmarkWorkers applies batches as a replica that is behind does")
 	grain      = flag.Int("grain", 0, "BenchmarkWorkers' Options.Grain")
 )
 
@@ -111,16 +111,25 @@ func (r *rig) batches(file *workload.File, size int, sweep bool) (batches [][][]
 // spacing is the logged time between batches. It keeps the number of receipts as the warm state has it.
 func spacing(size int) int64 { return int64(size) * int64(time.Second) / 60_000 }
 
+// jobCommands is about what a replica that is behind hands its machine at once.
+const jobCommands = 1000
+
 func (r *rig) measure(b *testing.B, batches [][][]byte, size int) {
 	r.busy = 0
 	began, cpu := time.Now(), cpuTime()
-	for i, batch := range batches {
-		if wait := time.Duration(i)*time.Millisecond - time.Since(began); wait > 0 && !*catchingUp {
-			time.Sleep(wait)
+	for i := 0; i < len(batches); {
+		if !*catchingUp {
+			time.Sleep(time.Duration(i)*time.Millisecond - time.Since(began))
 		}
-		r.batch = batch
-		r.flush()
-		r.now += spacing(size)
+		var job []machine.Batch
+		for ; i < len(batches) && (job == nil || *catchingUp && len(job)*size < jobCommands); i++ {
+			job = append(job, machine.Batch{Time: r.now, Commands: batches[i]})
+			r.now += spacing(size)
+		}
+		start := time.Now()
+		check(b, r.machine.ApplyAll(job))
+		r.machine.Settle(r.machine.Index())
+		r.busy += time.Since(start)
 	}
 	commands := float64(len(batches) * size)
 	b.ReportMetric(r.busy.Seconds()*1e6/commands, "wall-µs")

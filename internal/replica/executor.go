@@ -2,6 +2,7 @@ package replica
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"example.com/rulebook/internal/attest"
@@ -15,7 +16,7 @@ type executor struct {
 	options machine.Options
 	boot    uint64
 	machine *machine.Machine // nil while there is no state
-	batch   batch
+	batches []batch
 }
 
 // job is one turn of the machine lane. Its parts happen in this order.
@@ -84,12 +85,9 @@ func (e *executor) run(j job, programs Programs) (y yield) {
 	if j.view {
 		y.view = m.Snapshot()
 	}
-	for _, b := range j.batches {
-		s, err := e.apply(b)
-		if err != nil {
-			return yield{view: y.view, halt: err}
-		}
-		y.stops = append(y.stops, s)
+	var err error
+	if y.stops, err = e.apply(j.batches); err != nil {
+		return yield{view: y.view, halt: err}
 	}
 	if m.Catalog() != catalog {
 		y.staged = e.staged()
@@ -98,11 +96,25 @@ func (e *executor) run(j job, programs Programs) (y yield) {
 	return y
 }
 
-func (e *executor) apply(entry consensus.Batch) (stop, error) {
-	b := &e.batch
-	if err := b.parse(entry.Data); err != nil {
-		return stop{}, &machine.Halt{Index: e.machine.Index() + 1, Cause: err}
+// apply hands the machine all the batches at once, so that its workers can share even small ones.
+func (e *executor) apply(entries []consensus.Batch) (stops []stop, err error) {
+	e.batches = slices.Grow(e.batches[:0], len(entries))[:len(entries)]
+	var work []machine.Batch
+	var unreadable error
+	for i, entry := range entries {
+		if unreadable = e.batches[i].parse(entry.Data); unreadable != nil {
+			break
+		}
+		work = append(work, e.prepare(entry, &e.batches[i], &stops))
 	}
+	if err = e.machine.ApplyAll(work); err == nil && unreadable != nil {
+		err = &machine.Halt{Index: e.machine.Index() + 1, Cause: unreadable}
+	}
+	return stops, err
+}
+
+// prepare returns a batch for the machine, which adds its stop to stops once it is applied.
+func (e *executor) prepare(entry consensus.Batch, b *batch, stops *[]stop) machine.Batch {
 	var ours []receipts
 	var replies []byte
 	parcels := b.parcels
@@ -122,14 +134,12 @@ func (e *executor) apply(entry consensus.Batch) (stop, error) {
 		*kept = *r
 		kept.Reply = replies[len(replies)-len(r.Reply) : len(replies) : len(replies)]
 	}
-	if len(b.commands) > 0 {
-		if err := e.machine.Apply(b.time, b.commands, collect); err != nil {
-			return stop{}, err
-		}
+	done := func() {
+		s := e.stopAt(entry.Position)
+		s.bytes, s.seal, s.receipts = len(entry.Data), b.seal, ours
+		*stops = append(*stops, s)
 	}
-	s := e.stopAt(entry.Position)
-	s.bytes, s.seal, s.receipts = len(entry.Data), b.seal, ours
-	return s, nil
+	return machine.Batch{Time: b.time, Commands: b.commands, Emit: collect, Done: done}
 }
 
 func (e *executor) stopAt(p consensus.Position) stop {

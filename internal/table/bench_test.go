@@ -38,7 +38,6 @@ type load struct {
 	table *Table
 	key   [12]byte
 	value [1024]byte
-	undo  Undo
 }
 
 func (l *load) update(n int) {
@@ -47,10 +46,7 @@ func (l *load) update(n int) {
 	if r, ok := l.table.Get(l.key[:]); ok {
 		size = min(max(copy(l.value[:], r.Value)+rand.IntN(17)-8, 200), 500)
 	}
-	l.table.Put(Record{l.key[:], l.value[:size], 1}, &l.undo)
-	if l.undo.Mark() > 1<<20 {
-		l.undo.Reset()
-	}
+	l.table.Put(Record{l.key[:], l.value[:size], 1})
 }
 
 // BenchmarkTable runs its parts on one table, in order. Use -benchtime=1x.
@@ -128,7 +124,7 @@ func BenchmarkTable(b *testing.B) {
 func BenchmarkTinyTable(b *testing.B) {
 	for b.Loop() {
 		table := New(seed, 0)
-		table.Put(Record{[]byte("key"), []byte("value"), 1}, nil)
+		table.Put(Record{[]byte("key"), []byte("value"), 1})
 		table.Close()
 	}
 }

@@ -176,6 +176,27 @@ func (d *Draft) Adopt(steps Steps) bool {
 	return true
 }
 
+// Reshapes reports whether the draft adds or removes a record, or changes the layout of one,
+// in the stretch of the table's order after one key and up to another. An empty key is no bound.
+func (d *Draft) Reshapes(after, last []byte) bool {
+	low, high := uint32(0), uint32(lastHash)
+	if len(after) > 0 {
+		low = d.table.hash(after)
+	}
+	if len(last) > 0 {
+		high = d.table.hash(last)
+	}
+	for _, e := range d.entries {
+		switch v := e.latest; {
+		case e.hash < low || e.hash == low && bytes.Compare(v.key(), after) <= 0:
+		case e.hash > high || e.hash == high && len(last) > 0 && bytes.Compare(v.key(), last) > 0:
+		case v.stored != nil && (v.present != v.stored.present || v.layout != v.stored.layout):
+			return true
+		}
+	}
+	return false
+}
+
 // entry returns a key's entry, starting it with what the table holds if need be.
 func (d *Draft) entry(key []byte) *entry {
 	t := d.table

@@ -8,27 +8,22 @@ const sharesPerWorker = 4
 // A share is the part of a draft that falls in some partitions, and that
 // only replaces records. So it changes nothing outside those partitions.
 type share struct {
-	replacements []replacement
+	replacements []*version
 	change       tally
 	oversized    []uint32 // hashes whose partitions are due to split
 	cell         []byte
 	_            [64]byte // keeps two workers out of one cache line
 }
 
-type replacement struct {
-	*version
-	undo int // its place in the log
-}
-
-// Store makes the table what a draft shows, notes in u how to take that back, and
-// resets the draft. It uses up to the given number of workers.
-func (t *Table) Store(d *Draft, u *Undo, c *crew.Crew, workers int) {
+// Store makes the table what a draft shows, and resets the draft.
+// It uses up to the given number of workers.
+func (t *Table) Store(d *Draft, c *crew.Crew, workers int) {
 	t.reclaim()
-	shares := t.shareOut(d, u, workers)
+	shares := t.shareOut(d, workers)
 	if len(shares) == 1 {
-		t.replaceAll(&shares[0], u)
+		t.replaceAll(&shares[0])
 	} else {
-		c.Each(len(shares), workers, func(_, i int) { t.replaceAll(&shares[i], u) })
+		c.Each(len(shares), workers, func(_, i int) { t.replaceAll(&shares[i]) })
 	}
 	for i := range shares {
 		t.add(&shares[i].change)
@@ -41,15 +36,15 @@ func (t *Table) Store(d *Draft, u *Undo, c *crew.Crew, workers int) {
 		switch v := e.latest; {
 		case v.stored == nil || v.present == v.stored.present:
 		case v.present:
-			t.Put(v.body.record(), u)
+			t.Put(v.body.record())
 		default:
-			t.Delete(v.key(), u)
+			t.Delete(v.key())
 		}
 	}
 	d.Reset()
 }
 
-func (t *Table) shareOut(d *Draft, u *Undo, workers int) []share {
+func (t *Table) shareOut(d *Draft, workers int) []share {
 	n := 1
 	if workers > 1 {
 		n = workers * sharesPerWorker
@@ -66,22 +61,21 @@ func (t *Table) shareOut(d *Draft, u *Undo, workers int) []share {
 	for _, e := range d.entries {
 		if v := e.latest; v.present && v.stored != nil && v.stored.present {
 			s := &shares[uint32(t.directory.Find(e.hash))%uint32(n)]
-			s.replacements = append(s.replacements, replacement{v, u.reserve(len(v.stored.body))})
+			s.replacements = append(s.replacements, v)
 		}
 	}
 	return shares
 }
 
-// replaceAll tidies last: a sweep step then compacts each partition once, and no old record moves before it is logged.
-func (t *Table) replaceAll(s *share, u *Undo) {
+// replaceAll tidies last, so that a sweep step compacts each partition once.
+func (t *Table) replaceAll(s *share) {
 	for _, r := range s.replacements {
-		u.fill(r.undo, r.stored.body)
 		p := t.writable(r.hash)
 		pos, _ := t.find(p, r.hash, r.key(), &s.cell)
 		t.overwrite(p, pos, r.body, &s.cell)
 		p.sum = p.sum.Plus(r.gain)
 		p.live += uint32(cellSize(len(r.body)) - cellSize(len(r.stored.body)))
-		s.change.change(r.stored, r.version)
+		s.change.change(r.stored, r)
 	}
 	for _, r := range s.replacements {
 		if p := t.partition(r.hash); p.oversized() {

@@ -91,8 +91,8 @@ func (t *Table) find(p *partition, hash uint32, key []byte, scratch *[]byte) (in
 	return 0, nil
 }
 
-// Put stores a copy of r, and notes in u, unless it is nil, how to take that back.
-func (t *Table) Put(r Record, u *Undo) {
+// Put stores a copy of r.
+func (t *Table) Put(r Record) {
 	r.check()
 	t.reclaim()
 	t.body = appendBody(t.body[:0], r)
@@ -100,11 +100,9 @@ func (t *Table) Put(r Record, u *Undo) {
 	hash := t.hash(b.key())
 	p := t.writable(hash)
 	if pos, old := t.find(p, hash, b.key(), &t.scratch); old != nil {
-		u.present(old)
 		t.countOut(p, old)
 		t.overwrite(p, pos, b, &t.scratch)
 	} else {
-		u.absent(b.key())
 		for ; p.Full(); p = t.partition(hash) {
 			t.split(p)
 		}
@@ -126,13 +124,12 @@ func (t *Table) overwrite(p *partition, pos int, b body, scratch *[]byte) {
 	p.Slots[pos] = slotOf(s.Hash(), p.append(t.pool, *scratch))
 }
 
-// Delete removes the record under key, if there is one, and notes that in u as Put does.
-func (t *Table) Delete(key []byte, u *Undo) {
+// Delete removes the record under key, if there is one.
+func (t *Table) Delete(key []byte) {
 	t.reclaim()
 	hash := t.hash(key)
 	p := t.writable(hash)
 	if pos, old := t.find(p, hash, key, &t.scratch); old != nil {
-		u.present(old)
 		t.countOut(p, old)
 		p.Remove(p.Slots[pos])
 		t.tidy(p)

@@ -125,14 +125,13 @@ func (w *writing) close() {
 type trial struct {
 	table    *Table
 	model    model
-	undo     Undo
 	marks    []mark
 	writings []*writing
 	random   *rand.ChaCha8
 }
 
 type mark struct {
-	at    int
+	undo  *Undo // of the changes until the next mark
 	model model
 }
 
@@ -156,20 +155,42 @@ func (tr *trial) value(most int) []byte {
 
 func (tr *trial) put(t *rapid.T) {
 	keys, most := tr.keys(t), rapid.SampledFrom([]int{0, 20, 300, pages.Size, MaxValue}).Draw(t, "size")
+	d := tr.table.NewDraft()
 	for _, key := range keys[:min(len(keys), 2<<20/(most+1))] {
 		r := Record{[]byte(key), tr.value(most), 1}
-		tr.table.Put(r, &tr.undo)
+		d.Put(r)
 		tr.model[key] = r
 	}
+	tr.store(t, d)
 }
 
 func (tr *trial) delete(t *rapid.T) {
+	d := tr.table.NewDraft()
 	for _, key := range tr.keys(t) {
-		tr.table.Delete([]byte(key), &tr.undo)
+		d.Delete([]byte(key))
 		delete(tr.model, key)
-		if _, ok := tr.table.Get([]byte(key)); ok {
+		if _, ok := d.Get([]byte(key)); ok {
 			t.Fatalf("%q is still there", key)
 		}
+	}
+	tr.store(t, d)
+}
+
+var workers = crew.New(3)
+
+func (tr *trial) store(t *rapid.T, d *Draft) {
+	tr.marks[len(tr.marks)-1].undo.Note(d.Since(0))
+	totals := func(of interface {
+		Sum() Sum
+		Len() uint64
+		Bytes() uint64
+		Count(uint32) uint64
+	}) string {
+		return fmt.Sprint(of.Sum(), of.Len(), of.Bytes(), of.Count(1), of.Count(2))
+	}
+	want := totals(d)
+	if tr.table.Store(d, workers, rapid.IntRange(1, workers.Size()).Draw(t, "workers")); totals(tr.table) != want {
+		t.Fatalf("the table's totals are %s, and the draft's were %s", totals(tr.table), want)
 	}
 }
 
@@ -195,19 +216,23 @@ func (tr *trial) sweep(t *rapid.T) {
 	if len(rewritten) != min(most, len(want)) {
 		t.Fatalf("the scan met %d records, want %d", len(rewritten), min(most, len(want)))
 	}
-	store(tr.table, rewritten, &tr.undo)
+	d := tr.table.NewDraft()
 	for _, r := range rewritten {
+		d.Put(r)
 		tr.model[string(r.Key)] = r
 	}
+	tr.store(t, d)
 }
 
 func (tr *trial) mark(*rapid.T) {
-	tr.marks = append(tr.marks, mark{tr.undo.Mark(), maps.Clone(tr.model)})
+	tr.marks = append(tr.marks, mark{new(Undo), maps.Clone(tr.model)})
 }
 
 func (tr *trial) revert(t *rapid.T) {
 	i := rapid.IntRange(0, len(tr.marks)-1).Draw(t, "mark")
-	tr.table.Revert(&tr.undo, tr.marks[i].at)
+	for _, m := range slices.Backward(tr.marks[i:]) {
+		tr.table.Revert(m.undo)
+	}
 	tr.model, tr.marks = maps.Clone(tr.marks[i].model), tr.marks[:i+1]
 }
 
@@ -245,7 +270,7 @@ func TestAgainstAModel(t *testing.T) {
 func fill(table *Table, n, size int, layout uint32) {
 	value := make([]byte, size+32)
 	for i := range n {
-		table.Put(Record{fmt.Appendf(nil, "%012d", i), value[:size-32+i%64], layout}, nil)
+		table.Put(Record{fmt.Appendf(nil, "%012d", i), value[:size-32+i%64], layout})
 	}
 }
 
@@ -266,17 +291,6 @@ func TestViewsAreWrittenBesideChanges(t *testing.T) {
 	}
 }
 
-var workers = crew.New(3)
-
-// store puts records by way of a draft.
-func store(table *Table, records []Record, u *Undo) {
-	d := table.NewDraft()
-	for _, r := range records {
-		d.Put(r)
-	}
-	table.Store(d, u, workers, 1+len(records)%workers.Size())
-}
-
 // sweep rewrites the next n records with more bytes, and returns the last key, or nil at the end.
 func sweep(table *Table, after []byte, n, more int) []byte {
 	var step []Record
@@ -284,7 +298,11 @@ func sweep(table *Table, after []byte, n, more int) []byte {
 		step = append(step, Record{bytes.Clone(r.Key), make([]byte, len(r.Value)+more), r.Layout + 1})
 		return len(step) < n
 	})
-	if store(table, step, new(Undo)); len(step) < n {
+	d := table.NewDraft()
+	for _, r := range step {
+		d.Put(r)
+	}
+	if table.Store(d, workers, 1); len(step) < n {
 		return nil
 	}
 	return step[n-1].Key

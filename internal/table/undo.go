@@ -1,9 +1,6 @@
 package table
 
-import (
-	"encoding/binary"
-	"slices"
-)
+import "encoding/binary"
 
 // Undo is a log of what changes replaced. Its zero value is empty.
 type Undo struct {
@@ -13,47 +10,37 @@ type Undo struct {
 
 const wasAbsent = 1 << 31
 
-// Mark returns the log's length, for Revert.
-func (u *Undo) Mark() int { return len(u.log) }
+// Bytes returns the log's length.
+func (u *Undo) Bytes() int { return len(u.log) }
 
 // Reset empties the log and keeps its memory.
 func (u *Undo) Reset() { u.log = u.log[:0] }
 
-func (u *Undo) present(old body) {
-	if u != nil {
-		u.fill(u.reserve(len(old)), old)
+// Note logs what some steps replaced, before their draft is stored.
+func (u *Undo) Note(steps Steps) {
+	for _, s := range steps {
+		if s.left == nil {
+			continue
+		}
+		trailer := uint32(len(s.saw.body))
+		if !s.saw.present {
+			trailer |= wasAbsent
+		}
+		u.log = binary.LittleEndian.AppendUint32(append(u.log, s.saw.body...), trailer)
 	}
 }
 
-// reserve makes room for an old body of some size, which any goroutine may then fill in.
-func (u *Undo) reserve(size int) (at int) {
-	at = len(u.log)
-	u.log = slices.Grow(u.log, size+4)[:at+size+4]
-	return at
-}
-
-func (u *Undo) fill(at int, old body) {
-	binary.LittleEndian.PutUint32(u.log[at+copy(u.log[at:], old):], uint32(len(old)))
-}
-
-func (u *Undo) absent(key []byte) {
-	if u != nil {
-		u.log = appendBody(u.log, Record{Key: key})
-		u.log = binary.LittleEndian.AppendUint32(u.log, uint32(bodyHeader+len(key))|wasAbsent)
-	}
-}
-
-// Revert takes back the changes that u has noted since mark. All later changes
-// must have been taken back already.
-func (t *Table) Revert(u *Undo, mark int) {
-	for len(u.log) > mark {
+// Revert takes back the changes that u has noted, and empties it. They must have
+// been stored, and all later changes taken back.
+func (t *Table) Revert(u *Undo) {
+	for len(u.log) > 0 {
 		end := len(u.log) - 4
 		trailer := binary.LittleEndian.Uint32(u.log[end:])
 		start := end - int(trailer&^wasAbsent)
 		if old := body(u.log[start:end]); trailer&wasAbsent != 0 {
-			t.Delete(old.key(), nil)
+			t.Delete(old.key())
 		} else {
-			t.Put(old.record(), nil)
+			t.Put(old.record())
 		}
 		u.log = u.log[:start]
 	}

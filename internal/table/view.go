@@ -198,7 +198,7 @@ func (t *Table) Load(r io.Reader) error {
 			if buf, err = readBody(r, buf); err != nil {
 				return err
 			}
-			t.Put(body(buf).record(), nil)
+			t.Put(body(buf).record())
 		}
 		done += span.Size()
 	}
