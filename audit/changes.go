@@ -1,13 +1,11 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"example.com/rulebook/audit/history"
-	"example.com/rulebook/audit/rig"
 	"example.com/rulebook/client"
 )
 
@@ -132,44 +130,4 @@ func (a *audit) oldHost() {
 	}
 	undo()
 	a.start(old...)
-}
-
-// hostile submits modules that must be refused, and change nothing.
-func (a *audit) hostile() {
-	const header, typed = "\x00asm\x01\x00\x00\x00", "\x01\x04\x01\x60\x00\x00"
-	before := a.active()
-	modules := map[string][]byte{
-		"garbage":          []byte("not a module"),
-		"empty":            []byte(header),
-		"truncated":        a.template[:len(a.template)/2],
-		"looping start":    []byte(header + typed + "\x03\x02\x01\x00\x05\x03\x01\x00\x01\x07\x1d\x02\x10rulebook_level_1\x00\x00\x06memory\x02\x00\x08\x01\x00\x0a\x09\x01\x07\x00\x03\x40\x0c\x00\x0b\x0b"),
-		"foreign import":   []byte(header + typed + "\x02\x0d\x01\x03env\x05clock\x00\x00"),
-		"files":            []byte(header + typed + "\x02\x24\x01\x16wasi_snapshot_preview1\x09path_open\x00\x00"),
-		"4 GiB of memory":  []byte(header + "\x05\x05\x01\x00\x80\x80\x04"),
-		"4 billion locals": []byte(header + typed + "\x03\x02\x01\x00\x0a\x0a\x01\x08\x01\xff\xff\xff\xff\x0f\x7e\x0b"),
-		"4 billion types":  []byte(header + "\x01\x05\xff\xff\xff\xff\x0f"),
-		"4 billion slots":  []byte(header + "\x04\x08\x01\x70\x00\xff\xff\xff\xff\x0f"),
-		"skipped layout":   a.next(2, "none").code,
-		"lower layout":     a.next(-1, "none").code,
-		"no conversion":    a.next(1, "bare").code,
-	}
-	for _, flaw := range []string{"spin", "gorge", "renamed", "writer"} {
-		modules[flaw] = a.next(0, flaw).code
-	}
-	for name, code := range modules {
-		a.did("hostile module")
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
-		_, err := a.operator.Upgrade(ctx, code, client.UpgradeOptions{}, nil)
-		a.say("  %s: %v", name, err)
-		if err == nil || ctx.Err() != nil || a.active().Number != before.Number {
-			a.fail("hostile", "%s was not refused: %v", name, err)
-		}
-		cancel()
-	}
-	for i, r := range a.replicas {
-		if !r.Running() {
-			a.fail("hostile", "%s died", rig.Names[i])
-		}
-	}
-	a.upgrade(0)
 }

@@ -203,7 +203,7 @@ func (a *audit) spoil(fault string, replicas ...int) (alarmed func(replica int) 
 	}
 	return func(i int) bool {
 		fork := func(alarm string) bool {
-			return strings.Contains(alarm, "differ") && !slices.Contains(before[i], alarm)
+			return (strings.Contains(alarm, "differed") || strings.Contains(alarm, "memory was damaged")) && !slices.Contains(before[i], alarm)
 		}
 		a.mu.Lock()
 		defer a.mu.Unlock()
