@@ -17,6 +17,9 @@ func (w *world) record(r *request, got machine.Receipt) {
 	case first == nil:
 		w.stats["answer"]++
 		r.receipt, r.answeredAt = &got, w.now
+		if w.chance(w.ambush / 30) { // an answer is the thing most worth forgetting
+			w.after(0, w.losePower)
+		}
 	case r.ID == (machine.ID{}):
 	case got.Index != first.Index || got.Version != first.Version || got.Time != first.Time ||
 		got.Outcome != first.Outcome || !bytes.Equal(got.Reply, first.Reply):

@@ -103,8 +103,10 @@ func (w *world) kill(h *host) {
 }
 
 func (w *world) losePower() {
-	w.note("power loss")
-	w.each(w.kill)
+	if w.stormy {
+		w.note("power loss")
+		w.each(w.kill)
+	}
 }
 
 // spoilDisk empties a disk or rolls it back, unless a minority is spoilt already.

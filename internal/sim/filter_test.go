@@ -39,9 +39,6 @@ func (f *filter) matches(p *replica.Packet) bool {
 }
 
 func (s *story) passes(p *replica.Packet) bool {
-	if p.Raft.GetType() == raftpb.MsgApp {
-		s.stats["append"]++
-	}
 	for _, f := range slices.Backward(s.filters) {
 		if !f.matches(p) {
 			continue

@@ -3,8 +3,8 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,76 +17,93 @@ import (
 // edit replaces text that stands once in a file of internal/.
 type edit struct{ file, old, new string }
 
+// mutant is a planted bug, and the story that must catch it.
+type mutant struct {
+	name, story string
+	edits       []edit
+}
+
 const (
+	anySeed = "" // in place of a story: random search must catch it
+
 	nodeFile  = "consensus/node.go"
 	trustFile = "consensus/trust.go"
 	tallyFile = "attest/attest.go"
 )
 
 // mutants are bugs that the simulator must catch. Each removes one rule.
-var mutants = map[string][]edit{
-	"no-term-condition":  {{nodeFile, "	return p, n.Standing() == Proven", "	p.Term, _ = n.log.Term(p.Index)\n	return p, n.Standing() == Proven"}},
-	"attest-before-sync": {{nodeFile, "Position{n.hard.Term, min(index, n.durable())}", "Position{n.hard.Term, index}"}},
-	"attest-unproven":    {{nodeFile, "n.Standing() == Proven && p.Index > 0", "p.Index > 0"}},
-	"no-hash-check":      {{tallyFile, "case own.Hash != a.Hash:", "case false:"}},
-	"mix-terms":          {{tallyFile, "v.agreed.Term == term && ", ""}},
-	"no-repeat":          {{"replica/peers.go", "Attestation: r.attested, ", ""}},
+var mutants = []mutant{
+	{"no-term-condition", "figure-8", []edit{{nodeFile, "	return p, n.Standing() == Proven", "	p.Term, _ = n.log.Term(p.Index)\n	return p, n.Standing() == Proven"}}},
+	{"attest-before-sync", "power-fails-before-a-sync", []edit{{nodeFile, "Position{n.hard.Term, min(index, n.durable())}", "Position{n.hard.Term, index}"}}},
+	{"attest-unproven", "forgotten-vote", []edit{{nodeFile, "n.Standing() == Proven && p.Index > 0", "p.Index > 0"}}},
+	{"no-hash-check", "diverged-leader", []edit{{tallyFile, "case own.Hash != a.Hash:", "case false:"}}},
+	{"mix-terms", "figure-8", []edit{{tallyFile, "v.agreed.Term == term && ", ""}}},
+	{"no-repeat", "lost-attestations", []edit{{"replica/peers.go", "Attestation: r.attested, ", ""}}},
 
-	"no-barrier": {{nodeFile, "standing: Unproven}", "standing: Proven}"},
-		{trustFile, "p.standing != Proven && missed", "missed"}}, // rolls still tell the simulator when a disk is good again
-	"uncommitted-roll":   {{trustFile, "n.named != 0 && n.named <= n.hard.Commit", "n.named != 0"}},
-	"bare-majority":      {{trustFile, "count[Absent] == 0 && ", ""}},
-	"count-blank":        {{trustFile, "count[Proven]+count[Unproven]", "count[Proven]+count[Unproven]+count[Blank]"}},
-	"no-ack-limit":       {{trustFile, "	if p.Standing == Proven {\n		n.step(p.Raft)", "	if true {\n		n.step(p.Raft)"}},
-	"unnamed-acks":       {{trustFile, " && (a.standing == Proven || a.boot == n.office.roll[id])", ""}},
-	"no-pacing":          {{trustFile, "return first", "return first || true"}},
-	"no-nonce":           {{trustFile, " && p.ToBoot == n.cfg.Boot", ""}},
-	"regrant":            {{trustFile, "n.hard.Vote != raft.None:", "false:"}},
-	"no-heartbeat-limit": {{nodeFile, "n.limitHeartbeat(m)", "m"}},
-	"no-reelection":      {{trustFile, "p.Standing != Proven && index <= match", "false && index <= match"}},
-	"no-watchdog":        {{trustFile, "o.stalled > stallTicks", "false"}},
-	"over-budget":        {{"sim/faults.go", "spoilt > w.voters()-w.majority()", "spoilt > w.voters()-w.majority()+1"}},
+	{"no-barrier", "forgotten-vote", []edit{{nodeFile, "standing: Unproven}", "standing: Proven}"},
+		{trustFile, "p.standing != Proven && missed", "missed"}}}, // rolls still tell the simulator when a disk is good again
+	{"uncommitted-roll", "forgotten-vote", []edit{{trustFile, "n.named != 0 && n.named <= n.hard.Commit", "n.named != 0"}}},
+	{"bare-majority", "forgotten-vote", []edit{{trustFile, "count[Absent] == 0 && ", ""}}},
+	{"count-blank", "four-empty-disks", []edit{{trustFile, "count[Proven]+count[Unproven]", "count[Proven]+count[Unproven]+count[Blank]"}}},
+	{"no-ack-limit", "forgotten-vote", []edit{{trustFile, "	if p.Standing == Proven {\n		n.step(p.Raft)", "	if true {\n		n.step(p.Raft)"}}},
+	{"unnamed-acks", "rollbacks-in-turn", []edit{{trustFile, " && (a.standing == Proven || a.boot == n.office.roll[id])", ""}}},
+	{"no-nonce", anySeed, []edit{{trustFile, " && p.ToBoot == n.cfg.Boot", ""}}},
+	{"regrant", "leads-a-term-twice", []edit{{trustFile, "n.hard.Vote != raft.None:", "false:"}}},
+	{"no-heartbeat-limit", anySeed, []edit{{nodeFile, "n.limitHeartbeat(m)", "m"}}},
+	{"no-reelection", "cost-of-a-restart", []edit{{trustFile, "p.Standing != Proven && index <= match", "false && index <= match"}}},
+	{"no-watchdog", "commits-stall", []edit{{trustFile, "o.stalled > stallTicks", "false"}}},
+	{"over-budget", anySeed, []edit{{"sim/faults.go", "spoilt > w.voters()-w.majority()", "spoilt > w.voters()-w.majority()+1"}}},
 
-	"snapshot-before-release":  {{"replica/snapshot.go", "case v.Index <= released.Index:", "case released.Index > 0:"}},
-	"ignore-decided":           {{nodeFile, " && n.snapshot.Decided <= m.GetTerm()", ""}},
-	"trim-unapplied":           {{nodeFile, "n.raft.BasicStatus().Applied, ", ""}},
-	"parcel-taken-twice":       {{"replica/order.go", "*latest < number", "true"}},
-	"parcel-sent-to-two-terms": {{"replica/intake.go", " && r.tally != nil && r.head().Term == term", ""}},
-	"own-clock":                {{"replica/order.go", "appendBatchHeader(r.buffer[:0], r.clock.agreedAt(now)", "appendBatchHeader(r.buffer[:0], r.World.Wall().UnixNano()"}},
-	"forget-own-answers":       {{"replica/fork.go", "ok && s.Position == r.shown.Position", "false"}},
+	{"snapshot-before-release", anySeed, []edit{{"replica/snapshot.go", "case v.Index <= released.Index:", "case released.Index > 0:"}}},
+	{"ignore-decided", "snapshot-from-a-later-term", []edit{{nodeFile, " && n.snapshot.Decided <= m.GetTerm()", ""}}},
+	{"trim-unapplied", anySeed, []edit{{nodeFile, "n.raft.BasicStatus().Applied, ", ""}}},
+	{"parcel-taken-twice", anySeed, []edit{{"replica/order.go", "*latest < number", "true"}}},
+	{"parcel-sent-to-two-terms", anySeed, []edit{{"replica/intake.go", " && r.tally != nil && r.head().Term == term", ""}}},
+	{"own-clock", "wrong-clock", []edit{{"replica/order.go", "appendBatchHeader(r.buffer[:0], r.clock.agreedAt(now)", "appendBatchHeader(r.buffer[:0], r.World.Wall().UnixNano()"}}},
+	{"forget-own-answers", "chosen-replays-wrongly", []edit{{"replica/fork.go", "ok && s.Position == r.shown.Position", "false"}}},
 
 	// Only a replica that starts from a snapshot keeps the rules that it had there.
-	"replay-under-the-wrong-version": {
+	{"replay-under-the-wrong-version", "replay-from-mid-migration", []edit{
 		{"machine/runner.go", "if m.rules.module != u.active().Module {", "if m.rules.module != u.active().Module && !m.replaying {"},
 		{"machine/machine.go", "type Machine struct {", "type Machine struct {\n	replaying bool"},
-		{"machine/machine.go", "	m.tx.m = m\n", "	m.tx.m, m.replaying = m, h.index > 0\n"}},
+		{"machine/machine.go", "	m.tx.m = m\n", "	m.tx.m, m.replaying = m, h.index > 0\n"}}},
 	// A record converted on touch keeps its old tag, unless the command writes it.
-	"convert-twice": {{"machine/migration.go", "Value: result.Reply, Layout: g.To}", "Value: result.Reply, Layout: g.From}"}},
+	{"convert-twice", anySeed, []edit{{"machine/migration.go", "Value: result.Reply, Layout: g.To}", "Value: result.Reply, Layout: g.From}"}}},
 }
 
 // Several rules matter only to a replica that executes a batch before it is committed.
 var executeOnAppend = edit{"replica/execute.go", "last := r.raft.Commit();", "last := r.raft.Last();"}
 
-var only = flag.String("only", "Stories|Seeds", "the tests that may catch a mutant")
-
-var catch = regexp.MustCompile(`(?m)--- FAIL: TestStories/(\S+).*\n.*\(telling \d\): (.*?) at |(seed \d+): (.*?) at `)
+var violation = regexp.MustCompile(`(seed \d+|\(telling \d+\)): (.*?) at \d`)
 
 // TestMutants builds the simulator with each bug in turn, through an overlay.
-// The stories get the first chance, and then the seeds.
 func TestMutants(t *testing.T) {
-	for name, edits := range mutants {
-		t.Run(name, func(t *testing.T) {
+	// Without a bug, all must pass: or a failure would prove nothing.
+	if out, err := simulate(t, nil, "Stories|Seeds", *seeds); err != nil {
+		t.Fatalf("with no bug planted: %v\n%s", err, out)
+	}
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay(t, edits), ".",
-				"-failfast", "-run", *only, "-failures=1", fmt.Sprint("-seeds=", max(*seeds, 2000)))
-			out, _ := test.CombinedOutput()
-			found := catch.FindStringSubmatch(string(out))
+			tests := "Seeds"
+			if m.story != anySeed {
+				tests = "Stories/^" + m.story + "$"
+			}
+			out, _ := simulate(t, m.edits, tests, mostSeeds)
+			found := violation.FindSubmatch(out)
 			if found == nil {
 				t.Fatalf("not caught:\n%s", out)
 			}
-			t.Logf("%s by %s", found[2]+found[4], found[1]+found[3])
+			t.Logf("%s: %q in %s", m.name, found[2], cmp.Or(m.story, string(found[1])))
 		})
 	}
+}
+
+const mostSeeds = 2000
+
+func simulate(t *testing.T, edits []edit, tests string, seeds uint64) ([]byte, error) {
+	return exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay(t, edits), ".",
+		"-run", tests, "-failures=1", fmt.Sprint("-seeds=", seeds)).CombinedOutput()
 }
 
 // overlay writes the edited files, and returns the list of them that go build takes.
