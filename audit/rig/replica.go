@@ -96,11 +96,11 @@ func (r *Replica) ReplaceDisk(from string) error {
 
 // Damage flips a bit in, truncates or removes one file of a stopped replica, and says which.
 func (r *Replica) Damage(random *rand.Rand) (string, error) {
-	patterns := []string{"log/*.log", "log/*.log", "log/*.sst", "log/MANIFEST*", "snapshots/*", "snapshots/*", "*"}
+	patterns := []string{"log/*.log", "log/*.log", "log/*.sst", "log/MANIFEST*", "snapshots/*", "snapshots/*", "identity", "log", "log/floor.*"}
 	pattern, pick, where, how := patterns[random.IntN(len(patterns))], random.Float64(), random.Float64(), random.IntN(5)
 	paths, _ := filepath.Glob(filepath.Join(r.Data(), pattern))
 	if len(paths) == 0 {
-		return "nothing", nil
+		return r.Damage(random)
 	}
 	path := paths[int(pick*float64(len(paths)))]
 	data, _ := os.ReadFile(path) // a folder has none, and is removed
