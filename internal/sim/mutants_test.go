@@ -64,9 +64,9 @@ var mutants = []mutant{
 
 	// Only a replica that starts from a snapshot keeps the rules that it had there.
 	{"replay-under-the-wrong-version", "replay-from-mid-migration", []edit{
-		{"machine/runner.go", "if m.rules.module != u.active().Module {", "if m.rules.module != u.active().Module && !m.replaying {"},
+		{"machine/runner.go", "rules.module != u.active().Module {", "rules.module != u.active().Module && !m.replaying {"},
 		{"machine/machine.go", "type Machine struct {", "type Machine struct {\n	replaying bool"},
-		{"machine/machine.go", "	m.tx.m = m\n", "	m.tx.m, m.replaying = m, h.index > 0\n"}}},
+		{"machine/machine.go", "m := &Machine{", "m := &Machine{replaying: h.index > 0,"}}},
 	// A record converted on touch keeps its old tag, unless the command writes it.
 	{"convert-twice", anySeed, []edit{{"machine/migration.go", "Value: result.Reply, Layout: g.To}", "Value: result.Reply, Layout: g.From}"}}},
 }

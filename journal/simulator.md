@@ -1,0 +1,92 @@
+# The simulator
+
+Faults on real processes are slow, and do not come again on request. So a replica does no I/O, and
+[internal/sim](../internal/sim) runs whole clusters of it, with the real state machine and sandbox, in
+one goroutine. A seed decides the weather and replays exactly. A [story](../internal/sim/stories)
+stages one case by hand on the same machinery, since random search missed two real flaws in
+spikes/protocol at 7852344.
+
+    go test ./internal/sim -run Seeds -seeds 10000
+    go test ./internal/sim -run Stories/figure-8 -trace
+    go test ./internal/sim -tags mutants -run Mutants -v
+
+It does not run the real storage, transport or server, and flips no bits in memory. Those have their
+own tests, and the drill.
+
+## Bugs in the replica, and what found them
+
+| Bug | Found by |
+|-|-|
+| The log was trimmed past what Raft had applied, which panicked. | seed 219 |
+| With two clocks heard, the lower was taken, even if a year behind. | seed 355 |
+| A parcel could stand twice in the log, so a refused command could still run. Writes sent once without an id now check this. | reading seed 355's trace |
+| One bad host in a bare majority halted the sound ones, as each stall counted against all. | review; `one-wrong-in-a-bare-majority` |
+| With four voters halted, the other three said that they served. | review; `halted-majority` |
+| After a split, some replicas said only that they were catching up. | `wrong-choice` |
+| Resolve told the operator to choose a replica, which then refused. | `wrong-choice-after-restarts` |
+| Two replicas could be chosen at once. | review; `split-three-ways` |
+| A chosen replica could contradict an answer that no seal recorded. | review; `chosen-replays-wrongly` |
+| A dispute about a released batch counted as open. | review; a test in package attest |
+| A chosen replica could write a snapshot from before the seal that refutes it, and could go on writing unattested ones. | review; no test of its own |
+| A deposed leader that copied a later snapshot could seal a batch that its log lacks. | review; no test of its own |
+
+Seed numbers are as they were then: any change to the replica or the weather deals them anew.
+
+Two limits remain. Resolve knows an answer from the log's seals, from its own boot, and from the voters
+that it has heard. If all who released an answer restart or are lost before it is sealed, about 20 ms
+later, a replica that miscomputed it could be chosen. And a halted replica saves the log without
+trimming it, until it is mended.
+
+## Corrections to the simulator
+
+Two were made after seeds had failed, so someone who had not made them checked each.
+
+**A failing disk outlived the storm** (seeds 324, 606 and 922). The calm mends a disk by crashing its
+host, which did nothing to a host that was down. This correction is as strict as before: in a storm
+only live hosts are crashed, so a host can still boot on a failing disk.
+
+**The host with the wrong clock no longer counted among the last majority.** Two voters of three, with
+clocks a year apart and no time in the log, rightly wait. But the correction spared that host in every
+run, so nothing checked that a bare majority serves with a wrong clock in it. That was too loose. It is
+now spared only with three voters, before any answer.
+
+The review also found the judge too kind. The calm restarted whatever had halted, and repair hid any
+bug that made one replica differ. Now a host may halt, or give up its state, only for a fault that the
+run dealt. A snapshot must be of a batch that proves final, and power often fails just after an answer.
+
+## Planted bugs
+
+Each is a small edit to the source, built through an overlay, so production code has no hooks. All run
+with batches executed before they are committed, as several rules matter only then.
+
+| Caught by | Bug, and the violation |
+|-|-|
+| `figure-8` | no-term-condition, mix-terms: lost |
+| `forgotten-vote` | no-barrier, bare-majority, uncommitted-roll, no-ack-limit, attest-unproven: lost |
+| `rollbacks-in-turn` | unnamed-acks: lost |
+| `power-fails-before-a-sync` | attest-before-sync: lost |
+| `leads-a-term-twice` | regrant: two leaders |
+| `diverged-leader` | no-hash-check: a sound replica is outvoted |
+| `replay-from-mid-migration` | replay-under-the-wrong-version: a sound replica is outvoted |
+| `snapshot-from-a-later-term` | ignore-decided: a log from a later term than its leader's |
+| `wrong-clock` | own-clock: a receipt is lost |
+| `commits-stall`, `cost-of-a-restart`, `lost-attestations` | no-watchdog, no-reelection, no-repeat: no progress |
+| `four-empty-disks` | count-blank: a leader is elected that may lack a write |
+| `chosen-replays-wrongly` | forget-own-answers: a wrong snapshot is offered |
+| one of the first 40 seeds | no-nonce, no-heartbeat-limit, trim-unapplied, over-budget, snapshot-before-release, parcel-taken-twice, parcel-sent-to-two-terms, convert-twice |
+
+- Our first run seemed to catch nearly all, and showed nothing: two stories failed with no bug planted.
+  The test now starts with that control, and names the story that must catch each bug.
+- 400 seeds missed attest-before-sync. Hence its story, and the power losses after answers.
+- The simulator does not catch the spike's no-pacing. We staged it with a 4.8 MB tail and reordered
+  packets, and counted 75 to 82 appends with the rule or without it. Our guess is that the window of 16
+  large messages ends the storm. A test in package consensus holds the rule: without it, a tail of 100
+  entries is sent 40 times in one tick.
+- The spike's two floor mutants belong to a design that we did not build.
+
+## What a seed costs
+
+About 0.2 s of CPU, half of it in making 16 MiB sandbox memories. Mapping them instead of allocating
+them moved the cost to the kernel: 160 seeds took 40 s of CPU against 38 s, set-up included. The
+interpreter saves the compiling and spends it again: 26 s against 28 s for 80 seeds. Reusing memories
+would help, but a fresh instance is how the machine gets rid of a bad one. We left it alone.
