@@ -20,6 +20,7 @@ own tests, and the drill.
 | The log was trimmed past what Raft had applied, which panicked. | seed 219 |
 | With two clocks heard, the lower was taken, even if a year behind. | seed 355 |
 | A parcel could stand twice in the log, so a refused command could still run. Writes sent once without an id now check this. | reading seed 355's trace |
+| A replica whose snapshot proved damaged while it was copied never wrote another, if only its copiers could make a majority. | seed 1515; `lost-snapshots` |
 | One bad host in a bare majority halted the sound ones, as each stall counted against all. | review; `one-wrong-in-a-bare-majority` |
 | With four voters halted, the other three said that they served. | review; `halted-majority` |
 | After a split, some replicas said only that they were catching up. | `wrong-choice` |
@@ -70,7 +71,7 @@ with batches executed before they are committed, as several rules matter only th
 | `replay-from-mid-migration` | replay-under-the-wrong-version: a sound replica is outvoted |
 | `snapshot-from-a-later-term` | ignore-decided: a log from a later term than its leader's |
 | `wrong-clock` | own-clock: a receipt is lost |
-| `commits-stall`, `cost-of-a-restart`, `lost-attestations` | no-watchdog, no-reelection, no-repeat: no progress |
+| `commits-stall`, `cost-of-a-restart`, `lost-attestations`, `lost-snapshots` | no-watchdog, no-reelection, no-repeat, no-new-snapshot: no progress |
 | `four-empty-disks` | count-blank: a leader is elected that may lack a write |
 | `chosen-replays-wrongly` | forget-own-answers: a wrong snapshot is offered |
 | one of the first 40 seeds | no-nonce, no-heartbeat-limit, trim-unapplied, over-budget, snapshot-before-release, parcel-taken-twice, parcel-sent-to-two-terms, convert-twice |

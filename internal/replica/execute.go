@@ -72,10 +72,12 @@ func (r *Replica) work(f func() yield, then func(yield)) {
 	})
 }
 
-// rewind forgets the executed batches that a new leader has replaced.
+// rewind forgets the executed batches that a new leader has replaced. To replace
+// a lost snapshot it goes back to the released state, since nothing later may be
+// released until others have copied that.
 func (r *Replica) rewind() bool {
-	keep := len(r.stops)
-	for ; keep > 1 && !r.raft.Holds(r.stops[keep-1].Position); keep-- {
+	keep, all := len(r.stops), r.viewDue && r.snapshot.Index == 0 && !r.chosen
+	for ; keep > 1 && (all || !r.raft.Holds(r.stops[keep-1].Position)); keep-- {
 		for _, p := range r.stops[keep-1].parcels {
 			p.receipts = nil
 		}
@@ -83,7 +85,7 @@ func (r *Replica) rewind() bool {
 	if keep == len(r.stops) {
 		return false
 	}
-	r.stops = r.stops[:keep]
+	r.stops, r.attested, r.reviewedTerm = r.stops[:keep], attest.Attestation{}, 0
 	r.tally.Rewind(r.head().Index)
 	if r.view != nil && r.view.Index > r.head().Index {
 		r.dropView()

@@ -97,7 +97,15 @@ func (r *Replica) copy(f func() error, then func(error)) {
 // scheduleSnapshot gives each voter its own turn, by the cluster's clock, so
 // that few are writing at once.
 func (r *Replica) scheduleSnapshot() {
-	if r.tally == nil || r.copying || r.view != nil {
+	if r.tally == nil || r.copying {
+		return
+	}
+	if r.snapshot.Index != 0 && r.Disk.Snapshot().Index == 0 {
+		r.Log.Warn("the snapshot proved damaged while it was copied; writing another")
+		r.noteSnapshot()
+		r.viewDue = true
+	}
+	if r.view != nil {
 		return
 	}
 	if r.grantWishes(nil); len(r.wishes) > 0 {

@@ -55,6 +55,7 @@ var mutants = []mutant{
 	{"over-budget", anySeed, []edit{{"sim/faults.go", "spoilt > w.voters()-w.majority()", "spoilt > w.voters()-w.majority()+1"}}},
 
 	{"snapshot-before-release", anySeed, []edit{{"replica/snapshot.go", "case v.Index <= released.Index:", "case released.Index > 0:"}}},
+	{"no-new-snapshot", "lost-snapshots", []edit{{"replica/execute.go", "r.viewDue && r.snapshot.Index == 0 && !r.chosen", "false"}}},
 	{"ignore-decided", "snapshot-from-a-later-term", []edit{{nodeFile, " && n.snapshot.Decided <= m.GetTerm()", ""}}},
 	{"trim-unapplied", anySeed, []edit{{nodeFile, "n.raft.BasicStatus().Applied, ", ""}}},
 	{"parcel-taken-twice", anySeed, []edit{{"replica/order.go", "*latest < number", "true"}}},
