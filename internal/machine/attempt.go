@@ -16,7 +16,7 @@ import (
 //     will probably touch. A lane's tasks run in order, on a draft of its own.
 //  3. Complete, in order. The machine's draft adopts an attempt's steps if they saw
 //     what it now holds. If not, or if there was no attempt, the task runs now.
-//  4. Store, on all workers, each in its own partitions of the table.
+//  4. Store the draft in the table.
 //
 // A task is a pure function of what it reads, its time and the version, and a run
 // has one version. So an attempt that is adopted is exactly what the task would

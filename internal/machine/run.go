@@ -55,7 +55,7 @@ func (m *Machine) applyRun(q *queue) error {
 		return err
 	}
 	attempted := m.attempt()
-	defer m.store()
+	defer m.table.Store(m.records)
 	for i := range m.run {
 		o := &m.run[i]
 		if o.Kind == Sweep && !m.stillFits(o.step) {
@@ -94,12 +94,6 @@ func (m *Machine) takeTurn(o *order, q *queue) error {
 	q.next++
 	q.finish()
 	return nil
-}
-
-// store moves the changes of a run into the table.
-func (m *Machine) store() {
-	const stepsPerTask = 12 // storing a read and a write takes about a sixth of the time of a task
-	m.table.Store(m.records, m.crew, m.workersFor(m.records.Mark()/stepsPerTask))
 }
 
 // longestRun, in commands or in tasks, keeps a run's drafts in the processor's cache.

@@ -5,14 +5,13 @@
 // two structures: a Chain, which is a run of bytes, and an Index, which is one
 // page of a hash table that grows by splitting.
 //
-// Any goroutine may take and free pages, and read those that nobody is changing.
+// One goroutine writes. Others may read the pages that it promises not to change.
 // Where a page lies never shows in a result.
 package pages
 
 import (
 	"fmt"
 	"math/bits"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 )
@@ -43,11 +42,9 @@ const (
 type Pool struct {
 	// Chunk k holds the 2^k pages from ID 2^k on. Pages that were never used take no memory.
 	chunks  [maxChunks][]page
-	holders atomic.Int32
-
-	mu      sync.Mutex
 	highest ID
 	free    List
+	holders atomic.Int32
 }
 
 // NewPool returns an empty pool, held once.
@@ -87,8 +84,6 @@ func As[T any](p *Pool, id ID) *T { return (*T)(unsafe.Pointer(&p.page(id).data)
 // Take returns a page, with whatever it held before. Like the Go runtime, it
 // stops the process if there is no memory left.
 func (p *Pool) Take() ID {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	if id := p.free.first; id != 0 {
 		if p.free.first = p.page(id).next; id == p.free.last {
 			p.free = List{}
@@ -136,8 +131,6 @@ func One(id ID) List { return List{id, id} }
 
 // Join adds the pages of l to dst. Readers of those pages are not disturbed.
 func (p *Pool) Join(dst *List, l List) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	switch {
 	case l.first == 0:
 	case dst.first == 0:

@@ -70,7 +70,7 @@ func (t *Table) tidy(p *partition) {
 	if p.oversized() {
 		t.split(p)
 	} else if t.wasteful(p) {
-		t.compact(p, &t.scratch)
+		t.compact(p)
 	}
 }
 
@@ -83,13 +83,13 @@ func (t *Table) wasteful(p *partition) bool {
 }
 
 // compact moves the records of a writable partition to a new chain.
-func (t *Table) compact(p *partition, scratch *[]byte) {
+func (t *Table) compact(p *partition) {
 	t.prefetch(p.Slots[:], t.usualCell())
 	old, epoch := p.chain.Pages, p.chainEpoch
 	p.chain, p.used, p.chainEpoch = pages.Chain{}, 0, t.epoch
 	for pos, s := range &p.Slots {
 		if s != 0 {
-			p.Slots[pos] = t.move(s, p, scratch)
+			p.Slots[pos] = t.move(s, p)
 		}
 	}
 	t.retire(old, epoch, p)
@@ -106,9 +106,9 @@ func (t *Table) split(p *partition) {
 		case s == 0:
 		case s.Hash() < highSpan.First:
 			low.sum = low.sum.Plus(Hash(read(t.pool, s, &t.scratch), t.seed))
-			low.Insert(t.move(s, low, &t.scratch))
+			low.Insert(t.move(s, low))
 		default:
-			high.Insert(t.move(s, high, &t.scratch))
+			high.Insert(t.move(s, high))
 		}
 	}
 	// Subtracting, where hashing afresh would not, leaves any damage to be found.
@@ -119,10 +119,10 @@ func (t *Table) split(p *partition) {
 }
 
 // move copies a record to the smallest cell that holds it, in dst's chain.
-func (t *Table) move(s pages.Slot, dst *partition, scratch *[]byte) pages.Slot {
+func (t *Table) move(s pages.Slot, dst *partition) pages.Slot {
 	_, header := peek(t.pool, s)
 	size := cellSize(header.size())
-	cell := dst.append(t.pool, t.pool.Read(cellOf(s), size, scratch))
+	cell := dst.append(t.pool, t.pool.Read(cellOf(s), size, &t.scratch))
 	binary.LittleEndian.PutUint16(t.pool.Peek(cell), uint16(size/unit))
 	return slotOf(s.Hash(), cell)
 }

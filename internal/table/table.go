@@ -8,9 +8,9 @@
 // nothing that a caller sees depends on how the table happens to be partitioned.
 //
 // One goroutine uses a Table. While it leaves the table alone, others may prepare
-// changes in Drafts, and storing a draft shares out the partitions among workers.
-// A View may be written out at any time: while it needs a partition, the table
-// copies that index before changing it, and only appends to that chain.
+// changes in Drafts. A View may be written out at any time: while it needs a
+// partition, the table copies that index before changing it, and only appends to
+// that chain.
 package table
 
 import (
@@ -36,7 +36,6 @@ type Table struct {
 	body    body   // the record being put
 	scratch []byte // a record that lies across pages, or a cell being made
 	order   []pages.Slot
-	shares  []share
 }
 
 // New returns an empty table of 2^partitionBits partitions. It adds more as it grows.
@@ -101,7 +100,7 @@ func (t *Table) Put(r Record) {
 	p := t.writable(hash)
 	if pos, old := t.find(p, hash, b.key(), &t.scratch); old != nil {
 		t.countOut(p, old)
-		t.overwrite(p, pos, b, &t.scratch)
+		t.overwrite(p, pos, b)
 	} else {
 		for ; p.Full(); p = t.partition(hash) {
 			t.split(p)
@@ -114,14 +113,14 @@ func (t *Table) Put(r Record) {
 }
 
 // overwrite puts b in the cell at pos if it fits and no view reads it, or else in a new cell.
-func (t *Table) overwrite(p *partition, pos int, b body, scratch *[]byte) {
+func (t *Table) overwrite(p *partition, pos int, b body) {
 	s := p.Slots[pos]
 	if room, _ := peek(t.pool, s); cellSize(len(b)) <= room && t.reader(p.chainEpoch, p) == nil {
 		t.pool.Write(cellOf(s)+cellHeader, b)
 		return
 	}
-	*scratch = appendCell((*scratch)[:0], b)
-	p.Slots[pos] = slotOf(s.Hash(), p.append(t.pool, *scratch))
+	t.scratch = appendCell(t.scratch[:0], b)
+	p.Slots[pos] = slotOf(s.Hash(), p.append(t.pool, t.scratch))
 }
 
 // Delete removes the record under key, if there is one.

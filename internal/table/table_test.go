@@ -17,7 +17,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"example.com/rulebook/internal/crew"
 	"example.com/rulebook/internal/pages"
 )
 
@@ -176,8 +175,6 @@ func (tr *trial) delete(t *rapid.T) {
 	tr.store(t, d)
 }
 
-var workers = crew.New(3)
-
 func (tr *trial) store(t *rapid.T, d *Draft) {
 	tr.marks[len(tr.marks)-1].undo.Note(d.Since(0))
 	totals := func(of interface {
@@ -189,7 +186,7 @@ func (tr *trial) store(t *rapid.T, d *Draft) {
 		return fmt.Sprint(of.Sum(), of.Len(), of.Bytes(), of.Count(1), of.Count(2))
 	}
 	want := totals(d)
-	if tr.table.Store(d, workers, rapid.IntRange(1, workers.Size()).Draw(t, "workers")); totals(tr.table) != want {
+	if tr.table.Store(d); totals(tr.table) != want {
 		t.Fatalf("the table's totals are %s, and the draft's were %s", totals(tr.table), want)
 	}
 }
@@ -302,7 +299,7 @@ func sweep(table *Table, after []byte, n, more int) []byte {
 	for _, r := range step {
 		d.Put(r)
 	}
-	if table.Store(d, workers, 1); len(step) < n {
+	if table.Store(d); len(step) < n {
 		return nil
 	}
 	return step[n-1].Key

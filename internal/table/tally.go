@@ -36,13 +36,6 @@ func (t *tally) change(from, to *version) {
 	}
 }
 
-func (t *tally) add(u *tally) {
-	t.sum, t.records, t.bytes = t.sum.Plus(u.sum), t.records+u.records, t.bytes+u.bytes
-	for _, l := range u.layouts {
-		t.countLayout(l.layout, l.count)
-	}
-}
-
 func (t *tally) reset() { *t = tally{layouts: t.layouts[:0]} }
 
 func (t *tally) inLayout(layout uint32) uint64 {
