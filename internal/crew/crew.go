@@ -1,12 +1,12 @@
-// Package crew shares out tasks among a few goroutines, many times a millisecond.
+// Package crew lends a goroutine some helpers, many times a millisecond.
 //
-// The goroutine that asks is worker 0, and starts on the tasks at once. Helpers
-// join in as they wake, so one that is slow to wake costs nothing: the others
-// take its share. Which worker runs which task is chance, and callers keep that
-// out of their results. This is the state machine's only source of such chance.
+// Waking a helper takes from 50 µs to milliseconds, so nobody waits for one to
+// come: the goroutine that asks is worker 0, and must be able to do all the work
+// itself. Who does what is chance, and callers keep that out of their results.
+// This is the state machine's only source of such chance.
 package crew
 
-import "sync/atomic"
+import "sync"
 
 // patience is how often a worker looks for news before it sleeps: about 20 µs,
 // which is less than it costs to wake it again.
@@ -15,15 +15,9 @@ const patience = 30_000
 // Crew is a set of workers. One goroutine uses it.
 type Crew struct {
 	bells []chan struct{} // one for each helper
-	round atomic.Pointer[round]
-}
 
-// round is one call of Each.
-type round struct {
-	work        func(worker, task int)
-	tasks       int32
-	taken, done atomic.Int32
-	finished    chan struct{}
+	mu   sync.RWMutex // held for reading during a piece of work
+	work func(worker int) bool
 }
 
 // New returns a crew of at least one worker. A crew of one starts no goroutine.
@@ -47,47 +41,47 @@ func (c *Crew) Close() {
 // Size returns the number of workers.
 func (c *Crew) Size() int { return 1 + len(c.bells) }
 
-// Each calls work once for each task, starting them in order, and returns when all
-// have ended. It wakes enough helpers to make up the given number of workers.
-func (c *Crew) Each(tasks, workers int, work func(worker, task int)) {
-	helpers := min(workers, tasks, c.Size()) - 1
-	if helpers <= 0 {
-		for task := range tasks {
-			work(0, task)
-		}
-		return
-	}
-	r := &round{work: work, tasks: int32(tasks), finished: make(chan struct{})}
-	c.round.Store(r)
-	for _, bell := range c.bells[:helpers] {
+// Start wakes enough helpers to make up a number of workers. Each calls work
+// again and again, until that finds nothing to do or until Stop.
+func (c *Crew) Start(workers int, work func(worker int) (found bool)) {
+	c.assign(work)
+	for _, bell := range c.bells[:workers-1] {
 		select {
 		case bell <- struct{}{}:
-		default: // it has yet to answer the last one, and will find this round instead
+		default: // it has yet to answer the last one, and will find this work instead
 		}
 	}
-	r.join(0)
-	linger(func() bool { return r.done.Load() == r.tasks })
-	<-r.finished
+}
+
+// Stop returns once no helper is at work.
+func (c *Crew) Stop() { c.assign(nil) }
+
+func (c *Crew) assign(work func(int) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.work = work
 }
 
 func (c *Crew) help(worker int, bell chan struct{}) {
 	for range bell {
-		c.round.Load().join(worker)
-		linger(func() bool { return len(bell) > 0 })
+		for c.piece(worker) {
+		}
+		Linger(func() bool { return len(bell) > 0 })
 	}
 }
 
-// join works until no task is left to take.
-func (r *round) join(worker int) {
-	for task := r.taken.Add(1) - 1; task < r.tasks; task = r.taken.Add(1) - 1 {
-		r.work(worker, int(task))
-		if r.done.Add(1) == r.tasks {
-			close(r.finished)
+func (c *Crew) piece(worker int) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.work != nil && c.work(worker)
+}
+
+// Linger spins for a moment, or until there is news, and reports whether there is.
+func Linger(news func() bool) bool {
+	for range patience {
+		if news() {
+			return true
 		}
 	}
-}
-
-func linger(news func() bool) {
-	for i := 0; i < patience && !news(); i++ {
-	}
+	return false
 }

@@ -26,6 +26,8 @@ func (m *Machine) call(t *task) error {
 // given, and reads only those parts of the machine that stand still meanwhile.
 type worker struct {
 	m                *Machine
+	limits           Limits
+	upgrades         *upgrades // as they were when the run began
 	rules, converter runner
 	sweepFuel        int64 // spent on this run's attempts
 
@@ -33,6 +35,7 @@ type worker struct {
 	task    *task
 	records *table.Draft
 	tx      transaction
+	_       [64]byte // keeps two workers out of one cache line
 }
 
 // run runs a task on a draft. The reply is valid until the worker's next task. An error is the host's trouble.
@@ -46,9 +49,9 @@ func (w *worker) run(t *task, records *table.Draft) error {
 
 // call runs a method of the active rules.
 func (w *worker) call(method, args []byte) error {
-	m, answer := w.m, &w.task.answer
-	version := m.upgrades.active().Number
-	if err := m.open(&w.rules, version); err != nil {
+	answer := &w.task.answer
+	version := w.upgrades.active().Number
+	if err := w.open(&w.rules, version); err != nil {
 		return err
 	}
 	position, ok := w.rules.methods[string(method)]
@@ -56,8 +59,8 @@ func (w *worker) call(method, args []byte) error {
 		answer.refuse(UnknownMethod, "version %d has no method %.64q", version, method)
 		return nil
 	}
-	if int64(len(args)) > m.limits.ArgsBytes {
-		answer.refuse(TooLarge, "the arguments have %d bytes, and the limit is %d", len(args), m.limits.ArgsBytes)
+	if int64(len(args)) > w.limits.ArgsBytes {
+		answer.refuse(TooLarge, "the arguments have %d bytes, and the limit is %d", len(args), w.limits.ArgsBytes)
 		return nil
 	}
 	w.tx.reset(w)
@@ -72,7 +75,7 @@ func (w *worker) call(method, args []byte) error {
 
 // conclude answers a call that ran to its end, and keeps its writes if all is well.
 func (w *worker) conclude(result *sandbox.Result) {
-	r, limits := &w.task.answer, &w.m.limits
+	r, limits := &w.task.answer, &w.limits
 	switch {
 	case result.Outcome == sandbox.Failed:
 		w.fail(result.Reason, result.Printed)
@@ -95,7 +98,7 @@ func (w *worker) interrupted(err error) error {
 	} else if stuck, ok := errors.AsType[*stuckError](err); ok {
 		w.task.answer.refuseForNow(RecordStuck, "%v", stuck)
 	} else if errors.Is(err, sandbox.ErrBadArguments) {
-		w.task.answer.refuse(BadArguments, "%s, in version %d: %v", w.task.method, w.m.upgrades.active().Number, err)
+		w.task.answer.refuse(BadArguments, "%s, in version %d: %v", w.task.method, w.upgrades.active().Number, err)
 	} else {
 		return err
 	}

@@ -105,14 +105,14 @@ type Machine struct {
 	closed           bool
 
 	// Reused from one run to the next.
-	run     []order
-	tasks   []task
-	steps   []*step
-	lanes   []*lane
-	single  [1]Batch
-	receipt Receipt
-	ahead   ahead
-	buf     []byte
+	run                   []order
+	tasks                 []task
+	steps                 []*step
+	strands, spareStrands []*strand
+	single                [1]Batch
+	receipt               Receipt
+	ahead                 ahead
+	buf                   []byte
 }
 
 // New returns the machine at index 0, on version 1.
@@ -153,7 +153,7 @@ func newMachine(c constants, h head, o Options) *Machine {
 	}
 	m.records = m.table.NewDraft()
 	for range m.crew.Size() {
-		m.workers = append(m.workers, &worker{m: m})
+		m.workers = append(m.workers, &worker{m: m, limits: c.limits})
 	}
 	return m
 }

@@ -41,7 +41,7 @@ func (e *stuckError) Error() string {
 // The conversion stays whatever becomes of the command, since no command can tell.
 func (w *worker) touch(key []byte) (value []byte, found bool, err error) {
 	r, found := w.records.Get(key)
-	g := w.m.upgrades.migration
+	g := w.upgrades.migration
 	if !found || g == nil || r.Layout == g.To {
 		return r.Value, found, nil
 	}
@@ -58,7 +58,7 @@ func (w *worker) touch(key []byte) (value []byte, found bool, err error) {
 // sweep converts one record for a sweep step.
 func (w *worker) sweep(key []byte) error {
 	r, found := w.records.Get(key)
-	if !found || r.Layout != w.m.upgrades.migration.From {
+	if !found || r.Layout != w.upgrades.migration.From {
 		return nil // only in an attempt, after another that converted it
 	}
 	result, err := w.convert(r)
@@ -71,8 +71,8 @@ func (w *worker) sweep(key []byte) error {
 // convert replaces a record, if all goes well, with a pure function of that
 // record and of what the migration fixed at its start.
 func (w *worker) convert(r table.Record) (sandbox.Result, error) {
-	g := w.m.upgrades.migration
-	if err := w.m.open(&w.converter, g.Version); err != nil {
+	g := w.upgrades.migration
+	if err := w.open(&w.converter, g.Version); err != nil {
 		return sandbox.Result{}, err
 	}
 	result, err := w.converter.instance.Convert(r.Key, r.Value, g.StartedAt)
@@ -81,7 +81,7 @@ func (w *worker) convert(r table.Record) (sandbox.Result, error) {
 		// Not wrapped, lest it pass for an error in the arguments of the call that touched the record.
 		return result, fmt.Errorf("converting record %q: %v", r.Key, err)
 	}
-	if int64(len(result.Reply)) > w.m.limits.RecordBytes {
+	if int64(len(result.Reply)) > w.limits.RecordBytes {
 		result.Outcome, result.Reason = sandbox.Failed, RecordTooLarge
 	}
 	if result.Outcome == sandbox.OK {

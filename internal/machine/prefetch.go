@@ -10,7 +10,7 @@ type ahead struct {
 }
 
 // prefetch draws into the processor's cache what some commands will probably need in their turns.
-func (m *Machine) prefetch(orders []order, attempted bool) {
+func (m *Machine) prefetch(orders []order) {
 	a := &m.ahead
 	a.ids, a.keys = a.ids[:0], a.keys[:0]
 	for i := range orders {
@@ -18,7 +18,7 @@ func (m *Machine) prefetch(orders []order, attempted bool) {
 		if o.ID != (ID{}) {
 			a.ids = append(a.ids, o.ID)
 		}
-		if o.Kind == Call && !attempted {
+		if o.Kind == Call && m.strands == nil {
 			a.keys = append(a.keys, m.tasks[o.first].key)
 		}
 	}

@@ -54,21 +54,35 @@ func (m *Machine) applyRun(q *queue) error {
 	if err := m.plan(*q); err != nil {
 		return err
 	}
-	attempted := m.attempt()
-	defer m.table.Store(m.records)
+	m.beginRun()
+	defer m.endRun()
 	for i := range m.run {
 		o := &m.run[i]
 		if o.Kind == Sweep && !m.stillFits(o.step) {
 			return nil // the next run plans it afresh
 		}
 		if i%prefetchRun == 0 {
-			m.prefetch(m.run[i:min(i+prefetchRun, len(m.run))], attempted)
+			m.prefetch(m.run[i:min(i+prefetchRun, len(m.run))])
 		}
 		if err := m.takeTurn(o, q); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (m *Machine) beginRun() {
+	for _, w := range m.workers {
+		w.upgrades, w.sweepFuel = m.upgrades, 0
+	}
+	m.deal()
+}
+
+func (m *Machine) endRun() {
+	m.crew.Stop()
+	m.strands = nil
+	m.table.Store(m.records)
+	m.closeIdleRunners()
 }
 
 // takeTurn applies the queue's next command, or changes nothing.

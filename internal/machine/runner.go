@@ -15,10 +15,10 @@ type runner struct {
 }
 
 // load asks the Loader for a version's program.
-func (m *Machine) load(number uint32) (*sandbox.Program, error) {
+func (m *Machine) load(u *upgrades, number uint32) (*sandbox.Program, error) {
 	m.loading.Lock()
 	defer m.loading.Unlock()
-	program, err := m.options.Loader.Load(m.upgrades.versions[number-1].Module, m.upgrades.modules[number-1].code.bytes)
+	program, err := m.options.Loader.Load(u.versions[number-1].Module, u.modules[number-1].code.bytes)
 	if err != nil {
 		return nil, fmt.Errorf("this host cannot run version %d: %w", number, err)
 	}
@@ -26,11 +26,11 @@ func (m *Machine) load(number uint32) (*sandbox.Program, error) {
 }
 
 // open makes sure that r can run a version.
-func (m *Machine) open(r *runner, number uint32) error {
+func (w *worker) open(r *runner, number uint32) error {
 	if r.instance != nil {
 		return nil
 	}
-	program, err := m.load(number)
+	program, err := w.m.load(w.upgrades, number)
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (m *Machine) open(r *runner, number uint32) error {
 	if err != nil {
 		return fmt.Errorf("starting version %d: %w", number, err)
 	}
-	*r = runner{m.upgrades.versions[number-1].Module, instance, map[string]int{}}
+	*r = runner{w.upgrades.versions[number-1].Module, instance, map[string]int{}}
 	for i, method := range program.Description().Methods {
 		r.methods[method.Name] = i
 	}
@@ -52,7 +52,7 @@ func (r *runner) close() {
 	}
 }
 
-// closeIdleRunners follows every change of m.upgrades, so an open runner is always the right one.
+// closeIdleRunners follows every run and rewind, so a runner that is open when a run begins is the right one.
 func (m *Machine) closeIdleRunners() {
 	u := m.upgrades
 	for _, w := range m.workers {

@@ -151,7 +151,7 @@ func Restore(r io.Reader, o Options) (*Machine, error) {
 		needed = []uint32{g.Version, needed[0]}
 	}
 	for _, number := range needed {
-		if _, err := m.load(number); err != nil {
+		if _, err := m.load(m.upgrades, number); err != nil {
 			m.Close()
 			return nil, &Halt{Index: max(m.upgrades.versions[number-1].First-1, 1), Cause: err}
 		}

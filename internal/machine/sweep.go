@@ -84,7 +84,7 @@ func (m *Machine) sweep(s *step, tasks []task) error {
 	g.cursor = string(s.last)
 	for i := range tasks {
 		t := &tasks[i]
-		if i%prefetchRun == 0 && !t.attempted {
+		if i%prefetchRun == 0 && t.strand == nil {
 			m.prefetchRecords(tasks[i:min(i+prefetchRun, len(tasks))])
 		}
 		if err := m.complete(t); err != nil {

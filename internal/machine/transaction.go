@@ -52,7 +52,7 @@ func (tx *transaction) touch(key []byte) (int, error) {
 		return i, nil
 	}
 	i := len(tx.touched)
-	if most := tx.worker.m.limits.Touches; int64(i) == most {
+	if most := tx.worker.limits.Touches; int64(i) == most {
 		return 0, beyond(TooManyRecords, "one command may touch at most %d records", most)
 	}
 	value, found, err := tx.worker.touch(key)
@@ -80,7 +80,7 @@ func (tx *transaction) Get(key []byte) ([]byte, bool, error) {
 
 // Put implements sandbox.Records.
 func (tx *transaction) Put(key, value []byte) error {
-	limits := &tx.worker.m.limits
+	limits := &tx.worker.limits
 	if len(key) == 0 || int64(len(key)) > limits.KeyBytes {
 		return beyond(BadKey, "a key has %d bytes, and must have 1 to %d", len(key), limits.KeyBytes)
 	}
@@ -125,16 +125,16 @@ func (tx *transaction) hold(b []byte) []byte {
 }
 
 func (tx *transaction) commit() {
-	m, records := tx.worker.m, tx.worker.records
+	w := tx.worker
 	for _, i := range tx.writes {
 		r := &tx.touched[i]
 		if !r.found {
-			records.Delete(r.key)
+			w.records.Delete(r.key)
 			continue
 		}
-		if records == m.records { // a fault in an attempt might be thrown away
-			r.value = m.faults.tamper(r.value)
+		if w.task.strand == nil { // a fault in an attempt might be thrown away
+			r.value = w.m.faults.tamper(r.value)
 		}
-		records.Put(table.Record{Key: r.key, Value: r.value, Layout: m.upgrades.layout()})
+		w.records.Put(table.Record{Key: r.key, Value: r.value, Layout: w.upgrades.layout()})
 	}
 }

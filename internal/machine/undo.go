@@ -42,6 +42,7 @@ func (m *Machine) Rewind(index uint64) {
 	for m.index > index {
 		m.undoBatch()
 	}
+	m.closeIdleRunners()
 }
 
 func (m *Machine) undoBatch() {
@@ -52,7 +53,6 @@ func (m *Machine) undoBatch() {
 	m.receipts.Revert(&b.receipts)
 	m.head = b.before
 	m.receipts.SetTime(m.time)
-	m.closeIdleRunners()
 	m.recycle(b)
 }
 

@@ -71,7 +71,6 @@ func (m *Machine) publish(u upgrades) {
 		u.catalog.Migration = &u.migration.Migration
 	}
 	m.upgrades = &u
-	m.closeIdleRunners()
 }
 
 // Module returns a module that is completely staged or that some version has used,

@@ -24,6 +24,7 @@ type Draft struct {
 	arena    []byte
 
 	scratch []byte
+	_       [64]byte // keeps two drafts out of one cache line
 }
 
 // A version is what a key holds at some point. Versions are told apart by their addresses.
@@ -91,6 +92,9 @@ func (d *Draft) Bytes() uint64 { return d.table.bytes + d.change.bytes }
 func (d *Draft) Count(layout uint32) uint64 {
 	return d.table.inLayout(layout) + d.change.inLayout(layout)
 }
+
+// Prefetch is like the table's.
+func (d *Draft) Prefetch(keys [][]byte) { d.table.Prefetch(keys) }
 
 // Get returns the record under key. It is valid until the draft is reset or the table changes.
 func (d *Draft) Get(key []byte) (Record, bool) {
