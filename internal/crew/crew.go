@@ -8,10 +8,6 @@ package crew
 
 import "sync"
 
-// patience is how often a worker looks for news before it sleeps: about 20 µs,
-// which is less than it costs to wake it again.
-const patience = 30_000
-
 // Crew is a set of workers. One goroutine uses it.
 type Crew struct {
 	bells []chan struct{} // one for each helper
@@ -66,7 +62,6 @@ func (c *Crew) help(worker int, bell chan struct{}) {
 	for range bell {
 		for c.piece(worker) {
 		}
-		Linger(func() bool { return len(bell) > 0 })
 	}
 }
 
@@ -74,14 +69,4 @@ func (c *Crew) piece(worker int) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.work != nil && c.work(worker)
-}
-
-// Linger spins for a moment, or until there is news, and reports whether there is.
-func Linger(news func() bool) bool {
-	for range patience {
-		if news() {
-			return true
-		}
-	}
-	return false
 }

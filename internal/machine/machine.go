@@ -100,6 +100,7 @@ type Machine struct {
 	loading          sync.Mutex // the Loader hears from one worker at a time
 	unsettled, spare []*undo
 	undo             *undo // of the batch being applied
+	clearing         clearing
 	trace            trace
 	faults           faults
 	closed           bool

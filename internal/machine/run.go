@@ -76,6 +76,9 @@ func (m *Machine) beginRun() {
 		w.upgrades, w.sweepFuel = m.upgrades, 0
 	}
 	m.deal()
+	// There is nothing to complete yet, so this is the time for chores.
+	m.receipts.Clear(m.clearing.time, m.clearing.receipts)
+	m.clearing.receipts = 0
 }
 
 func (m *Machine) endRun() {

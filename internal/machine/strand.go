@@ -8,7 +8,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.com/rulebook/internal/crew"
 	"example.com/rulebook/internal/table"
 )
 
@@ -77,13 +76,24 @@ func (s *strand) publish() {
 // await returns once a task's strand has passed it. Meanwhile this goroutine is a worker like any other.
 func (m *Machine) await(t *task) {
 	s := t.strand
-	free := func() bool { return s.passed.Load() > t.position || !s.held.Load() }
 	for s.passed.Load() <= t.position {
-		if !m.workers[0].attempt(m.strands, m.tasks) && !crew.Linger(free) {
-			s.mu.Lock() // sleep until its holder lets go
-			s.mu.Unlock()
+		if !m.workers[0].attempt(m.strands, m.tasks) {
+			s.awaitPiece(t.position)
 		}
 	}
+}
+
+// awaitPiece waits for the strand's holder. It spins for about as long as a piece
+// takes, since sleeping costs as much, and sleeps only if the holder is held up.
+func (s *strand) awaitPiece(position int32) {
+	const spins = 50_000
+	for range spins {
+		if s.passed.Load() > position || !s.held.Load() {
+			return
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 }
 
 // takeStrand takes the free strand that is furthest behind, if there is one with tasks left.

@@ -57,7 +57,7 @@ func (m *Machine) undoBatch() {
 }
 
 // Settle forgets how to undo the batches that end at or before index. That frees
-// their logs, and the memory of receipts that had expired by then.
+// their logs, and soon the memory of receipts that had expired by then.
 func (m *Machine) Settle(index uint64) {
 	if len(m.unsettled) == 0 {
 		return
@@ -68,11 +68,17 @@ func (m *Machine) Settle(index uint64) {
 	}
 	settled := m.headAfter(n)
 	// Clearing two receipts for each command keeps ahead of any load, and never takes long.
-	m.receipts.Clear(settled.time, 2*int(settled.index-from)+16)
+	m.clearing = clearing{settled.time, m.clearing.receipts + 2*int(settled.index-from) + 16}
 	for _, b := range m.unsettled[:n] {
 		m.recycle(b)
 	}
 	m.unsettled = slices.Delete(m.unsettled, 0, n)
+}
+
+// clearing is how many receipts may be cleared, of those that had expired by a settled time.
+type clearing struct {
+	time     int64
+	receipts int
 }
 
 // headAfter returns the head as it was after the first n unsettled batches.
