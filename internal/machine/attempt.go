@@ -7,8 +7,9 @@ import "example.com/rulebook/internal/table"
 //  1. Plan. Each call is a task, and so is each record that a sweep step will convert.
 //  2. Attempt, on all workers. The tasks are dealt into strands by the key that each
 //     will probably touch. A strand's tasks run in order, on a draft of its own.
-//  3. Complete, in order, close behind the attempts. The machine's draft adopts an attempt's steps if they saw
-//     what it now holds. If not, or if there was no attempt, the task runs now.
+//  3. Complete, in order, close behind the attempts. The machine's draft adopts an
+//     attempt's steps if they saw what it now holds. If not, or if there was no
+//     attempt, the task runs now.
 //  4. Store the draft in the table.
 //
 // A task is a pure function of what it reads, its time and the version, and a run
@@ -28,7 +29,7 @@ type task struct {
 
 // A result is what a task came to.
 type result struct {
-	attempted bool
+	attempted bool // to its end, in its strand
 	grew      bool // it added to the state's bytes
 	answer    Receipt
 	steps     table.Steps

@@ -23,7 +23,7 @@ func (m *Machine) call(t *task) error {
 }
 
 // A worker runs tasks. It changes only itself, the task and the draft that it is
-// given, and reads only those parts of the machine that stand still meanwhile.
+// given. Of the machine it uses only the options.
 type worker struct {
 	m                *Machine
 	limits           Limits

@@ -106,14 +106,15 @@ type Machine struct {
 	closed           bool
 
 	// Reused from one run to the next.
-	run                   []order
-	tasks                 []task
-	steps                 []*step
-	strands, spareStrands []*strand
-	single                [1]Batch
-	receipt               Receipt
-	ahead                 ahead
-	buf                   []byte
+	run          []order
+	tasks        []task
+	steps        []*step
+	strands      []*strand // nil unless the run is being attempted
+	spareStrands []*strand
+	single       [1]Batch
+	receipt      Receipt
+	ahead        ahead
+	buf          []byte
 }
 
 // New returns the machine at index 0, on version 1.

@@ -80,7 +80,7 @@ func (s *story) play(input string) string {
 }
 
 func (s *story) options() Options {
-	return Options{Loader: &s.loader, OnFailure: func(_ uint64, method, reason string, printed []byte) {
+	return Options{Loader: &s.loader, Workers: 3, Grain: 1, OnFailure: func(_ uint64, method, reason string, printed []byte) {
 		if first, _, _ := bytes.Cut(printed, []byte("\n")); !s.quiet {
 			s.say("(operator: %s: %s)", method, strings.TrimSpace(reason+" "+string(first)))
 		}

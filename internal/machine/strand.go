@@ -22,12 +22,12 @@ const (
 type strand struct {
 	// passed is the position in m.tasks of its first task that has not been attempted.
 	passed atomic.Int32
-	held   atomic.Bool // for a quick look; mu decides
+	held   atomic.Bool // it is taken by setting this
+	mu     sync.Mutex  // locked by its holder, so that await can sleep
 
-	mu        sync.Mutex
-	positions []int32  // of the tasks that are left
+	positions []int32  // of its tasks
 	keys      [][]byte // theirs
-	next      int
+	next      int      // of positions
 	records   *table.Draft
 	replies   []byte
 	_         [64]byte // keeps two strands out of one cache line
@@ -60,9 +60,9 @@ func (m *Machine) deal() {
 	for _, s := range strands {
 		s.publish()
 	}
-	workersOf, tasks := m.workers, m.tasks
 	m.strands = strands
-	m.crew.Start(workers, func(i int) bool { return workersOf[i].attempt(strands, tasks) })
+	all, tasks := m.workers, m.tasks // copies, since the machine's own cache lines keep changing
+	m.crew.Start(workers, func(i int) bool { return all[i].attempt(strands, tasks) })
 }
 
 func (s *strand) publish() {

@@ -1,0 +1,45 @@
+package crew
+
+import (
+	"sync/atomic"
+	"testing"
+)
+
+// The race detector checks that Start and Stop order the helpers' work with the caller's.
+func TestNobodyWorksAfterStop(t *testing.T) {
+	c := New(4)
+	defer c.Close()
+	var pieces [4]int
+	for round := range 2000 {
+		var taken atomic.Int32
+		work := func(worker int) bool {
+			if taken.Add(1) > 100 {
+				return false
+			}
+			pieces[worker]++
+			return true
+		}
+		c.Start(1+round%c.Size(), work)
+		for work(0) {
+		}
+		c.Stop()
+		if sum := pieces[0] + pieces[1] + pieces[2] + pieces[3]; sum != 100 {
+			t.Fatalf("round %d did %d pieces", round, sum)
+		}
+		clear(pieces[:])
+	}
+}
+
+func TestEveryHelperComes(t *testing.T) {
+	c := New(4)
+	defer c.Close()
+	came := make(chan int, c.Size())
+	c.Start(c.Size(), func(worker int) bool {
+		came <- worker
+		return false
+	})
+	if sum := <-came + <-came + <-came; sum != 1+2+3 {
+		t.Errorf("the helpers' numbers add up to %d", sum)
+	}
+	c.Stop()
+}
