@@ -8,6 +8,6 @@ import "embed"
 // project. It is declared here because a package can embed only what lies below it.
 //
 //go:embed go.mod go.sum sdk/*.go sdk/sdktest/*.go sdk/example/*.go
-//go:embed internal/build/*.go internal/kept/*.go internal/machine/*.go internal/meter/*.go
+//go:embed internal/build/*.go internal/crew/*.go internal/kept/*.go internal/machine/*.go internal/meter/*.go
 //go:embed internal/pages/*.go internal/sandbox/*.go internal/schema/*.go internal/table/*.go
 var Sources embed.FS
