@@ -1455,7 +1455,9 @@ type Vote struct {
 	Ready   bool                   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	Refusal string                 `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The fault lies with the voter's host, not with the module.
-	Incapable     bool `protobuf:"varint,4,opt,name=incapable,proto3" json:"incapable,omitempty"`
+	Incapable bool `protobuf:"varint,4,opt,name=incapable,proto3" json:"incapable,omitempty"`
+	// The voter is not serving, so no verdict is to be expected soon.
+	Away          bool `protobuf:"varint,5,opt,name=away,proto3" json:"away,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1514,6 +1516,13 @@ func (x *Vote) GetRefusal() string {
 func (x *Vote) GetIncapable() bool {
 	if x != nil {
 		return x.Incapable
+	}
+	return false
+}
+
+func (x *Vote) GetAway() bool {
+	if x != nil {
+		return x.Away
 	}
 	return false
 }
@@ -2099,12 +2108,13 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\rR\breceived\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12'\n" +
-	"\x05votes\x18\x04 \x03(\v2\x11.rulebook.v1.VoteR\x05votes\"n\n" +
+	"\x05votes\x18\x04 \x03(\v2\x11.rulebook.v1.VoteR\x05votes\"\x82\x01\n" +
 	"\x04Vote\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12\x1c\n" +
-	"\tincapable\x18\x04 \x01(\bR\tincapable\"\xd8\x01\n" +
+	"\tincapable\x18\x04 \x01(\bR\tincapable\x12\x12\n" +
+	"\x04away\x18\x05 \x01(\bR\x04away\"\xd8\x01\n" +
 	"\tMigration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vfrom_layout\x18\x02 \x01(\rR\n" +

@@ -37,8 +37,8 @@ type UpgradeOptions struct {
 	Repair bool
 	// Rehearsal is kept with the version, to say what came of rehearsing it.
 	Rehearsal string
-	// Grace is how long to wait for the other voters once a majority has compiled
-	// the module. One that is late delays its own clients. The default is 300 ms.
+	// Grace is how long to wait for the other serving voters once a majority has
+	// compiled the module. One that is late delays its own clients. The default is 5 s.
 	Grace time.Duration
 }
 
@@ -87,7 +87,7 @@ func (c *Client) Upgrade(ctx context.Context, module []byte, options UpgradeOpti
 	if report == nil {
 		report = func(Progress) {}
 	}
-	options.Grace = cmp.Or(options.Grace, 300*time.Millisecond)
+	options.Grace = cmp.Or(options.Grace, 5*time.Second)
 	u := &upgrade{client: c, module: module, options: options, report: report}
 	u.Module, u.Size = machine.HashOf(module).String(), len(module)
 	err := u.run(ctx)
@@ -210,12 +210,16 @@ func (u *upgrade) awaitVotes(ctx context.Context) (*api.ProgressReply, error) {
 		switch {
 		case u.Voters-against < majority:
 			return state, nil // The activation's refusal will say why.
-		case ready >= majority && (ready+against == u.Voters || time.Since(majorityAt) >= u.options.Grace):
+		case ready >= majority && (!slices.ContainsFunc(state.Staged.Votes, awaited) || time.Since(majorityAt) >= u.options.Grace):
 			return state, nil
 		case ready < majority && time.Since(began) > u.client.config.Timeout:
 			return nil, notReady(state.Staged.Votes)
 		}
 	}
+}
+
+func awaited(vote *api.Vote) bool {
+	return !vote.Ready && vote.Refusal == "" && !vote.Incapable && !vote.Away
 }
 
 func tally(votes []*api.Vote) (ready, against int) {

@@ -248,7 +248,7 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) peerStatus(voter int) Peer {
 	who, p := r.File.Voter(voter), &r.peers[voter]
-	status := Peer{Name: who.Name, Site: who.Site, Address: who.Client, Reachable: r.reachable(voter), Digests: NotCompared}
+	status := Peer{Voter: voter, Name: who.Name, Site: who.Site, Address: who.Client, Reachable: r.reachable(voter), Digests: NotCompared}
 	if !status.Reachable {
 		return status
 	}

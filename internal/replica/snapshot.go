@@ -31,11 +31,11 @@ type snapshots struct {
 	loading  bool
 	emptied  int // the era whose state was last freed
 
-	slot    int64 // of the last scheduled snapshot
-	skipped int
-	viewDue bool
-	view    *view
-	wishes  []wish
+	scheduledAt int64 // when it last looked whether its turn had come
+	skipped     int
+	viewDue     bool
+	view        *view
+	wishes      []wish
 
 	fetchAt       int // tick
 	fetchFailures int
@@ -116,12 +116,8 @@ func (r *Replica) scheduleSnapshot() {
 		period *= 2
 	}
 	turn := period * time.Duration(r.Self) / time.Duration(r.voters())
-	slot := (r.Now().UnixNano() - int64(turn)) / int64(period) * int64(period)
-	first := r.slot == 0
-	if slot <= r.slot {
-		return
-	}
-	if r.slot = slot; first {
+	now, before := r.Now().UnixNano(), r.scheduledAt
+	if r.scheduledAt = max(now, before); before == 0 || now-(now-int64(turn))%int64(period) <= before {
 		return
 	}
 	if r.skipped++; r.head().command != r.snapshot.Command || r.skipped >= scrubEvery {

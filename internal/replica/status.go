@@ -89,6 +89,7 @@ const (
 
 // Peer is what a replica last heard from another.
 type Peer struct {
+	Voter     int    `json:"voter"` // its place in the cluster file, from 1
 	Name      string `json:"name"`
 	Site      string `json:"site"`
 	Address   string `json:"address"` // for clients

@@ -2,11 +2,11 @@ package server
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
 )
 
 // version finds a version by its number. What a number stands for never changes,
@@ -89,19 +89,15 @@ func (s *Server) stagedOf(staged *machine.Staged) *api.Staged {
 		return nil
 	}
 	reply := &api.Staged{Size: staged.Size, Received: staged.Received, Complete: staged.Complete}
+	status := s.backend.Status()
 	for i, vote := range staged.Votes {
-		reply.Votes = append(reply.Votes, &api.Vote{
-			Replica: s.voterName(i + 1), Ready: vote.Ready, Refusal: text(vote.Refusal), Incapable: vote.Incapable,
-		})
+		v := &api.Vote{Replica: status.Name, Ready: vote.Ready, Refusal: text(vote.Refusal), Incapable: vote.Incapable}
+		if at := slices.IndexFunc(status.Peers, func(p replica.Peer) bool { return p.Voter == i+1 }); at >= 0 {
+			v.Replica, v.Away = status.Peers[at].Name, status.Peers[at].State != replica.Serving
+		}
+		reply.Votes = append(reply.Votes, v)
 	}
 	return reply
-}
-
-func (s *Server) voterName(number int) string {
-	if s.credentials == nil || number > len(s.credentials.File.Replicas) {
-		return fmt.Sprint("voter ", number)
-	}
-	return s.credentials.File.Voter(number).Name
 }
 
 func migrationOf(m *machine.Migration) *api.Migration {

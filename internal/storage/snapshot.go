@@ -126,6 +126,7 @@ func (w *syncingWriter) Write(p []byte) (int, error) {
 		w.offset += int64(n)
 		if err == nil {
 			err = w.file.SyncData()
+			dropCache(w.file)
 		}
 		w.result <- err
 	}()
