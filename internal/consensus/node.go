@@ -50,9 +50,10 @@ type Node struct {
 	raft *raft.RawNode
 	log  *log
 
-	hard   HardState // the library's, which may not be saved yet
-	state  raft.StateType
-	leader int
+	hard          HardState // the library's, which may not be saved yet
+	state         raft.StateType
+	leader        int
+	acknowledging bool // the message being stepped is an acknowledgement
 
 	writes []write // in order; the first taken are with the disk
 	taken  int
@@ -269,7 +270,9 @@ func (n *Node) wrap(m *raftpb.Message) Packet {
 
 func (n *Node) step(m *raftpb.Message) {
 	_ = n.raft.Step(m) // fails only for messages that a voter has no reason to send
+	n.acknowledging = m.GetType() == raftpb.MsgAppResp && !m.GetReject()
 	n.drain()
+	n.acknowledging = false
 }
 
 // drain does all that the library asks for. It runs after every step, so that
@@ -339,6 +342,12 @@ func (n *Node) route(m *raftpb.Message) {
 		_ = n.raft.Step(m.GetResponses()[0]) // the replica reads the log at its own pace
 	case raftpb.MsgHeartbeat:
 		n.cfg.Send(n.wrap(n.limitHeartbeat(m)))
+	case raftpb.MsgApp:
+		// The library announces every new commit index. No answer waits for
+		// that, so it can travel with the next batch or heartbeat.
+		if len(m.GetEntries()) > 0 || !n.acknowledging {
+			n.cfg.Send(n.wrap(m))
+		}
 	default:
 		n.cfg.Send(n.wrap(m))
 	}

@@ -44,8 +44,9 @@ func (r *Replica) execute() {
 		return
 	}
 	j := job{settle: r.released().command, rewind: head.command, keep: r.modulesInUse(), view: r.viewDue}
-	// A state from a snapshot can be ahead of the log, and must wait for it.
-	if last := r.raft.Commit(); head.Index < last && r.raft.Holds(head.Position) {
+	// It runs ahead of the commit, while the batches are still being saved. A
+	// state from a snapshot can be ahead of the log too, and must wait for it.
+	if last := r.raft.Last(); head.Index < last && r.raft.Holds(head.Position) {
 		j.batches = r.raft.Batches(head.Index+1, last+1, jobBytes)
 	}
 	if len(j.batches) == 0 && !rewound && !j.view && j.keep == nil {

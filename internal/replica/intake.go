@@ -129,7 +129,7 @@ func (r *Replica) reviewParcels() {
 	for len(r.parcels) > 0 && r.ticks-r.parcels[0].bornAt > giveUpTicks {
 		r.fail(r.parcels[0], r.unserved("no_majority", "got no majority to confirm the command in time"))
 	}
-	if r.tally == nil || r.raft.Commit() > r.head().Index+keepingUp {
+	if r.tally == nil || r.raft.Last() > r.head().Index+keepingUp {
 		return // they are more likely in the backlog
 	}
 	for _, p := range r.parcels {
@@ -139,7 +139,7 @@ func (r *Replica) reviewParcels() {
 	}
 }
 
-// keepingUp is how many committed batches may wait on a replica that is not behind.
+// keepingUp is how many batches may wait on a replica that is not behind.
 const keepingUp = 16
 
 func (r *Replica) resend(p *parcel) {
