@@ -36,7 +36,7 @@ func (ps *programs) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error) 
 	ps.mu.Unlock()
 	if !started {
 		// Half of the cores stay free for commands.
-		p.Program, p.err = sandbox.Load(wasm, sandbox.Options{Workers: min(max(runtime.GOMAXPROCS(0)/2, 1), 4)})
+		p.Program, p.err = sandbox.Load(wasm, sandbox.Options{Spares: workers(), Workers: min(max(runtime.GOMAXPROCS(0)/2, 1), 4)})
 		if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
 			ps.mu.Lock()
 			delete(ps.byHash, h) // the host's trouble may pass

@@ -50,13 +50,21 @@ type callContext struct {
 
 // NewInstance returns an instance that holds a copy of the image. It is safe for concurrent use.
 func (p *Program) NewInstance() (*Instance, error) {
+	select {
+	case in := <-p.spares:
+		return in, nil
+	default:
+	}
 	in := &Instance{program: p}
 	in.ctx = &callContext{Context: context.Background(), instance: in}
-	in.memory.init(p.module, len(p.image.memory))
+	if err := in.memory.init(p.module, len(p.image.memory)); err != nil {
+		return nil, err
+	}
 	ctx := experimental.WithMemoryAllocator(in.ctx, &in.memory)
 	var err error
 	in.module, err = p.runtime.InstantiateModule(ctx, p.compiled, wazero.NewModuleConfig().WithName("").WithStartFunctions())
 	if err != nil {
+		in.memory.Free()
 		return nil, fmt.Errorf("instantiating the module: %w", err)
 	}
 	global := func(name string) api.MutableGlobal { return in.module.ExportedGlobal(name).(api.MutableGlobal) }

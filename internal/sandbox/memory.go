@@ -3,8 +3,10 @@ package sandbox
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
 	"github.com/tetratelabs/wazero/experimental"
+	"golang.org/x/sys/unix"
 
 	"example.com/rulebook/internal/meter"
 )
@@ -24,15 +26,27 @@ type memory struct {
 	back  []byte // if not nil, what the next Reallocate returns
 }
 
-func (m *memory) init(module *meter.Module, size int) {
+// init takes the memory from the system, which backs only what gets used. On the
+// heap, all of it would be cleared, and counted by the collector.
+func (m *memory) init(module *meter.Module, size int) (err error) {
 	m.base = int(module.Base)
-	m.all = make([]byte, m.base+int(module.MaxPages)*meter.PageSize)
+	m.all, err = unix.Mmap(-1, 0, m.base+int(module.MaxPages)*meter.PageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return fmt.Errorf("no memory for an instance: %w", err)
+	}
 	m.guest = m.all[m.base:][:size:size]
+	return nil
 }
 
 // Allocate, Reallocate and Free serve the engine.
 func (m *memory) Allocate(_, _ uint64) experimental.LinearMemory { return m }
-func (m *memory) Free()                                          { m.all, m.guest = nil, nil }
+
+func (m *memory) Free() {
+	if m.all != nil {
+		_ = unix.Munmap(m.all) // fails only for memory that is not ours
+	}
+	m.all, m.guest = nil, nil
+}
 
 func (m *memory) Reallocate(size uint64) []byte {
 	if m.back != nil {

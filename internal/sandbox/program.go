@@ -39,6 +39,9 @@ const (
 type Options struct {
 	Interpreter bool // interpret the module, instead of compiling it to machine code
 	Workers     int  // goroutines that compile; 0 means one for each core
+	// Spares is how many instances to make ahead of need, and twice that for a
+	// module with a conversion. Each would hold up its first command for milliseconds.
+	Spares int
 }
 
 // A Refusal says why no host will run a module.
@@ -65,6 +68,7 @@ type Program struct {
 	runtime  wazero.Runtime
 	compiled wazero.CompiledModule
 	image    image
+	spares   chan *Instance
 }
 
 // Load validates, rewrites, compiles and starts a module, and takes its image. The error is a
@@ -74,7 +78,24 @@ func Load(wasm []byte, o Options) (*Program, error) {
 	if err := checkLevel(wasm); err != nil {
 		return nil, err
 	}
-	return load(wasm, o, (*Instance).prepare)
+	p, err := load(wasm, o, (*Instance).prepare)
+	if err != nil {
+		return nil, err
+	}
+	if p.description.Previous != nil {
+		o.Spares *= 2
+	}
+	spares := make(chan *Instance, o.Spares)
+	for range o.Spares {
+		in, err := p.NewInstance()
+		if err != nil {
+			p.Close()
+			return nil, err
+		}
+		spares <- in
+	}
+	p.spares = spares
+	return p, nil
 }
 
 // checkLevel comes before any other judgement, since a newer level may allow what this one refuses.
