@@ -42,7 +42,7 @@ type verdict struct {
 func (m *Mesh) dial(ctx context.Context, to int, purpose string) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", m.config.File.Voter(to).Peer)
+	socket, err := (&net.Dialer{Control: tune}).DialContext(ctx, "tcp", m.config.File.Voter(to).Peer)
 	if err != nil {
 		return nil, err
 	}
