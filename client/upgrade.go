@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	chunksInFlight = 32
+	chunksInFlight = 3 // more would hold up commands on the leader's link
 	// Each look at the progress also takes a round of consensus.
 	votePoll      = 10 * time.Millisecond
 	migrationPoll = 100 * time.Millisecond

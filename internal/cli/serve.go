@@ -10,6 +10,7 @@ import (
 	"net/http/pprof"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strconv"
 
 	"example.com/rulebook/internal/cluster"
@@ -61,6 +62,11 @@ func (c *console) logger() *slog.Logger {
 
 // serve runs a replica until ctx ends. It listens on host, unless that is empty.
 func serve(ctx context.Context, host string, config node.Config) error {
+	// The state lies outside the heap, so a roomy one costs little memory, and
+	// spares commands most collections.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(300)
+	}
 	self := config.File.Voter(config.Self)
 	config.Log = config.Log.With("replica", self.Name)
 	clients, err := listen(host, self.Client)

@@ -3,6 +3,9 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
 
 	"example.com/rulebook/internal/attest"
 )
@@ -11,6 +14,7 @@ import (
 //
 //	batch  = format, time, seal index, seal hash, parcel...
 //	parcel = boot, number, size, (size, command)...
+//	packed = format, a batch compressed with S2
 //
 // A parcel holds the commands that one replica sent to the leader together.
 // Its boot and number tell that replica which receipts its clients wait for.
@@ -19,6 +23,7 @@ type batch struct {
 	seal     seal
 	commands [][]byte
 	parcels  []span
+	unpacked []byte
 }
 
 // seal is the last batch that the leader had released, and the hash there. It
@@ -34,13 +39,23 @@ type span struct {
 	first, end   int
 }
 
-const batchFormat = 1
+const (
+	batchFormat, packedFormat = 1, 2
+	mostUnpacked              = 64 << 20
+)
 
 var errBadBatch = errors.New("a batch is in a format that this binary does not know")
 
 func appendBatchHeader(dst []byte, time int64, s seal) []byte {
 	dst = binary.LittleEndian.AppendUint64(append(dst, batchFormat), uint64(time))
 	return append(binary.AppendUvarint(dst, s.index), s.hash[:]...)
+}
+
+// pack compresses a batch into dst.
+func pack(dst, batch []byte) []byte {
+	dst = slices.Grow(dst[:0], 1+s2.MaxEncodedLen(len(batch)))
+	dst = append(dst, packedFormat)
+	return dst[:1+len(s2.Encode(dst[1:cap(dst)], batch))]
 }
 
 func encodeParcel(boot, number uint64, commands []byte) []byte {
@@ -60,11 +75,22 @@ func validParcel(b []byte) bool {
 	return !r.failed && !commands.failed && len(r.rest) == 0
 }
 
-// parse reads a batch, reusing b's memory. The commands share memory with data.
+// parse reads a batch, reusing b's memory. The commands share memory with data,
+// or with the next batch that b reads.
 func (b *batch) parse(data []byte) error {
-	*b = batch{commands: b.commands[:0], parcels: b.parcels[:0]}
+	*b = batch{commands: b.commands[:0], parcels: b.parcels[:0], unpacked: b.unpacked}
 	if len(data) == 0 {
 		return nil
+	}
+	if data[0] == packedFormat {
+		size, err := s2.DecodedLen(data[1:])
+		if err != nil || size > mostUnpacked {
+			return errBadBatch
+		}
+		if b.unpacked, err = s2.Decode(b.unpacked[:cap(b.unpacked)], data[1:]); err != nil {
+			return errBadBatch
+		}
+		data = b.unpacked
 	}
 	r := reader{rest: data}
 	if r.byte() != batchFormat {

@@ -103,6 +103,7 @@ func (r *Replica) onExecuted(y yield) {
 		return
 	}
 	r.busy += y.took
+	r.noteHoldUp("executing", y.took)
 	for _, s := range y.stops {
 		for _, got := range s.receipts {
 			if p := r.findParcel(got.parcel); p != nil {

@@ -17,8 +17,8 @@ const (
 	// leaderlessTicks is how long commands wait for an election.
 	leaderlessTicks = 100
 
-	// farBehind is in batches, of which there is at most one a millisecond.
-	farBehind = 1000
+	// farBehind is in batches, of which there is about one every batchGap under load.
+	farBehind = uint64(time.Second / batchGap)
 
 	// A tick that comes later than lateTick is made up for with slack.
 	lateTick  = 4 * consensus.TickInterval
@@ -41,8 +41,9 @@ type health struct {
 	goalTicks  int
 	leaderless int // ticks
 
-	tickedAt time.Duration
-	slack    int // ticks
+	quietUntil int // tick
+	tickedAt   time.Duration
+	slack      int // ticks
 
 	savingSince time.Duration // 0 while the log lane is idle
 	slowFor     time.Duration
@@ -63,8 +64,17 @@ func (r *Replica) checkStarved() {
 	} else if r.ticks%10 == 0 {
 		r.slack = max(r.slack-1, 0)
 	}
+	r.noteHoldUp("the loop", now-r.tickedAt)
 	r.tickedAt = now
 	r.raft.SetSlack(r.slack)
+}
+
+// noteHoldUp tells the operator where a long wait came from, at most ten times a second.
+func (r *Replica) noteHoldUp(what string, took time.Duration) {
+	if took > lateTick && r.refusal == nil && r.ticks >= r.quietUntil {
+		r.quietUntil = r.ticks + 10
+		r.Log.Info("held up", "by", what, "for", took.Round(time.Millisecond))
+	}
 }
 
 // checkHealth runs at every tick, and when the state is abandoned.
@@ -198,7 +208,8 @@ func (r *Replica) fit() bool { return r.refusal == nil && !r.diskIsSlow() }
 // noteSync times a write to the log.
 func (r *Replica) noteSync() {
 	now := r.World.Elapsed()
-	if took := now - r.savingSince; took < slowSync {
+	took := now - r.savingSince
+	if r.noteHoldUp("the log's sync", took); took < slowSync {
 		r.slowFor = 0
 	} else if r.slowFor += took; r.slowFor > slowDiskFor {
 		r.slowUntil = now + slowDiskMemory
@@ -217,7 +228,7 @@ func (r *Replica) Status() Status {
 	status := Status{
 		Name: self.Name, Site: self.Site, Address: self.Client, Role: Follower, State: r.state(), Term: r.raft.Term(),
 		Index: s.command, Time: r.Now().UTC(), Digest: Digest{s.checkpoint.Index, s.checkpoint.Digest},
-		Layouts: s.usage.Layouts(), Bytes: s.usage.Bytes, Receipts: s.usage.Receipts,
+		Layouts: s.usage.Layouts(), Bytes: s.usage.Bytes, Receipts: s.usage.Receipts, Busy: r.own.Busy,
 		Blank: r.raft.Standing() == consensus.Blank, Peers: []Peer{}, Alarms: r.alarms(),
 	}
 	if r.raft.Leads() && r.halt == "" {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// parcelGap keeps the leader's packets in the thousands a second, whatever the load.
-	parcelGap   = 500 * time.Microsecond
+	parcelGap   = time.Millisecond
 	parcelBytes = 32 << 10
 
 	resendTicks = 30   // before a parcel that never reached the log is sent again

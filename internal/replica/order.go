@@ -4,7 +4,8 @@ import "time"
 
 const (
 	// batchGap spreads the cost of a sync and of a round of packets over many commands.
-	batchGap   = time.Millisecond
+	batchGap   = 2 * time.Millisecond
+	packFrom   = 4 << 10 // bytes, from which a batch is worth compressing
 	batchBytes = 128 << 10
 	// mostQueuedBytes is only a backstop: each replica bounds what it sends.
 	mostQueuedBytes = 64 << 20
@@ -12,13 +13,13 @@ const (
 
 // ordering is the leader's queue of parcels that wait for a batch.
 type ordering struct {
-	term        uint64
-	taken       map[uint64]*taken // by boot
-	queue       [][]byte
-	queuedBytes int
-	nextBatch   time.Duration
-	sealed      uint64 // the last command under a seal that this replica logged
-	buffer      []byte
+	term           uint64
+	taken          map[uint64]*taken // by boot
+	queue          [][]byte
+	queuedBytes    int
+	nextBatch      time.Duration
+	sealed         uint64 // the last command under a seal that this replica logged
+	buffer, packed []byte
 }
 
 // taken holds the latest parcel number taken from one boot, for each remainder.
@@ -57,7 +58,7 @@ func (r *Replica) order(now time.Duration) (wait time.Duration) {
 	}
 	if len(r.queue) == 0 {
 		// The last answers before a lull get their seal in a batch of its own.
-		if r.sealable() && r.shown.command > r.sealed && now > r.nextBatch+20*batchGap {
+		if r.sealable() && r.shown.command > r.sealed && now > r.nextBatch+10*batchGap {
 			r.propose(now)
 		}
 		return 0
@@ -86,7 +87,12 @@ func (r *Replica) propose(now time.Duration) bool {
 	for ; n < len(r.queue) && len(b) < batchBytes; n++ {
 		b = append(b, r.queue[n]...)
 	}
-	if r.buffer = b; !r.raft.Propose(b) { // which copies it
+	data := b
+	if r.buffer = b; len(b) >= packFrom {
+		r.packed = pack(r.packed, b)
+		data = r.packed
+	}
+	if !r.raft.Propose(data) { // which copies it
 		return false
 	}
 	clear(r.queue[:n])

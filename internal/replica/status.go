@@ -47,6 +47,7 @@ type Status struct {
 	// Layouts counts this replica's records by layout.
 	Layouts  map[uint32]uint64 `json:"layouts"`
 	Bytes    uint64            `json:"bytes"`
+	Busy     float64           `json:"busy"` // the share of its time that it spends executing
 	Receipts uint64            `json:"receipts"`
 	Snapshot *Snapshot         `json:"snapshot"`
 

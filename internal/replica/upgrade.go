@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"time"
@@ -56,7 +57,8 @@ func (r *Replica) compile(staged map[machine.Hash][]byte) {
 	maps.DeleteFunc(r.verdicts, func(h machine.Hash, _ *verdict) bool { return staged[h] == nil })
 	for _, s := range r.head().catalog.Staged {
 		module := staged[s.Module]
-		if module == nil || r.verdicts[s.Module] != nil {
+		logged := s.Votes[r.Self-1]
+		if refused := logged.Cast() && !logged.Ready && !logged.Incapable; module == nil || refused || r.verdicts[s.Module] != nil {
 			continue
 		}
 		v := new(verdict)
@@ -77,8 +79,10 @@ func judge(err error) machine.Vote {
 	if err == nil {
 		return machine.Vote{Ready: true}
 	}
-	_, refused := errors.AsType[*sandbox.Refusal](err)
-	return machine.Vote{Refusal: err.Error(), Incapable: !refused}
+	if refusal, ok := errors.AsType[*sandbox.Refusal](err); ok {
+		return machine.Vote{Refusal: cmp.Or(refusal.Reason, "no reason given")}
+	}
+	return machine.Vote{Refusal: err.Error(), Incapable: true}
 }
 
 // vote logs each verdict that the state does not show yet.
