@@ -34,6 +34,8 @@ type Replica struct {
 	Name    string // defaults to the address
 	Site    string
 	Address string // host:port
+	// Observer marks a replica without a vote. It serves as any other does.
+	Observer bool
 }
 
 // Credentials prove who the client is, and recognise its cluster.
@@ -86,10 +88,24 @@ func Load(path string) (Config, error) {
 
 func replicasOf(file cluster.File) []Replica {
 	var replicas []Replica
-	for _, r := range file.Replicas {
-		replicas = append(replicas, Replica{Name: r.Name, Site: r.Site, Address: r.Client})
+	for i, r := range file.All() {
+		replicas = append(replicas, Replica{Name: r.Name, Site: r.Site, Address: r.Client, Observer: i >= len(file.Replicas)})
 	}
 	return replicas
+}
+
+// Split returns the configuration with only its voters, and the observers apart.
+func (config Config) Split() (voters Config, observers []Replica) {
+	voters = config
+	voters.Replicas = nil
+	for _, r := range config.Replicas {
+		if r.Observer {
+			observers = append(observers, r)
+		} else {
+			voters.Replicas = append(voters.Replicas, r)
+		}
+	}
+	return voters, observers
 }
 
 // Client is safe for use by many goroutines, and one is enough for a program.

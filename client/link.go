@@ -59,7 +59,7 @@ func (c *Client) newConn(replica Replica) *grpc.ClientConn {
 	security := insecure.NewCredentials()
 	if own := c.config.Credentials; own != nil {
 		name := replica.Name
-		if _, listed := own.File.Number(name); !listed {
+		if _, listed := own.File.Find(name); !listed {
 			name = ""
 		}
 		security = credentials.NewTLS(own.ClientTLS(name))

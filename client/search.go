@@ -15,6 +15,10 @@ const (
 	// or from this the first time, when nothing has gone wrong.
 	firstStagger = 500 * time.Millisecond
 	probeTimeout = 2 * time.Second
+	// A search courts this many replicas at a time, and takes others in their
+	// place every so often. So a fleet's clients do not all dial all of it.
+	mostCourted = 7
+	courtFor    = 3 * time.Second
 	// An overloaded replica sets off a search at most this often.
 	overloadSearchEvery = 2 * time.Second
 	// A client returns to a replica that it prefers only if that answers this quickly.
@@ -58,9 +62,13 @@ func afterTrouble(preferred []Replica, troubled Replica) []Replica {
 }
 
 func (c *Client) race(ctx context.Context, candidates []Replica, gap time.Duration) {
-	for _, replica := range candidates {
+	for first := range min(len(candidates), mostCourted) {
+		var turns []Replica
+		for i := first; i < len(candidates); i += mostCourted {
+			turns = append(turns, candidates[i])
+		}
 		failed := make(chan struct{}, 1)
-		go c.court(ctx, replica, failed)
+		go c.court(ctx, turns, failed)
 		select {
 		case <-time.After(gap):
 			gap += gap / 3
@@ -75,10 +83,11 @@ func (c *Client) race(ctx context.Context, candidates []Replica, gap time.Durati
 	}
 }
 
-// court probes one replica until it serves or the search ends. The pauses grow
+// court probes some replicas, each for its turn, until one serves or the search ends. The pauses grow
 // with the outage, so they add little to a short one and cost little in a long one.
-func (c *Client) court(ctx context.Context, replica Replica, failed chan<- struct{}) {
+func (c *Client) court(ctx context.Context, turns []Replica, failed chan<- struct{}) {
 	for began := time.Now(); ctx.Err() == nil; {
+		replica := turns[int(time.Since(began)/courtFor)%len(turns)]
 		l, err := c.probe(ctx, replica, probeTimeout+time.Since(began)/4)
 		c.mu.Lock()
 		switch {

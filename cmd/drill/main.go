@@ -117,7 +117,9 @@ func writePage(path string, result *report.Result) error {
 type runCommand struct {
 	workloadFlags
 	resultFlags
-	KeepLogs bool `help:"Keep the replicas' logs even if all goes well."`
+	KeepLogs  bool `help:"Keep the replicas' logs even if all goes well."`
+	Observers uint `help:"Start this many observers too. Clients use them as they do voters."`
+	OneCore   bool `help:"Confine each replica to one core, as on a small machine. Needs taskset."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -126,7 +128,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := c.options(file)
-	options.KeepLogs = c.KeepLogs
+	options.KeepLogs, options.Observers, options.OneCore = c.KeepLogs, int(c.Observers), c.OneCore
 	return c.present(drill.Run(ctx, options))
 }
 

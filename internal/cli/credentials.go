@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -10,16 +11,18 @@ import (
 )
 
 type credentialsCommand struct {
-	Name   string `arg:"" help:"Who they are for. An operator's name is recorded with each upgrade."`
-	Dir    string `required:"" placeholder:"DIR" help:"The folder made by init, with cluster.json and authority/."`
-	Role   string `default:"caller" enum:"caller,operator" placeholder:"ROLE" help:"caller, the default, may call methods; operator may also change the rules."`
-	Output string `short:"o" placeholder:"DIR" help:"An empty or absent folder to write them to (default DIR/NAME)."`
+	Name      string `arg:"" help:"Who they are for. An operator's name is recorded with each upgrade. An observer is NAME@SITE=HOST:CLIENTPORT:PEERPORT."`
+	Dir       string `required:"" placeholder:"DIR" help:"The folder made by init, with cluster.json and authority/."`
+	Role      string `default:"caller" enum:"caller,operator,observer" placeholder:"ROLE" help:"caller, the default, may call methods; operator may also change the rules; observer is a replica without a vote."`
+	FrontDoor bool   `help:"List the observer in DIR/caller and DIR/operator, so that clients with those files send it commands."`
+	Output    string `short:"o" placeholder:"DIR" help:"An empty or absent folder to write them to (default DIR/NAME)."`
 }
 
 func (*credentialsCommand) Help() string {
 	return `The replicas need not be told. Credentials cannot be revoked.
 
-	rulebook credentials maria --role operator --dir prod`
+	rulebook credentials maria --role operator --dir prod
+	rulebook credentials o1@A=10.0.1.9:7100:7200 --role observer --dir prod`
 }
 
 func (c *credentialsCommand) Run(ctx context.Context, out *console) error {
@@ -31,6 +34,16 @@ func (c *credentialsCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return fmt.Errorf("%w\n--dir must hold the authority that `rulebook init` made", err)
 	}
+	var observer cluster.Replica
+	advice := "Pass --credentials"
+	if cluster.Role(c.Role) == cluster.Observer {
+		if observer, err = cluster.ParseReplica(c.Name); err != nil {
+			return err
+		}
+		file, c.Name, advice = file.With(observer), observer.Name, "On its machine, run rulebook serve --dir"
+	} else if c.FrontDoor {
+		return errors.New("only an observer can be a front door: add --role observer")
+	}
 	credentials, err := authority.Issue(file, c.Name, cluster.Role(c.Role))
 	if err != nil {
 		return err
@@ -41,7 +54,12 @@ func (c *credentialsCommand) Run(ctx context.Context, out *console) error {
 	if err := makeFolder(ctx, c.Output, credentials.Save); err != nil {
 		return err
 	}
+	if c.FrontDoor {
+		if err := cluster.ListFrontDoor(c.Dir, observer); err != nil {
+			return err
+		}
+	}
 	return out.result(map[string]string{"name": c.Name, "role": c.Role, "folder": c.Output}, func(w io.Writer) {
-		fmt.Fprintf(w, "Admitted %s as %s. Pass --credentials %s.\n", c.Name, c.Role, c.Output)
+		fmt.Fprintf(w, "Admitted %s as %s. %s %s.\n", c.Name, c.Role, advice, c.Output)
 	})
 }

@@ -70,6 +70,7 @@ func (c *vouchCommand) Run(ctx context.Context, out *console) error {
 
 // vouchable returns the replicas to vouch for, or why vouching would not help.
 func vouchable(members roster) (roster, error) {
+	members = members.voters()
 	disks := members.where(func(m member) bool { return m.Status != nil && !m.Status.Blank })
 	switch majority := len(members)/2 + 1; {
 	case len(members.serving()) > 0:
@@ -138,7 +139,7 @@ func awaitService(ctx context.Context, out *console, config client.Config) error
 		if err != nil {
 			return err
 		}
-		done := len(members.serving()) > len(members)/2
+		done := len(members.voters().serving()) > len(members.voters())/2
 		if !done && time.Now().Before(deadline) && pause(ctx, pollEvery) == nil {
 			continue
 		}

@@ -21,7 +21,7 @@ import (
 const loopback = "127.0.0.1"
 
 type serveCommand struct {
-	Dir    string `required:"" placeholder:"DIR" help:"The replica's folder, made by init or restore."`
+	Dir    string `required:"" placeholder:"DIR" help:"The replica's folder, made by init or restore, or an observer's, made by credentials."`
 	Data   string `placeholder:"DIR" help:"Where its disk is, if not in DIR/data. An empty one is filled from the other replicas."`
 	Listen string `placeholder:"HOST" help:"The host to listen on, such as 0.0.0.0, if not the one in the cluster file."`
 	Pprof  uint16 `placeholder:"PORT" help:"Serve Go's profiles at /debug/pprof/ on this loopback port."`
@@ -38,8 +38,8 @@ func (c *serveCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return fmt.Errorf("%w\nA replica needs credentials: --dir must be one replica's folder, such as prod/a1. Only `rulebook dev` runs without", err)
 	}
-	self, ok := credentials.File.Number(credentials.Name)
-	if !ok || credentials.Role != cluster.Voter {
+	self, _ := credentials.File.Number(credentials.Name)
+	if _, listed := credentials.File.Find(credentials.Name); !listed || !credentials.Role.IsReplica() {
 		return fmt.Errorf("%s holds the credentials of %s, which is not a replica: name a replica's folder", c.Dir, credentials.Name)
 	}
 	if c.Pprof != 0 {
@@ -67,7 +67,7 @@ func serve(ctx context.Context, host string, config node.Config) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(300)
 	}
-	self := config.File.Voter(config.Self)
+	self := config.Who()
 	config.Log = config.Log.With("replica", self.Name)
 	clients, err := listen(host, self.Client)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 type statusCommand struct{ target }
 
 func (*statusCommand) Help() string {
-	return `It asks every replica, and needs no majority. Replicas record a digest at every 10,000th command; the last column compares each replica's with the leader's.
+	return `It asks every replica, and needs no majority. Replicas record a digest at every 10,000th command; the last column compares each replica's with the leader's. Observers follow, as the tree in which they are fed.
 
 With --json it prints one replica's status object, the same as GET /v1/status. If it was given more than one replica, that is the leader's, and all of them are under "replicas".
 
@@ -31,16 +31,19 @@ func (c *statusCommand) Run(ctx context.Context, out *console) error {
 		cluster.Close()
 		return out.result(status, nil)
 	}
-	_, members, err := c.survey(ctx)
+	config, members, err := c.survey(ctx)
 	if err != nil {
+		return err
+	}
+	if members, err = c.withObservers(ctx, config, members); err != nil {
 		return err
 	}
 	return out.result(members.report(), members.show)
 }
 
 func (r roster) show(w io.Writer) {
-	lead := r.lead().Status
-	fmt.Fprintf(w, "%d of %d replicas are serving.", len(r.serving()), len(r))
+	lead, voters := r.lead().Status, r.voters()
+	fmt.Fprintf(w, "%d of %d replicas are serving.", len(voters.serving()), len(voters))
 	if lead.Version != 0 {
 		fmt.Fprintf(w, " Version %d is active, at index %s.", lead.Version, count(lead.Index))
 	}
@@ -53,9 +56,10 @@ func (r roster) show(w io.Writer) {
 	}
 
 	fmt.Fprintf(w, "\nREPLICA\tSITE\tADDRESS\tROLE\tSTATE\tINDEX\tVERSION\tDIGEST\tAGAINST %s\n", lead.Name)
-	for _, m := range r {
+	for _, m := range voters {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", m.Name, m.Site, m.Address, statusCells(m.Status), agreement(lead, m.Name))
 	}
+	r.showObservers(w)
 	if notes := r.notes(); len(notes) > 0 {
 		fmt.Fprintln(w)
 		for _, note := range notes {

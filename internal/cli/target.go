@@ -26,7 +26,14 @@ type target struct {
 	Timeout     time.Duration `default:"${timeout=10s}" placeholder:"TIME" help:"How long to keep trying each request (default ${default})."`
 }
 
+// config leaves out the observers that the credentials list.
 func (t *target) config() (client.Config, error) {
+	config, err := t.listed()
+	config, _ = config.Split()
+	return config, err
+}
+
+func (t *target) listed() (client.Config, error) {
 	config := client.Addresses(loopbackPort(devPort))
 	if t.Credentials != "" {
 		var err error
@@ -81,7 +88,7 @@ func (t *target) everyone(ctx context.Context) (client.Config, error) {
 	if len(config.Replicas) == 1 {
 		status.Address = config.Replicas[0].Address // which is known to work from here
 	}
-	config.Replicas = []client.Replica{{Name: status.Name, Site: status.Site, Address: status.Address}}
+	config.Replicas = []client.Replica{{Name: status.Name, Site: status.Site, Address: status.Address, Observer: status.Role == replica.Observer}}
 	for _, p := range status.Peers {
 		config.Replicas = append(config.Replicas, client.Replica{Name: p.Name, Site: p.Site, Address: p.Address})
 	}
@@ -106,11 +113,12 @@ func (t *target) survey(ctx context.Context) (client.Config, roster, error) {
 
 // member is a replica's status, or why there is none.
 type member struct {
-	Name    string         `json:"name"`
-	Site    string         `json:"site"`
-	Address string         `json:"address"`
-	Status  *client.Status `json:"status"`
-	Error   string         `json:"error,omitempty"`
+	Name     string         `json:"name"`
+	Site     string         `json:"site"`
+	Address  string         `json:"address"`
+	Status   *client.Status `json:"status"`
+	Error    string         `json:"error,omitempty"`
+	observer bool
 }
 
 func (m member) is(state replica.State) bool { return m.Status != nil && m.Status.State == state }
@@ -139,7 +147,7 @@ func poll(ctx context.Context, config client.Config) (roster, error) {
 	var all sync.WaitGroup
 	for i, r := range config.Replicas {
 		all.Go(func() {
-			members[i] = member{Name: r.Name, Site: r.Site, Address: r.Address}
+			members[i] = member{Name: r.Name, Site: r.Site, Address: r.Address, observer: r.Observer}
 			if status, err := c.Status(ctx, r.Name); err != nil {
 				members[i].Error = err.Error()
 			} else {
@@ -154,6 +162,8 @@ func poll(ctx context.Context, config client.Config) (roster, error) {
 func (r roster) where(keep func(member) bool) roster {
 	return slices.DeleteFunc(slices.Clone(r), func(m member) bool { return !keep(m) })
 }
+
+func (r roster) voters() roster { return r.where(func(m member) bool { return !m.observer }) }
 
 func (r roster) serving() roster {
 	return r.where(func(m member) bool { return m.is(replica.Serving) })
@@ -178,10 +188,12 @@ func (r roster) lead() member {
 			return 0
 		case !m.is(replica.Serving):
 			return 1
-		case m.Status.Role != replica.Leader:
+		case m.observer:
 			return 2
+		case m.Status.Role != replica.Leader:
+			return 3
 		}
-		return 3
+		return 4
 	}
 	return slices.MaxFunc(r, func(a, b member) int { return rank(a) - rank(b) })
 }

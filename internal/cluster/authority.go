@@ -69,9 +69,9 @@ func (a *Authority) Issue(f File, name string, role Role) (*Credentials, error) 
 	if role.IsReplica() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		addHosts(template, anyReplica, "localhost", "127.0.0.1", "::1")
-		if number, ok := f.Number(name); ok {
+		if r, ok := f.Find(name); ok {
 			// Tools such as curl know nothing of roles, and check the host.
-			host, _, _ := net.SplitHostPort(f.Voter(number).Client)
+			host, _, _ := net.SplitHostPort(r.Client)
 			addHosts(template, host)
 		}
 	}

@@ -33,9 +33,12 @@ const MaxVoters = 63
 type File struct {
 	ID       string    `json:"id"`
 	Replicas []Replica `json:"replicas"`
+	// Observers are those that the holder of this copy knows of: an observer's
+	// own entry, or a client's front doors. Voters need know of none.
+	Observers []Replica `json:"observers,omitempty"`
 }
 
-// Replica is one voter, and where to reach it.
+// Replica is one voter or observer, and where to reach it.
 type Replica struct {
 	Name   string `json:"name"`
 	Site   string `json:"site"`
@@ -81,7 +84,7 @@ func (f File) Save(path string) error {
 	return writeFile(path, append(data, '\n'), 0o644)
 }
 
-// Number returns the voter number of the named replica.
+// Number returns the voter number of the named replica, or 0.
 func (f File) Number(name string) (number int, ok bool) {
 	i := slices.IndexFunc(f.Replicas, func(r Replica) bool { return r.Name == name })
 	return i + 1, i >= 0
@@ -89,6 +92,25 @@ func (f File) Number(name string) (number int, ok bool) {
 
 // Voter returns the replica with a voter number, which must exist.
 func (f File) Voter(number int) Replica { return f.Replicas[number-1] }
+
+// All returns the voters, and then the observers.
+func (f File) All() []Replica { return slices.Concat(f.Replicas, f.Observers) }
+
+// With returns a copy that lists an observer, in place of any of that name.
+func (f File) With(observer Replica) File {
+	f.Observers = slices.DeleteFunc(slices.Clone(f.Observers), func(r Replica) bool { return r.Name == observer.Name })
+	f.Observers = append(f.Observers, observer)
+	return f
+}
+
+// Find returns the named voter or observer.
+func (f File) Find(name string) (r Replica, ok bool) {
+	all := f.All()
+	if i := slices.IndexFunc(all, func(r Replica) bool { return r.Name == name }); i >= 0 {
+		return all[i], true
+	}
+	return r, false
+}
 
 // Validate reports the first thing wrong with the file.
 func (f File) Validate() error {
@@ -100,7 +122,7 @@ func (f File) Validate() error {
 	}
 	names := map[string]bool{}
 	users := map[string]string{} // by address
-	for _, r := range f.Replicas {
+	for _, r := range f.All() {
 		if err := r.validate(); err != nil {
 			return err
 		}

@@ -60,6 +60,24 @@ func Init(dir string, f File) error {
 	return f.Save(filepath.Join(dir, FileName))
 }
 
+// ListFrontDoor adds an observer to the copies of the cluster file in dir that
+// clients use, so that they send commands to it too.
+func ListFrontDoor(dir string, observer Replica) error {
+	for _, role := range []Role{Caller, Operator} {
+		path := filepath.Join(dir, string(role), FileName)
+		f, err := Load(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := f.With(observer).Save(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // DataDir returns where a replica's disk lies in a cluster's folder.
 func DataDir(dir, replica string) string { return filepath.Join(dir, replica, DataFolder) }
 

@@ -87,6 +87,26 @@ func (l *log) termAt(index uint64) int {
 	return sort.Search(len(l.terms), func(i int) bool { return l.terms[i].Index > index }) - 1
 }
 
+func (l *log) holds(p Position) bool {
+	term, err := l.Term(p.Index)
+	return err == nil && term == p.Term
+}
+
+func (l *log) batches(lo, hi, maxBytes uint64) []Batch {
+	entries, err := l.Entries(lo, hi, maxBytes)
+	if err != nil {
+		panic(err) // the caller asked for what Base and Last rule out
+	}
+	batches := make([]Batch, len(entries))
+	for i, e := range entries {
+		batches[i].Position = Position{e.GetTerm(), e.GetIndex()}
+		if !isRoll(e.GetData()) {
+			batches[i].Data = e.GetData()
+		}
+	}
+	return batches
+}
+
 func (l *log) voters() *raftpb.ConfState {
 	conf := &raftpb.ConfState{AutoLeave: new(false)}
 	for id := range uint64(l.cfg.Voters) {

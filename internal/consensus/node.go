@@ -113,10 +113,7 @@ func (n *Node) Base() uint64 { return n.log.base.Index }
 func (n *Node) Last() uint64 { return n.log.last }
 
 // Holds reports whether p is in the log, or is its base.
-func (n *Node) Holds(p Position) bool {
-	term, err := n.log.Term(p.Index)
-	return err == nil && term == p.Term
-}
+func (n *Node) Holds(p Position) bool { return n.log.holds(p) }
 
 // Batch is an entry of the log. Those that this package adds have no Data.
 type Batch struct {
@@ -125,20 +122,7 @@ type Batch struct {
 }
 
 // Batches returns the batches in [lo, hi), up to about maxBytes and at least one.
-func (n *Node) Batches(lo, hi, maxBytes uint64) []Batch {
-	entries, err := n.log.Entries(lo, hi, maxBytes)
-	if err != nil {
-		panic(err) // the caller asked for what Base and Last rule out
-	}
-	batches := make([]Batch, len(entries))
-	for i, e := range entries {
-		batches[i].Position = Position{e.GetTerm(), e.GetIndex()}
-		if !isRoll(e.GetData()) {
-			batches[i].Data = e.GetData()
-		}
-	}
-	return batches
-}
+func (n *Node) Batches(lo, hi, maxBytes uint64) []Batch { return n.log.batches(lo, hi, maxBytes) }
 
 // Attestable returns the latest position, up to index, for which this voter
 // may vouch: it is proven, has saved that batch, and is still in the batch's

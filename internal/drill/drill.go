@@ -41,15 +41,20 @@ type Options struct {
 	Progress io.Writer
 	// KeepLogs keeps the logs of replicas that the drill started, even if all went well.
 	KeepLogs bool
+	// Observers is how many the drill starts beside the voters, if it starts any replica.
+	Observers int
+	// OneCore confines each replica that the drill starts to one core.
+	OneCore bool
 }
 
 // drill is one run.
 type drill struct {
 	Options
-	modules  map[string][]byte // by label
-	direct   client.Config     // for what is not timed
-	operator client.Config     // for upgrades
-	cluster  *local.Cluster    // nil if the replicas are on other machines
+	modules   map[string][]byte // by label
+	direct    client.Config     // for what is not timed; the voters only
+	observers []client.Replica  // numbered after the voters
+	operator  client.Config     // for upgrades
+	cluster   *local.Cluster    // nil if the replicas are on other machines
 
 	violations check.Violations
 	watch      *watch.Watch
@@ -64,6 +69,8 @@ type drill struct {
 	struck map[int]int // by replica: faults that it has not yet caught up from
 	chosen map[int]int // by replica: when it was last picked for a fault, in picks
 	picks  int
+
+	sameVersions map[int]bool // by replica: it lists those that the first does
 }
 
 // A source is where the load comes from. It returns once the load is ready to
@@ -71,7 +78,7 @@ type drill struct {
 type source func(ctx context.Context) (run func(context.Context) error, err error)
 
 func newDrill(o Options) *drill {
-	return &drill{Options: o, began: time.Now(), struck: map[int]int{}, chosen: map[int]int{}, result: report.Result{
+	return &drill{Options: o, began: time.Now(), struck: map[int]int{}, chosen: map[int]int{}, sameVersions: map[int]bool{}, result: report.Result{
 		Name: o.File.Name, Accounts: o.File.Accounts, Duration: report.Seconds(o.File.Duration.Duration()),
 		Upgrades: []report.Upgrade{}, Faults: []report.Fault{}, SnapshotsAt: []report.Seconds{},
 	}}
@@ -108,7 +115,9 @@ func (d *drill) patiently(ctx context.Context) (context.Context, context.CancelF
 
 // run does everything between the cluster's start and its end.
 func (d *drill) run(ctx context.Context, prepare source) (*report.Result, error) {
-	watcher, err := client.New(d.direct)
+	everyone := d.direct
+	everyone.Replicas = d.replicas()
+	watcher, err := client.New(everyone)
 	if err != nil {
 		return nil, err
 	}
@@ -177,15 +186,16 @@ func (d *drill) play(ctx context.Context, runLoad func(context.Context) error) e
 		return err
 	}
 	d.sayf("Running %q for %v s, from %d clients.", d.File.Name, d.File.Duration, d.File.Clients)
-	d.start = time.Now().Add(countdown)
+	d.start = time.Now().Add(countdown + time.Duration(d.File.Clients)*time.Millisecond)
 	leaders := d.watch.Leaders()
 
 	eventsCtx, stopEvents := context.WithCancelCause(ctx)
 	defer stopEvents(nil)
-	var events, observers sync.WaitGroup
+	var events, onlookers sync.WaitGroup
 	events.Go(func() { d.runUpgrades(eventsCtx) })
 	events.Go(func() { d.runFaults(eventsCtx) })
-	observers.Go(func() { d.observe(eventsCtx) })
+	onlookers.Go(func() { d.observe(eventsCtx) })
+	onlookers.Go(func() { d.followObservers(eventsCtx) })
 
 	err := runLoad(ctx)
 	if err != nil {
@@ -198,7 +208,7 @@ func (d *drill) play(ctx context.Context, runLoad func(context.Context) error) e
 	defer giveUp.Stop()
 	events.Wait()
 	stopEvents(nil)
-	observers.Wait()
+	onlookers.Wait()
 	d.result.Elections = d.watch.Leaders() - leaders
 	return err
 }

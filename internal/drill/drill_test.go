@@ -126,3 +126,12 @@ func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
 	err = group.Wait()
 	mustPass(t, file, result, err)
 }
+
+func TestObservers(t *testing.T) {
+	const observers = 9
+	file := read(t, "testdata/observers.json")
+	result, err := Run(t.Context(), Options{File: file, Progress: t.Output(), Observers: observers})
+	if mustPass(t, file, result, err); result.Observers.Agreed != observers {
+		t.Errorf("only %d observers agree with the voters", result.Observers.Agreed)
+	}
+}

@@ -37,7 +37,8 @@ type Checker struct {
 func (c Checker) Run(ctx context.Context) (*report.Result, error) {
 	defer c.Listener.Close()
 	d := newDrill(c.Options)
-	d.direct, d.operator = c.Operator, c.Operator
+	d.direct, d.observers = c.Operator.Split()
+	d.operator = d.direct
 	if c.File.HasFaults() {
 		d.notef("the workload's faults are left to whoever runs the machines")
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -91,7 +90,7 @@ func (d *drill) runFault(ctx context.Context, event workload.Event) error {
 }
 
 func (s *strike) run(ctx context.Context, result *report.Fault) error {
-	what := fmt.Sprintf("%s %s", s.Fault, strings.Join(result.Replicas, " "))
+	what := fmt.Sprintf("%s %s", s.Fault, report.Names(result.Replicas))
 	s.eventf("%s (%s)", what, s.Target)
 	s.at = time.Now()
 	undo, err := s.inject()
@@ -158,6 +157,9 @@ func (s *strike) pick(v watch.View, since time.Time) []int {
 	if s.Target == workload.All {
 		return s.where(func(int) bool { return true })
 	}
+	if s.Target == workload.Observer {
+		return s.busiestObserver(v)
+	}
 	leader, ok := v.Leader(since)
 	if !ok {
 		return nil
@@ -170,7 +172,9 @@ func (s *strike) pick(v watch.View, since time.Time) []int {
 	case workload.LeaderSite:
 		return siteOf(leader)
 	}
-	healthy := s.where(func(i int) bool { return site(i) != site(leader) && s.struck[i] == 0 && v[i].Serving(since) })
+	healthy := s.where(func(i int) bool {
+		return i < len(s.direct.Replicas) && site(i) != site(leader) && s.struck[i] == 0 && v[i].Serving(since)
+	})
 	if len(healthy) == 0 {
 		return nil
 	}
@@ -179,6 +183,13 @@ func (s *strike) pick(v watch.View, since time.Time) []int {
 		return siteOf(next)
 	}
 	return []int{next}
+}
+
+// busiestObserver picks the healthy one that feeds the most.
+func (s *strike) busiestObserver(v watch.View) []int {
+	healthy := s.where(func(i int) bool { return i >= len(s.direct.Replicas) && s.struck[i] == 0 && v[i].Serving(time.Time{}) })
+	slices.SortStableFunc(healthy, func(a, b int) int { return len(v[b].Feeds) - len(v[a].Feeds) })
+	return healthy[:min(1, len(healthy))]
 }
 
 func (s *strike) where(met func(i int) bool) (numbers []int) {

@@ -20,6 +20,9 @@ import (
 // Run runs a workload against a cluster that it builds and starts on this
 // machine. The program must have called local.RunHelper.
 func Run(ctx context.Context, o Options) (result *report.Result, err error) {
+	if o.Observers < 1 && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Observer }) {
+		return nil, errors.New("the workload strikes an observer: pass --observers")
+	}
 	d := newDrill(o)
 	shop, err := local.Open(o.Dir)
 	if err != nil {
@@ -33,17 +36,18 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	if err := errors.Join(err, <-built); err != nil {
 		return nil, err
 	}
-	d.sayf("Starting seven replicas in three sites.")
+	d.sayf("Starting seven voters and %d observers in three sites.", o.Observers)
 	d.cluster, err = shop.Start(ctx, local.Options{
 		LinkWithinSites: slices.ContainsFunc(o.File.Events, isolatesOne),
-		OnCrash:         func(name string, err error) { d.violations.Addf("crash", "replica %s ended by itself: %v", name, err) },
+		Observers:       o.Observers, OneCore: o.OneCore,
+		OnCrash: func(name string, err error) { d.violations.Addf("crash", "replica %s ended by itself: %v", name, err) },
 	})
 	if err != nil {
 		return nil, err
 	}
-	d.direct = configOf(d.cluster.Operator, d.cluster.Operator.File, "")
+	d.direct, d.observers = configOf(d.cluster.Operator, d.cluster.Operator.File, "").Split()
 	home := d.cluster.Replicas[0].Site
-	d.operator = configOf(d.cluster.Operator, d.cluster.Callers[home].File, home)
+	d.operator, _ = configOf(d.cluster.Operator, d.cluster.Callers[home].File, home).Split()
 
 	result, err = d.run(ctx, d.ownLoad)
 	d.cluster.Stop()
@@ -91,8 +95,8 @@ func labelsOf(file *workload.File) []string {
 // configOf returns the configuration of a client at a site, which reaches the replicas at the addresses in file.
 func configOf(credentials *cluster.Credentials, file cluster.File, site string) client.Config {
 	config := client.Config{Credentials: credentials, Site: site}
-	for _, r := range file.Replicas {
-		config.Replicas = append(config.Replicas, client.Replica{Name: r.Name, Site: r.Site, Address: r.Client})
+	for i, r := range file.All() {
+		config.Replicas = append(config.Replicas, client.Replica{Name: r.Name, Site: r.Site, Address: r.Client, Observer: i >= len(file.Replicas)})
 	}
 	return config
 }

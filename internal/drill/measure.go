@@ -12,6 +12,9 @@ import (
 // The headline figure runs until this long after a migration ends.
 const aftermath = 30 * time.Second
 
+// A client counts as served again after a fault if it waited no longer than this.
+const servedWithin = 2 * time.Second
+
 // measure works out the waits.
 func (d *drill) measure(ctx context.Context) error {
 	r := &d.result
@@ -23,6 +26,7 @@ func (d *drill) measure(ctx context.Context) error {
 	for _, f := range r.Faults {
 		gaps = append(gaps, tally.Follow(time.Duration(f.At), time.Duration(f.At)+figures.Window))
 	}
+	all := tally.Follow(0, figures.Forever)
 	if err := d.history.Scan(ctx, tally.Add); err != nil {
 		return err
 	}
@@ -32,6 +36,7 @@ func (d *drill) measure(ctx context.Context) error {
 	r.Declined, r.Failed, r.Resent, r.Refusals = tally.Declined, tally.Failed, tally.Resent, tally.Refusals
 	r.P50, r.P99, r.Max = report.Millis(whole.Percentile(50)), report.Millis(whole.Percentile(99)), report.Millis(whole.Max())
 	r.LagP99, r.LagMax = report.Millis(tally.Lag.Percentile(99)), report.Millis(tally.Lag.Max())
+	r.ServedWithin2s = all.ServedWithin(servedWithin, d.File.Clients)
 	r.LongestGap = report.Millis(tally.LongestSilence())
 	r.Windows, r.EachSecond = windows(tally, figures.Window), windows(tally, time.Second)
 	r.WorstWindowP99, r.WorstSlidingWindowP99 = worstWindow(tally, r.Upgrades, figures.Window), worstWindow(tally, r.Upgrades, time.Second)
@@ -40,6 +45,7 @@ func (d *drill) measure(ctx context.Context) error {
 	}
 	for i, span := range gaps {
 		r.Faults[i].Gap, r.Faults[i].DegradedP99 = report.Millis(span.Max()), degraded(tally, r.Faults[i])
+		r.Faults[i].ServedWithin2s = span.ServedWithin(servedWithin, d.File.Clients)
 	}
 	return nil
 }

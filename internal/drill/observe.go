@@ -55,7 +55,7 @@ func (d *drill) showProgress(seconds int) {
 
 // noteSnapshots marks when a snapshot of each index is first seen.
 func (d *drill) noteSnapshots(seen map[uint64]bool, mark bool) {
-	for _, s := range d.watch.View() {
+	for _, s := range d.watch.View()[:len(d.direct.Replicas)] {
 		if s.Snapshot != nil && !seen[s.Snapshot.Index] {
 			if seen[s.Snapshot.Index] = true; mark {
 				d.result.SnapshotsAt = append(d.result.SnapshotsAt, d.now())

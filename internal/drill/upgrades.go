@@ -85,7 +85,7 @@ func (d *drill) upgrade(ctx context.Context, operator *client.Client, u workload
 
 // holdOnly reports whether most voters are healthy, and none of those holds a record in an earlier layout.
 func (d *drill) holdOnly(v watch.View, layout uint32) bool {
-	healthy := 0
+	healthy, v := 0, v[:len(d.direct.Replicas)]
 	for i, s := range v {
 		if d.excused(i, s) {
 			continue

@@ -107,7 +107,7 @@ func (d *drill) readAccounts(ctx context.Context, parts chan<- *history.Log) err
 // agreedVersions asks each replica for its list of versions, and checks that they are all the same.
 func (d *drill) agreedVersions(ctx context.Context) (agreed []client.Version, err error) {
 	view := d.watch.View()
-	for i, r := range d.direct.Replicas {
+	for i, r := range d.replicas() {
 		if d.excused(i, view[i]) {
 			d.notef("%s had not caught up by the end, so its versions and last digest were not compared", r.Name)
 			continue
@@ -120,6 +120,8 @@ func (d *drill) agreedVersions(ctx context.Context) (agreed []client.Version, er
 			agreed = versions
 		case !slices.Equal(agreed, versions):
 			d.violations.Addf("version", "%s lists %+v, and another replica %+v", r.Name, versions, agreed)
+		default:
+			d.sameVersions[i] = true
 		}
 	}
 	if agreed == nil {
@@ -197,4 +199,5 @@ func (d *drill) awaitLastDigest(ctx context.Context) {
 	if err != nil {
 		d.violations.Addf("digest", "not every replica reached the last one (%v): %v", view, err)
 	}
+	d.countAgreed(view)
 }

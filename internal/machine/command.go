@@ -103,6 +103,14 @@ const (
 	idHeaderBytes = 1 + len(ID{}) + deadlineBytes
 )
 
+// KindOf returns the kind that an encoded command claims to be.
+func KindOf(command []byte) Kind {
+	if len(command) == 0 {
+		return Call
+	}
+	return Kind(command[0] &^ hasID)
+}
+
 // Append appends the command's encoding to dst: the kind, the id and deadline
 // if there is an id, and then the fields of that kind.
 func (c *Command) Append(dst []byte) []byte {

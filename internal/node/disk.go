@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/storage"
@@ -33,7 +34,7 @@ type disk struct {
 }
 
 func openDisk(ctx context.Context, fs vfs.FS, cfg Config) (*disk, error) {
-	id := storage.Identity{Cluster: cfg.File.ID, Replica: cfg.File.Voter(cfg.Self).Name}
+	id := storage.Identity{Cluster: cfg.File.ID, Replica: cfg.Who().Name}
 	d, err := storage.Open(fs, cfg.Data, id, cfg.Log)
 	if err != nil {
 		return nil, err
@@ -64,10 +65,10 @@ func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) err
 	return err
 }
 
-func (d *disk) FetchSnapshot(from int) error {
+func (d *disk) FetchSnapshot(from cluster.Replica) error {
 	dialling, cancel := context.WithTimeout(d.ctx, 2*time.Second)
 	defer cancel()
-	conn, err := d.mesh.Dial(dialling, from, snapshotStream)
+	conn, err := d.mesh.DialReplica(dialling, from, snapshotStream)
 	if err != nil {
 		return err
 	}

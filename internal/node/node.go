@@ -21,16 +21,26 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/transport"
+	"example.com/rulebook/internal/tree"
 )
 
 // Config says which replica to run, and where.
 type Config struct {
 	File        cluster.File
-	Self        int
+	Self        int                  // a voter's number, or 0 for the observer that Credentials name
 	Credentials *cluster.Credentials // nil only in development, on loopback
 	Data        string               // the disk's folder
 	Peers       net.Listener         // the node closes it
 	Log         *slog.Logger
+}
+
+// Who returns the replica's own entry in the cluster file.
+func (c Config) Who() cluster.Replica {
+	if c.Self != 0 {
+		return c.File.Voter(c.Self)
+	}
+	observer, _ := c.File.Find(c.Credentials.Name)
+	return observer
 }
 
 // Node is a running replica. Its methods are safe from any goroutine.
@@ -42,9 +52,10 @@ type Node struct {
 	metrics  *metrics
 	log      *slog.Logger
 
-	packets chan replica.Packet
-	events  *queue[func()]
-	calls   *queue[call]
+	packets  chan replica.Packet
+	branches chan func() // what came from a parent or a child
+	events   *queue[func()]
+	calls    *queue[call]
 
 	cancel  context.CancelFunc
 	closing <-chan struct{}
@@ -74,14 +85,15 @@ func Start(cfg Config) (*Node, error) {
 	wake := make(chan struct{}, 1)
 	n := &Node{
 		disk: d, programs: newPrograms(), log: cfg.Log,
-		packets: make(chan replica.Packet, 256), events: newQueue[func()](wake), calls: newQueue[call](wake),
+		packets: make(chan replica.Packet, 256), branches: make(chan func(), 256),
+		events: newQueue[func()](wake), calls: newQueue[call](wake),
 		cancel: cancel, closing: ctx.Done(), stopped: make(chan struct{}),
 	}
 	n.world, n.metrics = newWorld(n.events), newMetrics(n)
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	n.replica = replica.New(replica.Config{
-		File: cfg.File, Self: cfg.Self, World: n.world, Disk: d, Programs: hooks.programs(n.programs),
+		File: cfg.File, Self: cfg.Self, Observer: cfg.Who(), World: n.world, Disk: d, Programs: hooks.programs(n.programs),
 		Machine: machine.Options{Workers: workers(), OnFailure: newFailureLog(cfg.Log).note},
 		Sizes:   replica.DefaultSizes(), Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
 	})
@@ -90,6 +102,8 @@ func Start(cfg Config) (*Node, error) {
 		OnMessage: func(from int, frame []byte) { n.receive(from, cfg.Self, frame) },
 		OnDown:    func(peer int) { n.events.put(func() { n.replica.Lost(peer) }) },
 		OnStream:  d.serve,
+		Children:  hear(n, tree.ParseUp, n.replica.FromChild, n.replica.LostChild),
+		Parents:   hear(n, tree.ParseDown, n.replica.FromParent, n.replica.LostParent),
 	})
 	d.mesh = n.world.mesh
 	go n.loop(wake)
@@ -109,6 +123,26 @@ func (n *Node) receive(from, to int, frame []byte) {
 	}
 }
 
+// hear passes what comes over the branches in one direction to the loop.
+func hear[M any](n *Node, parse func([]byte) (M, error), take func(string, M), lost func(string)) transport.Branches {
+	pass := func(event func()) {
+		select {
+		case n.branches <- event:
+		case <-n.closing:
+		}
+	}
+	return transport.Branches{
+		OnLost: func(name string) { pass(func() { lost(name) }) },
+		OnMessage: func(name string, frame []byte) {
+			if m, err := parse(frame); err != nil {
+				n.log.Warn("dropped a message", "from", name, "error", err)
+			} else {
+				pass(func() { take(name, m) })
+			}
+		},
+	}
+}
+
 // loop is the only goroutine that calls the replica. It takes in all that is
 // waiting before each Flush, so the busier it is, the larger its batches.
 func (n *Node) loop(wake <-chan struct{}) {
@@ -123,6 +157,8 @@ func (n *Node) loop(wake <-chan struct{}) {
 		select {
 		case p := <-n.packets:
 			n.replica.Receive(p)
+		case event := <-n.branches:
+			event()
 		case <-ticker.C:
 			tick = true
 		case <-wake:
@@ -132,6 +168,9 @@ func (n *Node) loop(wake <-chan struct{}) {
 		}
 		for range len(n.packets) {
 			n.replica.Receive(<-n.packets)
+		}
+		for range len(n.branches) {
+			(<-n.branches)()
 		}
 		events = n.events.take(events)
 		for _, event := range events {

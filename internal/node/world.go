@@ -5,8 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/transport"
+	"example.com/rulebook/internal/tree"
 )
 
 // world is the real replica.World, with a goroutine for each lane.
@@ -55,6 +57,9 @@ func (w *world) Elapsed() time.Duration                   { return time.Since(w.
 func (w *world) Wall() time.Time                          { return time.Now() }
 func (w *world) Send(p replica.Packet)                    { w.mesh.Send(p.To, p.Marshal()) }
 func (w *world) Do(lane replica.Lane, work func() func()) { w.lanes[lane].put(work) }
+
+func (w *world) SendUp(to cluster.Replica, u tree.Up) { w.mesh.SendUp(to, u.Marshal()) }
+func (w *world) SendDown(to string, d tree.Down)      { w.mesh.SendDown(to, d.Marshal()) }
 
 // queue hands items to one goroutine in runs, and never blocks the sender.
 type queue[T any] struct {

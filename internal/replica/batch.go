@@ -58,22 +58,27 @@ func pack(dst, batch []byte) []byte {
 	return dst[:1+len(s2.Encode(dst[1:cap(dst)], batch))]
 }
 
-func encodeParcel(boot, number uint64, commands []byte) []byte {
-	b := binary.LittleEndian.AppendUint64(make([]byte, 0, 24+len(commands)), boot)
-	return appendSized(binary.AppendUvarint(b, number), commands)
+func appendParcel(dst []byte, boot, number uint64, commands []byte) []byte {
+	dst = binary.LittleEndian.AppendUint64(slices.Grow(dst, 24+len(commands)), boot)
+	return appendSized(binary.AppendUvarint(dst, number), commands)
 }
 
-// validParcel reports whether b is one whole parcel.
-func validParcel(b []byte) bool {
+// validParcels reports whether b holds whole parcels, of commands that are all allowed.
+func validParcels(b []byte, allowed func(command []byte) bool) bool {
 	r := reader{rest: b}
-	r.fixed()
-	r.number()
-	commands := reader{rest: r.sized()}
-	for len(commands.rest) > 0 {
-		commands.sized()
+	for len(r.rest) > 0 {
+		r.fixed()
+		r.number()
+		for commands := (reader{rest: r.sized()}); len(commands.rest) > 0; {
+			if !allowed(commands.sized()) || commands.failed {
+				return false
+			}
+		}
 	}
-	return !r.failed && !commands.failed && len(r.rest) == 0
+	return !r.failed
 }
+
+func anyCommand([]byte) bool { return true }
 
 // parse reads a batch, reusing b's memory. The commands share memory with data,
 // or with the next batch that b reads.

@@ -38,7 +38,7 @@ func (r *Replica) execute() {
 	}
 	rewound := r.rewind()
 	head := r.head()
-	if head.Index < r.raft.Base() {
+	if head.Index < r.ordered.Base() {
 		r.Log.Info("skipping ahead to a snapshot", "from", head.command)
 		r.abandonState()
 		return
@@ -46,8 +46,8 @@ func (r *Replica) execute() {
 	j := job{settle: r.released().command, rewind: head.command, keep: r.modulesInUse(), view: r.viewDue}
 	// It runs ahead of the commit, while the batches are still being saved. A
 	// state from a snapshot can be ahead of the log too, and must wait for it.
-	if last := r.raft.Last(); head.Index < last && r.raft.Holds(head.Position) {
-		j.batches = r.raft.Batches(head.Index+1, last+1, jobBytes)
+	if last := r.ordered.Last(); head.Index < last && r.ordered.Holds(head.Position) {
+		j.batches = r.ordered.Batches(head.Index+1, last+1, jobBytes)
 	}
 	if len(j.batches) == 0 && !rewound && !j.view && j.keep == nil {
 		return
@@ -78,7 +78,7 @@ func (r *Replica) work(f func() yield, then func(yield)) {
 // released until others have copied that.
 func (r *Replica) rewind() bool {
 	keep, all := len(r.stops), r.viewDue && r.snapshot.Index == 0 && !r.chosen
-	for ; keep > 1 && (all || !r.raft.Holds(r.stops[keep-1].Position)); keep-- {
+	for ; keep > 1 && (all || !r.ordered.Holds(r.stops[keep-1].Position)); keep-- {
 		for _, p := range r.stops[keep-1].parcels {
 			p.receipts = nil
 		}

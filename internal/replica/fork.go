@@ -71,6 +71,8 @@ type inquest struct {
 func (r *Replica) Resolve() error {
 	_, split := r.outOfAction()
 	switch {
+	case r.raft == nil:
+		return r.notVoter()
 	case r.anyServing():
 		return errors.New("a majority agrees, and is serving: there is nothing to settle")
 	case r.broken || !split && !r.split():
@@ -122,11 +124,16 @@ func (r *Replica) confirm(s *stop) bool {
 		index, ok = s.Index, r.tally.Confirm(s.Index, r.shown.Hash, r.shownBy)
 	}
 	if !ok {
-		r.release()
-		r.chosen = false
-		r.diverged(index, "a majority had got other results")
+		r.contradicted(index)
 	}
 	return ok
+}
+
+// contradicted gives in to a seal.
+func (r *Replica) contradicted(index uint64) {
+	r.release()
+	r.chosen = false
+	r.diverged(index, "a majority had got other results")
 }
 
 func (r *Replica) watchForks() {
@@ -201,7 +208,7 @@ func (r *Replica) strike(what string) {
 
 func (r *Replica) newEvidence(cause string) Evidence {
 	return Evidence{
-		Replica: r.name(r.Self), Time: r.Now().UTC(), Cause: cause,
+		Replica: r.who.Name, Time: r.Now().UTC(), Cause: cause,
 		AgreedThrough: r.released().command, ExecutedThrough: r.head().command,
 	}
 }
@@ -231,30 +238,25 @@ func (r *Replica) pursueInquest() {
 	}
 }
 
-// askWitness asks the next voter in turn that has released what we could not.
+// askWitness asks a replica that has released what we could not.
 func (r *Replica) askWitness() {
-	q := r.inquest
-	for i := range r.voters() {
-		voter := (r.ticks/reportTicks+i)%r.voters() + 1
-		if len(q.steps) > 0 && r.reachable(voter) && r.peers[voter].report.Index > q.AgreedThrough {
-			r.send(voter, Packet{Note: &Note{Inquiry: &Inquiry{q.steps[0].Index, q.steps[len(q.steps)-1].Index}}})
-			return
-		}
+	if q := r.inquest; len(q.steps) > 0 {
+		r.role.consult(q.AgreedThrough, &Note{Inquiry: &Inquiry{q.steps[0].Index, q.steps[len(q.steps)-1].Index}})
 	}
 }
 
-func (r *Replica) onInquiry(from int, q Inquiry) {
+func (r *Replica) onInquiry(q Inquiry, reply func(*Note)) {
 	if r.tally == nil {
 		return
 	}
 	last := min(q.Last, q.First+mostSteps, r.released().command)
 	r.World.Do(MachineLane, func() func() {
 		steps := r.executor.trace(q.First, last)
-		return func() { r.send(from, Packet{Note: &Note{Testimony: steps}}) }
+		return func() { reply(&Note{Testimony: steps}) }
 	})
 }
 
-func (r *Replica) onTestimony(from int, theirs []machine.Step) {
+func (r *Replica) onTestimony(witness string, theirs []machine.Step) {
 	q := r.inquest
 	if q == nil || len(q.steps) == 0 || len(theirs) == 0 || theirs[0].Index != q.steps[0].Index {
 		return
@@ -262,7 +264,7 @@ func (r *Replica) onTestimony(from int, theirs []machine.Step) {
 	for i, ours := range q.steps[:min(len(q.steps), len(theirs))] {
 		if ours.Chain != theirs[i].Chain {
 			q.FirstDifference, q.Keys = ours.Index, slices.Clone(ours.Keys)
-			q.Witness, q.WitnessKeys = r.name(from), theirs[i].Keys
+			q.Witness, q.WitnessKeys = witness, theirs[i].Keys
 			r.inquest = nil
 			r.saveEvidence(q.Evidence)
 			return

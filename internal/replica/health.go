@@ -66,8 +66,9 @@ func (r *Replica) checkStarved() {
 	}
 	r.noteHoldUp("the loop", now-r.tickedAt)
 	r.tickedAt = now
-	r.raft.SetSlack(r.slack)
 }
+
+func (r *Replica) slackTime() time.Duration { return time.Duration(r.slack) * consensus.TickInterval }
 
 // noteHoldUp tells the operator where a long wait came from, at most ten times a second.
 func (r *Replica) noteHoldUp(what string, took time.Duration) {
@@ -80,9 +81,6 @@ func (r *Replica) noteHoldUp(what string, took time.Duration) {
 // checkHealth runs at every tick, and when the state is abandoned.
 func (r *Replica) checkHealth() {
 	r.checkCurrent()
-	if r.leaderless++; r.raft.Leads() || r.reachable(r.raft.Leader()) {
-		r.leaderless = 0
-	}
 	before := r.refusal
 	if r.refusal = r.diagnose(); r.refusal == nil {
 		if before != nil {
@@ -99,18 +97,13 @@ func (r *Replica) checkHealth() {
 }
 
 func (r *Replica) checkCurrent() {
-	if r.tally == nil || r.raft.Standing() != consensus.Proven {
+	furthest, ok := r.role.furthest()
+	if r.tally == nil || !ok {
 		r.current, r.goal = false, 0
 		return
 	}
 	if r.goal == 0 {
-		r.goal, r.goalTicks = r.raft.Commit(), 0
-	}
-	var furthest uint64
-	for voter, p := range r.peers {
-		if r.reachable(voter) {
-			furthest = max(furthest, p.report.Released)
-		}
+		r.goal, r.goalTicks = r.ordered.Commit(), 0
 	}
 	released := r.released().Index
 	if r.goalTicks++; released >= r.goal {
@@ -124,23 +117,11 @@ func (r *Replica) checkCurrent() {
 
 // diagnose says why the replica cannot answer, or returns nil.
 func (r *Replica) diagnose() *Unserved {
-	standings, silent := r.roster()
-	stopped, split := r.outOfAction()
-	switch heard := r.voters() - len(silent); {
+	switch obstacle := r.role.obstacle(); {
 	case r.halt != "":
 		return r.unserved("halted", "has halted, because "+r.halt)
-	case heard < r.majority():
-		return r.unserved("no_majority", fmt.Sprintf("reaches only %d of %d voters, and waits for %s; try another replica",
-			heard, r.voters(), strings.Join(silent, ", ")))
-	case !consensus.IsQuorum(standings) && len(silent) > 0 && (r.leaderless > 0 || !r.current):
-		return r.unserved("no_majority", fmt.Sprintf("waits for %s: too many voters have restarted to rule out old disks. "+
-			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", ")))
-	case r.stalled > stalledTicks || r.pastFork != 0 && !r.anyServing() || split && heard-len(stopped) < r.majority():
-		return r.unserved("no_majority", "has stopped, because no majority gets the same results. "+
-			"No client saw a disputed one. See `rulebook resolve --help`")
-	case heard-len(stopped) < r.majority():
-		return r.unserved("no_majority", fmt.Sprintf("waits for %s: too many voters have halted. Their status says why",
-			strings.Join(append(stopped, silent...), ", ")))
+	case obstacle != nil:
+		return obstacle
 	case r.tally == nil && r.copying:
 		return r.unserved("joining", "is fetching a snapshot; try another replica")
 	case r.tally == nil:
@@ -153,6 +134,26 @@ func (r *Replica) diagnose() *Unserved {
 		return r.unserved("no_majority", "finds no majority of clocks that agree; set them right")
 	case r.leaving:
 		return r.unserved("stopping", "is stopping; try another replica")
+	}
+	return nil
+}
+
+func (r *voting) obstacle() *Unserved {
+	standings, silent := r.roster()
+	stopped, split := r.outOfAction()
+	switch heard := r.voters() - len(silent); {
+	case heard < r.majority():
+		return r.unserved("no_majority", fmt.Sprintf("reaches only %d of %d voters, and waits for %s; try another replica",
+			heard, r.voters(), strings.Join(silent, ", ")))
+	case !consensus.IsQuorum(standings) && len(silent) > 0 && (r.leaderless > 0 || !r.current):
+		return r.unserved("no_majority", fmt.Sprintf("waits for %s: too many voters have restarted to rule out old disks. "+
+			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", ")))
+	case r.stalled > stalledTicks || r.pastFork != 0 && !r.anyServing() || split && heard-len(stopped) < r.majority():
+		return r.unserved("no_majority", "has stopped, because no majority gets the same results. "+
+			"No client saw a disputed one. See `rulebook resolve --help`")
+	case heard-len(stopped) < r.majority():
+		return r.unserved("no_majority", fmt.Sprintf("waits for %s: too many voters have halted. Their status says why",
+			strings.Join(append(stopped, silent...), ", ")))
 	}
 	return nil
 }
@@ -224,19 +225,14 @@ func (r *Replica) diskIsSlow() bool {
 
 // Status describes the replica and its peers.
 func (r *Replica) Status() Status {
-	self, s := r.File.Voter(r.Self), &r.shown
+	self, s := r.who, &r.shown
 	status := Status{
-		Name: self.Name, Site: self.Site, Address: self.Client, Role: Follower, State: r.state(), Term: r.raft.Term(),
+		Name: self.Name, Site: self.Site, Address: self.Client, State: r.state(), Term: r.ordered.Term(),
 		Index: s.command, Time: r.Now().UTC(), Digest: Digest{s.checkpoint.Index, s.checkpoint.Digest},
 		Layouts: s.usage.Layouts(), Bytes: s.usage.Bytes, Receipts: s.usage.Receipts, Busy: r.own.Busy,
-		Blank: r.raft.Standing() == consensus.Blank, Peers: []Peer{}, Alarms: r.alarms(),
+		Peers: []Peer{}, Alarms: r.alarms(),
 	}
-	if r.raft.Leads() && r.halt == "" {
-		status.Role = Leader
-	}
-	if leader := r.raft.Leader(); leader != 0 {
-		status.Leader = r.name(leader)
-	}
+	r.role.describe(&status)
 	if r.refusal != nil {
 		status.Reason = r.refusal.Message
 	}
@@ -249,10 +245,8 @@ func (r *Replica) Status() Status {
 	if r.snapshot.Index != 0 {
 		status.Snapshot = &Snapshot{r.snapshot.Command, r.snapshot.Version, r.snapshot.Unconverted}
 	}
-	for voter := 1; voter <= r.voters(); voter++ {
-		if voter != r.Self {
-			status.Peers = append(status.Peers, r.peerStatus(voter))
-		}
+	for _, child := range r.feeder.Children() {
+		status.Feeds = append(status.Feeds, Child{child.Name, child.Site, child.Client})
 	}
 	return status
 }

@@ -13,6 +13,7 @@ const (
 	// parcelGap keeps the leader's packets in the thousands a second, whatever the load.
 	parcelGap   = time.Millisecond
 	parcelBytes = 32 << 10
+	packetBytes = 128 << 10 // of parcels that travel together
 
 	resendTicks = 30   // before a parcel that never reached the log is sent again
 	giveUpTicks = 1000 // before its commands are reported as unknown
@@ -33,6 +34,7 @@ const (
 // refused, and then run all the same.
 type intake struct {
 	parcels      []*parcel // by number
+	carried      Parcel    // for the observers that this replica feeds
 	unsent       bool      // some parcel is due
 	reviewedTerm uint64    // the last term whose start showed which parcels were lost
 	nextSend     time.Duration
@@ -90,8 +92,8 @@ func (r *Replica) admit(command []byte, done func(machine.Receipt, error)) {
 
 // forward sends the leader the parcels that it may lack.
 func (r *Replica) forward(now time.Duration) (wait time.Duration) {
-	leader, term := r.raft.Leader(), r.raft.Term()
-	if leader == 0 {
+	term, here := r.role.route()
+	if term == 0 {
 		return 0
 	}
 	if term != r.reviewedTerm && r.tally != nil && r.head().Term == term {
@@ -105,22 +107,45 @@ func (r *Replica) forward(now time.Duration) (wait time.Duration) {
 	if !r.unsent {
 		return 0
 	}
-	if now < r.nextSend && leader != r.Self {
+	if now < r.nextSend && !here {
 		return r.nextSend - now
 	}
 	r.unsent, r.nextSend = false, now+parcelGap
+	out := Parcel{Term: term}
+	if r.carried.Term == term {
+		out = r.carried
+	}
+	r.carried = Parcel{}
 	for _, p := range r.parcels {
 		if p.due && p.done != nil && p.receipts == nil && (p.term == 0 || p.term == term || r.reviewedTerm == term) {
 			p.term, p.sentAt = term, r.ticks
-			if out := (Parcel{term, encodeParcel(r.boot, p.number, p.commands)}); leader == r.Self {
-				r.enqueue(out)
-			} else {
-				r.send(leader, Packet{Parcel: out})
+			if len(out.Data) > packetBytes {
+				r.role.deliver(out)
+				out.Data = nil
 			}
+			out.Data = appendParcel(out.Data, r.boot, p.number, p.commands)
 		}
 		p.due = false
 	}
+	if out.Data != nil {
+		r.role.deliver(out)
+	}
 	return 0
+}
+
+// carry takes a child's parcels along with the next of our own. They keep the
+// term that their sender chose. If that is not the present one, it will try again.
+func (r *Replica) carry(p Parcel) {
+	if term, _ := r.role.route(); p.Term != term {
+		return
+	}
+	if r.carried.Term != p.Term {
+		r.carried = Parcel{Term: p.Term}
+	}
+	if r.carried.Data, r.unsent = append(r.carried.Data, p.Data...), true; len(r.carried.Data) > packetBytes {
+		r.role.deliver(r.carried)
+		r.carried = Parcel{}
+	}
 }
 
 // reviewParcels sends again what may have been lost on the way, and gives up on
@@ -129,7 +154,7 @@ func (r *Replica) reviewParcels() {
 	for len(r.parcels) > 0 && r.ticks-r.parcels[0].bornAt > giveUpTicks {
 		r.fail(r.parcels[0], r.unserved("no_majority", "got no majority to confirm the command in time"))
 	}
-	if r.tally == nil || r.raft.Last() > r.head().Index+keepingUp {
+	if r.tally == nil || r.ordered.Last() > r.head().Index+keepingUp {
 		return // they are more likely in the backlog
 	}
 	for _, p := range r.parcels {
@@ -191,5 +216,5 @@ func (r *Replica) finish(p *parcel) []func(machine.Receipt, error) {
 }
 
 func (r *Replica) unserved(code, what string) *Unserved {
-	return &Unserved{Code: code, Message: fmt.Sprintf("replica %s %s", r.name(r.Self), what)}
+	return &Unserved{Code: code, Message: fmt.Sprintf("replica %s %s", r.who.Name, what)}
 }

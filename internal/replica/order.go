@@ -26,19 +26,26 @@ type ordering struct {
 // A parcel that is later than that by a whole round is dropped as if taken.
 type taken [4096]uint64
 
-// enqueue takes a parcel, once. If there is no room, its sender will try again.
+// enqueue takes each parcel once. If there is no room, its sender will try again.
 func (r *Replica) enqueue(p Parcel) {
 	if !r.checkOffice() || p.Term != r.term || r.queuedBytes > mostQueuedBytes {
 		return
 	}
-	header := reader{rest: p.Data}
-	boot, number := header.fixed(), header.number()
+	for parcels := (reader{rest: p.Data}); len(parcels.rest) > 0; {
+		start := parcels.rest
+		boot, number := parcels.fixed(), parcels.number()
+		parcels.sized()
+		r.take(boot, number, start[:len(start)-len(parcels.rest)])
+	}
+}
+
+func (r *Replica) take(boot, number uint64, parcel []byte) {
 	if r.taken[boot] == nil {
 		r.taken[boot] = new(taken)
 	}
 	if latest := &r.taken[boot][number%uint64(len(taken{}))]; *latest < number {
 		*latest = number
-		r.queue, r.queuedBytes = append(r.queue, p.Data), r.queuedBytes+len(p.Data)
+		r.queue, r.queuedBytes = append(r.queue, parcel), r.queuedBytes+len(parcel)
 	}
 }
 

@@ -24,7 +24,7 @@ type Packet struct {
 // Parcel carries commands to the leader of one term.
 type Parcel struct {
 	Term uint64
-	Data []byte // as it will stand in a batch
+	Data []byte // one parcel or several, as they will stand in a batch
 }
 
 // Note is a rare message, with one field set. It travels as JSON, so that
@@ -76,7 +76,7 @@ func ParsePacket(from, to int, b []byte) (Packet, error) {
 	}
 	p.Parcel = Parcel{r.number(), r.sized()}
 	note := r.sized()
-	if r.failed || p.Standing > consensus.Proven || p.Parcel.Term != 0 && !validParcel(p.Parcel.Data) {
+	if r.failed || p.Standing > consensus.Proven || p.Parcel.Term != 0 && !validParcels(p.Parcel.Data, anyCommand) {
 		return p, errBadPacket
 	}
 	if len(note) > 0 && json.Unmarshal(note, &p.Note) != nil {

@@ -19,7 +19,7 @@ func FuzzPacket(f *testing.F) {
 		Packet: consensus.Packet{FromBoot: 7, ToBoot: 9, Standing: consensus.Proven, Base: 3,
 			Raft: &raftpb.Message{From: new(uint64(1)), Entries: []*raftpb.Entry{{Data: []byte("batch")}}}},
 		Attestation: attest.Attestation{Position: consensus.Position{Term: 2, Index: 5}, Hash: attest.Hash{1}},
-		Parcel:      Parcel{2, encodeParcel(7, 1, appendSized(nil, []byte("command")))},
+		Parcel:      Parcel{2, appendParcel(nil, 7, 1, appendSized(nil, []byte("command")))},
 		Note:        &Note{Inquiry: &Inquiry{1, 2}},
 	}
 	encoded := full.Marshal()

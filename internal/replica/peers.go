@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,6 +30,7 @@ type Report struct {
 	Checkpoint    machine.Checkpoint
 
 	Released, Last, Snapshot uint64 // batches
+	Vacancy                  int    `json:",omitempty"` // the least depth at which its observers have a free place
 
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.
 	RoundTrips []time.Duration
@@ -80,6 +80,7 @@ func (r *Replica) sendReports() {
 		State: r.state(), Fit: r.fit(), Busy: (r.own.Busy + min(busy, 1.5)) / 2, Wall: r.World.Wall().UnixNano(),
 		Index: r.shown.command, Checkpoint: r.shown.checkpoint, Split: r.split(), Chosen: r.chosen,
 		Released: r.shown.Index, Last: r.raft.Last(), Snapshot: r.snapshot.Index,
+		Vacancy:    r.feeder.Room(r.role.stock()),
 		RoundTrips: make([]time.Duration, len(r.peers)), Sent: now,
 	}
 	for voter := range r.peers {
@@ -195,10 +196,10 @@ func (r *Replica) snapshotSource(needed uint64) int {
 	return sources[r.fetchFailures/triesEach%len(sources)]
 }
 
-// logWantedFrom returns the first batch that a voter may still need: to catch
+// logWantedFrom returns the first batch that a replica may still need: to catch
 // up itself, or for whoever copies its snapshot.
 func (r *Replica) logWantedFrom() uint64 {
-	wanted := uint64(math.MaxUint64)
+	wanted := r.feeder.Wanted()
 	for voter, p := range r.peers {
 		if !r.reachable(voter) {
 			continue

@@ -22,6 +22,7 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/tree"
 )
 
 // Lane is a queue of slow work that runs in order, beside the loop.
@@ -44,6 +45,9 @@ type World interface {
 	Wall() time.Time
 	// Send may lose, repeat, delay or reorder a packet, but not block.
 	Send(Packet)
+	// SendUp and SendDown do the same between an observer and a replica that may feed it.
+	SendUp(to cluster.Replica, u tree.Up)
+	SendDown(to string, d tree.Down)
 	// Do runs work on a lane, and then what it returns, unless nil, on the loop.
 	Do(lane Lane, work func() (then func()))
 }
@@ -58,8 +62,8 @@ type Disk interface {
 	Snapshot() consensus.SnapshotMeta
 	ReadSnapshot() (io.ReadCloser, error)
 	WriteSnapshot(consensus.SnapshotMeta, io.WriterTo) error
-	// FetchSnapshot replaces the snapshot with a copy of another voter's.
-	FetchSnapshot(from int) error
+	// FetchSnapshot replaces the snapshot with a copy of another replica's.
+	FetchSnapshot(from cluster.Replica) error
 	DiscardSnapshot() error
 
 	// SaveEvidence keeps the record of a fork, and says where.
@@ -76,7 +80,8 @@ type Programs interface {
 // Config is what a replica starts from.
 type Config struct {
 	File     cluster.File
-	Self     int
+	Self     int             // a voter's number, or 0 for an observer
+	Observer cluster.Replica // who it is then
 	World    World
 	Disk     Disk
 	Programs Programs
@@ -102,12 +107,16 @@ func DefaultSizes() Sizes {
 	return Sizes{LogCache: 32 << 20, LogKept: 320 << 20, LogMost: 4 << 30, SnapshotEvery: 10 * time.Second}
 }
 
-// Replica is one boot of one voter.
+// Replica is one boot of one voter or observer.
 type Replica struct {
 	Config
-	boot  uint64
-	raft  *consensus.Node
-	ticks int
+	boot    uint64
+	who     cluster.Replica
+	role    role
+	ordered orderedLog
+	feeder  *tree.Feeder
+	raft    *consensus.Node // nil on an observer: only the voting role may use it
+	ticks   int
 
 	halt   string // why it has stopped executing, if it has
 	broken bool   // its log has failed, so it must not even vote
@@ -132,11 +141,21 @@ func New(cfg Config) *Replica {
 	r := &Replica{Config: cfg, boot: cfg.Rand.Uint64() | 1}
 	r.executor = &executor{world: cfg.World, options: cfg.Machine, boot: r.boot}
 	r.peers = make([]neighbour, r.voters()+1)
-	r.raft = consensus.New(consensus.Config{
+	log := consensus.Config{
 		Self: cfg.Self, Voters: r.voters(), Boot: r.boot, Saved: cfg.Disk.Saved(),
 		Send:    func(p consensus.Packet) { cfg.World.Send(Packet{Packet: p}) },
 		ReadLog: r.readLog, CacheBytes: cfg.Sizes.LogCache, Rand: cfg.Rand, Log: cfg.Log,
-	})
+	}
+	if cfg.Self == 0 {
+		r.who = cfg.Observer
+		o := newObserving(r, log)
+		r.role, r.ordered = o, o.follower
+		r.feeder = r.newFeeder(tree.ObserverFanout, feedGap/4)
+	} else {
+		r.who, r.raft = cfg.File.Voter(cfg.Self), consensus.New(log)
+		r.role, r.ordered = &voting{r, -tree.Never}, r.raft
+		r.feeder = r.newFeeder(tree.VoterFanout, feedGap)
+	}
 	r.noteSnapshot()
 	r.checkHealth()
 	return r
@@ -168,9 +187,9 @@ func (r *Replica) Receive(p Packet) {
 	case n.Report != nil:
 		r.onReport(p.From, p.Packet, n.Report)
 	case n.Inquiry != nil:
-		r.onInquiry(p.From, *n.Inquiry)
+		r.onInquiry(*n.Inquiry, func(n *Note) { r.send(p.From, Packet{Note: n}) })
 	case n.Testimony != nil:
-		r.onTestimony(p.From, n.Testimony)
+		r.onTestimony(r.name(p.From), n.Testimony)
 	}
 }
 
@@ -186,17 +205,11 @@ func (r *Replica) Tick() {
 		return
 	}
 	defer r.catchLogFailure()
-	if r.ticks++; r.ticks%reportTicks == 1 {
-		r.sendReports()
-		r.paceSweep()
-	}
+	r.ticks++
 	r.checkStarved()
-	r.setClock()
-	r.checkHealth()
-	r.placeLeader()
-	r.raft.Tick()
+	r.role.tick()
+	r.feeder.Tick(r.World.Elapsed(), r.slackTime())
 	r.reviewParcels()
-	r.vote()
 	r.watchForks()
 	r.scheduleSnapshot()
 	r.trimLog()
@@ -210,12 +223,11 @@ func (r *Replica) Flush() time.Duration {
 		return 0
 	}
 	defer r.catchLogFailure()
-	r.attest()
+	r.role.corroborate()
 	r.release()
 	r.checkDisputes()
 	now := r.World.Elapsed()
-	wait := sooner(r.sweep(now), r.forward(now))
-	wait = sooner(wait, r.order(now))
+	wait := sooner(r.role.act(now), r.feed(now))
 	r.saveLog()
 	r.obtainState()
 	r.execute()
@@ -223,8 +235,8 @@ func (r *Replica) Flush() time.Duration {
 	return wait
 }
 
-// sooner returns the shorter of two waits, where 0 is none.
-func sooner(a, b time.Duration) time.Duration {
+// sooner returns the lesser of two waits or distances, where 0 is none.
+func sooner[T time.Duration | int](a, b T) T {
 	if a == 0 || b != 0 && b < a {
 		return b
 	}
@@ -233,6 +245,9 @@ func sooner(a, b time.Duration) time.Duration {
 
 // Vouch takes an operator's word that this replica's disk is not an old copy.
 func (r *Replica) Vouch() error {
+	if r.raft == nil {
+		return r.notVoter()
+	}
 	if err := r.raft.Vouch(); err != nil {
 		return fmt.Errorf("replica %s cannot be vouched for: %w", r.name(r.Self), err)
 	}
@@ -244,7 +259,7 @@ func (r *Replica) Vouch() error {
 // reports whether it can now stop without making anyone wait.
 func (r *Replica) Leave() bool {
 	r.leaving = true
-	return r.broken || len(r.parcels) == 0 && (!r.raft.Leads() || r.successor() == 0)
+	return r.broken || len(r.parcels) == 0 && !r.role.needed()
 }
 
 // Close fails the commands that are still waiting, and frees the state. The
@@ -273,7 +288,7 @@ func (r *Replica) stop(reason string) {
 }
 
 func (r *Replica) saveLog() {
-	writes := r.raft.TakeWrites()
+	writes := r.ordered.TakeWrites()
 	if writes == nil {
 		return
 	}
@@ -286,7 +301,7 @@ func (r *Replica) saveLog() {
 				panic(logFailure{err})
 			}
 			if r.noteSync(); !r.broken {
-				r.raft.Saved()
+				r.ordered.Saved()
 			}
 		}
 	})

@@ -78,7 +78,7 @@ func (r *Replica) grantWishes(err error) {
 
 func (r *Replica) noteSnapshot() {
 	r.snapshot = r.Disk.Snapshot()
-	r.raft.SetSnapshot(r.snapshot)
+	r.ordered.SetSnapshot(r.snapshot)
 }
 
 // copy runs f on the snapshot lane.
@@ -116,6 +116,9 @@ func (r *Replica) scheduleSnapshot() {
 		period *= 2
 	}
 	turn := period * time.Duration(r.Self) / time.Duration(r.voters())
+	if r.Self == 0 {
+		turn = time.Duration(r.boot % uint64(period))
+	}
 	now, before := r.Now().UnixNano(), r.scheduledAt
 	if r.scheduledAt = max(now, before); before == 0 || now-(now-int64(turn))%int64(period) <= before {
 		return
@@ -192,10 +195,10 @@ func (r *Replica) obtainState() {
 		r.emptied = r.era
 		r.World.Do(MachineLane, func() func() { r.executor.close(); return nil })
 	}
-	needed := r.raft.SnapshotWanted()
+	needed := r.role.snapshotWanted()
 	stateless := r.tally == nil && r.halt == ""
 	if stateless {
-		needed = max(needed, r.raft.Base(), r.pastFork, 1)
+		needed = max(needed, r.ordered.Base(), r.pastFork, 1)
 	}
 	switch {
 	case r.snapshot.Index < needed:
@@ -241,11 +244,11 @@ func (r *Replica) fetch(needed uint64) {
 	if r.ticks < r.fetchAt {
 		return
 	}
-	from := r.snapshotSource(needed)
-	if from == 0 {
+	from, ok := r.role.sourceOf(needed)
+	if !ok {
 		return
 	}
-	r.Log.Info("fetching a snapshot", "from", r.name(from))
+	r.Log.Info("fetching a snapshot", "from", from.Name)
 	r.copy(func() error { return r.Disk.FetchSnapshot(from) }, func(err error) {
 		r.fetchAt = r.ticks + fetchRetryTicks
 		if err == nil {
@@ -253,8 +256,8 @@ func (r *Replica) fetch(needed uint64) {
 			return
 		}
 		r.fetchFailures++
-		r.snapshotAlarm = fmt.Sprintf("fetching a snapshot from %s failed, and will be tried again: %v", r.name(from), err)
-		r.Log.Warn("fetching a snapshot failed", "from", r.name(from), "error", err)
+		r.snapshotAlarm = fmt.Sprintf("fetching a snapshot from %s failed, and will be tried again: %v", from.Name, err)
+		r.Log.Warn("fetching a snapshot failed", "from", from.Name, "error", err)
 	})
 }
 
@@ -279,7 +282,7 @@ func (r *Replica) trimLog() {
 		if m.index > r.snapshot.Index || after < r.Sizes.LogKept || m.index > wanted && after < r.Sizes.LogMost {
 			return
 		}
-		r.raft.Trim(m.index)
+		r.ordered.Trim(m.index)
 		r.milestones = r.milestones[1:]
 	}
 }

@@ -13,6 +13,7 @@ type Role string
 const (
 	Leader   Role = "leader"
 	Follower Role = "follower"
+	Observer Role = "observer"
 )
 
 // State says whether a replica answers.
@@ -51,6 +52,11 @@ type Status struct {
 	Receipts uint64            `json:"receipts"`
 	Snapshot *Snapshot         `json:"snapshot"`
 
+	// FedBy is an observer's line, from the voter at the root to its parent.
+	FedBy []string `json:"fed_by,omitempty"`
+	Feeds []Child  `json:"feeds,omitempty"`
+
+	// Peers are the voters. An observer knows only where they are.
 	Peers  []Peer   `json:"peers"`
 	Alarms []string `json:"alarms"`
 }
@@ -101,6 +107,13 @@ type Peer struct {
 	Digests     Agreement `json:"digests"`
 	DigestIndex uint64    `json:"digest_index"`
 	RoundTripMS float64   `json:"round_trip_ms"`
+}
+
+// Child is an observer that a replica feeds.
+type Child struct {
+	Name    string `json:"name"`
+	Site    string `json:"site"`
+	Address string `json:"address"` // for clients
 }
 
 // Unserved says why a command got no receipt here. It is always safe to send

@@ -57,8 +57,7 @@ func (r *Replica) compile(staged map[machine.Hash][]byte) {
 	maps.DeleteFunc(r.verdicts, func(h machine.Hash, _ *verdict) bool { return staged[h] == nil })
 	for _, s := range r.head().catalog.Staged {
 		module := staged[s.Module]
-		logged := s.Votes[r.Self-1]
-		if refused := logged.Cast() && !logged.Ready && !logged.Incapable; module == nil || refused || r.verdicts[s.Module] != nil {
+		if module == nil || r.hasRefused(s.Votes) || r.verdicts[s.Module] != nil {
 			continue
 		}
 		v := new(verdict)
@@ -75,6 +74,11 @@ func (r *Replica) compile(staged map[machine.Hash][]byte) {
 	}
 }
 
+// hasRefused reports whether this voter has logged that a module is at fault.
+func (r *Replica) hasRefused(votes []machine.Vote) bool {
+	return r.Self != 0 && votes[r.Self-1].Cast() && !votes[r.Self-1].Ready && !votes[r.Self-1].Incapable
+}
+
 func judge(err error) machine.Vote {
 	if err == nil {
 		return machine.Vote{Ready: true}
@@ -85,9 +89,9 @@ func judge(err error) machine.Vote {
 	return machine.Vote{Refusal: err.Error(), Incapable: true}
 }
 
-// vote logs each verdict that the state does not show yet.
+// vote logs each verdict that the state does not show yet. An observer keeps its verdicts to itself.
 func (r *Replica) vote() {
-	if r.refusal != nil || r.tally == nil {
+	if r.Self == 0 || r.refusal != nil || r.tally == nil {
 		return
 	}
 	for _, s := range r.head().catalog.Staged {

@@ -93,7 +93,8 @@ func (s *Server) stagedOf(staged *machine.Staged) *api.Staged {
 	for i, vote := range staged.Votes {
 		v := &api.Vote{Replica: status.Name, Ready: vote.Ready, Refusal: text(vote.Refusal), Incapable: vote.Incapable}
 		if at := slices.IndexFunc(status.Peers, func(p replica.Peer) bool { return p.Voter == i+1 }); at >= 0 {
-			v.Replica, v.Away = status.Peers[at].Name, status.Peers[at].State != replica.Serving
+			v.Replica = status.Peers[at].Name
+			v.Away = status.Peers[at].State != replica.Serving && status.Role != replica.Observer // which cannot tell
 		}
 		reply.Votes = append(reply.Votes, v)
 	}

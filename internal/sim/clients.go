@@ -70,7 +70,7 @@ func (w *world) call(method string, a args, then func()) {
 // gamble sends a write once, with no id, to an account of its own. A negative
 // payment mints money there, so the audit can tell how often it ran.
 func (w *world) gamble() {
-	b := w.anyHost().boot
+	b := w.anyDoor().boot
 	if b == nil {
 		return
 	}
@@ -163,7 +163,7 @@ func (w *world) persist(r *request, then func()) {
 			}
 		}
 		w.after(patience, retry)
-		b := w.anyHost().boot
+		b := w.anyDoor().boot
 		if b == nil {
 			w.after(10*time.Millisecond, retry)
 			return

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
@@ -145,9 +146,9 @@ func (d disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) erro
 	return nil
 }
 
-func (d disk) FetchSnapshot(from int) error {
-	source := d.w.machines[from]
-	if d.dead || source.boot == nil || d.w.isCut(from, d.voter) || d.w.chance(d.w.loss) {
+func (d disk) FetchSnapshot(from cluster.Replica) error {
+	source := d.w.byName[from.Name]
+	if d.dead || source.boot == nil || d.w.isCut(source.home, d.home) || d.w.chance(d.w.loss) {
 		return io.ErrUnexpectedEOF
 	}
 	if source.disk.damaged {
@@ -156,7 +157,10 @@ func (d disk) FetchSnapshot(from int) error {
 	if source.disk.state == nil {
 		return errDisk
 	}
-	d.w.note("snapshot fetched", d.voter, "from", from)
+	d.w.note("snapshot fetched", d.who.Name, "from", from.Name)
+	if source.voter != 0 {
+		d.w.stats["snapshot sent by a voter"]++
+	}
 	d.disk.meta, d.disk.state, d.disk.damaged = source.disk.meta, source.disk.state, false
 	return nil
 }
@@ -172,7 +176,7 @@ func (d disk) SaveEvidence(e replica.Evidence) (string, error) {
 	if d.dead {
 		return "", errDisk
 	}
-	d.w.note("fork found", d.voter, e.Cause)
+	d.w.note("fork found", d.who.Name, e.Cause)
 	d.w.checkEvidence(d.host, e)
 	d.evidence = append(d.evidence, e)
 	return "the simulator", nil

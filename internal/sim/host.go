@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
@@ -12,7 +13,9 @@ import (
 // host is one machine. It outlives its boots.
 type host struct {
 	w     *world
-	voter int
+	who   cluster.Replica
+	voter int // 0 for an observer
+	home  int // the voter beside which it stands
 	sizes replica.Sizes
 	boot  *boot // nil while it is down
 
@@ -57,13 +60,13 @@ func (h *host) start() {
 		return
 	}
 	w := h.w
-	w.note("boot", h.voter)
+	w.note("boot", h.who.Name)
 	b := &boot{host: h, began: w.now - 1}
 	h.boot, h.programs.rules = b, w.rules
 	b.replica = replica.New(replica.Config{
-		File: w.file, Self: h.voter, World: b, Disk: disk{b}, Programs: &h.programs,
+		File: w.file, Self: h.voter, Observer: h.who, World: b, Disk: disk{b}, Programs: &h.programs,
 		Machine: machine.Options{PartitionBits: 1 + w.rng.IntN(3), TraceSteps: 1000}, Sizes: h.sizes,
-		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), Log: w.logger(w.file.Voter(h.voter).Name),
+		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), Log: w.logger(h.who.Name),
 	})
 	b.on(w.upTo(consensus.TickInterval), b.tick)
 }

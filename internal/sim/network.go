@@ -45,12 +45,16 @@ func (w *world) send(p replica.Packet) {
 		w.tempt(w.machines[p.From])
 	}
 	for again := !w.chance(w.loss); again; again = w.chance(w.duplicate) {
-		delay := w.distance(p.From, p.To) + w.upTo(w.jitter)
-		if w.chance(w.straggle) {
-			delay += w.upTo(pick(w, 100*time.Millisecond, 2*time.Second))
-		}
-		w.after(delay, func() { w.deliver(p) })
+		w.after(w.delay(p.From, p.To), func() { w.deliver(p) })
 	}
+}
+
+func (w *world) delay(from, to int) time.Duration {
+	delay := w.distance(from, to) + w.upTo(w.jitter)
+	if w.chance(w.straggle) {
+		delay += w.upTo(pick(w, 100*time.Millisecond, 2*time.Second))
+	}
+	return delay
 }
 
 func (w *world) deliver(p replica.Packet) {
@@ -85,6 +89,7 @@ func (w *world) partition(set uint64, oneWay bool) {
 
 // hangUp tells the others that a host's connections were closed.
 func (w *world) hangUp(h *host) {
+	w.closeBranches(h)
 	w.each(func(other *host) {
 		if b := other.boot; b != nil && other != h && !w.isCut(h.voter, other.voter) {
 			b.on(w.distance(h.voter, other.voter), func() { b.replica.Lost(h.voter) })

@@ -78,13 +78,13 @@ func (w *world) checkEvidence(h *host, e replica.Evidence) {
 		}
 	})
 	// One wrong host can keep a bare majority from agreeing, but outvotes nobody.
-	if wrong == 0 || wrong == 1 && !h.miscomputes && !strings.HasPrefix(e.Cause, "no majority") {
-		w.fail("false fork", "r%d is sound, and gave up its state after index %d: %s", h.voter, e.AgreedThrough, e.Cause)
+	if !h.miscomputes && (h.voter == 0 || wrong == 0 || wrong == 1 && !strings.HasPrefix(e.Cause, "no majority")) {
+		w.fail("false fork", "%s is sound, and gave up its state after index %d: %s", h.who.Name, e.AgreedThrough, e.Cause)
 	}
 }
 
 func (w *world) pollStatus() {
-	if h := w.anyHost(); h.boot != nil {
+	if h := w.anyDoor(); h.boot != nil {
 		w.checkStatus(h)
 	}
 }

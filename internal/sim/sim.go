@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"example.com/rulebook/internal/cluster"
@@ -55,6 +56,7 @@ type world struct {
 	machines []*host // by voter
 	weather
 	network
+	fleet
 	oracle
 	history
 }
@@ -80,6 +82,7 @@ func newWorld(rules *Rules, rng *rand.Rand, voters int, trace io.Writer) *world 
 		w.file.Replicas = append(w.file.Replicas, cluster.Replica{Name: fmt.Sprint("r", i+1), Site: string(rune('A' + i%3))})
 	}
 	w.machines = make([]*host, voters+1)
+	w.byName = map[string]*host{}
 	w.cut = make([]uint64, voters+1)
 	return w
 }
@@ -95,11 +98,14 @@ func (w *world) play(sizes replica.Sizes, script func()) (err error) {
 			err = &Violation{"panic", w.now, fmt.Sprintf("%v\n%s", p, debug.Stack())}
 			return // the replicas may be in no state to close
 		}
-		w.each((*host).crash)
+		for _, h := range slices.Concat(w.machines[1:], w.observers) {
+			h.crash()
+		}
 	}()
 	first := w.firstDisk()
 	for voter := 1; voter <= w.voters(); voter++ {
-		w.machines[voter] = &host{w: w, voter: voter, disk: first, images: []image{first}, sizes: sizes}
+		h := &host{w: w, voter: voter, home: voter, who: w.file.Voter(voter), disk: first, images: []image{first}, sizes: sizes}
+		w.machines[voter], w.byName[h.who.Name] = h, h
 	}
 	w.each((*host).start)
 	w.every(50*time.Millisecond, w.pollStatus)

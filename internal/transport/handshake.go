@@ -29,7 +29,7 @@ const (
 type greeting struct {
 	Protocol int    `json:"protocol"`
 	Cluster  string `json:"cluster"`
-	From     int    `json:"from"`
+	From     int    `json:"from"` // a voter's number, or 0 for an observer
 	To       int    `json:"to"`
 	Purpose  string `json:"purpose,omitempty"` // empty: the connection carries frames
 }
@@ -39,21 +39,22 @@ type verdict struct {
 }
 
 // dial connects to a peer, and returns once the peer has admitted us.
-func (m *Mesh) dial(ctx context.Context, to int, purpose string) (*conn, error) {
+func (m *Mesh) dial(ctx context.Context, to cluster.Replica, purpose string) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
 	defer cancel()
-	socket, err := (&net.Dialer{Control: tune}).DialContext(ctx, "tcp", m.config.File.Voter(to).Peer)
+	socket, err := (&net.Dialer{Control: tune}).DialContext(ctx, "tcp", to.Peer)
 	if err != nil {
 		return nil, err
 	}
 	c := m.newConn(socket)
 	if credentials := m.config.Credentials; credentials != nil {
-		config := credentials.ClientTLS(m.name(to))
+		config := credentials.ClientTLS(to.Name)
 		config.DynamicRecordSizingDisabled = true // each record is a system call
 		c.Conn = tls.Client(socket, config)
 	}
 	inTime := context.AfterFunc(ctx, c.abandon)
-	err = greet(c, greeting{protocol, m.config.File.ID, m.config.Self, to, purpose})
+	number, _ := m.config.File.Number(to.Name)
+	err = greet(c, greeting{protocol, m.config.File.ID, m.config.Self, number, purpose})
 	if !inTime() {
 		return nil, ctx.Err()
 	}
@@ -109,6 +110,8 @@ func (m *Mesh) serve(c *conn) {
 		}
 	case g.Purpose == "":
 		m.receive(g.From, c)
+	case g.Purpose == branchPurpose:
+		m.serveBranch(m.memberAt(c).Name, c)
 	default:
 		m.config.OnStream(g.From, g.Purpose, c)
 	}
@@ -141,7 +144,9 @@ func (m *Mesh) judge(c *conn, g greeting) error {
 		return errors.New("this replica belongs to another cluster")
 	case g.To != m.config.Self:
 		return fmt.Errorf("this is voter %d, not %d: check the addresses in %s", m.config.Self, g.To, cluster.FileName)
-	case !m.isPeer(g.From):
+	case g.From == 0:
+		return m.judgeObserver(c, g)
+	case !m.isPeer(g.From) || m.config.Self == 0 || g.Purpose == branchPurpose:
 		return fmt.Errorf("voter %d is not a peer of this replica", g.From)
 	case g.Purpose != "" && m.config.OnStream == nil:
 		return errors.New("this replica serves no streams")
@@ -158,6 +163,26 @@ func (m *Mesh) judge(c *conn, g greeting) error {
 		return fmt.Errorf("%s %s claims to be voter %s", member.Role, member.Name, m.name(g.From))
 	}
 	return err
+}
+
+func (m *Mesh) judgeObserver(c *conn, g greeting) error {
+	switch {
+	case m.memberAt(c).Role != cluster.Observer:
+		return errors.New("only an observer's credentials may go without a voter's number")
+	case g.Purpose == "":
+		return errors.New("an observer may not speak as a voter")
+	case g.Purpose == branchPurpose && m.config.Children.OnMessage == nil, g.Purpose != branchPurpose && m.config.OnStream == nil:
+		return errors.New("this replica serves no observers")
+	}
+	return nil
+}
+
+// memberAt returns who is at the other end, or nobody if there are no credentials.
+func (m *Mesh) memberAt(c *conn) (member cluster.Member) {
+	if secured, ok := c.Conn.(*tls.Conn); ok {
+		member, _ = m.config.Credentials.MemberOf(secured.ConnectionState())
+	}
+	return member
 }
 
 func writeJSON(w io.Writer, v any) error {

@@ -7,7 +7,8 @@
 // a connection that falls silent is replaced, with all that was waiting in it.
 //
 // Nothing from a connection is delivered until its certificate and its greeting
-// have both named a voter of this cluster.
+// have both named a voter of this cluster. An observer can open only streams and
+// branches (branch.go), whose frames are kept apart from the voters'.
 package transport
 
 import (
@@ -44,7 +45,7 @@ const (
 // number. The callbacks run on the mesh's goroutines, and must return if Close is to.
 type Config struct {
 	File cluster.File
-	Self int
+	Self int // 0 for an observer, which its credentials name
 	// Credentials may be nil in development. Only loopback is then admitted.
 	Credentials *cluster.Credentials
 	// Listener is the peer port, without TLS. The mesh closes it.
@@ -57,8 +58,13 @@ type Config struct {
 	// it was sending on. Mere silence is not reported. It may be nil.
 	OnDown func(peer int)
 	// OnStream receives the other end of a peer's Dial, and must close it. It
-	// runs on a goroutine of its own. If it is nil, streams are refused.
+	// runs on a goroutine of its own. If it is nil, streams are refused. An
+	// observer's come from 0.
 	OnStream func(from int, purpose string, conn net.Conn)
+
+	// Children hears from the observers that dialled this replica, and Parents
+	// from the replicas that this observer dialled.
+	Children, Parents Branches
 }
 
 // Mesh is one replica's connections to all the others.
@@ -70,6 +76,7 @@ type Mesh struct {
 
 	outboxes []outbox // by voter number
 	inboxes  []inbox  // by voter number
+	up, down branches
 	lobby    lobby
 }
 
@@ -80,9 +87,10 @@ func Start(c Config) *Mesh {
 	}
 	size := len(c.File.Replicas) + 1
 	m := &Mesh{config: c, outboxes: make([]outbox, size), inboxes: make([]inbox, size)}
+	m.up.byName, m.down.byName = map[string]*branch{}, map[string]*branch{}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	for peer := range size {
-		if m.isPeer(peer) {
+		if m.isPeer(peer) && c.Self != 0 {
 			m.outboxes[peer].filled = make(chan struct{}, 1)
 			m.running.Go(func() { m.keepSending(peer) })
 		}
@@ -104,19 +112,26 @@ func (m *Mesh) Dial(ctx context.Context, to int, purpose string) (net.Conn, erro
 	if !m.isPeer(to) {
 		return nil, fmt.Errorf("voter %d is not a peer", to)
 	}
+	return m.DialReplica(ctx, m.config.File.Voter(to), purpose)
+}
+
+// DialReplica is Dial for any replica, an observer too.
+func (m *Mesh) DialReplica(ctx context.Context, to cluster.Replica, purpose string) (net.Conn, error) {
 	if purpose == "" {
 		return nil, errors.New("a stream needs a purpose")
 	}
 	c, err := m.dial(ctx, to, purpose)
 	if err != nil {
-		return nil, fmt.Errorf("reach %s: %w", m.name(to), err)
+		return nil, fmt.Errorf("reach %s: %w", to.Name, err)
 	}
 	return c, nil
 }
 
 // Close ends every connection, and waits for the callbacks to return.
 func (m *Mesh) Close() {
+	m.up.mu.Lock() // so that SendUp starts nothing from here on
 	m.stop()
+	m.up.mu.Unlock()
 	m.config.Listener.Close()
 	m.running.Wait()
 }

@@ -121,7 +121,7 @@ func (m *Mesh) connect(to int, pause time.Duration) *conn {
 		case <-next.C:
 			next.Reset(overtakeAfter)
 			m.running.Go(func() {
-				c, err := m.dial(ctx, to, "")
+				c, err := m.dial(ctx, m.config.File.Voter(to), "")
 				select {
 				case attempts <- attempt{c, err}:
 				case <-ctx.Done():

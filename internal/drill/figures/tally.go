@@ -37,6 +37,24 @@ func (w *Waits) add(r *history.Record, wait time.Duration) {
 type Span struct {
 	From, To time.Duration
 	Histogram
+	longest []time.Duration // by client
+}
+
+func (s *Span) add(client uint32, wait time.Duration) {
+	s.Add(wait)
+	for len(s.longest) <= int(client) {
+		s.longest = append(s.longest, 0)
+	}
+	s.longest[client] = max(s.longest[client], wait)
+}
+
+// ServedWithin returns the share of clients that never waited longer than limit.
+func (s *Span) ServedWithin(limit time.Duration, clients int) float64 {
+	late := 0
+	for _, wait := range s.longest {
+		countIf(&late, wait > limit)
+	}
+	return float64(clients-late) / float64(clients)
 }
 
 // Tally gathers the figures of one load.
@@ -85,7 +103,7 @@ func (t *Tally) Add(r *history.Record) {
 	t.seconds[r.Due/time.Second].add(r, wait)
 	for _, span := range t.spans {
 		if r.Due >= span.From && r.Due < span.To {
-			span.Add(wait)
+			span.add(r.Client, wait)
 		}
 	}
 }

@@ -57,7 +57,8 @@ func (r *Receipt) String() string {
 
 // Record is one command.
 type Record struct {
-	Op workload.Op
+	Op     workload.Op
+	Client uint32
 	// Clock numbers the process whose clock gave the times, which count from the
 	// start of the load. Sent is the first attempt, and Done the answer or giving up.
 	Clock           uint32
@@ -77,7 +78,7 @@ func (r *Record) append(b []byte) []byte {
 	op := &r.Op
 	b = appendBytes(r.Receipt.append(b), r.Refusal)
 	b = append(b, resent, byte(op.Kind), op.Service, op.Zone, op.Offer, op.Session)
-	for _, n := range [...]uint32{op.Account, op.To, op.Amount, op.Want, r.Clock} {
+	for _, n := range [...]uint32{op.Account, op.To, op.Amount, op.Want, r.Clock, r.Client} {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
 	for _, d := range [...]time.Duration{r.Due, r.Sent - r.Due, r.Done - r.Sent} {
@@ -116,7 +117,7 @@ func (d *decoder) record(r *Record) {
 		Kind: workload.Kind(d.byte()), Service: d.byte(), Zone: d.byte(), Offer: d.byte(), Session: d.byte(),
 		Account: d.uint32(), To: d.uint32(), Amount: d.uint32(), Want: d.uint32(),
 	}
-	r.Clock = d.uint32()
+	r.Clock, r.Client = d.uint32(), d.uint32()
 	r.Due = time.Duration(d.int64())
 	r.Sent = r.Due + time.Duration(d.int64())
 	r.Done = r.Sent + time.Duration(d.int64())

@@ -6,9 +6,10 @@ import (
 )
 
 // A block is sent on when it is full or this old, so that progress shows and blocks span few indexes.
+// Any sooner, and 900 load processes would keep a one-core checker busy.
 const (
 	blockSize = 64 << 10
-	blockAge  = 200 * time.Millisecond
+	blockAge  = time.Second
 )
 
 // Block is a run of packed records.

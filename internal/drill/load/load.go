@@ -125,6 +125,7 @@ func (l *Load) pace(ctx context.Context, r *recorder, numbers []int) error {
 			sendTwice(r, command, c, l.resenders[command.Client])
 		} else {
 			k := r.begin(command.Op, command.Due)
+			k.client = command.Client
 			c.Go(k.command, k.end)
 		}
 	}
@@ -135,6 +136,7 @@ func (l *Load) pace(ctx context.Context, r *recorder, numbers []int) error {
 // copies race the original, and half follow its answer.
 func sendTwice(r *recorder, command workload.Command, own, resender *client.Client) {
 	k := r.begin(command.Op, command.Due)
+	k.client = command.Client
 	k.command.ID, k.command.Deadline = client.NewID(), own.Now().Add(time.Minute)
 	copied := k.command
 	usual := own.Current()

@@ -37,6 +37,7 @@ func (r *recorder) close() error {
 type call struct {
 	recorder  *recorder
 	op        workload.Op
+	client    int
 	command   client.Command
 	due, sent time.Duration
 	refusal   atomic.Pointer[client.Error]
@@ -115,7 +116,7 @@ func (k *call) endPair(first, second result) {
 
 func (k *call) record(r, again *result) {
 	record := history.Record{
-		Op: k.op, Clock: k.recorder.clock, Due: k.due, Sent: k.sent, Done: r.at,
+		Op: k.op, Client: uint32(k.client), Clock: k.recorder.clock, Due: k.due, Sent: k.sent, Done: r.at,
 		Receipt: r.receipt(),
 	}
 	if r.err != nil && isRefusal(r.failure()) {

@@ -33,9 +33,9 @@ var roundTrips = map[string]time.Duration{
 
 func roundTrip(a, b string) time.Duration { return roundTrips[min(a, b)+max(a, b)] }
 
-// Cluster is seven replicas that run v1.
+// Cluster is seven voters that run v1, and any observers.
 type Cluster struct {
-	Replicas []*Replica
+	Replicas []*Replica // the voters first
 	// Operator reaches every replica directly.
 	Operator *cluster.Credentials
 	// Callers reach the replicas as a client at each site does.
@@ -54,6 +54,9 @@ type peerLink struct {
 type Options struct {
 	// LinkWithinSites puts links between neighbours too, so that one replica can be isolated.
 	LinkWithinSites bool
+	Observers       int
+	// OneCore confines each replica to one of the cores that this process may use.
+	OneCore bool
 	// OnCrash is told when a replica ends unasked.
 	OnCrash func(name string, err error)
 }
@@ -61,7 +64,7 @@ type Options struct {
 // Start starts a cluster in a workshop that has built the binary and v1.
 func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
 	dir := filepath.Join(w.Dir, "cluster")
-	ports, err := freePorts(2 * len(names))
+	ports, err := freePorts(2 * (len(names) + o.Observers))
 	if err != nil {
 		return nil, err
 	}
@@ -74,10 +77,21 @@ func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
 	if err := run(w.command(ctx, w.binary(), args...)); err != nil {
 		return nil, err
 	}
+	if err := c.admitObservers(ctx, dir, ports[2*len(names):], o); err != nil {
+		return nil, err
+	}
 	if c.Operator, err = cluster.LoadCredentials(filepath.Join(dir, "operator")); err != nil {
 		return nil, err
 	}
-	for _, r := range c.Replicas {
+	if err := c.linkObservers(); err != nil {
+		return nil, err
+	}
+	if o.OneCore {
+		if err := confine(c.Replicas); err != nil {
+			return nil, err
+		}
+	}
+	for _, r := range c.Replicas[:len(names)] {
 		if err := errors.Join(c.linkPeers(r, o.LinkWithinSites), c.linkCallers(r.Site, filepath.Join(dir, "caller"))); err != nil {
 			return nil, err
 		}
@@ -93,8 +107,8 @@ func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
 
 func (c *Cluster) linkPeers(from *Replica, withinSites bool) error {
 	file := c.Operator.File
-	file.Replicas = slices.Clone(file.Replicas)
-	for i, to := range c.Replicas {
+	file.Replicas, file.Observers = slices.Clone(file.Replicas), nil
+	for i, to := range c.Replicas[:len(names)] {
 		if to == from || to.Site == from.Site && !withinSites {
 			continue
 		}
@@ -116,10 +130,12 @@ func (c *Cluster) linkCallers(site, folder string) error {
 	if err != nil {
 		return err
 	}
-	for i := range caller.File.Replicas {
-		if to := &caller.File.Replicas[i]; to.Site != site {
-			if to.Client, err = c.shop.wan.Open(wan.Route{To: to.Client, RoundTrip: roundTrip(site, to.Site)}); err != nil {
-				return err
+	for _, list := range [][]cluster.Replica{caller.File.Replicas, caller.File.Observers} {
+		for i := range list {
+			if to := &list[i]; to.Site != site {
+				if to.Client, err = c.shop.wan.Open(wan.Route{To: to.Client, RoundTrip: roundTrip(site, to.Site)}); err != nil {
+					return err
+				}
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -29,6 +30,7 @@ type Replica struct {
 
 	shop    *Workshop
 	dir     string
+	prefix  []string // a command that runs the rest
 	onCrash func(name string, err error)
 
 	mu                   sync.Mutex
@@ -54,7 +56,8 @@ func (r *Replica) start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := r.shop.command(context.Background(), r.shop.binary(), "serve", "--dir", r.dir)
+	line := append(slices.Clip(r.prefix), r.shop.binary(), "serve", "--dir", r.dir)
+	cmd := r.shop.command(context.Background(), line[0], line[1:]...)
 	cmd.Env = append(cmd.Env, faultsVariable+"="+r.switches())
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {

@@ -3,6 +3,7 @@
 package local
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"strconv"
@@ -18,3 +19,5 @@ func usageOf(pid int) Usage {
 	fmt.Sscanf(string(output), "%d %d:%f", &kibibytes, &minutes, &seconds)
 	return Usage{time.Duration((float64(minutes)*60 + seconds) * float64(time.Second)), kibibytes << 10}
 }
+
+func confine([]*Replica) error { return errors.New("only Linux can confine a replica to one core") }

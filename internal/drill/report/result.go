@@ -48,6 +48,8 @@ type Result struct {
 	ReplicaPeakDisk       int64          `json:"replica_peak_disk_bytes"`
 	AllReplicaCores       float64        `json:"all_replica_cores"`
 	DrillCores            float64        `json:"drill_cores"`
+	ServedWithin2s        float64        `json:"clients_served_within_2s"`
+	Observers             *Observers     `json:"observers,omitempty"`
 	Notes                 []string       `json:"notes,omitempty"`
 	Logs                  string         `json:"logs,omitempty"`
 
@@ -78,15 +80,37 @@ type Upgrade struct {
 
 // Fault is what became of a fault event.
 type Fault struct {
-	Fault       string   `json:"fault"`
-	At          Seconds  `json:"at_s"`
-	Gap         Millis   `json:"gap_ms"`
-	Returned    Seconds  `json:"returned_s"`
-	CaughtUp    Seconds  `json:"caught_up_s"`
-	Target      string   `json:"target"`
-	Replicas    []string `json:"replicas"`
-	Regained    Seconds  `json:"regained_s"`
-	DegradedP99 Millis   `json:"degraded_p99_ms"`
+	Fault          string   `json:"fault"`
+	At             Seconds  `json:"at_s"`
+	Gap            Millis   `json:"gap_ms"`
+	Returned       Seconds  `json:"returned_s"`
+	CaughtUp       Seconds  `json:"caught_up_s"`
+	Target         string   `json:"target"`
+	Replicas       []string `json:"replicas"`
+	Regained       Seconds  `json:"regained_s"`
+	DegradedP99    Millis   `json:"degraded_p99_ms"`
+	ServedWithin2s float64  `json:"clients_served_within_2s"`
+}
+
+// Observers is what became of the replicas without a vote.
+type Observers struct {
+	Count int `json:"count"`
+	// Agreed counts those that ended with the voters' list of activations and last digest.
+	Agreed int `json:"agreed"`
+	// Depth and Crossings describe the tree at the start of the load.
+	Depth     int `json:"depth"`
+	Crossings int `json:"crossings"`
+	// Each has every observer, those that were furthest behind first.
+	Each []Observer `json:"each"`
+}
+
+// Observer is how one kept up during the load, leaving out the drill's own faults on it.
+type Observer struct {
+	Name string `json:"name"`
+	// WorstLag is the longest that it lacked a command that another replica had answered.
+	WorstLag Seconds `json:"worst_lag_s"`
+	// Unserving is for how long it did not serve, or did not say.
+	Unserving Seconds `json:"unserving_s"`
 }
 
 // Millis is a wait, which is written in milliseconds.

@@ -32,10 +32,19 @@ func (r *Result) lines() []line {
 		add("upgrade "+u.Name, "submitted at %v, active at %v (index %s)%s; p99 %v", u.Submitted, u.Active, Count(u.Index), rewrite, u.P99)
 	}
 	for _, f := range r.Faults {
-		add(f.Fault, "%s (%s) at %v, back at %v, caught up at %v; gap %v",
-			f.Target, strings.Join(f.Replicas, " "), f.At, f.Returned, f.CaughtUp, f.Gap)
+		add(f.Fault, "%s (%s) at %v, back at %v, caught up at %v; gap %v, %.1f%% of clients within 2 s",
+			f.Target, Names(f.Replicas), f.At, f.Returned, f.CaughtUp, f.Gap, 100*f.ServedWithin2s)
 	}
 	add("elections", "%d", r.Elections)
+	if o := r.Observers; o != nil {
+		add("clients", "%.1f%% never waited more than 2 s", 100*r.ServedWithin2s)
+		add("observers", "%d of %d agree on every activation and the last digest; the tree began %d deep, and crossed sites %d times",
+			o.Agreed, o.Count, o.Depth, o.Crossings)
+		add("their lag", "at worst %v for the median one, and %s", o.Each[len(o.Each)/2].WorstLag, o.furthestBehind())
+		if unserving := o.unserving(); len(unserving) > 0 {
+			add("not serving", "%s", Names(unserving))
+		}
+	}
 	if r.ReplicaPeakRSS > 0 {
 		add("a replica", "at most %.2f cores, %d MiB of memory and %d MiB of disk", r.ReplicaCores, r.ReplicaPeakRSS>>20, r.ReplicaPeakDisk>>20)
 	}
@@ -49,6 +58,32 @@ func (r *Result) lines() []line {
 		add("logs", "%s", r.Logs)
 	}
 	return lines
+}
+
+func (o *Observers) furthestBehind() string {
+	var parts []string
+	for _, each := range o.Each[:min(3, len(o.Each))] {
+		parts = append(parts, fmt.Sprintf("%v for %s", each.WorstLag, each.Name))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (o *Observers) unserving() (parts []string) {
+	for _, each := range o.Each {
+		if each.Unserving > 0 {
+			parts = append(parts, fmt.Sprintf("%s (%v)", each.Name, each.Unserving))
+		}
+	}
+	return parts
+}
+
+// Names lists some replicas, and counts the rest if they are many.
+func Names(names []string) string {
+	const most = 7
+	if len(names) <= most {
+		return strings.Join(names, " ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:most], " "), len(names)-most)
 }
 
 func (r *Result) verdict() string {

@@ -61,6 +61,9 @@ func (s Sighting) OldestLayout() (oldest uint32) {
 func (v View) String() string {
 	var parts []string
 	for i, s := range v {
+		if s.Role == replica.Observer && s.State == replica.Serving {
+			continue // there may be hundreds
+		}
 		if s.At.IsZero() {
 			parts = append(parts, fmt.Sprintf("replica %d does not answer", i+1))
 		} else {

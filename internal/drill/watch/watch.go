@@ -1,4 +1,5 @@
-// Package watch asks every replica for its status, twenty times a second.
+// Package watch asks every replica for its status, twenty times a second, or
+// twice if it is an observer.
 //
 // It holds what they say to the promises about digests and versions, and tells
 // the drill who leads, how far a migration has got and who has caught up. All of
@@ -22,6 +23,8 @@ import (
 
 const (
 	pollEvery = 50 * time.Millisecond
+	// ObserverPoll is the time between two sightings of an observer.
+	ObserverPoll = 500 * time.Millisecond
 	// A replica that has not answered for this long is taken to be away.
 	pollTimeout = time.Second
 	// DigestEvery is the promised distance between digests.
@@ -81,10 +84,15 @@ func Start(c *client.Client, violations *check.Violations) *Watch {
 	var polls sync.WaitGroup
 	for i, r := range replicas {
 		polls.Go(func() {
+			every := pollEvery
+			if r.Observer {
+				every = ObserverPoll
+				clock.Wait(ctx, every*time.Duration(i)/time.Duration(len(replicas)))
+			}
 			for ctx.Err() == nil {
 				asked := time.Now()
 				w.note(i, poll(ctx, c, r.Name, asked))
-				clock.Wait(ctx, pollEvery-time.Since(asked))
+				clock.Wait(ctx, every-time.Since(asked))
 			}
 		})
 	}
@@ -192,6 +200,16 @@ func (w *Watch) Frontier(at time.Time) uint64 {
 	defer w.mu.Unlock()
 	if n := sort.Search(len(w.frontier), func(i int) bool { return w.frontier[i].at.After(at) }); n > 0 {
 		return w.frontier[n-1].index
+	}
+	return 0
+}
+
+// Lag returns for how long a replica had lacked a command that another had reported.
+func (w *Watch) Lag(s Sighting) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if n := sort.Search(len(w.frontier), func(i int) bool { return w.frontier[i].index > s.Index }); n < len(w.frontier) {
+		return max(s.At.Sub(w.frontier[n].at), 0)
 	}
 	return 0
 }

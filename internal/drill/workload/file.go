@@ -102,11 +102,12 @@ const (
 	LeaderSite Target = "leader_site"
 	OtherSite  Target = "other_site"
 	All        Target = "all"
+	Observer   Target = "observer"
 )
 
 var (
 	faults   = []Fault{Kill, Pause, Isolate, Wipe, Rewind, SlowDisk, OldHost, Diverge}
-	targets  = []Target{Leader, Follower, LeaderSite, OtherSite, All}
+	targets  = []Target{Leader, Follower, LeaderSite, OtherSite, All, Observer}
 	upgrades = []string{"v1", "v2", "v3", "v4", "v5", "bad"}
 )
 
@@ -229,6 +230,8 @@ func (e Event) validate() error {
 		return fmt.Errorf("fault %q is not one of %v", e.Fault, faults)
 	case e.Fault != "" && !slices.Contains(targets, e.Target):
 		return fmt.Errorf("target %q is not one of %v", e.Target, targets)
+	case e.Fault == Isolate && e.Target == Observer:
+		return errors.New("an observer can be isolated only with its site: pause it instead")
 	}
 	return nil
 }

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"example.com/rulebook/client"
+)
+
+// withObservers adds the observers that the credentials list, and all that are
+// fed by a member. No replica knows them all, so it goes down the tree.
+func (t *target) withObservers(ctx context.Context, config client.Config, members roster) (roster, error) {
+	listed, err := t.listed()
+	_, next := listed.Split()
+	for err == nil {
+		for _, m := range members.where(func(m member) bool { return m.Status != nil }) {
+			for _, child := range m.Status.Feeds {
+				next = append(next, client.Replica{Name: child.Name, Site: child.Site, Address: child.Address, Observer: true})
+			}
+		}
+		known := members.names()
+		config.Replicas = nil
+		for _, r := range next {
+			if !slices.Contains(known, r.Name) {
+				known, config.Replicas = append(known, r.Name), append(config.Replicas, r)
+			}
+		}
+		if len(config.Replicas) == 0 {
+			break
+		}
+		var found roster
+		found, err = poll(ctx, config)
+		members, next = append(members, found...), nil
+	}
+	return members, err
+}
+
+// showObservers lists them under their parents.
+func (r roster) showObservers(w io.Writer) {
+	observers := r.where(func(m member) bool { return m.observer })
+	if len(observers) == 0 {
+		return
+	}
+	slices.SortFunc(observers, func(a, b member) int {
+		return slices.CompareFunc(a.line(), b.line(), func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) })
+	})
+	fmt.Fprintf(w, "\n%d of %d observers are serving.\n", len(observers.serving()), len(observers))
+	fmt.Fprintln(w, "\nOBSERVER\tSITE\tADDRESS\tROLE\tSTATE\tINDEX\tVERSION\tDIGEST\tFED BY")
+	for _, m := range observers {
+		indent, parent := "", "-"
+		if line := m.line(); len(line) > 1 {
+			indent, parent = strings.Repeat("  ", len(line)-2), line[len(line)-2]
+		}
+		fmt.Fprintf(w, "%s%s\t%s\t%s\t%s\t%s\n", indent, m.Name, m.Site, m.Address, statusCells(m.Status), parent)
+	}
+}
+
+// line names the replicas from a voter down to the member.
+func (m member) line() []string {
+	if m.Status == nil {
+		return []string{m.Name}
+	}
+	return append(slices.Clip(m.Status.FedBy), m.Name)
+}

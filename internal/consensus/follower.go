@@ -1,0 +1,98 @@
+package consensus
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// saveTicks spaces a Follower's syncs. Nothing waits for them.
+const saveTicks = 25
+
+// Follower is an observer's log. It takes only batches that are already final,
+// so it never rewinds, and an old copy of its disk is merely a shorter log.
+type Follower struct {
+	log      *log
+	snapshot SnapshotMeta
+
+	writes  []Write
+	ticks   int
+	saving  bool
+	taken   uint64 // the log's end when writes were last taken
+	durable uint64
+}
+
+// NewFollower starts from what a disk holds. Of cfg it uses Saved, ReadLog and CacheBytes.
+func NewFollower(cfg Config) *Follower {
+	return &Follower{log: newLog(cfg), durable: cfg.Saved.Last}
+}
+
+// Base returns the index just before the log's first batch.
+func (f *Follower) Base() uint64 { return f.log.base.Index }
+
+// Last returns the index of the log's last batch, or 0 if it has yet to get a snapshot.
+func (f *Follower) Last() uint64 { return f.log.last }
+
+// Commit is the same as Last.
+func (f *Follower) Commit() uint64 { return f.log.last }
+
+// Term returns that of the last batch.
+func (f *Follower) Term() uint64 {
+	term, _ := f.log.Term(f.log.last)
+	return term
+}
+
+// Holds reports whether p is in the log, or is its base.
+func (f *Follower) Holds(p Position) bool { return f.log.holds(p) }
+
+// Batches returns the batches in [lo, hi), up to about maxBytes and at least one.
+func (f *Follower) Batches(lo, hi, maxBytes uint64) []Batch { return f.log.batches(lo, hi, maxBytes) }
+
+// Append takes those of some final batches that continue the log.
+func (f *Follower) Append(batches []Batch) {
+	var entries []*raftpb.Entry
+	for _, b := range batches {
+		if b.Index == f.log.last+1+uint64(len(entries)) {
+			entries = append(entries, &raftpb.Entry{Term: &b.Term, Index: &b.Index, Data: b.Data})
+		}
+	}
+	if len(entries) > 0 && f.log.last > 0 {
+		f.log.append(entries)
+		f.save(Write{Entries: entries})
+	}
+}
+
+// SetSnapshot says which snapshot is on the disk. The log starts afresh from one that is beyond its end.
+func (f *Follower) SetSnapshot(meta SnapshotMeta) {
+	if f.snapshot = meta; meta.Index > f.log.last {
+		f.log.reset(meta.Position)
+		f.save(Write{Reset: &meta.Position})
+	}
+}
+
+// Trim discards the log up to index, or as near as is safe.
+func (f *Follower) Trim(index uint64) {
+	if index = min(index, f.snapshot.Index, f.durable); index > f.Base() {
+		f.save(Write{Trim: new(f.log.trim(index))})
+	}
+}
+
+func (f *Follower) save(w Write) {
+	w.Hard = &HardState{Term: f.Term(), Commit: f.log.last}
+	f.writes = append(f.writes, w)
+}
+
+// Tick moves time on by one TickInterval.
+func (f *Follower) Tick() { f.ticks++ }
+
+// TakeWrites returns what is waiting to be saved, if it is time. Call Saved once that is synced.
+func (f *Follower) TakeWrites() (writes []Write) {
+	if f.saving || f.ticks < saveTicks || len(f.writes) == 0 {
+		return nil
+	}
+	writes, f.writes = f.writes, nil
+	f.saving, f.ticks, f.taken = true, 0, f.log.last
+	return writes
+}
+
+// Saved reports that the writes taken last are synced.
+func (f *Follower) Saved() {
+	f.saving, f.durable = false, f.taken
+	f.log.evict(f.durable)
+}

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"time"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/tree"
+)
+
+// Any replica may feed a few observers. Their parcels join its own, so the
+// leader gets no more packets for them.
+
+// feedGap is how long a voter gathers batches for its children. Observers pass a feed on at once.
+const feedGap = 4 * time.Millisecond
+
+func (r *Replica) newFeeder(fanout int, gap time.Duration) *tree.Feeder {
+	return tree.NewFeeder(tree.FeederConfig{
+		Site: r.who.Site, Fanout: fanout, Gap: gap, Batches: r.ordered.Batches, Send: r.World.SendDown,
+		Stock: func() tree.Stock {
+			s := r.role.stock()
+			s.Time, s.Snapshot = r.clock.agreedAt(r.World.Elapsed()), r.snapshot.Index
+			return s
+		},
+	})
+}
+
+// FromChild takes a message from an observer, whose name the connection has proved.
+func (r *Replica) FromChild(name string, u tree.Up) {
+	if r.broken {
+		return
+	}
+	if u.Plea != nil && u.Plea.From.Name == name {
+		_, seal := r.role.supply()
+		r.feeder.Hear(r.World.Elapsed(), *u.Plea, seal)
+	}
+	if u.Leave {
+		r.feeder.Drop(name)
+	}
+	if u.Term != 0 && validParcels(u.Parcels, mayComeFromObserver) {
+		r.carry(Parcel{u.Term, u.Parcels})
+	}
+	if n := parseAside(u.Aside); n.Inquiry != nil {
+		r.onInquiry(*n.Inquiry, func(n *Note) { r.World.SendDown(name, tree.Down{Aside: n.aside()}) })
+	}
+}
+
+// mayComeFromObserver keeps an observer from casting a voter's verdict on a module.
+func mayComeFromObserver(command []byte) bool { return machine.KindOf(command) != machine.Ready }
+
+// LostChild reports that an observer's connection has ended.
+func (r *Replica) LostChild(name string) { r.feeder.Drop(name) }
+
+func (r *Replica) feed(now time.Duration) (wait time.Duration) {
+	if r.feeder.Idle() {
+		return 0
+	}
+	last, seal := r.role.supply()
+	return r.feeder.Feed(now, r.ordered.Base(), last, seal)
+}

@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/tree"
+)
+
+const (
+	// adriftAfter is how long an observer holds its commands without word of a voter that serves.
+	adriftAfter = 1500 * time.Millisecond
+	// mostSeals bounds those that wait for execution. The batches carry seals too.
+	mostSeals = 64
+)
+
+// observing is the role of an observer. It executes final batches from its
+// parent, and releases a result only when a voter's seal shows that a majority
+// got the same hash. Its own hashes go nowhere.
+type observing struct {
+	*Replica
+	follower *consensus.Follower
+	climber  *tree.Climber
+	seals    []tree.Seal // by index
+}
+
+func newObserving(r *Replica, log consensus.Config) *observing {
+	o := &observing{Replica: r, follower: consensus.NewFollower(log)}
+	o.climber = tree.NewClimber(tree.ClimberConfig{
+		Self: r.who, Voters: r.File.Replicas, Log: o.follower, Send: r.World.SendUp, Rand: r.Rand, Logger: r.Log,
+		Describe: func(p *tree.Plea) { p.Room = r.feeder.Room(o.stock()) },
+	})
+	return o
+}
+
+// FromParent takes a message from a replica that this observer has asked to feed it.
+func (r *Replica) FromParent(name string, d tree.Down) {
+	if o, ok := r.role.(*observing); ok && !r.broken {
+		defer r.catchLogFailure()
+		o.hear(name, d)
+	}
+}
+
+// LostParent reports that the connection to such a replica has ended, or could not be made.
+func (r *Replica) LostParent(name string) {
+	if o, ok := r.role.(*observing); ok && !r.broken {
+		o.climber.Lost(r.World.Elapsed(), name)
+	}
+}
+
+func (r *observing) hear(name string, d tree.Down) {
+	now, before := r.World.Elapsed(), r.climber.Seal()
+	if !r.climber.Hear(now, name, d) {
+		return
+	}
+	if seal := r.climber.Seal(); seal != before {
+		r.seals = append(r.seals[max(0, len(r.seals)-mostSeals):], seal)
+	}
+	if d.Offer != nil && d.Offer.Time != 0 {
+		r.clock.agreed.Store(d.Offer.Time - int64(now))
+	}
+	if n := parseAside(d.Aside); n.Testimony != nil {
+		r.onTestimony(name, n.Testimony)
+	}
+}
+
+func (r *observing) tick() {
+	r.follower.Tick()
+	r.climber.Tick(r.World.Elapsed(), r.slackTime())
+	r.checkHealth()
+}
+
+// corroborate checks what has been executed against the seals. It keeps the
+// latest, in case the state has to be built again.
+func (r *observing) corroborate() {
+	for len(r.seals) > 0 && r.tally != nil && r.seals[0].Index <= r.head().Index {
+		if s := r.seals[0]; !r.tally.Confirm(s.Index, s.Hash, s.Decided) {
+			r.contradicted(s.Index)
+			return
+		}
+		if len(r.seals) == 1 {
+			return
+		}
+		r.seals = r.seals[1:]
+	}
+}
+
+func (r *observing) act(now time.Duration) time.Duration { return r.forward(now) }
+
+// route goes by the log, in which a leader's first batch appears as soon as it can order any.
+func (r *observing) route() (term uint64, here bool) {
+	if _, _, ok := r.climber.Parent(); !ok {
+		return 0, false
+	}
+	return r.follower.Term(), false
+}
+
+func (r *observing) deliver(p Parcel) {
+	parent, _, _ := r.climber.Parent()
+	r.World.SendUp(parent, tree.Up{Term: p.Term, Parcels: p.Data})
+}
+
+func (r *observing) adrift() bool {
+	return r.climber.Age(r.World.Elapsed()) > adriftAfter+2*r.slackTime()
+}
+
+func (r *observing) furthest() (uint64, bool) { return r.climber.Seal().Index, !r.adrift() }
+
+func (r *observing) obstacle() *Unserved {
+	if !r.adrift() {
+		return nil
+	}
+	if r.climber.Seal().Index == 0 {
+		return r.unserved("joining", "is looking for a replica to feed it; try another replica")
+	}
+	return r.unserved("no_majority", "hears from no voter that serves; try another replica")
+}
+
+func (r *observing) describe(s *Status) {
+	s.Role, s.Blank = Observer, r.follower.Last() == 0
+	if _, offered, ok := r.climber.Parent(); ok {
+		s.FedBy = offered.Path
+	}
+	for i, v := range r.File.Replicas {
+		s.Peers = append(s.Peers, Peer{Voter: i + 1, Name: v.Name, Site: v.Site, Address: v.Client, Digests: NotCompared})
+	}
+}
+
+func (r *observing) needed() bool { return false }
+
+func (r *observing) snapshotWanted() uint64 {
+	if _, offered, ok := r.climber.Parent(); ok && offered.Base > r.follower.Last() {
+		return offered.Base
+	}
+	return 0
+}
+
+// sourceOf waits for the parent to have a snapshot, so that a crowd of new
+// observers fills from the top down, and no voter sends more than it has children.
+func (r *observing) sourceOf(needed uint64) (cluster.Replica, bool) {
+	parent, offered, ok := r.climber.Parent()
+	return parent, ok && offered.Snapshot >= needed
+}
+
+func (r *observing) consult(_ uint64, n *Note) {
+	if parent, _, ok := r.climber.Parent(); ok {
+		r.World.SendUp(parent, tree.Up{Aside: n.aside()})
+	}
+}
+
+// supply does not wait for this observer's own execution, so a slow one delays no child.
+func (r *observing) supply() (uint64, tree.Seal) { return r.follower.Last(), r.climber.Seal() }
+
+// stock sends children away from one that has halted, whose snapshot only grows older.
+func (r *observing) stock() tree.Stock {
+	s := r.climber.Stock(r.World.Elapsed())
+	s.Reluctant = r.halt != "" || r.pastFork != 0 || r.leaving
+	return s
+}
+
+func (r *Replica) notVoter() error {
+	return fmt.Errorf("replica %s is an observer, and has no say: name a voter", r.who.Name)
+}
+
+func (n *Note) aside() json.RawMessage {
+	text, _ := json.Marshal(n) // plain data cannot fail
+	return text
+}
+
+// parseAside takes what it cannot read for an empty note.
+func parseAside(text json.RawMessage) (n Note) {
+	if text != nil && json.Unmarshal(text, &n) != nil {
+		return Note{}
+	}
+	return n
+}
