@@ -79,6 +79,59 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_rulebook_proto_rawDescGZIP(), []int{0}
 }
 
+type Action int32
+
+const (
+	Action_ACTION_UNSPECIFIED Action = 0
+	Action_ACTION_CANCEL      Action = 1
+	Action_ACTION_PAUSE       Action = 2
+	// It also overrules a failed probation.
+	Action_ACTION_RESUME Action = 3
+)
+
+// Enum value maps for Action.
+var (
+	Action_name = map[int32]string{
+		0: "ACTION_UNSPECIFIED",
+		1: "ACTION_CANCEL",
+		2: "ACTION_PAUSE",
+		3: "ACTION_RESUME",
+	}
+	Action_value = map[string]int32{
+		"ACTION_UNSPECIFIED": 0,
+		"ACTION_CANCEL":      1,
+		"ACTION_PAUSE":       2,
+		"ACTION_RESUME":      3,
+	}
+)
+
+func (x Action) Enum() *Action {
+	p := new(Action)
+	*p = x
+	return p
+}
+
+func (x Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_rulebook_proto_enumTypes[1].Descriptor()
+}
+
+func (Action) Type() protoreflect.EnumType {
+	return &file_rulebook_proto_enumTypes[1]
+}
+
+func (x Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Action.Descriptor instead.
+func (Action) EnumDescriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{1}
+}
+
 // Command asks for one method to be run.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -956,7 +1009,13 @@ type Version struct {
 	// Where the migration that it started or repaired ended, or 0.
 	MigratedIndex uint64 `protobuf:"varint,12,opt,name=migrated_index,json=migratedIndex,proto3" json:"migrated_index,omitempty"`
 	// What came of its rehearsal, in a line. Empty if there was none.
-	Rehearsal     string `protobuf:"bytes,13,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
+	Rehearsal string `protobuf:"bytes,13,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
+	// What brought it about: genesis, upgrade, repair, schedule, rollback or probation.
+	Why string `protobuf:"bytes,14,opt,name=why,proto3" json:"why,omitempty"`
+	// The version whose rules it brought back, or 0.
+	Restores uint32 `protobuf:"varint,15,opt,name=restores,proto3" json:"restores,omitempty"`
+	// Absent if it had none.
+	Probation     *Probation `protobuf:"bytes,16,opt,name=probation,proto3" json:"probation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1141,107 @@ func (x *Version) GetRehearsal() string {
 	return ""
 }
 
+func (x *Version) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *Version) GetRestores() uint32 {
+	if x != nil {
+		return x.Restores
+	}
+	return 0
+}
+
+func (x *Version) GetProbation() *Probation {
+	if x != nil {
+		return x.Probation
+	}
+	return nil
+}
+
+// Probation is a version's trial: of its first window calls, at most allowed may
+// fail. With one more, the previous rules return.
+type Probation struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Window  uint32                 `protobuf:"varint,1,opt,name=window,proto3" json:"window,omitempty"`
+	Allowed uint32                 `protobuf:"varint,2,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	// "running", "passed", "failed", "overruled" or "cut short".
+	Verdict string `protobuf:"bytes,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// At the verdict. While it runs, Status has them.
+	Calls         uint32 `protobuf:"varint,4,opt,name=calls,proto3" json:"calls,omitempty"`
+	Failures      uint32 `protobuf:"varint,5,opt,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probation) Reset() {
+	*x = Probation{}
+	mi := &file_rulebook_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probation) ProtoMessage() {}
+
+func (x *Probation) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probation.ProtoReflect.Descriptor instead.
+func (*Probation) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Probation) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *Probation) GetAllowed() uint32 {
+	if x != nil {
+		return x.Allowed
+	}
+	return 0
+}
+
+func (x *Probation) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
+}
+
+func (x *Probation) GetCalls() uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *Probation) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1090,7 +1250,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_rulebook_proto_msgTypes[14]
+	mi := &file_rulebook_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1262,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[14]
+	mi := &file_rulebook_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1275,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{14}
+	return file_rulebook_proto_rawDescGZIP(), []int{15}
 }
 
 type StatusReply struct {
@@ -1128,7 +1288,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_rulebook_proto_msgTypes[15]
+	mi := &file_rulebook_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1300,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[15]
+	mi := &file_rulebook_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1313,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{15}
+	return file_rulebook_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StatusReply) GetJson() string {
@@ -1179,7 +1339,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_rulebook_proto_msgTypes[16]
+	mi := &file_rulebook_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1351,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[16]
+	mi := &file_rulebook_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1364,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{16}
+	return file_rulebook_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Chunk) GetModule() string {
@@ -1243,7 +1403,7 @@ type StageReply struct {
 
 func (x *StageReply) Reset() {
 	*x = StageReply{}
-	mi := &file_rulebook_proto_msgTypes[17]
+	mi := &file_rulebook_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1415,7 @@ func (x *StageReply) String() string {
 func (*StageReply) ProtoMessage() {}
 
 func (x *StageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[17]
+	mi := &file_rulebook_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1428,7 @@ func (x *StageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReply.ProtoReflect.Descriptor instead.
 func (*StageReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{17}
+	return file_rulebook_proto_rawDescGZIP(), []int{18}
 }
 
 type ProgressRequest struct {
@@ -1281,7 +1441,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_rulebook_proto_msgTypes[18]
+	mi := &file_rulebook_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1453,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[18]
+	mi := &file_rulebook_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1466,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{18}
+	return file_rulebook_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProgressRequest) GetModule() string {
@@ -1322,14 +1482,18 @@ type ProgressReply struct {
 	// Absent unless the module is staged.
 	Staged *Staged `protobuf:"bytes,2,opt,name=staged,proto3" json:"staged,omitempty"`
 	// Absent unless records are left in an old layout.
-	Migration     *Migration `protobuf:"bytes,3,opt,name=migration,proto3" json:"migration,omitempty"`
+	Migration *Migration `protobuf:"bytes,3,opt,name=migration,proto3" json:"migration,omitempty"`
+	Schedule  *Schedule  `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// The version whose rules a rollback would bring back, or why there is none.
+	Fallback      *Version `protobuf:"bytes,5,opt,name=fallback,proto3" json:"fallback,omitempty"`
+	Obstacle      string   `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProgressReply) Reset() {
 	*x = ProgressReply{}
-	mi := &file_rulebook_proto_msgTypes[19]
+	mi := &file_rulebook_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1505,7 @@ func (x *ProgressReply) String() string {
 func (*ProgressReply) ProtoMessage() {}
 
 func (x *ProgressReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[19]
+	mi := &file_rulebook_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1518,7 @@ func (x *ProgressReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReply.ProtoReflect.Descriptor instead.
 func (*ProgressReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{19}
+	return file_rulebook_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProgressReply) GetActive() *Version {
@@ -1378,6 +1542,129 @@ func (x *ProgressReply) GetMigration() *Migration {
 	return nil
 }
 
+func (x *ProgressReply) GetSchedule() *Schedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+func (x *ProgressReply) GetFallback() *Version {
+	if x != nil {
+		return x.Fallback
+	}
+	return nil
+}
+
+func (x *ProgressReply) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+// Schedule is an activation that waits for its time.
+type Schedule struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	At       int64                  `protobuf:"fixed64,1,opt,name=at,proto3" json:"at,omitempty"`
+	Module   string                 `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"`
+	Name     string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Label    string                 `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
+	Layout   uint32                 `protobuf:"varint,5,opt,name=layout,proto3" json:"layout,omitempty"`
+	Replaces uint32                 `protobuf:"varint,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	By       string                 `protobuf:"bytes,7,opt,name=by,proto3" json:"by,omitempty"`
+	// The code of its refusal, if it was refused when due.
+	Lapsed        string `protobuf:"bytes,8,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schedule) Reset() {
+	*x = Schedule{}
+	mi := &file_rulebook_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schedule) ProtoMessage() {}
+
+func (x *Schedule) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
+func (*Schedule) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Schedule) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Schedule) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
+func (x *Schedule) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Schedule) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *Schedule) GetLayout() uint32 {
+	if x != nil {
+		return x.Layout
+	}
+	return 0
+}
+
+func (x *Schedule) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *Schedule) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Schedule) GetLapsed() string {
+	if x != nil {
+		return x.Lapsed
+	}
+	return ""
+}
+
 type Staged struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Size     uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
@@ -1391,7 +1678,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_rulebook_proto_msgTypes[20]
+	mi := &file_rulebook_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1690,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[20]
+	mi := &file_rulebook_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1703,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{20}
+	return file_rulebook_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Staged) GetSize() uint32 {
@@ -1464,7 +1751,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_rulebook_proto_msgTypes[21]
+	mi := &file_rulebook_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1763,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[21]
+	mi := &file_rulebook_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1776,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{21}
+	return file_rulebook_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Vote) GetReplica() string {
@@ -1540,13 +1827,14 @@ type Migration struct {
 	StuckKeys [][]byte `protobuf:"bytes,7,rep,name=stuck_keys,json=stuckKeys,proto3" json:"stuck_keys,omitempty"`
 	// Only stuck records are left.
 	Swept         bool `protobuf:"varint,8,opt,name=swept,proto3" json:"swept,omitempty"`
+	Paused        bool `protobuf:"varint,9,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_rulebook_proto_msgTypes[22]
+	mi := &file_rulebook_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1846,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[22]
+	mi := &file_rulebook_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1859,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{22}
+	return file_rulebook_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Migration) GetVersion() uint32 {
@@ -1630,6 +1918,13 @@ func (x *Migration) GetSwept() bool {
 	return false
 }
 
+func (x *Migration) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
 type Activation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Module string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
@@ -1641,14 +1936,18 @@ type Activation struct {
 	Id       []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	Deadline int64  `protobuf:"fixed64,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// What came of the rehearsal, for the list of versions. 512 bytes are kept.
-	Rehearsal     string `protobuf:"bytes,6,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
+	Rehearsal string `protobuf:"bytes,6,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
+	// Its window and allowed. Absent, they are 10,000 and 100. A window of 0 means no probation.
+	Probation *Probation `protobuf:"bytes,7,opt,name=probation,proto3" json:"probation,omitempty"`
+	// If not 0, it is only scheduled: commands logged from this time on run the new version.
+	At            int64 `protobuf:"fixed64,8,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_rulebook_proto_msgTypes[23]
+	mi := &file_rulebook_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1959,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[23]
+	mi := &file_rulebook_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1972,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{23}
+	return file_rulebook_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Activation) GetModule() string {
@@ -1718,10 +2017,25 @@ func (x *Activation) GetRehearsal() string {
 	return ""
 }
 
+func (x *Activation) GetProbation() *Probation {
+	if x != nil {
+		return x.Probation
+	}
+	return nil
+}
+
+func (x *Activation) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 type Activated struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every command after this index runs the new version.
-	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// 0 if it was only scheduled.
 	Version       uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Time          int64  `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1730,7 +2044,7 @@ type Activated struct {
 
 func (x *Activated) Reset() {
 	*x = Activated{}
-	mi := &file_rulebook_proto_msgTypes[24]
+	mi := &file_rulebook_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +2056,7 @@ func (x *Activated) String() string {
 func (*Activated) ProtoMessage() {}
 
 func (x *Activated) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[24]
+	mi := &file_rulebook_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +2069,7 @@ func (x *Activated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activated.ProtoReflect.Descriptor instead.
 func (*Activated) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{24}
+	return file_rulebook_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Activated) GetIndex() uint64 {
@@ -1779,6 +2093,225 @@ func (x *Activated) GetTime() int64 {
 	return 0
 }
 
+type RollbackRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version that must be active.
+	Replaces uint32 `protobuf:"varint,1,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// As in a Command.
+	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline      int64  `protobuf:"fixed64,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollbackRequest) Reset() {
+	*x = RollbackRequest{}
+	mi := &file_rulebook_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollbackRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollbackRequest) ProtoMessage() {}
+
+func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
+func (*RollbackRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RollbackRequest) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *RollbackRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *RollbackRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+type SteerRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Action Action                 `protobuf:"varint,1,opt,name=action,proto3,enum=rulebook.v1.Action" json:"action,omitempty"`
+	// As in a Command.
+	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline      int64  `protobuf:"fixed64,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SteerRequest) Reset() {
+	*x = SteerRequest{}
+	mi := &file_rulebook_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SteerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SteerRequest) ProtoMessage() {}
+
+func (x *SteerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
+func (*SteerRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *SteerRequest) GetAction() Action {
+	if x != nil {
+		return x.Action
+	}
+	return Action_ACTION_UNSPECIFIED
+}
+
+func (x *SteerRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *SteerRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+type SteerReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SteerReply) Reset() {
+	*x = SteerReply{}
+	mi := &file_rulebook_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SteerReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SteerReply) ProtoMessage() {}
+
+func (x *SteerReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SteerReply.ProtoReflect.Descriptor instead.
+func (*SteerReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SteerReply) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type DownloadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DownloadRequest) Reset() {
+	*x = DownloadRequest{}
+	mi := &file_rulebook_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DownloadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DownloadRequest) ProtoMessage() {}
+
+func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
+func (*DownloadRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *DownloadRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *DownloadRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1787,7 +2320,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[25]
+	mi := &file_rulebook_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2332,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[25]
+	mi := &file_rulebook_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2345,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{25}
+	return file_rulebook_proto_rawDescGZIP(), []int{31}
 }
 
 // BackupPart is the next bytes of a snapshot's file, which has its own checksums.
@@ -1825,7 +2358,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[26]
+	mi := &file_rulebook_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2370,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[26]
+	mi := &file_rulebook_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2383,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{26}
+	return file_rulebook_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -1868,7 +2401,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[27]
+	mi := &file_rulebook_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2413,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[27]
+	mi := &file_rulebook_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2426,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{27}
+	return file_rulebook_proto_rawDescGZIP(), []int{33}
 }
 
 type VouchReply struct {
@@ -1904,7 +2437,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[28]
+	mi := &file_rulebook_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2449,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[28]
+	mi := &file_rulebook_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2462,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{28}
+	return file_rulebook_proto_rawDescGZIP(), []int{34}
 }
 
 type ResolveRequest struct {
@@ -1940,7 +2473,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[29]
+	mi := &file_rulebook_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2485,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[29]
+	mi := &file_rulebook_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2498,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{29}
+	return file_rulebook_proto_rawDescGZIP(), []int{35}
 }
 
 type ResolveReply struct {
@@ -1976,7 +2509,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2521,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2534,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{30}
+	return file_rulebook_proto_rawDescGZIP(), []int{36}
 }
 
 var File_rulebook_proto protoreflect.FileDescriptor
@@ -2070,7 +2603,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x0fVersionsRequest\"U\n" +
 	"\vVersionList\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\bversions\x18\x02 \x03(\v2\x14.rulebook.v1.VersionR\bversions\"\xdf\x02\n" +
+	"\bversions\x18\x02 \x03(\v2\x14.rulebook.v1.VersionR\bversions\"\xc3\x03\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2087,7 +2620,16 @@ const file_rulebook_proto_rawDesc = "" +
 	" \x01(\tR\x02by\x12\x16\n" +
 	"\x06repair\x18\v \x01(\bR\x06repair\x12%\n" +
 	"\x0emigrated_index\x18\f \x01(\x04R\rmigratedIndex\x12\x1c\n" +
-	"\trehearsal\x18\r \x01(\tR\trehearsal\"\x0f\n" +
+	"\trehearsal\x18\r \x01(\tR\trehearsal\x12\x10\n" +
+	"\x03why\x18\x0e \x01(\tR\x03why\x12\x1a\n" +
+	"\brestores\x18\x0f \x01(\rR\brestores\x124\n" +
+	"\tprobation\x18\x10 \x01(\v2\x16.rulebook.v1.ProbationR\tprobation\"\x89\x01\n" +
+	"\tProbation\x12\x16\n" +
+	"\x06window\x18\x01 \x01(\rR\x06window\x12\x18\n" +
+	"\aallowed\x18\x02 \x01(\rR\aallowed\x12\x18\n" +
+	"\averdict\x18\x03 \x01(\tR\averdict\x12\x14\n" +
+	"\x05calls\x18\x04 \x01(\rR\x05calls\x12\x1a\n" +
+	"\bfailures\x18\x05 \x01(\rR\bfailures\"\x0f\n" +
 	"\rStatusRequest\"!\n" +
 	"\vStatusReply\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\tR\x04json\"_\n" +
@@ -2099,11 +2641,23 @@ const file_rulebook_proto_rawDesc = "" +
 	"\n" +
 	"StageReply\")\n" +
 	"\x0fProgressRequest\x12\x16\n" +
-	"\x06module\x18\x01 \x01(\tR\x06module\"\xa0\x01\n" +
+	"\x06module\x18\x01 \x01(\tR\x06module\"\xa1\x02\n" +
 	"\rProgressReply\x12,\n" +
 	"\x06active\x18\x01 \x01(\v2\x14.rulebook.v1.VersionR\x06active\x12+\n" +
 	"\x06staged\x18\x02 \x01(\v2\x13.rulebook.v1.StagedR\x06staged\x124\n" +
-	"\tmigration\x18\x03 \x01(\v2\x16.rulebook.v1.MigrationR\tmigration\"}\n" +
+	"\tmigration\x18\x03 \x01(\v2\x16.rulebook.v1.MigrationR\tmigration\x121\n" +
+	"\bschedule\x18\x04 \x01(\v2\x15.rulebook.v1.ScheduleR\bschedule\x120\n" +
+	"\bfallback\x18\x05 \x01(\v2\x14.rulebook.v1.VersionR\bfallback\x12\x1a\n" +
+	"\bobstacle\x18\x06 \x01(\tR\bobstacle\"\xb8\x01\n" +
+	"\bSchedule\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x10R\x02at\x12\x16\n" +
+	"\x06module\x18\x02 \x01(\tR\x06module\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x14\n" +
+	"\x05label\x18\x04 \x01(\tR\x05label\x12\x16\n" +
+	"\x06layout\x18\x05 \x01(\rR\x06layout\x12\x1a\n" +
+	"\breplaces\x18\x06 \x01(\rR\breplaces\x12\x0e\n" +
+	"\x02by\x18\a \x01(\tR\x02by\x12\x16\n" +
+	"\x06lapsed\x18\b \x01(\tR\x06lapsed\"}\n" +
 	"\x06Staged\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\rR\breceived\x12\x1a\n" +
@@ -2114,7 +2668,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12\x1c\n" +
 	"\tincapable\x18\x04 \x01(\bR\tincapable\x12\x12\n" +
-	"\x04away\x18\x05 \x01(\bR\x04away\"\xd8\x01\n" +
+	"\x04away\x18\x05 \x01(\bR\x04away\"\xf0\x01\n" +
 	"\tMigration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vfrom_layout\x18\x02 \x01(\rR\n" +
@@ -2125,7 +2679,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05stuck\x18\x06 \x01(\x04R\x05stuck\x12\x1d\n" +
 	"\n" +
 	"stuck_keys\x18\a \x03(\fR\tstuckKeys\x12\x14\n" +
-	"\x05swept\x18\b \x01(\bR\x05swept\"\xa2\x01\n" +
+	"\x05swept\x18\b \x01(\bR\x05swept\x12\x16\n" +
+	"\x06paused\x18\t \x01(\bR\x06paused\"\xe8\x01\n" +
 	"\n" +
 	"Activation\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1a\n" +
@@ -2133,11 +2688,27 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x06repair\x18\x03 \x01(\bR\x06repair\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x05 \x01(\x10R\bdeadline\x12\x1c\n" +
-	"\trehearsal\x18\x06 \x01(\tR\trehearsal\"O\n" +
+	"\trehearsal\x18\x06 \x01(\tR\trehearsal\x124\n" +
+	"\tprobation\x18\a \x01(\v2\x16.rulebook.v1.ProbationR\tprobation\x12\x0e\n" +
+	"\x02at\x18\b \x01(\x10R\x02at\"O\n" +
 	"\tActivated\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x10R\x04time\"\x0f\n" +
+	"\x04time\x18\x03 \x01(\x10R\x04time\"Y\n" +
+	"\x0fRollbackRequest\x12\x1a\n" +
+	"\breplaces\x18\x01 \x01(\rR\breplaces\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
+	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"g\n" +
+	"\fSteerRequest\x12+\n" +
+	"\x06action\x18\x01 \x01(\x0e2\x13.rulebook.v1.ActionR\x06action\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
+	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"\"\n" +
+	"\n" +
+	"SteerReply\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"C\n" +
+	"\x0fDownloadRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"\x0f\n" +
 	"\rBackupRequest\" \n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
@@ -2152,7 +2723,12 @@ const file_rulebook_proto_rawDesc = "" +
 	"\n" +
 	"OUTCOME_OK\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_DECLINED\x10\x02\x12\x12\n" +
-	"\x0eOUTCOME_FAILED\x10\x032\xf4\x05\n" +
+	"\x0eOUTCOME_FAILED\x10\x03*X\n" +
+	"\x06Action\x12\x16\n" +
+	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
+	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
+	"\rACTION_RESUME\x10\x032\xb1\a\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x128\n" +
@@ -2162,7 +2738,10 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x06Status\x12\x1a.rulebook.v1.StatusRequest\x1a\x18.rulebook.v1.StatusReply\x124\n" +
 	"\x05Stage\x12\x12.rulebook.v1.Chunk\x1a\x17.rulebook.v1.StageReply\x12D\n" +
 	"\bProgress\x12\x1c.rulebook.v1.ProgressRequest\x1a\x1a.rulebook.v1.ProgressReply\x12;\n" +
-	"\bActivate\x12\x17.rulebook.v1.Activation\x1a\x16.rulebook.v1.Activated\x12?\n" +
+	"\bActivate\x12\x17.rulebook.v1.Activation\x1a\x16.rulebook.v1.Activated\x12@\n" +
+	"\bRollback\x12\x1c.rulebook.v1.RollbackRequest\x1a\x16.rulebook.v1.Activated\x12;\n" +
+	"\x05Steer\x12\x19.rulebook.v1.SteerRequest\x1a\x17.rulebook.v1.SteerReply\x12<\n" +
+	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12?\n" +
 	"\x06Backup\x12\x1a.rulebook.v1.BackupRequest\x1a\x17.rulebook.v1.BackupPart0\x01\x12;\n" +
 	"\x05Vouch\x12\x19.rulebook.v1.VouchRequest\x1a\x17.rulebook.v1.VouchReply\x12A\n" +
 	"\aResolve\x12\x1b.rulebook.v1.ResolveRequest\x1a\x19.rulebook.v1.ResolveReplyB\x1aZ\x18example.com/rulebook/apib\x06proto3"
@@ -2179,85 +2758,103 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 	return file_rulebook_proto_rawDescData
 }
 
-var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),            // 0: rulebook.v1.Outcome
-	(*Command)(nil),         // 1: rulebook.v1.Command
-	(*Answer)(nil),          // 2: rulebook.v1.Answer
-	(*Refusal)(nil),         // 3: rulebook.v1.Refusal
-	(*Commands)(nil),        // 4: rulebook.v1.Commands
-	(*Answers)(nil),         // 5: rulebook.v1.Answers
-	(*Pulse)(nil),           // 6: rulebook.v1.Pulse
-	(*PingRequest)(nil),     // 7: rulebook.v1.PingRequest
-	(*PingReply)(nil),       // 8: rulebook.v1.PingReply
-	(*DescribeRequest)(nil), // 9: rulebook.v1.DescribeRequest
-	(*Description)(nil),     // 10: rulebook.v1.Description
-	(*Method)(nil),          // 11: rulebook.v1.Method
-	(*VersionsRequest)(nil), // 12: rulebook.v1.VersionsRequest
-	(*VersionList)(nil),     // 13: rulebook.v1.VersionList
-	(*Version)(nil),         // 14: rulebook.v1.Version
-	(*StatusRequest)(nil),   // 15: rulebook.v1.StatusRequest
-	(*StatusReply)(nil),     // 16: rulebook.v1.StatusReply
-	(*Chunk)(nil),           // 17: rulebook.v1.Chunk
-	(*StageReply)(nil),      // 18: rulebook.v1.StageReply
-	(*ProgressRequest)(nil), // 19: rulebook.v1.ProgressRequest
-	(*ProgressReply)(nil),   // 20: rulebook.v1.ProgressReply
-	(*Staged)(nil),          // 21: rulebook.v1.Staged
-	(*Vote)(nil),            // 22: rulebook.v1.Vote
-	(*Migration)(nil),       // 23: rulebook.v1.Migration
-	(*Activation)(nil),      // 24: rulebook.v1.Activation
-	(*Activated)(nil),       // 25: rulebook.v1.Activated
-	(*BackupRequest)(nil),   // 26: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),      // 27: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),    // 28: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),      // 29: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),  // 30: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),    // 31: rulebook.v1.ResolveReply
-	nil,                     // 32: rulebook.v1.Answers.DescriptionsEntry
+	(Action)(0),             // 1: rulebook.v1.Action
+	(*Command)(nil),         // 2: rulebook.v1.Command
+	(*Answer)(nil),          // 3: rulebook.v1.Answer
+	(*Refusal)(nil),         // 4: rulebook.v1.Refusal
+	(*Commands)(nil),        // 5: rulebook.v1.Commands
+	(*Answers)(nil),         // 6: rulebook.v1.Answers
+	(*Pulse)(nil),           // 7: rulebook.v1.Pulse
+	(*PingRequest)(nil),     // 8: rulebook.v1.PingRequest
+	(*PingReply)(nil),       // 9: rulebook.v1.PingReply
+	(*DescribeRequest)(nil), // 10: rulebook.v1.DescribeRequest
+	(*Description)(nil),     // 11: rulebook.v1.Description
+	(*Method)(nil),          // 12: rulebook.v1.Method
+	(*VersionsRequest)(nil), // 13: rulebook.v1.VersionsRequest
+	(*VersionList)(nil),     // 14: rulebook.v1.VersionList
+	(*Version)(nil),         // 15: rulebook.v1.Version
+	(*Probation)(nil),       // 16: rulebook.v1.Probation
+	(*StatusRequest)(nil),   // 17: rulebook.v1.StatusRequest
+	(*StatusReply)(nil),     // 18: rulebook.v1.StatusReply
+	(*Chunk)(nil),           // 19: rulebook.v1.Chunk
+	(*StageReply)(nil),      // 20: rulebook.v1.StageReply
+	(*ProgressRequest)(nil), // 21: rulebook.v1.ProgressRequest
+	(*ProgressReply)(nil),   // 22: rulebook.v1.ProgressReply
+	(*Schedule)(nil),        // 23: rulebook.v1.Schedule
+	(*Staged)(nil),          // 24: rulebook.v1.Staged
+	(*Vote)(nil),            // 25: rulebook.v1.Vote
+	(*Migration)(nil),       // 26: rulebook.v1.Migration
+	(*Activation)(nil),      // 27: rulebook.v1.Activation
+	(*Activated)(nil),       // 28: rulebook.v1.Activated
+	(*RollbackRequest)(nil), // 29: rulebook.v1.RollbackRequest
+	(*SteerRequest)(nil),    // 30: rulebook.v1.SteerRequest
+	(*SteerReply)(nil),      // 31: rulebook.v1.SteerReply
+	(*DownloadRequest)(nil), // 32: rulebook.v1.DownloadRequest
+	(*BackupRequest)(nil),   // 33: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),      // 34: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),    // 35: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),      // 36: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),  // 37: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),    // 38: rulebook.v1.ResolveReply
+	nil,                     // 39: rulebook.v1.Answers.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
-	3,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
-	1,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
-	2,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	32, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
-	6,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
-	11, // 6: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
-	14, // 7: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
-	14, // 8: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
-	21, // 9: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
-	23, // 10: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
-	22, // 11: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
-	1,  // 12: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	4,  // 13: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	7,  // 14: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	9,  // 15: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	12, // 16: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	15, // 17: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	17, // 18: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	19, // 19: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	24, // 20: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	26, // 21: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	28, // 22: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	30, // 23: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	2,  // 24: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	5,  // 25: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	8,  // 26: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	10, // 27: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	13, // 28: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	16, // 29: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	18, // 30: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	20, // 31: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	25, // 32: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	27, // 33: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	29, // 34: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	31, // 35: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	24, // [24:36] is the sub-list for method output_type
-	12, // [12:24] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
+	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
+	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
+	39, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
+	12, // 6: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
+	15, // 7: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
+	16, // 8: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
+	15, // 9: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
+	24, // 10: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
+	26, // 11: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
+	23, // 12: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
+	15, // 13: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
+	25, // 14: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
+	16, // 15: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
+	1,  // 16: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
+	2,  // 17: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	5,  // 18: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	8,  // 19: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	10, // 20: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	13, // 21: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	17, // 22: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	19, // 23: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	21, // 24: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	27, // 25: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	29, // 26: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	30, // 27: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	32, // 28: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	33, // 29: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	35, // 30: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	37, // 31: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	3,  // 32: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 33: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 34: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	11, // 35: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	14, // 36: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	18, // 37: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	20, // 38: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	22, // 39: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	28, // 40: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	28, // 41: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	31, // 42: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	19, // 43: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	34, // 44: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	36, // 45: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	38, // 46: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	32, // [32:47] is the sub-list for method output_type
+	17, // [17:32] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }
@@ -2270,8 +2867,8 @@ func file_rulebook_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   32,
+			NumEnums:      2,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

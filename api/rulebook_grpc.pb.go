@@ -31,6 +31,9 @@ const (
 	Rulebook_Stage_FullMethodName    = "/rulebook.v1.Rulebook/Stage"
 	Rulebook_Progress_FullMethodName = "/rulebook.v1.Rulebook/Progress"
 	Rulebook_Activate_FullMethodName = "/rulebook.v1.Rulebook/Activate"
+	Rulebook_Rollback_FullMethodName = "/rulebook.v1.Rulebook/Rollback"
+	Rulebook_Steer_FullMethodName    = "/rulebook.v1.Rulebook/Steer"
+	Rulebook_Download_FullMethodName = "/rulebook.v1.Rulebook/Download"
 	Rulebook_Backup_FullMethodName   = "/rulebook.v1.Rulebook/Backup"
 	Rulebook_Vouch_FullMethodName    = "/rulebook.v1.Rulebook/Vouch"
 	Rulebook_Resolve_FullMethodName  = "/rulebook.v1.Rulebook/Resolve"
@@ -58,8 +61,14 @@ type RulebookClient interface {
 	Stage(ctx context.Context, in *Chunk, opts ...grpc.CallOption) (*StageReply, error)
 	// Progress tells how far staging and migration have got. It is linearizable.
 	Progress(ctx context.Context, in *ProgressRequest, opts ...grpc.CallOption) (*ProgressReply, error)
-	// Activate makes a staged module the next version. Operators only.
+	// Activate makes a staged module the next version, now or at a set time. Operators only.
 	Activate(ctx context.Context, in *Activation, opts ...grpc.CallOption) (*Activated, error)
+	// Rollback makes the previous rules the next version. Operators only.
+	Rollback(ctx context.Context, in *RollbackRequest, opts ...grpc.CallOption) (*Activated, error)
+	// Steer cancels a scheduled activation, or pauses or resumes the sweep. Operators only.
+	Steer(ctx context.Context, in *SteerRequest, opts ...grpc.CallOption) (*SteerReply, error)
+	// Download returns the next bytes of any version's module. Operators only.
+	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error)
 	// Backup streams a snapshot that holds every command answered so far. Operators only.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error)
 	// Vouch gives an operator's word that this replica's disk is not an old copy.
@@ -169,6 +178,36 @@ func (c *rulebookClient) Activate(ctx context.Context, in *Activation, opts ...g
 	return out, nil
 }
 
+func (c *rulebookClient) Rollback(ctx context.Context, in *RollbackRequest, opts ...grpc.CallOption) (*Activated, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Activated)
+	err := c.cc.Invoke(ctx, Rulebook_Rollback_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) Steer(ctx context.Context, in *SteerRequest, opts ...grpc.CallOption) (*SteerReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SteerReply)
+	err := c.cc.Invoke(ctx, Rulebook_Steer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Chunk)
+	err := c.cc.Invoke(ctx, Rulebook_Download_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rulebookClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[1], Rulebook_Backup_FullMethodName, cOpts...)
@@ -230,8 +269,14 @@ type RulebookServer interface {
 	Stage(context.Context, *Chunk) (*StageReply, error)
 	// Progress tells how far staging and migration have got. It is linearizable.
 	Progress(context.Context, *ProgressRequest) (*ProgressReply, error)
-	// Activate makes a staged module the next version. Operators only.
+	// Activate makes a staged module the next version, now or at a set time. Operators only.
 	Activate(context.Context, *Activation) (*Activated, error)
+	// Rollback makes the previous rules the next version. Operators only.
+	Rollback(context.Context, *RollbackRequest) (*Activated, error)
+	// Steer cancels a scheduled activation, or pauses or resumes the sweep. Operators only.
+	Steer(context.Context, *SteerRequest) (*SteerReply, error)
+	// Download returns the next bytes of any version's module. Operators only.
+	Download(context.Context, *DownloadRequest) (*Chunk, error)
 	// Backup streams a snapshot that holds every command answered so far. Operators only.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error
 	// Vouch gives an operator's word that this replica's disk is not an old copy.
@@ -274,6 +319,15 @@ func (UnimplementedRulebookServer) Progress(context.Context, *ProgressRequest) (
 }
 func (UnimplementedRulebookServer) Activate(context.Context, *Activation) (*Activated, error) {
 	return nil, status.Error(codes.Unimplemented, "method Activate not implemented")
+}
+func (UnimplementedRulebookServer) Rollback(context.Context, *RollbackRequest) (*Activated, error) {
+	return nil, status.Error(codes.Unimplemented, "method Rollback not implemented")
+}
+func (UnimplementedRulebookServer) Steer(context.Context, *SteerRequest) (*SteerReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Steer not implemented")
+}
+func (UnimplementedRulebookServer) Download(context.Context, *DownloadRequest) (*Chunk, error) {
+	return nil, status.Error(codes.Unimplemented, "method Download not implemented")
 }
 func (UnimplementedRulebookServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -456,6 +510,60 @@ func _Rulebook_Activate_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_Rollback_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RollbackRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Rollback(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Rollback_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Rollback(ctx, req.(*RollbackRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Rulebook_Steer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SteerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Steer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Steer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Steer(ctx, req.(*SteerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Rulebook_Download_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DownloadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Download(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Download_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Download(ctx, req.(*DownloadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(BackupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -541,6 +649,18 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Activate",
 			Handler:    _Rulebook_Activate_Handler,
+		},
+		{
+			MethodName: "Rollback",
+			Handler:    _Rulebook_Rollback_Handler,
+		},
+		{
+			MethodName: "Steer",
+			Handler:    _Rulebook_Steer_Handler,
+		},
+		{
+			MethodName: "Download",
+			Handler:    _Rulebook_Download_Handler,
 		},
 		{
 			MethodName: "Vouch",

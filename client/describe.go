@@ -221,6 +221,10 @@ type Version struct {
 	Migrated uint64 `json:"migrated_index"`
 	// Rehearsal is what came of its rehearsal, in a line. It is empty if there was none.
 	Rehearsal string `json:"rehearsal"`
+	// Why is "genesis", "upgrade", "repair", "schedule", "rollback" or "probation".
+	Why       string    `json:"why"`
+	Restores  uint32    `json:"restores,omitempty"` // the version whose rules it brought back
+	Probation Probation `json:"probation,omitzero"`
 }
 
 // Versions lists every version, oldest first. The last is active.
@@ -228,13 +232,23 @@ func (c *Client) Versions(ctx context.Context) (versions []Version, err error) {
 	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
 		list, err := rpc.Versions(ctx, &api.VersionsRequest{})
 		for _, v := range list.GetVersions() {
-			versions = append(versions, Version{
-				Number: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
-				First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: api.Time(v.ActivatedAt), By: v.By,
-				Repair: v.Repair, Migrated: v.MigratedIndex, Rehearsal: v.Rehearsal,
-			})
+			versions = append(versions, versionOf(v))
 		}
 		return err
 	})
 	return versions, err
+}
+
+func versionOf(v *api.Version) Version {
+	version := Version{
+		Number: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
+		First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: api.Time(v.ActivatedAt), By: v.By,
+		Repair: v.Repair, Migrated: v.MigratedIndex, Rehearsal: v.Rehearsal, Why: v.Why, Restores: v.Restores,
+	}
+	if p := v.Probation; p != nil {
+		version.Probation = Probation{
+			Verdict: machine.Verdict(p.Verdict), Terms: Terms{Window: p.Window, Allowed: p.Allowed}, Tally: machine.Tally{Calls: p.Calls, Failures: p.Failures},
+		}
+	}
+	return version
 }

@@ -28,6 +28,9 @@ const (
 // some records could not be converted.
 const CodeRecordsStuck = "records_stuck"
 
+// CodeProbationFailed is the code of an upgrade whose version failed its probation before the upgrade had returned.
+const CodeProbationFailed = "probation_failed"
+
 // UpgradeOptions adjust an upgrade. The zero value is the usual one.
 type UpgradeOptions struct {
 	// Replaces is the version to replace. The default is the one active when the
@@ -37,6 +40,10 @@ type UpgradeOptions struct {
 	Repair bool
 	// Rehearsal is kept with the version, to say what came of rehearsing it.
 	Rehearsal string
+	// Probation replaces the usual terms, by which 100 of the first 10,000 calls may fail.
+	Probation *Terms
+	// At, unless zero, only schedules the activation, for this time on the cluster's clock.
+	At time.Time
 	// Grace is how long to wait for the other serving voters once a majority has
 	// compiled the module. One that is late delays its own clients. The default is 5 s.
 	Grace time.Duration
@@ -53,6 +60,7 @@ const (
 	Active    Phase = "active"  // reported once, as soon as the activation is answered
 	Migrating Phase = "migrating"
 	Done      Phase = "done"
+	Scheduled Phase = "scheduled" // the last, in place of Active, if the options name a time
 )
 
 // Progress is how far an upgrade has got. Fields keep their values in later phases.
@@ -74,6 +82,7 @@ type Progress struct {
 	Converted uint64   `json:"converted"`
 	Stuck     uint64   `json:"stuck"`
 	StuckKeys []string `json:"stuck_keys,omitempty"` // the first 1,000
+	Paused    bool     `json:"paused,omitempty"`     // the sweep
 }
 
 // Upgrade makes a module the next version, and returns once its migration has
@@ -113,7 +122,7 @@ func (u *upgrade) run(ctx context.Context) error {
 	}
 	u.enter(Staging)
 	for u.Version == 0 {
-		if err := u.approach(ctx); err != nil {
+		if err := u.approach(ctx); err != nil || u.Phase == Scheduled {
 			return err
 		}
 	}
@@ -244,18 +253,25 @@ func notReady(votes []*api.Vote) *Error {
 }
 
 func (u *upgrade) activate(ctx context.Context) error {
-	id := NewID()
 	activation := &api.Activation{
 		Module: u.Module, Replaces: u.options.Replaces, Repair: u.options.Repair, Rehearsal: u.options.Rehearsal,
-		Id: id[:], Deadline: u.client.Now().Add(u.client.config.Timeout).UnixNano(),
+		At: nanoseconds(u.options.At),
 	}
-	return u.client.invoke(ctx, true, func(ctx context.Context, rpc api.RulebookClient) error {
+	if terms := u.options.Probation; terms != nil {
+		activation.Probation = &api.Probation{Window: terms.Window, Allowed: terms.Allowed}
+	}
+	err := u.client.decide(ctx, &activation.Id, &activation.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
 		activated, err := rpc.Activate(ctx, activation)
 		if err == nil {
 			u.Version, u.Index, u.ActivatedAt = activated.Version, activated.Index, api.Time(activated.Time)
 		}
 		return err
 	})
+	if err == nil && activation.At != 0 {
+		u.ActivatedAt = u.options.At.UTC()
+		u.enter(Scheduled)
+	}
+	return err
 }
 
 // recognise asks whether the version that got in first is this very module, as
@@ -284,6 +300,9 @@ func (u *upgrade) awaitTurn(ctx context.Context, turn func(*api.ProgressReply) b
 		if state.Migration.GetSwept() && state.Active.GetNumber() >= u.options.Replaces {
 			return u.stuck("an earlier migration cannot end, so nothing was activated")
 		}
+		if u.Paused && state.Active.GetNumber() >= u.options.Replaces {
+			return &Error{Code: machine.MigrationRunning, Message: "an earlier migration is paused, so nothing was activated: resume it first", Retryable: true}
+		}
 	}
 }
 
@@ -298,9 +317,12 @@ func (u *upgrade) follow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if err := u.checkProbation(state.Active); err != nil {
+			return err
+		}
 		m := state.Migration
 		if m == nil || m.Version < u.Version || m.ToLayout != description.Layout {
-			u.Converted, u.Stuck, u.StuckKeys = u.Total, 0, nil
+			u.Converted, u.Stuck, u.StuckKeys, u.Paused = u.Total, 0, nil, false
 			u.enter(Done)
 			return nil
 		}
@@ -312,7 +334,22 @@ func (u *upgrade) follow(ctx context.Context) error {
 	}
 }
 
+// checkProbation fails if the new version has.
+func (u *upgrade) checkProbation(active *api.Version) error {
+	var outcome string
+	switch {
+	case active.Number == u.Version+1 && active.Why == string(machine.ByProbation):
+		outcome = fmt.Sprintf("the rules of version %d have returned, as version %d", active.Restores, active.Number)
+	case active.Number == u.Version && active.Probation.GetVerdict() == string(machine.ProbationFailed):
+		outcome = "the previous rules cannot return, so it is still active, and any sweep is paused"
+	default:
+		return nil
+	}
+	return &Error{Code: CodeProbationFailed, Message: fmt.Sprintf("version %d failed its probation: %s", u.Version, outcome)}
+}
+
 func (u *upgrade) count(m *api.Migration) {
+	u.Paused = m.GetPaused()
 	u.Total, u.Converted, u.Stuck, u.StuckKeys = m.GetTotal(), m.GetTotal()-m.GetLeft(), m.GetStuck(), nil
 	for _, key := range m.GetStuckKeys() {
 		u.StuckKeys = append(u.StuckKeys, string(key))

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -25,7 +26,7 @@ const patience = 2 * time.Minute
 
 var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []string){
 	"start": start, "signal": signal, "finish": finish, "await": await, "until": until,
-	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "shows": shows, "edit": edit,
+	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "shows": shows, "edit": edit, "repeat": repeat,
 }
 
 type processesKey struct{}
@@ -125,6 +126,20 @@ func fill(ts *testscript.TestScript, _ bool, _ []string) {
 		response.Body.Close()
 		if response.StatusCode != http.StatusOK {
 			ts.Fatalf("fill got %s", response.Status)
+		}
+	}
+}
+
+// repeat N METHOD calls a method N times, with no arguments.
+func repeat(ts *testscript.TestScript, _ bool, args []string) {
+	n, err := strconv.Atoi(args[0])
+	ts.Check(err)
+	for range n {
+		response, err := http.Post("http://"+ts.Getenv("RULEBOOK_ADDR")+"/v1/call/"+args[1], "", nil)
+		ts.Check(err)
+		response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			ts.Fatalf("%s got %s", args[1], response.Status)
 		}
 	}
 }

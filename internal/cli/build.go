@@ -35,19 +35,22 @@ func (c *buildCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	path := cmp.Or(c.Output, filepath.Base(d.Name+"-"+d.Label+".wasm"))
-	err = writeWhole(path, func(f *os.File) error {
-		if _, err := f.Write(module); err != nil {
-			return err
-		}
-		return f.Chmod(0o644)
-	})
-	if err != nil {
+	if err := writeModule(path, module); err != nil {
 		return err
 	}
 	hash := machine.HashOf(module)
 	report := map[string]any{"file": path, "name": d.Name, "label": d.Label, "layout": d.Layout, "module": hash, "size": len(module)}
 	return out.result(report, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %s: %s %s, layout %d, %s bytes.\nIts SHA-256 is %v.\n", path, d.Name, d.Label, d.Layout, count(uint64(len(module))), hash)
+	})
+}
+
+func writeModule(path string, module []byte) error {
+	return writeWhole(path, func(f *os.File) error {
+		if _, err := f.Write(module); err != nil {
+			return err
+		}
+		return f.Chmod(0o644)
 	})
 }
 

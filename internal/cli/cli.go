@@ -27,12 +27,16 @@ type commands struct {
 	Status      statusCommand      `cmd:"" group:"Running a cluster:" help:"Show how every replica is."`
 	DevReplica  devReplicaCommand  `cmd:"" hidden:""`
 
-	New      newCommand      `cmd:"" group:"Using and changing its rules:" help:"Make a project with working rules and a test."`
-	Call     callCommand     `cmd:"" group:"Using and changing its rules:" help:"Call a method."`
-	Describe describeCommand `cmd:"" group:"Using and changing its rules:" help:"List the methods, with their arguments and replies."`
-	Build    buildCommand    `cmd:"" group:"Using and changing its rules:" help:"Build rules into a module, and check it."`
-	Upgrade  upgradeCommand  `cmd:"" group:"Using and changing its rules:" set:"timeout=1m" help:"Replace the rules, while the cluster serves."`
-	Versions versionsCommand `cmd:"" group:"Using and changing its rules:" help:"List the versions, and the indexes that each ruled."`
+	New       newCommand       `cmd:"" group:"Using and changing its rules:" help:"Make a project with working rules and a test."`
+	Call      callCommand      `cmd:"" group:"Using and changing its rules:" help:"Call a method."`
+	Describe  describeCommand  `cmd:"" group:"Using and changing its rules:" help:"List the methods, with their arguments and replies."`
+	Build     buildCommand     `cmd:"" group:"Using and changing its rules:" help:"Build rules into a module, and check it."`
+	Upgrade   upgradeCommand   `cmd:"" group:"Using and changing its rules:" set:"timeout=1m" help:"Replace the rules, while the cluster serves."`
+	Rollback  rollbackCommand  `cmd:"" group:"Using and changing its rules:" help:"Return to the previous rules."`
+	Cancel    cancelCommand    `cmd:"" group:"Using and changing its rules:" help:"Cancel a scheduled upgrade."`
+	Migration migrationCommand `cmd:"" group:"Using and changing its rules:" help:"Show, pause or resume the migration, or list its stuck records."`
+	Download  downloadCommand  `cmd:"" group:"Using and changing its rules:" help:"Save the module of any version."`
+	Versions  versionsCommand  `cmd:"" group:"Using and changing its rules:" help:"List the versions: who, when, why, and which indexes."`
 
 	Backup  backupCommand  `cmd:"" group:"When things go wrong:" help:"Save a verified snapshot of a live cluster."`
 	Restore restoreCommand `cmd:"" group:"When things go wrong:" help:"Make a new cluster from a backup."`

@@ -29,6 +29,9 @@ func newProgress() *progress { return &progress{terminal: isTerminal(os.Stderr)}
 
 func (g *progress) update(p client.Progress) {
 	now := time.Now()
+	if p.Phase == client.Scheduled {
+		return
+	}
 	if p.Phase == client.Done {
 		if g.phase != client.Migrating {
 			return
@@ -82,6 +85,9 @@ func (g *progress) migration(p client.Progress, now time.Time) string {
 	text := share(p.Converted, p.Total)
 	if p.Stuck > 0 {
 		text += fmt.Sprintf(", %s stuck", count(p.Stuck))
+	}
+	if p.Paused {
+		return text + ", paused"
 	}
 	if settled := p.Converted + p.Stuck; p.Converted > g.from && settled < p.Total {
 		left := float64(now.Sub(g.since)) * float64(p.Total-settled) / float64(p.Converted-g.from)

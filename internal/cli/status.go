@@ -52,8 +52,10 @@ func (r roster) show(w io.Writer) {
 		fmt.Fprintf(w, "Records in layout %d: %s\n", layout, count(lead.Layouts[layout]))
 	}
 	if m := lead.Migration; m != nil {
-		fmt.Fprintf(w, "Migrating from layout %d to %d: %s, %s stuck\n", m.From, m.To, share(m.Converted, m.Total), count(m.Stuck))
+		showMigration(w, m)
 	}
+	showProbation(w, lead.Probation)
+	showSchedule(w, lead.Schedule)
 
 	fmt.Fprintf(w, "\nREPLICA\tSITE\tADDRESS\tROLE\tSTATE\tINDEX\tVERSION\tDIGEST\tAGAINST %s\n", lead.Name)
 	for _, m := range voters {

@@ -17,6 +17,8 @@ type upgradeCommand struct {
 	Rules    string `arg:"" help:"A Go package folder or a .wasm file."`
 	Replaces uint32 `placeholder:"N" help:"Go ahead only as the successor of version N, waiting for it if it is still to come."`
 	Repair   bool   `help:"Replace the running migration's conversion, and retry its stuck records."`
+	At       string `placeholder:"TIME" help:"Only schedule it: for a time such as 2031-03-01T00:00:00Z, or after a delay such as 90m."`
+	probation
 	consent
 	target
 }
@@ -27,6 +29,10 @@ func (*upgradeCommand) Help() string {
 Stopping it before the activation changes nothing. After the activation, the cluster finishes by itself.
 
 A record that the conversion fails on is kept as it was, and commands on it are refused. Then upgrade names those records and exits with 1: correct the conversion, and upgrade to it with --repair.
+
+The new version is on probation. If more than 100 of its first 10,000 calls fail, the previous rules return by themselves. After a change of layout they cannot, so the sweep pauses and an alarm is raised.
+
+With --at, the cluster keeps the module and upgrade returns. Every command logged from that time on runs the new version, unless other rules have come first or an earlier migration is in its way. "rulebook cancel" takes it back.
 
 	rulebook upgrade examples/lanterna/v2
 	rulebook upgrade v3.wasm --replaces 2 --yes --credentials prod/operator`
@@ -52,6 +58,15 @@ func (c *upgradeCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	options := client.UpgradeOptions{Replaces: c.Replaces, Repair: c.Repair}
+	if options.Probation, err = c.terms(); err != nil {
+		return err
+	}
+	if err := cluster.Connect(ctx); err != nil { // which learns the cluster's time
+		return err
+	}
+	if options.At, err = parseWhen(c.At, cluster.Now()); err != nil {
+		return err
+	}
 	if !c.Yes {
 		if options.Replaces, err = c.ask(ctx, out, cluster, module); err != nil {
 			return err
@@ -107,6 +122,8 @@ func aftermath(p client.Progress, failure *client.Error) string {
 	switch {
 	case failure.Code == client.CodeRecordsStuck:
 		return "Run `rulebook upgrade RULES --repair` with the corrected rules. --json lists up to 1,000 stuck records."
+	case failure.Code == client.CodeProbationFailed:
+		return "Each replica's log shows why calls failed. `rulebook status` says what can be done."
 	case p.Version != 0:
 		return fmt.Sprintf("Version %d is active, and the cluster finishes any migration by itself: `rulebook status` shows how far it is.", p.Version)
 	case failure.Unknown:
@@ -116,6 +133,10 @@ func aftermath(p client.Progress, failure *client.Error) string {
 }
 
 func (r upgradeReport) show(w io.Writer) {
+	if r.Phase == client.Scheduled {
+		fmt.Fprintf(w, "The upgrade is scheduled for %s. `rulebook cancel` takes it back.\n", moment(r.ActivatedAt))
+		return
+	}
 	fmt.Fprintf(w, "Version %d is active from index %s", r.Version, count(r.Index+1))
 	if r.Total > 0 {
 		fmt.Fprintf(w, ", and every record is converted (%s)", count(r.Total))

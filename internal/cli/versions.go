@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/machine"
 )
 
 var errIndexZero = errors.New("--at takes a command's index, and the first is 1")
@@ -18,7 +21,7 @@ type versionsCommand struct {
 }
 
 func (*versionsCommand) Help() string {
-	return `Every command runs under exactly one version: the one whose indexes include its own.
+	return `Every command runs under exactly one version: the one whose indexes include its own. Below the list is what came of each rehearsal and probation, and any scheduled upgrade.
 
 	rulebook versions
 	rulebook versions --at 81`
@@ -40,11 +43,17 @@ func (c *versionsCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	var report any = map[string]any{"versions": versions}
 	if c.At != nil {
-		report, versions = versions[number-1], versions[number-1:number]
+		return out.result(versions[number-1], func(w io.Writer) { showVersions(w, versions[number-1:number]) })
 	}
-	return out.result(report, func(w io.Writer) { showVersions(w, versions) })
+	o, err := cluster.Outlook(ctx)
+	if err != nil {
+		return err
+	}
+	return out.result(map[string]any{"versions": versions, "schedule": o.Schedule}, func(w io.Writer) {
+		showVersions(w, versions)
+		showSchedule(w, o.Schedule)
+	})
 }
 
 func describeAt(ctx context.Context, cluster *client.Client, index uint64) (*client.Description, uint32, error) {
@@ -55,7 +64,7 @@ func describeAt(ctx context.Context, cluster *client.Client, index uint64) (*cli
 }
 
 func showVersions(w io.Writer, versions []client.Version) {
-	fmt.Fprintln(w, "VERSION\tRULES\tLAYOUT\tINDEXES\tMIGRATED AT\tACTIVATED (UTC)\tBY\tMODULE")
+	fmt.Fprintln(w, "VERSION\tRULES\tLAYOUT\tINDEXES\tMIGRATED AT\tACTIVATED (UTC)\tBY\tMODULE\tWHY")
 	for _, v := range versions {
 		label, last, migrated, activated, by := v.Label, "now", "-", "-", "-"
 		if v.Repair {
@@ -68,11 +77,40 @@ func showVersions(w io.Writer, versions []client.Version) {
 			migrated = count(v.Migrated)
 		}
 		if v.Number > 1 { // no command activated the first
-			activated, by = v.ActivatedAt.Format(time.DateTime), v.By
+			activated, by = v.ActivatedAt.Format(time.DateTime), cmp.Or(v.By, by)
 		}
-		fmt.Fprintf(w, "%d\t%s %s\t%d\t%s to %s\t%s\t%s\t%s\t%.12s\n",
-			v.Number, v.Name, label, v.Layout, count(v.First), last, migrated, activated, by, v.Module)
+		fmt.Fprintf(w, "%d\t%s %s\t%d\t%s to %s\t%s\t%s\t%s\t%.12s\t%s\n",
+			v.Number, v.Name, label, v.Layout, count(v.First), last, migrated, activated, by, v.Module, why(v))
 	}
+	gap := "\n"
+	for _, v := range versions {
+		for _, note := range notesOn(v) {
+			fmt.Fprintf(w, "%sVersion %d, %s\n", gap, v.Number, note)
+			gap = ""
+		}
+	}
+}
+
+func why(v client.Version) string {
+	if v.Restores != 0 {
+		return fmt.Sprintf("%s, back to %d", v.Why, v.Restores)
+	}
+	return v.Why
+}
+
+// notesOn tells how a version was tried, before its activation and after.
+func notesOn(v client.Version) (notes []string) {
+	if v.Rehearsal != "" {
+		notes = append(notes, "rehearsal: "+strings.Join(strings.Fields(v.Rehearsal), " "))
+	}
+	switch p := v.Probation; p.Verdict {
+	case "":
+	case machine.ProbationRunning:
+		notes = append(notes, "probation: running")
+	default:
+		notes = append(notes, fmt.Sprintf("probation: %s, with %s failures in %s calls", p.Verdict, count(uint64(p.Failures)), count(uint64(p.Calls))))
+	}
+	return notes
 }
 
 type describeCommand struct {

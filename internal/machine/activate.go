@@ -7,30 +7,53 @@ import (
 	"example.com/rulebook/internal/schema"
 )
 
-// activate makes a staged module the next version, from the next index on.
+// activate makes a staged module the next version, from the next index on, or schedules that.
+func (m *Machine) activate(c *Command) error {
+	d, err := m.judge(c)
+	switch {
+	case d == nil:
+	case c.At != 0:
+		m.schedule(c, d)
+	case !m.turnHasCome(d):
+	case c.Repair:
+		m.addVersion(c, d, ByRepair, m.index+1)
+	default:
+		m.addVersion(c, d, ByUpgrade, m.index+1)
+	}
+	return err
+}
+
+// judge returns the description of a module that may follow the active version. Otherwise it refuses the command.
 //
 // Whether a module is good is for the votes to say, never for this binary. So the
 // module is loaded only once a majority is ready, and a failure to load it halts.
-func (m *Machine) activate(c *Command) error {
-	if active := m.upgrades.active().Number; c.Replaces != active {
-		m.refuse(WrongPredecessor, "the upgrade expects to replace version %d, but version %d is active; check that it is still wanted", c.Replaces, active)
-		return nil
+func (m *Machine) judge(c *Command) (*schema.Description, error) {
+	if !m.replacesActive(c) {
+		return nil, nil
 	}
 	i, ok := m.findComplete(c.Module)
 	if !ok || !m.majorityReady(m.upgrades.staged[i].Votes) {
-		return nil
+		return nil, nil
 	}
 	program, err := m.options.Loader.Load(c.Module, m.upgrades.staged[i].code.bytes)
 	if err != nil {
-		return fmt.Errorf("this host cannot run version %d: %w", c.Replaces+1, err)
+		return nil, fmt.Errorf("this host cannot run version %d: %w", c.Replaces+1, err)
 	}
-	if d := program.Description(); m.layoutFits(d, c.Repair) && m.argumentsFit(d) && m.turnHasCome(d) {
-		m.addVersion(c, i, d)
+	if d := program.Description(); m.layoutFits(d, c.Repair) && m.argumentsFit(d) {
+		return d, nil
 	}
-	return nil
+	return nil, nil
 }
 
 // Each of these checks refuses the command if it fails.
+
+func (m *Machine) replacesActive(c *Command) bool {
+	active := m.upgrades.active().Number
+	if c.Replaces != active {
+		m.refuse(WrongPredecessor, "the upgrade expects to replace version %d, but version %d is active; check that it is still wanted", c.Replaces, active)
+	}
+	return c.Replaces == active
+}
 
 func (m *Machine) majorityReady(votes []Vote) bool {
 	var ready, refusing, incapable int
@@ -115,6 +138,8 @@ func (m *Machine) turnHasCome(d *schema.Description) bool {
 	switch {
 	case g == nil || d.Layout == g.To:
 		return true
+	case g.Paused:
+		m.refuseForNow(MigrationRunning, "the migration to layout %d is paused; resume it first", g.To)
 	case g.Swept:
 		m.refuseForNow(MigrationRunning, "%d records are stuck on their way to layout %d; repair that conversion first", g.Stuck, g.To)
 	default:
@@ -123,13 +148,17 @@ func (m *Machine) turnHasCome(d *schema.Description) bool {
 	return false
 }
 
-func (m *Machine) addVersion(c *Command, position int, d *schema.Description) {
+// addVersion makes a staged module the version of every index after last.
+func (m *Machine) addVersion(c *Command, d *schema.Description, why Why, last uint64) {
 	u := *m.upgrades
+	position := u.findStaged(c.Module)
 	s := u.staged[position]
 	next := Version{
-		Number: c.Replaces + 1, Module: c.Module, Size: s.Size, First: m.index + 2,
-		ActivatedAt: m.time, By: clip(c.By, byBytes), Repair: c.Repair, Description: d,
-		Rehearsal: clip(c.Rehearsal, rehearsalBytes),
+		Number: c.Replaces + 1, Module: c.Module, Size: s.Size, Why: why, Repair: c.Repair, Description: d,
+		By: clip(c.By, byBytes), Rehearsal: clip(c.Rehearsal, rehearsalBytes),
+	}
+	if c.Probation.Window > 0 {
+		next.Probation = Probation{Verdict: ProbationRunning, Terms: c.Probation}
 	}
 	left := m.unconverted()
 	switch {
@@ -139,7 +168,7 @@ func (m *Machine) addVersion(c *Command, position int, d *schema.Description) {
 		u.migration = &migration{Migration: Migration{Version: next.Number, From: g.From, To: g.To, StartedAt: g.StartedAt, Total: g.Total, Left: left}}
 	case d.Layout == u.layout():
 	case m.records.Len() == 0:
-		next.MigratedAt = m.index + 1
+		next.MigratedAt = last
 	default:
 		total := m.records.Len()
 		u.migration = &migration{Migration: Migration{Version: next.Number, From: u.layout(), To: d.Layout, StartedAt: m.time, Total: total, Left: total}}
@@ -148,9 +177,21 @@ func (m *Machine) addVersion(c *Command, position int, d *schema.Description) {
 	if !ok {
 		mod = module{s.code, newBlob(d.Bytes())}
 	}
-	versions := append(slices.Clip(u.versions), next)
-	versions[len(versions)-2].Last = m.index + 1
-	u.setVersions(versions, append(slices.Clip(u.modules), mod))
 	u.staged = without(u.staged, position)
+	if u.schedule != nil && u.schedule.Module == c.Module {
+		u.schedule = nil
+	}
+	m.succeed(&u, next, mod, last)
 	m.publish(u)
+}
+
+// succeed ends the active version at an index, and appends the next.
+func (m *Machine) succeed(u *upgrades, next Version, mod module, last uint64) {
+	next.Number, next.First, next.ActivatedAt = u.active().Number+1, last+1, m.time
+	versions := append(slices.Clip(u.versions), next)
+	old := &versions[len(versions)-2]
+	if old.Last = last; old.Probation.Verdict == ProbationRunning {
+		old.Probation.Verdict, old.Probation.Tally, m.tally = ProbationCutShort, m.tally, Tally{}
+	}
+	u.setVersions(versions, append(slices.Clip(u.modules), mod))
 }

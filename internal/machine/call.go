@@ -16,6 +16,9 @@ func (m *Machine) call(t *task) error {
 	}
 	r, a := &m.receipt, &t.answer
 	r.Outcome, r.Reason, r.Detail, r.Retryable, r.Reply = a.Outcome, a.Reason, a.Detail, a.Retryable, a.Reply
+	if err := m.watch(); err != nil {
+		return err
+	}
 	if m.upgrades.migration != nil && m.unconverted() == 0 {
 		m.endMigration()
 	}

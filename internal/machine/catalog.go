@@ -11,11 +11,22 @@ type Catalog struct {
 	Versions  []Version // oldest first; the last is active
 	Staged    []Staged  // oldest first
 	Migration *Migration
+	Schedule  *Schedule
 	Limits    Limits
+
+	modules []module // of the versions
 }
+
+// Module returns the module of a version. The caller must not change it.
+func (c *Catalog) Module(number uint32) []byte { return c.modules[number-1].code.bytes }
 
 // Active returns the version that runs the next command.
 func (c *Catalog) Active() *Version { return &c.Versions[len(c.Versions)-1] }
+
+// Sweeping reports whether a sweep step would have anything to do.
+func (c *Catalog) Sweeping() bool {
+	return c.Migration != nil && !c.Migration.Swept && !c.Migration.Paused
+}
 
 // Find returns the staged module with the given hash, or nil.
 func (c *Catalog) Find(module Hash) *Staged {
@@ -27,6 +38,19 @@ func (c *Catalog) Find(module Hash) *Staged {
 	return nil
 }
 
+// Why says what brought a version about.
+type Why string
+
+// The causes.
+const (
+	ByGenesis   Why = "genesis"
+	ByUpgrade   Why = "upgrade"
+	ByRepair    Why = "repair"
+	BySchedule  Why = "schedule"
+	ByRollback  Why = "rollback"
+	ByProbation Why = "probation" // the version before failed its own
+)
+
 // Version is a module and the range of indexes that it ruled.
 type Version struct {
 	Number      uint32 // from 1
@@ -37,6 +61,9 @@ type Version struct {
 	By          string
 	Rehearsal   string // its verdict, as the operator's client gave it; empty if there was none
 	Repair      bool
+	Why         Why
+	Restores    uint32 // the version whose rules it brought back, or 0
+	Probation   Probation
 	// MigratedAt is the index at which the migration that this version started
 	// or repaired ended. It is 0 until then, and for a version that did neither.
 	MigratedAt  uint64
@@ -74,6 +101,7 @@ type Migration struct {
 	Stuck     uint64 // records whose conversion failed
 	StuckKeys []string
 	Swept     bool // only stuck records are left, so more sweep steps would do nothing
+	Paused    bool // sweep steps do nothing, until it is resumed
 }
 
 // Digest sums up the whole replicated state.
@@ -102,6 +130,7 @@ type Usage struct {
 	Bytes        uint64 // of keys and records
 	Receipts     uint64
 	ReceiptBytes uint64
+	Probation    Tally // so far, if the active version is on probation
 }
 
 // Layouts counts the records by layout.

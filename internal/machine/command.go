@@ -19,12 +19,22 @@ const (
 	Ready                    // a voter's verdict on a staged module
 	Activate                 // makes a staged module the next version
 	Sweep                    // converts the next records of a migration
+	Rollback                 // brings back the previous rules, as the next version
+	Cancel                   // drops the scheduled activation
+	Pause                    // stops the sweep
+	Resume                   // lets it go on, and overrules a failed probation
 )
 
-var kindNames = [...]string{Call: "call", Ping: "ping", Stage: "stage", Ready: "ready", Activate: "activate", Sweep: "sweep"}
+var kindNames = [...]string{
+	Call: "call", Ping: "ping", Stage: "stage", Ready: "ready", Activate: "activate", Sweep: "sweep",
+	Rollback: "rollback", Cancel: "cancel", Pause: "pause", Resume: "resume",
+}
+
+// steers reports whether a command is an operator's decision.
+func (k Kind) steers() bool { return k == Activate || k >= Rollback && k <= Resume }
 
 func (k Kind) String() string {
-	if k < Call || k > Sweep {
+	if k < Call || int(k) >= len(kindNames) {
 		return fmt.Sprintf("kind %d", uint8(k))
 	}
 	return kindNames[k]
@@ -84,11 +94,13 @@ type Command struct {
 	Refusal   string // why the voter cannot run the module; empty if it can
 	Incapable bool   // the fault lies with the voter's host, not with the module
 
-	// Activate.
+	// Activate. A Rollback has Replaces and By.
 	Replaces  uint32 // the version that must be active
 	Repair    bool   // replace the running migration's conversion, and retry its stuck records
 	By        string
 	Rehearsal string // what came of a rehearsal, in a line; empty if there was none
+	Probation Terms
+	At        int64 // if not 0, the logged time for which it is scheduled
 
 	// Sweep.
 	Records uint32 // at most this many; Limits bound a step too
@@ -133,9 +145,16 @@ func (c *Command) Append(dst []byte) []byte {
 		dst = append(append(dst, c.Module[:]...), c.Voter, flag(c.Incapable))
 		dst = append(dst, c.Refusal...)
 	case Activate:
-		dst = binary.AppendUvarint(append(dst, c.Module[:]...), uint64(c.Replaces))
-		dst = binary.AppendUvarint(append(dst, flag(c.Repair)), uint64(len(c.Rehearsal)))
-		dst = append(append(dst, c.Rehearsal...), c.By...)
+		e := encoder(dst)
+		e.hash(c.Module)
+		e.uint32(c.Replaces)
+		e.flag(c.Repair)
+		e.int64(c.At)
+		c.Probation.encode(&e)
+		e.string(c.Rehearsal)
+		dst = append(e, c.By...)
+	case Rollback:
+		dst = append(binary.AppendUvarint(dst, uint64(c.Replaces)), c.By...)
 	case Sweep:
 		dst = binary.AppendUvarint(dst, uint64(c.Records))
 	}
@@ -166,14 +185,16 @@ func (c *Command) parse(b []byte) (method []byte, err error) {
 	switch c.Kind {
 	case Call:
 		method, c.Args = d.bytes(), d.all()
-	case Ping:
+	case Ping, Cancel, Pause, Resume:
 	case Stage:
 		c.Module, c.Size, c.Offset, c.Chunk = d.hash(), d.uint32(), d.uint32(), d.all()
 	case Ready:
 		c.Module, c.Voter, c.Incapable, c.Refusal = d.hash(), d.byte(), d.flag(), string(d.all())
 	case Activate:
-		c.Module, c.Replaces, c.Repair = d.hash(), d.uint32(), d.flag()
-		c.Rehearsal, c.By = string(d.bytes()), string(d.all())
+		c.Module, c.Replaces, c.Repair, c.At = d.hash(), d.uint32(), d.flag(), d.int64()
+		c.Probation, c.Rehearsal, c.By = decodeTerms(&d), d.string(), string(d.all())
+	case Rollback:
+		c.Replaces, c.By = d.uint32(), string(d.all())
 	case Sweep:
 		c.Records = d.uint32()
 	default:

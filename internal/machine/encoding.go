@@ -38,8 +38,26 @@ func (u *upgrades) encodeVersions(e *encoder) {
 		e.string(v.Rehearsal)
 		e.flag(v.Repair)
 		e.uint64(v.MigratedAt)
+		e.string(string(v.Why))
+		e.uint32(v.Restores)
+		e.string(string(v.Probation.Verdict))
+		v.Probation.Terms.encode(e)
+		v.Probation.Tally.encode(e)
 	}
 }
+
+func (t Terms) encode(e *encoder) {
+	e.uint32(t.Window)
+	e.uint32(t.Allowed)
+}
+
+func (t Tally) encode(e *encoder) {
+	e.uint32(t.Calls)
+	e.uint32(t.Failures)
+}
+
+func decodeTerms(d *decoder) Terms { return Terms{d.uint32(), d.uint32()} }
+func decodeTally(d *decoder) Tally { return Tally{d.uint32(), d.uint32()} }
 
 // blobs are the ones that a snapshot carried, by their hashes.
 type blobs map[table.Sum][]byte
@@ -61,8 +79,10 @@ func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
 		v := Version{
 			Number: uint32(i + 1), Module: hash, Size: uint32(len(mod.code.bytes)), First: d.uint64(), Last: d.uint64(),
 			ActivatedAt: d.int64(), By: d.string(), Rehearsal: d.string(), Repair: d.flag(), MigratedAt: d.uint64(),
+			Why: Why(d.string()), Restores: d.uint32(), Probation: Probation{Verdict(d.string()), decodeTerms(d), decodeTally(d)},
 			Description: descriptions[mod.description.sum],
 		}
+		d.require(v.Restores < v.Number)
 		if v.Description == nil {
 			var err error
 			if v.Description, err = schema.Parse(mod.description.bytes); err != nil {
@@ -77,7 +97,7 @@ func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
 	return nil
 }
 
-// encodeWork encodes what is under way: the staged modules and the migration.
+// encodeWork encodes what is under way: the staged modules, the migration and the schedule.
 func (u *upgrades) encodeWork(e *encoder) {
 	e.count(len(u.staged))
 	for i := range u.staged {
@@ -85,6 +105,9 @@ func (u *upgrades) encodeWork(e *encoder) {
 	}
 	if e.flag(u.migration != nil); u.migration != nil {
 		u.migration.encode(e)
+	}
+	if e.flag(u.schedule != nil); u.schedule != nil {
+		u.schedule.encode(e)
 	}
 }
 
@@ -95,6 +118,30 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, voters int) {
 	if d.flag() {
 		u.migration = decodeMigration(d)
 		d.require(u.migration.Version > 1 && int(u.migration.Version) <= len(u.versions))
+	}
+	if d.flag() {
+		u.schedule = decodeSchedule(d)
+	}
+}
+
+func (s *Schedule) encode(e *encoder) {
+	e.int64(s.At)
+	e.hash(s.Module)
+	e.string(s.Name)
+	e.string(s.Label)
+	e.uint32(s.Layout)
+	e.uint32(s.Replaces)
+	e.flag(s.Repair)
+	e.string(s.By)
+	e.string(s.Rehearsal)
+	s.Probation.encode(e)
+	e.string(s.Lapsed)
+}
+
+func decodeSchedule(d *decoder) *Schedule {
+	return &Schedule{
+		At: d.int64(), Module: d.hash(), Name: d.string(), Label: d.string(), Layout: d.uint32(), Replaces: d.uint32(), Repair: d.flag(),
+		By: d.string(), Rehearsal: d.string(), Probation: decodeTerms(d), Lapsed: d.string(),
 	}
 }
 
@@ -134,6 +181,7 @@ func (g *migration) encode(e *encoder) {
 	e.uint64(g.Left)
 	e.uint64(g.Stuck)
 	e.flag(g.Swept)
+	e.flag(g.Paused)
 	e.string(g.cursor)
 	e.count(len(g.StuckKeys))
 	for _, key := range g.StuckKeys {
@@ -144,7 +192,7 @@ func (g *migration) encode(e *encoder) {
 func decodeMigration(d *decoder) *migration {
 	g := &migration{Migration{
 		Version: d.uint32(), From: d.uint32(), To: d.uint32(), StartedAt: d.int64(),
-		Total: d.uint64(), Left: d.uint64(), Stuck: d.uint64(), Swept: d.flag(),
+		Total: d.uint64(), Left: d.uint64(), Stuck: d.uint64(), Swept: d.flag(), Paused: d.flag(),
 	}, d.string()}
 	for range d.count() {
 		g.StuckKeys = append(g.StuckKeys, d.string())

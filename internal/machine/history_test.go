@@ -115,13 +115,16 @@ func (a *author) sweepToTheEnd() {
 	}
 }
 
-func (a *author) upgrade(name string, repair bool) {
+func (a *author) upgrade(name string, repair bool) { a.activate(name, Command{Repair: repair}) }
+
+func (a *author) activate(name string, c Command) {
 	chunks := chunksOf(variant(a.t, name))
 	for _, i := range a.Perm(len(chunks)) {
 		a.apply(chunks[i])
 	}
 	a.apply(Command{Kind: Ready, Module: chunks[0].Module, Voter: 1})
-	a.apply(Command{Kind: Activate, Module: chunks[0].Module, Replaces: a.m.Catalog().Active().Number, Repair: repair})
+	c.Kind, c.Module, c.Replaces = Activate, chunks[0].Module, a.m.Catalog().Active().Number
+	a.apply(c)
 }
 
 // compose returns a history that passes through two migrations, a price change and a repair.

@@ -84,6 +84,7 @@ type head struct {
 	chain      table.Sum
 	checkpoint Checkpoint
 	upgrades   *upgrades
+	tally      Tally // of a running probation; it changes too often to be in upgrades
 }
 
 // Machine is one replica's copy of the state.
@@ -135,7 +136,7 @@ func New(g Genesis, o Options) (*Machine, error) {
 		return nil, fmt.Errorf("loading the first module: %w", err)
 	}
 	m := newMachine(c, head{time: g.Time}, o)
-	first := Version{Number: 1, Module: hash, Size: uint32(len(g.Module)), First: 1, ActivatedAt: g.Time, Description: program.Description()}
+	first := Version{Number: 1, Module: hash, Size: uint32(len(g.Module)), First: 1, Why: ByGenesis, ActivatedAt: g.Time, Description: program.Description()}
 	var u upgrades
 	u.setVersions([]Version{first}, []module{{newBlob(g.Module), newBlob(first.Description.Bytes())}})
 	m.publish(u)
@@ -202,6 +203,7 @@ func (m *Machine) Digest() Digest {
 	e.sum(m.records.Sum())
 	e.sum(m.receipts.Sum())
 	e.sum(m.upgrades.sum)
+	m.tally.encode(&e)
 	return bytesOf(table.Hash(e, m.seed))
 }
 
@@ -214,6 +216,7 @@ func (m *Machine) Usage() Usage {
 		Bytes:        m.records.Bytes(),
 		Receipts:     m.receipts.Len(),
 		ReceiptBytes: m.receipts.Bytes(kept.Short) + m.receipts.Bytes(kept.Long),
+		Probation:    m.tally,
 	}
 }
 
@@ -246,6 +249,12 @@ func (m *Machine) execute(o *order) error {
 		m.vote(c)
 	case Activate:
 		return m.activate(c)
+	case Rollback:
+		return m.rollBack(c)
+	case Cancel:
+		m.cancel()
+	case Pause, Resume:
+		m.steerSweep(c.Kind == Pause)
 	case Sweep:
 		return m.sweep(o.step, m.tasks[o.first:o.end])
 	}

@@ -224,7 +224,11 @@ var everyKind = []Command{
 	{Kind: Ping},
 	{Kind: Stage, Module: Hash{2}, Size: 1 << 20, Offset: ChunkSize, Chunk: []byte("chunk")},
 	{Kind: Ready, Module: Hash{3}, Voter: 7, Refusal: "too old", Incapable: true},
-	{Kind: Activate, ID: ID{4}, Module: Hash{5}, Replaces: 300, Repair: true, By: "dana", Rehearsal: "passed"},
+	{Kind: Activate, ID: ID{4}, Module: Hash{5}, Replaces: 300, Repair: true, By: "dana", Rehearsal: "passed", Probation: UsualTerms, At: 1_900_000_000e9},
+	{Kind: Rollback, Replaces: 300, By: "dana"},
+	{Kind: Cancel},
+	{Kind: Pause},
+	{Kind: Resume},
 	{Kind: Sweep, Records: 500},
 }
 

@@ -94,6 +94,6 @@ func describe(c *Catalog) string {
 		v.Description = nil
 		fmt.Fprintf(&b, "%s %+v\n", label, v)
 	}
-	fmt.Fprintf(&b, "%+v %+v %+v", c.Staged, c.Migration, c.Limits)
+	fmt.Fprintf(&b, "%+v %+v %+v %+v", c.Staged, c.Migration, c.Schedule, c.Limits)
 	return b.String()
 }

@@ -87,6 +87,10 @@ const (
 	ArgumentsChanged  = "arguments_changed"
 	MigrationRunning  = "migration_running" // retryable
 	NothingToRepair   = "nothing_to_repair"
+	CannotRollBack    = "cannot_roll_back"
+	AlreadyScheduled  = "already_scheduled"
+	NothingScheduled  = "nothing_scheduled"
+	NoMigration       = "no_migration"
 )
 
 // Halt says that this host cannot apply a command. The commands before Index

@@ -32,8 +32,8 @@ func (m *Machine) admit(c *Command) bool {
 		m.receipt.Detail = "the command was ordered after its deadline and did not run now, but an earlier copy may have run"
 	case c.Deadline-m.time > m.limits.LongLife:
 		m.refuse(DeadlineTooFar, "the deadline is more than %v past the cluster's time; choose an earlier one", time.Duration(m.limits.LongLife))
-	case c.Kind != Activate && m.receipts.Bytes(class) >= uint64(quota):
-		// An upgrade is let through, so that no flood of calls can keep it out.
+	case !c.Kind.steers() && m.receipts.Bytes(class) >= uint64(quota):
+		// An operator is let through, so that no flood of calls can keep it out.
 		m.refuseForNow(ReceiptsFull, "receipts with such deadlines fill their %d bytes; try again once some have expired", quota)
 	default:
 		return true

@@ -56,9 +56,10 @@ func (m *Machine) applyRun(q *queue) error {
 	}
 	m.beginRun()
 	defer m.endRun()
+	version := m.upgrades.active().Number
 	for i := range m.run {
 		o := &m.run[i]
-		if o.Kind == Sweep && !m.stillFits(o.step) {
+		if o.Kind == Sweep && !m.stillFits(o.step) || i > 0 && m.rulesChange(version, q.batches[0].Time) {
 			return nil // the next run plans it afresh
 		}
 		if i%prefetchRun == 0 {
@@ -69,6 +70,12 @@ func (m *Machine) applyRun(q *queue) error {
 		}
 	}
 	return nil
+}
+
+// rulesChange reports whether a command of the given time may no longer meet the version that it
+// was planned for. A call can end a probation, or the migration that a schedule waits for.
+func (m *Machine) rulesChange(version uint32, time int64) bool {
+	return m.upgrades.active().Number != version || m.Catalog().Due(max(m.time, time))
 }
 
 func (m *Machine) beginRun() {
@@ -95,8 +102,8 @@ func (m *Machine) takeTurn(o *order, q *queue) error {
 		m.begin(b.Time)
 	}
 	mark := m.records.Mark()
-	if err := m.apply(o); err != nil {
-		// All that a command changes before it can halt is the records that it converts.
+	if err := m.applyOnSchedule(o); err != nil {
+		// All that a command changes before it can halt is records.
 		if m.records.Revert(mark); q.next == 0 {
 			m.undoBatch()
 		}
@@ -147,16 +154,17 @@ func (m *Machine) planCommand(encoded []byte, time int64) (more bool, err error)
 	m.run = slices.Grow(m.run, 1)[:n+1]
 	o := &m.run[n]
 	method, err := o.parse(encoded)
-	alone := err != nil || o.Kind != Call && o.Kind != Sweep && o.Kind != Ping
+	due := m.Catalog().Due(time)
+	alone := err != nil || due || o.Kind != Call && o.Kind != Sweep && o.Kind != Ping
 	if alone && n > 0 {
 		m.run = m.run[:n]
 		return false, nil
 	}
 	o.encoded, o.first, o.step = encoded, len(m.tasks), nil
-	switch o.Kind {
-	case Call:
+	switch {
+	case o.Kind == Call:
 		m.tasks = append(m.tasks, task{key: guessKey(o.Args), method: method, args: o.Args, time: time})
-	case Sweep:
+	case o.Kind == Sweep && !due: // the schedule may change the migration, so this step does nothing
 		o.step = m.planStep(o.Records)
 	}
 	o.end = len(m.tasks)

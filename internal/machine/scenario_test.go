@@ -167,7 +167,7 @@ func (s *story) do(l line) {
 	case "host": // host cannot=VARIANT, or can=VARIANT
 		s.loader.cannot[s.hash(l.take("cannot", "none"))] = true
 		delete(s.loader.cannot, s.hash(l.take("can", "none")))
-	case "show": // show versions, staged, migration, usage or checkpoint
+	case "show": // show versions, trail, schedule, staged, migration, usage or checkpoint
 		s.show(l.subject)
 	case "raw": // raw BYTES, with escapes
 		raw, err := strconv.Unquote(`"` + l.subject + `"`)
@@ -193,9 +193,16 @@ func (s *story) do(l line) {
 			}
 		})
 		fallthrough
-	case "activate": // activate VARIANT [replaces=N] [repair] [by=NAME]
+	case "activate": // activate VARIANT [replaces=N] [repair] [by=NAME] [window=N allowed=N] [at=TIME]
 		c.Kind, c.Module, c.Replaces = Activate, s.hash(l.subject), l.number("replaces", s.m.Catalog().Active().Number)
 		c.Repair, c.By = l.take("repair", "") != "", l.take("by", "")
+		c.Probation, c.At = Terms{l.number("window", 0), l.number("allowed", 0)}, s.duration(l.take("at", "0s"))
+		s.apply(c.Append(nil))
+	case "rollback": // rollback [replaces=N] [by=NAME]
+		c.Kind, c.Replaces, c.By = Rollback, l.number("replaces", s.m.Catalog().Active().Number), l.take("by", "")
+		s.apply(c.Append(nil))
+	case "cancel", "pause", "resume":
+		c.Kind = Kind(slices.Index(kindNames[:], l.verb))
 		s.apply(c.Append(nil))
 	case "sweep": // sweep [records=N]
 		c.Kind, c.Records = Sweep, l.number("records", 0)
@@ -338,6 +345,26 @@ func (s *story) show(what string) {
 			}
 			s.say("version %d: %s layout=%d indexes=%d-%d by=%q repair=%v migrated_at=%d",
 				v.Number, s.names[v.Module], v.Description.Layout, v.First, v.Last, v.By, v.Repair, v.MigratedAt)
+		}
+	case "trail":
+		for _, v := range c.Versions {
+			text := fmt.Sprintf("version %d: %s indexes=%d-%d %s", v.Number, s.names[v.Module], v.First, v.Last, v.Why)
+			if v.Restores != 0 {
+				text += fmt.Sprintf(" restores=%d", v.Restores)
+			}
+			if p := v.Probation; p.Verdict != "" {
+				if p.Verdict == ProbationRunning {
+					p.Tally = s.m.Usage().Probation
+				}
+				text += fmt.Sprintf(", probation %s: %d of %d failed", p.Verdict, p.Failures, p.Calls)
+			}
+			s.say("%s", text)
+		}
+	case "schedule":
+		if p := c.Schedule; p == nil {
+			s.say("nothing is scheduled")
+		} else {
+			s.say("%s at %v, after version %d, lapsed=%q", s.names[p.Module], time.Duration(p.At), p.Replaces, p.Lapsed)
 		}
 	case "staged":
 		for _, m := range c.Staged {

@@ -114,6 +114,7 @@ func (s *Snapshot) header() []byte {
 	e.uint64(s.checkpoint.Index)
 	e.sum(table.ParseSum(s.checkpoint.Digest[:]))
 	e.sum(table.ParseSum(s.digest[:]))
+	s.tally.encode(&e)
 	s.upgrades.encodeVersions(&e)
 	s.upgrades.encodeWork(&e)
 	e.sum(table.Hash(e, 0))
@@ -222,7 +223,7 @@ func parseHeader(header []byte, b blobs) (*Snapshot, error) {
 	d, s := &decoder{rest: header[:end]}, new(Snapshot)
 	s.constants.decode(d)
 	s.head = head{index: d.uint64(), time: d.int64(), chain: d.sum(), checkpoint: Checkpoint{d.uint64(), bytesOf(d.sum())}, upgrades: new(upgrades)}
-	s.digest = bytesOf(d.sum())
+	s.digest, s.tally = bytesOf(d.sum()), decodeTally(d)
 	if err := s.upgrades.decodeVersions(d, b); d.bad {
 		return nil, malformed
 	} else if err != nil {

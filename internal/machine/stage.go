@@ -116,12 +116,15 @@ func without(list []staged, i int) []staged {
 
 // evict drops the oldest staged modules until the rest are within the limits. The
 // newest always stays, so whatever was staged before cannot block an upgrade.
+// A scheduled one stays too, beyond the limits if need be.
 func (m *Machine) evict(list []staged) []staged {
 	var total int64
 	for i := len(list) - 1; i >= 0; i-- {
 		total += int64(list[i].Size)
 		if n := int64(len(list) - i); n > 1 && (n > m.limits.StagedModules || total > m.limits.StagedBytes) {
-			return slices.Clone(list[i+1:])
+			s := m.upgrades.schedule
+			spared := slices.DeleteFunc(slices.Clone(list[:i+1]), func(old staged) bool { return !s.Pending() || old.Module != s.Module })
+			return append(spared, list[i+1:]...)
 		}
 	}
 	return list

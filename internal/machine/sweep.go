@@ -19,7 +19,7 @@ type step struct {
 	keys        []byte // the bytes of its tasks' keys
 }
 
-func (m *Machine) sweeping() bool { return m.upgrades.migration != nil && !m.upgrades.migration.Swept }
+func (m *Machine) sweeping() bool { return m.Catalog().Sweeping() }
 
 // planStep makes a task of each of the next records in the old layout. How far it
 // gets depends only on the records, in their order, and never on the table's partitions.
@@ -64,7 +64,7 @@ func (m *Machine) nextStep() *step {
 
 // stillFits reports whether planning a step now, after the run's earlier commands, would give the same.
 func (m *Machine) stillFits(s *step) bool {
-	if !m.sweeping() {
+	if s == nil || !m.sweeping() {
 		return true
 	}
 	var last []byte
@@ -77,7 +77,7 @@ func (m *Machine) stillFits(s *step) bool {
 // sweep takes one step. Its conversions count in order until the fuel is spent,
 // however many the workers have attempted.
 func (m *Machine) sweep(s *step, tasks []task) error {
-	if !m.sweeping() {
+	if s == nil || !m.sweeping() {
 		return nil
 	}
 	g, fuel := *m.upgrades.migration, m.limits.SweepFuel

@@ -26,6 +26,7 @@ type upgrades struct {
 	versionsSum table.Sum // kept apart, so that only a change of versions hashes them
 	staged      []staged  // oldest first
 	migration   *migration
+	schedule    *Schedule
 
 	sum     table.Sum
 	catalog *Catalog
@@ -63,7 +64,7 @@ func (m *Machine) publish(u upgrades) {
 	e.sum(u.versionsSum)
 	u.encodeWork(&e)
 	u.sum, m.buf = table.Hash(e, m.seed), e
-	u.catalog = &Catalog{Versions: u.versions, Limits: m.limits}
+	u.catalog = &Catalog{Versions: u.versions, Schedule: u.schedule, Limits: m.limits, modules: u.modules}
 	for i := range u.staged {
 		u.catalog.Staged = append(u.catalog.Staged, u.staged[i].Staged)
 	}

@@ -239,8 +239,9 @@ func (r *Replica) Status() Status {
 	if s.catalog != nil {
 		status.Version = s.catalog.Active().Number
 		if m := s.catalog.Migration; m != nil {
-			status.Migration = &Migration{m.Version, m.From, m.To, m.Total, m.Total - s.usage.Unconverted, m.Stuck}
+			status.Migration = &Migration{m.Version, m.From, m.To, m.Total, m.Total - s.usage.Unconverted, m.Stuck, m.Paused}
 		}
+		status.Probation, status.Schedule = s.probation(), s.schedule()
 	}
 	if r.snapshot.Index != 0 {
 		status.Snapshot = &Snapshot{r.snapshot.Command, r.snapshot.Version, r.snapshot.Unconverted}
@@ -283,6 +284,9 @@ func (r *Replica) alarms() []string {
 	}
 	if c := r.shown.catalog; c != nil && c.Migration != nil && c.Migration.Stuck > 0 {
 		alarms = append(alarms, fmt.Sprintf("%d records could not be converted; see `rulebook upgrade --repair`", c.Migration.Stuck))
+	}
+	if c := r.shown.catalog; c != nil {
+		alarms = append(alarms, probationAlarm(c, r.Now()), scheduleAlarm(c))
 	}
 	return slices.DeleteFunc(alarms, func(a string) bool { return a == "" })
 }

@@ -127,6 +127,7 @@ type Replica struct {
 	snapshots
 	forks
 	upgrades
+	prospects
 	neighbours
 	health
 	placement

@@ -80,6 +80,7 @@ func (r *voting) tick() {
 	r.placeLeader()
 	r.raft.Tick()
 	r.vote()
+	r.nudge()
 }
 
 func (r *voting) corroborate() { r.attest() }

@@ -52,6 +52,10 @@ type Status struct {
 	Receipts uint64            `json:"receipts"`
 	Snapshot *Snapshot         `json:"snapshot"`
 
+	// Probation is the active version's, while it runs or if it has failed.
+	Probation *machine.Probation `json:"probation"`
+	Schedule  *Schedule          `json:"schedule"`
+
 	// FedBy is an observer's line, from the voter at the root to its parent.
 	FedBy []string `json:"fed_by,omitempty"`
 	Feeds []Child  `json:"feeds,omitempty"`
@@ -75,6 +79,19 @@ type Migration struct {
 	Total     uint64 `json:"total"`
 	Converted uint64 `json:"converted"`
 	Stuck     uint64 `json:"stuck"`
+	Paused    bool   `json:"paused"`
+}
+
+// Schedule is an upgrade that waits for its time.
+type Schedule struct {
+	At       time.Time `json:"at"`
+	Module   string    `json:"module"`
+	Name     string    `json:"name"`
+	Label    string    `json:"label"`
+	Layout   uint32    `json:"layout"`
+	Replaces uint32    `json:"replaces"`
+	By       string    `json:"by"`
+	Lapsed   string    `json:"lapsed,omitempty"` // the code of its refusal, if it was refused when due
 }
 
 // Snapshot describes the latest snapshot on a replica's disk.

@@ -72,6 +72,7 @@ func (r *Replica) compile(staged map[machine.Hash][]byte) {
 			}
 		})
 	}
+	r.warmFallback()
 }
 
 // hasRefused reports whether this voter has logged that a module is at fault.
@@ -122,6 +123,9 @@ func (r *Replica) modulesInUse() []machine.Hash {
 		if c.Migration != nil {
 			modules = append(modules, c.Versions[c.Migration.Version-1].Module)
 		}
+		if v, obstacle := c.Fallback(); obstacle == nil {
+			modules = append(modules, v.Module)
+		}
 		for _, s := range c.Staged {
 			modules = append(modules, s.Module)
 		}
@@ -141,8 +145,7 @@ func (r *Replica) sweeping() bool {
 	if !r.raft.Leads() || r.refusal != nil || r.tally == nil {
 		return false
 	}
-	m := r.head().catalog.Migration
-	return m != nil && !m.Swept
+	return r.head().catalog.Sweeping()
 }
 
 // paceSweep steers the busiest serving replica towards busyTarget.

@@ -81,6 +81,7 @@ func versionOf(v *machine.Version) *api.Version {
 		Number: v.Number, Name: text(v.Description.Name), Label: text(v.Description.Label), Layout: v.Description.Layout,
 		Module: v.Module.String(), Size: v.Size, FirstIndex: v.First, LastIndex: v.Last,
 		ActivatedAt: v.ActivatedAt, By: text(v.By), Repair: v.Repair, MigratedIndex: v.MigratedAt, Rehearsal: text(v.Rehearsal),
+		Why: string(v.Why), Restores: v.Restores, Probation: probationOf(v.Probation),
 	}
 }
 
@@ -106,7 +107,7 @@ func migrationOf(m *machine.Migration) *api.Migration {
 		return nil
 	}
 	reply := &api.Migration{
-		Version: m.Version, FromLayout: m.From, ToLayout: m.To, Total: m.Total, Left: m.Left, Stuck: m.Stuck, Swept: m.Swept,
+		Version: m.Version, FromLayout: m.From, ToLayout: m.To, Total: m.Total, Left: m.Left, Stuck: m.Stuck, Swept: m.Swept, Paused: m.Paused,
 	}
 	for _, key := range m.StuckKeys {
 		reply.StuckKeys = append(reply.StuckKeys, []byte(key))

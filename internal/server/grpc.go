@@ -126,32 +126,18 @@ func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	return &api.ProgressReply{
+	reply := &api.ProgressReply{
 		Active:    versionOf(catalog.Active()),
 		Staged:    s.stagedOf(catalog.Find(module)),
 		Migration: migrationOf(catalog.Migration),
-	}, nil
-}
-
-func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activated, error) {
-	operator := connOf(ctx).member
-	if refusal := mayUpgrade(operator); refusal != nil {
-		return nil, grpcError(refusal)
+		Schedule:  scheduleOf(catalog.Schedule),
 	}
-	module, refusal := parseModule(a.Module)
-	if refusal != nil {
-		return nil, grpcError(refusal)
+	if v, obstacle := catalog.Fallback(); obstacle != nil {
+		reply.Obstacle = text(obstacle.Error())
+	} else {
+		reply.Fallback = versionOf(v)
 	}
-	command := machine.Command{Kind: machine.Activate, Module: module, Replaces: a.Replaces, Repair: a.Repair, By: operator.Name}
-	command.Rehearsal = a.Rehearsal
-	if refusal := s.identify(&command, a.Id, a.Deadline); refusal != nil {
-		return nil, grpcError(refusal)
-	}
-	receipt, refusal := s.order(ctx, command.Append(nil))
-	if refusal != nil {
-		return nil, grpcError(refusal)
-	}
-	return &api.Activated{Index: receipt.Index, Version: receipt.Version + 1, Time: receipt.Time}, nil
+	return reply, nil
 }
 
 func parseModule(hexadecimal string) (module machine.Hash, refusal *api.Refusal) {

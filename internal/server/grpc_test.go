@@ -89,6 +89,12 @@ func TestGRPC(t *testing.T) {
 		wantRefusal(t, err, codes.PermissionDenied, "forbidden")
 		_, err = rpc.Activate(ctx, &api.Activation{Module: chunk.Module, Replaces: 1})
 		wantRefusal(t, err, codes.PermissionDenied, "forbidden")
+		_, err = rpc.Rollback(ctx, &api.RollbackRequest{Replaces: 1})
+		wantRefusal(t, err, codes.PermissionDenied, "forbidden")
+		_, err = rpc.Steer(ctx, &api.SteerRequest{Action: api.Action_ACTION_PAUSE})
+		wantRefusal(t, err, codes.PermissionDenied, "forbidden")
+		_, err = rpc.Download(ctx, &api.DownloadRequest{Version: 1})
+		wantRefusal(t, err, codes.PermissionDenied, "forbidden")
 		_, err = api.NewRulebookClient(dial(t, cluster, "operator")).Stage(ctx, chunk)
 		wantRefusal(t, err, codes.InvalidArgument, "bad_chunk")
 

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
 )
 
 const requestWithin = 10 * time.Second
@@ -55,19 +56,22 @@ type errorBody struct {
 }
 
 type versionBody struct {
-	Version     uint32    `json:"version"`
-	Name        string    `json:"name"`
-	Label       string    `json:"label"`
-	Layout      uint32    `json:"layout"`
-	Module      string    `json:"module"`
-	Size        uint32    `json:"size"`
-	First       uint64    `json:"first_index"`
-	Last        uint64    `json:"last_index"`
-	ActivatedAt time.Time `json:"activated_at,omitzero"`
-	By          string    `json:"by"`
-	Repair      bool      `json:"repair"`
-	Migrated    uint64    `json:"migrated_index"`
-	Rehearsal   string    `json:"rehearsal"`
+	Version     uint32             `json:"version"`
+	Name        string             `json:"name"`
+	Label       string             `json:"label"`
+	Layout      uint32             `json:"layout"`
+	Module      string             `json:"module"`
+	Size        uint32             `json:"size"`
+	First       uint64             `json:"first_index"`
+	Last        uint64             `json:"last_index"`
+	ActivatedAt time.Time          `json:"activated_at,omitzero"`
+	By          string             `json:"by"`
+	Repair      bool               `json:"repair"`
+	Migrated    uint64             `json:"migrated_index"`
+	Rehearsal   string             `json:"rehearsal"`
+	Why         string             `json:"why"`
+	Restores    uint32             `json:"restores,omitempty"`
+	Probation   *machine.Probation `json:"probation,omitempty"`
 }
 
 type connKey struct{}
@@ -174,6 +178,7 @@ func (s *Server) getVersions(r *http.Request) (any, *api.Refusal) {
 			Version: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
 			First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: api.Time(v.ActivatedAt),
 			By: v.By, Repair: v.Repair, Migrated: v.MigratedIndex, Rehearsal: v.Rehearsal,
+			Why: v.Why, Restores: v.Restores, Probation: bodyOfProbation(v.Probation),
 		})
 	}
 	return body, nil

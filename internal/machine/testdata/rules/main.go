@@ -144,6 +144,11 @@ func init() {
 			return struct{ Now int64 }{view.Now() / 1e9}, nil
 		})
 		register(name, 1, []sdk.Method[Whole]{now, bank[Whole](1, 1)[0]}, sdk.Conversion[Whole]{})
+	case "dearer": // only a new price
+		register(name, 1, bank[Whole](1, 2), sdk.Conversion[Whole]{})
+	case "looking": // a method stops writing
+		add := sdk.Read("add", "", func(sdk.View[Whole], Change) (Balance, error) { panic("blind") })
+		register(name, 1, []sdk.Method[Whole]{add}, sdk.Conversion[Whole]{})
 	case "tenths":
 		register(name, 2, bank[Tenths](10, 0), sdk.From(toTenths))
 	case "fixed": // a new price, and a conversion that never fails

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
+)
+
+type (
+	// Terms are those of a probation: of a version's first Window calls, at most Allowed may fail.
+	Terms = machine.Terms
+	// Probation is a version's trial by its first calls.
+	Probation = machine.Probation
+	// Schedule is an upgrade that waits for its time.
+	Schedule = replica.Schedule
+)
+
+// NoProbation, in [UpgradeOptions], keeps a version active however many of its calls fail.
+var NoProbation = &Terms{}
+
+// Outlook is where the rules stand, and where they may go.
+type Outlook struct {
+	Active Version `json:"active"`
+	// Fallback is the version whose rules a rollback would bring back. If it is nil, Obstacle says why.
+	Fallback  *Version   `json:"fallback"`
+	Obstacle  string     `json:"obstacle,omitempty"`
+	Schedule  *Schedule  `json:"schedule"`
+	Migration *Migration `json:"migration"`
+}
+
+// Migration is a change of layout that has records left to convert.
+type Migration struct {
+	replica.Migration
+	StuckKeys []string `json:"stuck_keys"` // the first 1,000 that the sweep met
+}
+
+// Outlook is linearizable.
+func (c *Client) Outlook(ctx context.Context) (Outlook, error) {
+	var state *api.ProgressReply
+	err := c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) (err error) {
+		state, err = rpc.Progress(ctx, &api.ProgressRequest{})
+		return err
+	})
+	if err != nil {
+		return Outlook{}, err
+	}
+	o := Outlook{Active: versionOf(state.Active), Obstacle: state.Obstacle}
+	if state.Fallback != nil {
+		o.Fallback = new(versionOf(state.Fallback))
+	}
+	if s := state.Schedule; s != nil {
+		o.Schedule = &Schedule{
+			At: api.Time(s.At), Module: s.Module, Name: s.Name, Label: s.Label, Layout: s.Layout, Replaces: s.Replaces, By: s.By, Lapsed: s.Lapsed,
+		}
+	}
+	if m := state.Migration; m != nil {
+		o.Migration = &Migration{StuckKeys: []string{}, Migration: replica.Migration{
+			Version: m.Version, From: m.FromLayout, To: m.ToLayout, Total: m.Total, Converted: m.Total - m.Left, Stuck: m.Stuck, Paused: m.Paused,
+		}}
+		for _, key := range m.StuckKeys {
+			o.Migration.StuckKeys = append(o.Migration.StuckKeys, string(key))
+		}
+	}
+	return o, nil
+}
+
+// Rollback brings back the previous rules as a new version, provided that the given one is
+// still active. It returns the last index of that one. What it did to records stays done.
+func (c *Client) Rollback(ctx context.Context, replaces uint32) (index uint64, err error) {
+	request := &api.RollbackRequest{Replaces: replaces}
+	err = c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
+		activated, err := rpc.Rollback(ctx, request)
+		index = activated.GetIndex()
+		return err
+	})
+	return index, err
+}
+
+// CancelSchedule drops the scheduled upgrade.
+func (c *Client) CancelSchedule(ctx context.Context) error {
+	return c.steer(ctx, api.Action_ACTION_CANCEL)
+}
+
+// PauseSweep stops the running migration's sweep. Commands still convert the records that they touch.
+func (c *Client) PauseSweep(ctx context.Context) error { return c.steer(ctx, api.Action_ACTION_PAUSE) }
+
+// ResumeSweep lets the sweep go on. If the active version has failed its probation, it overrules that.
+func (c *Client) ResumeSweep(ctx context.Context) error {
+	return c.steer(ctx, api.Action_ACTION_RESUME)
+}
+
+func (c *Client) steer(ctx context.Context, action api.Action) error {
+	request := &api.SteerRequest{Action: action}
+	return c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
+		_, err := rpc.Steer(ctx, request)
+		return err
+	})
+}
+
+// decide gives a request an id and a deadline, so that it takes effect once however often it is sent.
+func (c *Client) decide(ctx context.Context, id *[]byte, deadline *int64, send request) error {
+	if err := c.Connect(ctx); err != nil { // which learns the cluster's time
+		return err
+	}
+	fresh := NewID()
+	*id, *deadline = fresh[:], c.Now().Add(c.config.Timeout).UnixNano()
+	return c.invoke(ctx, true, send)
+}
+
+// Download returns the module of any version, checked against its hash.
+func (c *Client) Download(ctx context.Context, version uint32) (module []byte, err error) {
+	for {
+		var chunk *api.Chunk
+		err := c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) (err error) {
+			chunk, err = rpc.Download(ctx, &api.DownloadRequest{Version: version, Offset: uint32(len(module))})
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if module = append(module, chunk.Data...); len(chunk.Data) > 0 && len(module) < int(chunk.Size) {
+			continue
+		}
+		if machine.HashOf(module).String() != chunk.Module {
+			return nil, &Error{Code: machine.BadChunk, Message: fmt.Sprintf("the module of version %d arrived damaged: try another replica", version), Retryable: true}
+		}
+		return module, nil
+	}
+}
+
+// nanoseconds returns 0 for the zero time.
+func nanoseconds(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return t.UnixNano()
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/replica"
+)
+
+type migrationCommand struct {
+	Action string `arg:"" optional:"" enum:"show,stuck,pause,resume" default:"show" help:"One of ${enum}."`
+	target
+}
+
+func (*migrationCommand) Help() string {
+	return `"stuck" lists the records whose conversion has failed, up to 1,000, as far as the sweep has got. "pause" stops the sweep until "resume", through restarts too. Commands still convert the records that they touch.
+
+A version that changed the layout and then failed its probation has paused the sweep itself. "resume" accepts that version, and ends the alarm.
+
+	rulebook migration pause
+	rulebook migration stuck --json`
+}
+
+func (c *migrationCommand) Run(ctx context.Context, out *console) error {
+	cluster, _, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	switch c.Action {
+	case "pause":
+		err = cluster.PauseSweep(ctx)
+	case "resume":
+		err = cluster.ResumeSweep(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	o, err := cluster.Outlook(ctx)
+	if err != nil {
+		return err
+	}
+	return out.result(map[string]any{"migration": o.Migration}, func(w io.Writer) { c.show(w, out, o.Migration) })
+}
+
+func (c *migrationCommand) show(w io.Writer, out *console, m *client.Migration) {
+	switch {
+	case m == nil && c.Action == "stuck":
+		out.say("No migration is running.")
+	case m == nil:
+		fmt.Fprintln(w, "No migration is running.")
+	case c.Action == "stuck":
+		for _, key := range m.StuckKeys {
+			fmt.Fprintf(w, "%q\n", key)
+		}
+		out.say("%s of %s stuck records are listed.", count(uint64(len(m.StuckKeys))), count(m.Stuck))
+	default:
+		showMigration(w, &m.Migration)
+	}
+}
+
+func showMigration(w io.Writer, m *replica.Migration) {
+	fmt.Fprintf(w, "Migrating from layout %d to %d: %s, %s stuck\n", m.From, m.To, share(m.Converted, m.Total), count(m.Stuck))
+	if m.Paused {
+		fmt.Fprintln(w, "The sweep is paused, until `rulebook migration resume`.")
+	}
+}

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/machine"
+)
+
+// probation is the flags that set a new version's.
+type probation struct {
+	ProbationCalls   uint32  `default:"10000" placeholder:"N" help:"How many calls the probation lasts (default ${default})."`
+	ProbationPercent float64 `default:"1" placeholder:"P" help:"If more than this share of them fail, the previous rules return (default ${default})."`
+	NoProbation      bool    `help:"Keep the new version however many calls fail."`
+}
+
+func (p probation) terms() (*client.Terms, error) {
+	if p.NoProbation {
+		return client.NoProbation, nil
+	}
+	if p.ProbationCalls == 0 || !(p.ProbationPercent >= 0 && p.ProbationPercent < 100) {
+		return nil, errors.New("a probation lasts at least one call, and allows from 0 to under 100 percent to fail; for none, pass --no-probation")
+	}
+	const rounding = 1e-6 // 0.57% of 10,000 is 57, though not in floating point
+	return &client.Terms{Window: p.ProbationCalls, Allowed: uint32(float64(p.ProbationCalls)*p.ProbationPercent/100 + rounding)}, nil
+}
+
+type rollbackCommand struct {
+	Replaces uint32 `placeholder:"N" help:"Go ahead only if version N is active."`
+	consent
+	target
+}
+
+func (*rollbackCommand) Help() string {
+	return `The previous rules become a new version, at one index, while the cluster serves. Nothing is undone: the commands that ran meanwhile stay as they were answered. A second rollback goes one step further back. To return to any other rules, download them and upgrade.
+
+Rules cannot return across a change of layout, since they could not read the records. Then rollback says so, and exits with 1.
+
+	rulebook rollback
+	rulebook rollback --replaces 7 --yes`
+}
+
+func (c *rollbackCommand) Run(ctx context.Context, out *console) error {
+	cluster, _, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	o, err := cluster.Outlook(ctx)
+	switch {
+	case err != nil:
+		return err
+	case c.Replaces != 0 && c.Replaces != o.Active.Number:
+		return &client.Error{Code: machine.WrongPredecessor, Message: fmt.Sprintf("version %d is active, not %d, and nothing was changed", o.Active.Number, c.Replaces)}
+	case o.Fallback == nil:
+		return &client.Error{Code: machine.CannotRollBack, Message: fmt.Sprintf("cannot roll back: %s.\nNothing was changed. Upgrade to corrected rules instead.", o.Obstacle)}
+	}
+	next, old := o.Active.Number+1, o.Fallback
+	out.say("Active  version %d: %s %s, module %.12s", o.Active.Number, o.Active.Name, o.Active.Label, o.Active.Module)
+	out.say("Next    version %d: %s %s, module %.12s, as in version %d", next, old.Name, old.Label, old.Module, old.Number)
+	if err := c.confirm(ctx, "Roll back?"); err != nil {
+		return err
+	}
+	index, err := cluster.Rollback(ctx, o.Active.Number)
+	if err != nil {
+		return err
+	}
+	return out.result(map[string]any{"version": next, "index": index, "restores": old.Number, "module": old.Module}, func(w io.Writer) {
+		fmt.Fprintf(w, "Version %d is active from index %s, with the rules of version %d.\n", next, count(index+1), old.Number)
+	})
+}
+
+// showProbation tells how the active version's is going.
+func showProbation(w io.Writer, p *client.Probation) {
+	if p != nil && p.Verdict == machine.ProbationRunning {
+		fmt.Fprintf(w, "On probation: %s of %s calls have run, and %s failed, where %s may.\n",
+			count(uint64(p.Calls)), count(uint64(p.Window)), count(uint64(p.Failures)), count(uint64(p.Allowed)))
+	}
+}

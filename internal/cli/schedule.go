@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"example.com/rulebook/client"
+)
+
+// parseWhen reads the value of --at, which may be empty.
+func parseWhen(text string, now time.Time) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	at, err := time.Parse(time.RFC3339, text)
+	if delay, notDelay := time.ParseDuration(text); notDelay == nil {
+		at, err = now.Add(delay), nil
+	}
+	switch {
+	case err != nil:
+		return at, fmt.Errorf("--at takes a time with its zone, such as 2031-03-01T00:00:00Z, or a delay such as 90m, and not %q", text)
+	case !at.After(now):
+		return at, fmt.Errorf("%s has passed: the cluster's time is %s. Leave out --at to upgrade now", text, moment(now))
+	case at.After(now.AddDate(1, 0, 0)):
+		return at, fmt.Errorf("%s is more than a year away: choose a nearer time", text)
+	}
+	return at, nil
+}
+
+func moment(t time.Time) string { return t.UTC().Format(time.DateTime) + " UTC" }
+
+func showSchedule(w io.Writer, s *client.Schedule) {
+	if s == nil {
+		return
+	}
+	fmt.Fprintf(w, "Scheduled for %s, by %s: %s %s, module %.12s, after version %d.", moment(s.At), s.By, s.Name, s.Label, s.Module, s.Replaces)
+	if s.Lapsed != "" {
+		fmt.Fprintf(w, " It was refused when due: %s.", s.Lapsed)
+	}
+	fmt.Fprintln(w)
+}
+
+type cancelCommand struct{ target }
+
+func (*cancelCommand) Help() string {
+	return `It drops what "upgrade --at" scheduled, and exits with 1 if there is nothing, as when that has already happened.
+
+	rulebook cancel`
+}
+
+func (c *cancelCommand) Run(ctx context.Context, out *console) error {
+	cluster, _, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if err := cluster.CancelSchedule(ctx); err != nil {
+		return err
+	}
+	return out.result(map[string]bool{"cancelled": true}, func(w io.Writer) { fmt.Fprintln(w, "The scheduled upgrade is cancelled.") })
+}

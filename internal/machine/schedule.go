@@ -1,0 +1,97 @@
+package machine
+
+import (
+	"time"
+
+	"example.com/rulebook/internal/schema"
+)
+
+// Schedule is an activation that waits for its time. There is at most one, and its module stays staged.
+type Schedule struct {
+	At          int64
+	Module      Hash
+	Name, Label string
+	Layout      uint32
+
+	// As in the command.
+	Replaces      uint32
+	Repair        bool
+	By, Rehearsal string
+	Probation     Terms
+
+	// Lapsed is the reason for which it was refused when due. It then stays only to be seen.
+	Lapsed string
+}
+
+// Pending reports whether s is still to be judged. It may be nil.
+func (s *Schedule) Pending() bool { return s != nil && s.Lapsed == "" }
+
+// Due reports whether the schedule is judged before a command that is logged at a time.
+// A change of layout waits its turn, as any other does.
+func (c *Catalog) Due(time int64) bool {
+	s := c.Schedule
+	if !s.Pending() || time < s.At {
+		return false
+	}
+	return c.Migration == nil || s.Layout == c.Migration.To || s.Replaces != c.Active().Number
+}
+
+// schedule keeps an activation that has passed its checks for later.
+func (m *Machine) schedule(c *Command, d *schema.Description) {
+	u := *m.upgrades
+	if s := u.schedule; s.Pending() {
+		m.refuse(AlreadyScheduled, "%s %s is already scheduled, for %s; cancel that first", s.Name, s.Label, time.Unix(0, s.At).UTC().Format(time.RFC3339))
+		return
+	}
+	u.schedule = &Schedule{
+		At: c.At, Module: c.Module, Name: d.Name, Label: d.Label, Layout: d.Layout, Replaces: c.Replaces, Repair: c.Repair,
+		By: clip(c.By, byBytes), Rehearsal: clip(c.Rehearsal, rehearsalBytes), Probation: c.Probation,
+	}
+	m.publish(u)
+}
+
+func (m *Machine) cancel() {
+	u := *m.upgrades
+	if u.schedule == nil {
+		m.refuse(NothingScheduled, "no upgrade is scheduled")
+		return
+	}
+	u.schedule = nil
+	m.publish(u)
+}
+
+// applyOnSchedule applies a command, after the schedule if that is due. The schedule takes no
+// index of its own, so that every command logged from its time on runs the new version.
+func (m *Machine) applyOnSchedule(o *order) error {
+	if !m.Catalog().Due(m.time) {
+		return m.apply(o)
+	}
+	before := m.head
+	err := m.keepSchedule()
+	if err == nil {
+		// The command is a run of its own, so no helper is at work.
+		m.workers[0].upgrades = m.upgrades
+		m.closeIdleRunners()
+		err = m.apply(o)
+	}
+	if err != nil {
+		m.head = before
+	}
+	return err
+}
+
+// keepSchedule judges the schedule again, and activates it or lets it lapse.
+func (m *Machine) keepSchedule() error {
+	s := *m.upgrades.schedule
+	c := &Command{Module: s.Module, Replaces: s.Replaces, Repair: s.Repair, By: s.By, Rehearsal: s.Rehearsal, Probation: s.Probation}
+	d, err := m.judge(c)
+	switch {
+	case d != nil:
+		m.addVersion(c, d, BySchedule, m.index)
+	case err == nil:
+		u := *m.upgrades
+		s.Lapsed, u.schedule = m.receipt.Reason, &s
+		m.publish(u)
+	}
+	return err
+}

@@ -1,0 +1,112 @@
+package server
+
+import (
+	"context"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+)
+
+// downloadBytes of a module go in one reply.
+const downloadBytes = 8 * machine.ChunkSize
+
+// decide orders an operator's command, under that operator's name.
+func (s *service) decide(ctx context.Context, command machine.Command, id []byte, deadline int64) (*machine.Receipt, *api.Refusal) {
+	operator := connOf(ctx).member
+	if refusal := mayUpgrade(operator); refusal != nil {
+		return nil, refusal
+	}
+	command.By = operator.Name
+	if refusal := s.identify(&command, id, deadline); refusal != nil {
+		return nil, refusal
+	}
+	return s.order(ctx, command.Append(nil))
+}
+
+func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activated, error) {
+	module, refusal := parseModule(a.Module)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	command := machine.Command{
+		Kind: machine.Activate, Module: module, Replaces: a.Replaces, Repair: a.Repair, Rehearsal: a.Rehearsal,
+		Probation: machine.UsualTerms, At: a.At,
+	}
+	if p := a.Probation; p != nil {
+		command.Probation = machine.Terms{Window: p.Window, Allowed: p.Allowed}
+	}
+	receipt, refusal := s.decide(ctx, command, a.Id, a.Deadline)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	activated := &api.Activated{Index: receipt.Index, Time: receipt.Time}
+	if a.At == 0 {
+		activated.Version = receipt.Version + 1
+	}
+	return activated, nil
+}
+
+func (s *service) Rollback(ctx context.Context, r *api.RollbackRequest) (*api.Activated, error) {
+	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.Rollback, Replaces: r.Replaces}, r.Id, r.Deadline)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	return &api.Activated{Index: receipt.Index, Version: receipt.Version + 1, Time: receipt.Time}, nil
+}
+
+var actions = map[api.Action]machine.Kind{
+	api.Action_ACTION_CANCEL: machine.Cancel, api.Action_ACTION_PAUSE: machine.Pause, api.Action_ACTION_RESUME: machine.Resume,
+}
+
+func (s *service) Steer(ctx context.Context, r *api.SteerRequest) (*api.SteerReply, error) {
+	kind, ok := actions[r.Action]
+	if !ok {
+		return nil, grpcError(refuse(api.CodeBadRequest, "the action must be cancel, pause or resume"))
+	}
+	receipt, refusal := s.decide(ctx, machine.Command{Kind: kind}, r.Id, r.Deadline)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	return &api.SteerReply{Index: receipt.Index}, nil
+}
+
+func (s *service) Download(ctx context.Context, r *api.DownloadRequest) (*api.Chunk, error) {
+	if refusal := mayUpgrade(connOf(ctx).member); refusal != nil {
+		return nil, grpcError(refuse(refusal.Code, "downloading rules needs an operator's credentials"))
+	}
+	if r.Version == 0 {
+		return nil, grpcError(refuse(api.CodeUnknownVersion, "there is no version 0: the first is 1"))
+	}
+	v, refusal := s.version(ctx, r.Version)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	rest := s.backend.Catalog().Module(v.Number)[min(r.Offset, v.Size):]
+	return &api.Chunk{Module: v.Module.String(), Size: v.Size, Offset: r.Offset, Data: rest[:min(len(rest), downloadBytes)]}, nil
+}
+
+func probationOf(p machine.Probation) *api.Probation {
+	if p.Verdict == "" {
+		return nil
+	}
+	return &api.Probation{Verdict: string(p.Verdict), Window: p.Window, Allowed: p.Allowed, Calls: p.Calls, Failures: p.Failures}
+}
+
+func scheduleOf(s *machine.Schedule) *api.Schedule {
+	if s == nil {
+		return nil
+	}
+	return &api.Schedule{
+		At: s.At, Module: s.Module.String(), Name: text(s.Name), Label: text(s.Label), Layout: s.Layout,
+		Replaces: s.Replaces, By: text(s.By), Lapsed: s.Lapsed,
+	}
+}
+
+func bodyOfProbation(p *api.Probation) *machine.Probation {
+	if p == nil {
+		return nil
+	}
+	return &machine.Probation{
+		Verdict: machine.Verdict(p.Verdict), Terms: machine.Terms{Window: p.Window, Allowed: p.Allowed}, Tally: machine.Tally{Calls: p.Calls, Failures: p.Failures},
+	}
+}
