@@ -51,6 +51,11 @@ clocks a year apart and no time in the log, rightly wait. But the correction spa
 run, so nothing checked that a bare majority serves with a wrong clock in it. That was too loose. It is
 now spared only with three voters, before any answer.
 
+**A damaged snapshot could be one bad disk too many** (seed 4178). Of three voters, one lagged, one was
+rolled back, and the third lost the only snapshot that its trimmed log followed from. The state was
+gone, and the cluster rightly stayed down. A log that no sound snapshot leads up to now counts as a
+spoilt disk. The reviewer made this third correction, and nobody else has checked it yet.
+
 The review also found the judge too kind. The calm restarted whatever had halted, and repair hid any
 bug that made one replica differ. Now a host may halt, or give up its state, only for a fault that the
 run dealt. A snapshot must be of a batch that proves final, and power often fails just after an answer.

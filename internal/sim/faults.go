@@ -111,13 +111,7 @@ func (w *world) losePower() {
 
 // spoilDisk empties a disk or rolls it back, unless a minority is spoilt already.
 func (w *world) spoilDisk(h *host) {
-	spoilt := 1
-	w.each(func(other *host) {
-		if other != h && (other.stale || other.disk.blank) {
-			spoilt++
-		}
-	})
-	switch {
+	switch spoilt := w.spoilt(h); {
 	case spoilt > w.voters()-w.majority():
 	case w.chance(.2):
 		w.note("disk wiped", h.voter)
@@ -130,6 +124,24 @@ func (w *world) spoilDisk(h *host) {
 		w.note("disk rolled back", h.voter, back)
 		h.swapDisk(h.images[len(h.images)-1-back])
 	}
+}
+
+// spoilt counts the disks that have lost something, with that of next if it is
+// not nil. A log counts as lost if no sound snapshot anywhere leads up to it.
+func (w *world) spoilt(next *host) (disks int) {
+	var reach uint64
+	w.each(func(h *host) {
+		if h != next && !h.disk.damaged {
+			reach = max(reach, h.disk.meta.Index)
+		}
+	})
+	w.each(func(h *host) {
+		unusable := (h.disk.damaged || h.disk.state == nil) && h.disk.base.Index > reach
+		if h == next || h.stale || h.disk.blank || unusable {
+			disks++
+		}
+	})
+	return disks
 }
 
 func (w *world) repartition() {
@@ -200,7 +212,7 @@ func (w *world) failDisk() {
 	})
 }
 
-// damageSnapshot spares the snapshots of a majority.
+// damageSnapshot spares the snapshots of a majority, and spoils no more than a minority of the disks.
 func (w *world) damageSnapshot() {
 	h, sound := w.anyHost(), 0
 	w.each(func(other *host) {
@@ -208,10 +220,14 @@ func (w *world) damageSnapshot() {
 			sound++
 		}
 	})
-	if sound >= w.majority() && h.disk.state != nil {
-		w.note("snapshot damaged", h.voter)
-		h.disk.damaged = true
+	if sound < w.majority() || h.disk.state == nil || h.disk.damaged {
+		return
 	}
+	if h.disk.damaged = true; w.spoilt(nil) > w.voters()-w.majority() {
+		h.disk.damaged = false
+		return
+	}
+	w.note("snapshot damaged", h.voter)
 }
 
 func (w *world) miscompute() {
