@@ -24,9 +24,9 @@ func (a *audit) overload() {
 	defer a.flip("slow_disk", everyone...)()
 	a.did("overload")
 	var burst sync.WaitGroup
-	for i := range 15_000 {
+	for i := range 30_000 {
 		c, own := a.draw(a.random), rand.New(rand.NewPCG(a.random.Uint64(), 3))
-		if i%10 == 0 && !c.Loose {
+		if i%2 == 0 && !c.Loose {
 			c.Method = "spin"
 		}
 		burst.Go(func() { a.send(c, own) })
