@@ -2312,6 +2312,337 @@ func (x *DownloadRequest) GetOffset() uint32 {
 	return 0
 }
 
+// Direction is sent twice: first the cue, and the rest once the state is pinned.
+type Direction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 random bytes.
+	Cue []byte `protobuf:"bytes,1,opt,name=cue,proto3" json:"cue,omitempty"`
+	// As in an Activation.
+	Module   string `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"`
+	Replaces uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Repair   bool   `protobuf:"varint,4,opt,name=repair,proto3" json:"repair,omitempty"`
+	// Replay the calls after this index: the latest that any of the replicas reported.
+	Since uint64 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
+	// Also run a sample in the interpreter.
+	Interpret     bool `protobuf:"varint,6,opt,name=interpret,proto3" json:"interpret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Direction) Reset() {
+	*x = Direction{}
+	mi := &file_rulebook_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Direction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Direction) ProtoMessage() {}
+
+func (x *Direction) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Direction.ProtoReflect.Descriptor instead.
+func (*Direction) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Direction) GetCue() []byte {
+	if x != nil {
+		return x.Cue
+	}
+	return nil
+}
+
+func (x *Direction) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
+func (x *Direction) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *Direction) GetRepair() bool {
+	if x != nil {
+		return x.Repair
+	}
+	return false
+}
+
+func (x *Direction) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Direction) GetInterpret() bool {
+	if x != nil {
+		return x.Interpret
+	}
+	return false
+}
+
+// RehearsalReport is first empty, which says that the replica waits for the cue.
+// The second tells the pin. Progress follows a few times a second, and then the plan.
+type RehearsalReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The replica remembers every call after this index.
+	Since uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	// Records.
+	Tried  uint64 `protobuf:"varint,3,opt,name=tried,proto3" json:"tried,omitempty"`
+	Sample uint64 `protobuf:"varint,4,opt,name=sample,proto3" json:"sample,omitempty"`
+	// This replica's own account, which is not yet judged.
+	Plan          *Plan `protobuf:"bytes,5,opt,name=plan,proto3" json:"plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RehearsalReport) Reset() {
+	*x = RehearsalReport{}
+	mi := &file_rulebook_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RehearsalReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RehearsalReport) ProtoMessage() {}
+
+func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
+func (*RehearsalReport) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *RehearsalReport) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RehearsalReport) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *RehearsalReport) GetTried() uint64 {
+	if x != nil {
+		return x.Tried
+	}
+	return 0
+}
+
+func (x *RehearsalReport) GetSample() uint64 {
+	if x != nil {
+		return x.Sample
+	}
+	return 0
+}
+
+func (x *RehearsalReport) GetPlan() *Plan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+type Plan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same object as GET /v1/rehearsal.
+	Json          string `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Plan) Reset() {
+	*x = Plan{}
+	mi := &file_rulebook_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Plan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Plan) ProtoMessage() {}
+
+func (x *Plan) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Plan.ProtoReflect.Descriptor instead.
+func (*Plan) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Plan) GetJson() string {
+	if x != nil {
+		return x.Json
+	}
+	return ""
+}
+
+type CueRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cue           []byte                 `protobuf:"bytes,1,opt,name=cue,proto3" json:"cue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CueRequest) Reset() {
+	*x = CueRequest{}
+	mi := &file_rulebook_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CueRequest) ProtoMessage() {}
+
+func (x *CueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
+func (*CueRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *CueRequest) GetCue() []byte {
+	if x != nil {
+		return x.Cue
+	}
+	return nil
+}
+
+type CueReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CueReply) Reset() {
+	*x = CueReply{}
+	mi := &file_rulebook_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CueReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CueReply) ProtoMessage() {}
+
+func (x *CueReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
+func (*CueReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{35}
+}
+
+type PostPlanReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostPlanReply) Reset() {
+	*x = PostPlanReply{}
+	mi := &file_rulebook_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostPlanReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostPlanReply) ProtoMessage() {}
+
+func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
+func (*PostPlanReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{36}
+}
+
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2320,7 +2651,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2663,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2676,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{31}
+	return file_rulebook_proto_rawDescGZIP(), []int{37}
 }
 
 // BackupPart is the next bytes of a snapshot's file, which has its own checksums.
@@ -2358,7 +2689,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2701,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2714,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{32}
+	return file_rulebook_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -2401,7 +2732,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2744,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2757,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{33}
+	return file_rulebook_proto_rawDescGZIP(), []int{39}
 }
 
 type VouchReply struct {
@@ -2437,7 +2768,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2780,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2793,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{34}
+	return file_rulebook_proto_rawDescGZIP(), []int{40}
 }
 
 type ResolveRequest struct {
@@ -2473,7 +2804,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2816,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2829,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{35}
+	return file_rulebook_proto_rawDescGZIP(), []int{41}
 }
 
 type ResolveReply struct {
@@ -2509,7 +2840,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2852,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2865,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{36}
+	return file_rulebook_proto_rawDescGZIP(), []int{42}
 }
 
 var File_rulebook_proto protoreflect.FileDescriptor
@@ -2708,7 +3039,28 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"C\n" +
 	"\x0fDownloadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\"\x0f\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"\x9d\x01\n" +
+	"\tDirection\x12\x10\n" +
+	"\x03cue\x18\x01 \x01(\fR\x03cue\x12\x16\n" +
+	"\x06module\x18\x02 \x01(\tR\x06module\x12\x1a\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\x12\x16\n" +
+	"\x06repair\x18\x04 \x01(\bR\x06repair\x12\x14\n" +
+	"\x05since\x18\x05 \x01(\x04R\x05since\x12\x1c\n" +
+	"\tinterpret\x18\x06 \x01(\bR\tinterpret\"\x92\x01\n" +
+	"\x0fRehearsalReport\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
+	"\x05tried\x18\x03 \x01(\x04R\x05tried\x12\x16\n" +
+	"\x06sample\x18\x04 \x01(\x04R\x06sample\x12%\n" +
+	"\x04plan\x18\x05 \x01(\v2\x11.rulebook.v1.PlanR\x04plan\"\x1a\n" +
+	"\x04Plan\x12\x12\n" +
+	"\x04json\x18\x01 \x01(\tR\x04json\"\x1e\n" +
+	"\n" +
+	"CueRequest\x12\x10\n" +
+	"\x03cue\x18\x01 \x01(\fR\x03cue\"\n" +
+	"\n" +
+	"\bCueReply\"\x0f\n" +
+	"\rPostPlanReply\"\x0f\n" +
 	"\rBackupRequest\" \n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
@@ -2728,7 +3080,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\xb1\a\n" +
+	"\rACTION_RESUME\x10\x032\xe9\b\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x128\n" +
@@ -2741,7 +3093,10 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bActivate\x12\x17.rulebook.v1.Activation\x1a\x16.rulebook.v1.Activated\x12@\n" +
 	"\bRollback\x12\x1c.rulebook.v1.RollbackRequest\x1a\x16.rulebook.v1.Activated\x12;\n" +
 	"\x05Steer\x12\x19.rulebook.v1.SteerRequest\x1a\x17.rulebook.v1.SteerReply\x12<\n" +
-	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12?\n" +
+	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12D\n" +
+	"\bRehearse\x12\x16.rulebook.v1.Direction\x1a\x1c.rulebook.v1.RehearsalReport(\x010\x01\x125\n" +
+	"\x03Cue\x12\x17.rulebook.v1.CueRequest\x1a\x15.rulebook.v1.CueReply\x129\n" +
+	"\bPostPlan\x12\x11.rulebook.v1.Plan\x1a\x1a.rulebook.v1.PostPlanReply\x12?\n" +
 	"\x06Backup\x12\x1a.rulebook.v1.BackupRequest\x1a\x17.rulebook.v1.BackupPart0\x01\x12;\n" +
 	"\x05Vouch\x12\x19.rulebook.v1.VouchRequest\x1a\x17.rulebook.v1.VouchReply\x12A\n" +
 	"\aResolve\x12\x1b.rulebook.v1.ResolveRequest\x1a\x19.rulebook.v1.ResolveReplyB\x1aZ\x18example.com/rulebook/apib\x06proto3"
@@ -2759,7 +3114,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),            // 0: rulebook.v1.Outcome
 	(Action)(0),             // 1: rulebook.v1.Action
@@ -2794,20 +3149,26 @@ var file_rulebook_proto_goTypes = []any{
 	(*SteerRequest)(nil),    // 30: rulebook.v1.SteerRequest
 	(*SteerReply)(nil),      // 31: rulebook.v1.SteerReply
 	(*DownloadRequest)(nil), // 32: rulebook.v1.DownloadRequest
-	(*BackupRequest)(nil),   // 33: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),      // 34: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),    // 35: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),      // 36: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),  // 37: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),    // 38: rulebook.v1.ResolveReply
-	nil,                     // 39: rulebook.v1.Answers.DescriptionsEntry
+	(*Direction)(nil),       // 33: rulebook.v1.Direction
+	(*RehearsalReport)(nil), // 34: rulebook.v1.RehearsalReport
+	(*Plan)(nil),            // 35: rulebook.v1.Plan
+	(*CueRequest)(nil),      // 36: rulebook.v1.CueRequest
+	(*CueReply)(nil),        // 37: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),   // 38: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),   // 39: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),      // 40: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),    // 41: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),      // 42: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),  // 43: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),    // 44: rulebook.v1.ResolveReply
+	nil,                     // 45: rulebook.v1.Answers.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	39, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	45, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	12, // 6: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
 	15, // 7: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
@@ -2820,41 +3181,48 @@ var file_rulebook_proto_depIdxs = []int32{
 	25, // 14: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
 	16, // 15: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 16: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	2,  // 17: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	5,  // 18: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	8,  // 19: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	10, // 20: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	13, // 21: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	17, // 22: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	19, // 23: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	21, // 24: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	27, // 25: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	29, // 26: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	30, // 27: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	32, // 28: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	33, // 29: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	35, // 30: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	37, // 31: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	3,  // 32: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 33: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 34: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	11, // 35: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	14, // 36: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	18, // 37: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	20, // 38: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	22, // 39: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	28, // 40: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	28, // 41: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	31, // 42: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	19, // 43: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	34, // 44: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	36, // 45: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	38, // 46: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	32, // [32:47] is the sub-list for method output_type
-	17, // [17:32] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	35, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	2,  // 18: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	5,  // 19: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	8,  // 20: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	10, // 21: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	13, // 22: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	17, // 23: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	19, // 24: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	21, // 25: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	27, // 26: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	29, // 27: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	30, // 28: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	32, // 29: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	33, // 30: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	36, // 31: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	35, // 32: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	39, // 33: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	41, // 34: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	43, // 35: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	3,  // 36: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 37: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 38: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	11, // 39: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	14, // 40: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	18, // 41: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	20, // 42: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	22, // 43: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	28, // 44: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	28, // 45: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	31, // 46: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	19, // 47: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	34, // 48: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	37, // 49: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	38, // 50: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	40, // 51: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	42, // 52: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	44, // 53: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	36, // [36:54] is the sub-list for method output_type
+	18, // [18:36] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }
@@ -2868,7 +3236,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,9 @@ const (
 	Rulebook_Rollback_FullMethodName = "/rulebook.v1.Rulebook/Rollback"
 	Rulebook_Steer_FullMethodName    = "/rulebook.v1.Rulebook/Steer"
 	Rulebook_Download_FullMethodName = "/rulebook.v1.Rulebook/Download"
+	Rulebook_Rehearse_FullMethodName = "/rulebook.v1.Rulebook/Rehearse"
+	Rulebook_Cue_FullMethodName      = "/rulebook.v1.Rulebook/Cue"
+	Rulebook_PostPlan_FullMethodName = "/rulebook.v1.Rulebook/PostPlan"
 	Rulebook_Backup_FullMethodName   = "/rulebook.v1.Rulebook/Backup"
 	Rulebook_Vouch_FullMethodName    = "/rulebook.v1.Rulebook/Vouch"
 	Rulebook_Resolve_FullMethodName  = "/rulebook.v1.Rulebook/Resolve"
@@ -69,6 +72,13 @@ type RulebookClient interface {
 	Steer(ctx context.Context, in *SteerRequest, opts ...grpc.CallOption) (*SteerReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error)
+	// Rehearse has this replica try a staged module on the live state, changing
+	// nothing. docs/rehearsal.md gives the steps. These three are for operators only.
+	Rehearse(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Direction, RehearsalReport], error)
+	// Cue orders the ping at which the replicas that wait for it pin their state.
+	Cue(ctx context.Context, in *CueRequest, opts ...grpc.CallOption) (*CueReply, error)
+	// PostPlan leaves a rehearsal's plan at this replica, for GET /v1/rehearsal.
+	PostPlan(ctx context.Context, in *Plan, opts ...grpc.CallOption) (*PostPlanReply, error)
 	// Backup streams a snapshot that holds every command answered so far. Operators only.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error)
 	// Vouch gives an operator's word that this replica's disk is not an old copy.
@@ -208,9 +218,42 @@ func (c *rulebookClient) Download(ctx context.Context, in *DownloadRequest, opts
 	return out, nil
 }
 
+func (c *rulebookClient) Rehearse(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Direction, RehearsalReport], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[1], Rulebook_Rehearse_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Direction, RehearsalReport]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Rulebook_RehearseClient = grpc.BidiStreamingClient[Direction, RehearsalReport]
+
+func (c *rulebookClient) Cue(ctx context.Context, in *CueRequest, opts ...grpc.CallOption) (*CueReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CueReply)
+	err := c.cc.Invoke(ctx, Rulebook_Cue_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) PostPlan(ctx context.Context, in *Plan, opts ...grpc.CallOption) (*PostPlanReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PostPlanReply)
+	err := c.cc.Invoke(ctx, Rulebook_PostPlan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rulebookClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[1], Rulebook_Backup_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[2], Rulebook_Backup_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -277,6 +320,13 @@ type RulebookServer interface {
 	Steer(context.Context, *SteerRequest) (*SteerReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(context.Context, *DownloadRequest) (*Chunk, error)
+	// Rehearse has this replica try a staged module on the live state, changing
+	// nothing. docs/rehearsal.md gives the steps. These three are for operators only.
+	Rehearse(grpc.BidiStreamingServer[Direction, RehearsalReport]) error
+	// Cue orders the ping at which the replicas that wait for it pin their state.
+	Cue(context.Context, *CueRequest) (*CueReply, error)
+	// PostPlan leaves a rehearsal's plan at this replica, for GET /v1/rehearsal.
+	PostPlan(context.Context, *Plan) (*PostPlanReply, error)
 	// Backup streams a snapshot that holds every command answered so far. Operators only.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error
 	// Vouch gives an operator's word that this replica's disk is not an old copy.
@@ -328,6 +378,15 @@ func (UnimplementedRulebookServer) Steer(context.Context, *SteerRequest) (*Steer
 }
 func (UnimplementedRulebookServer) Download(context.Context, *DownloadRequest) (*Chunk, error) {
 	return nil, status.Error(codes.Unimplemented, "method Download not implemented")
+}
+func (UnimplementedRulebookServer) Rehearse(grpc.BidiStreamingServer[Direction, RehearsalReport]) error {
+	return status.Error(codes.Unimplemented, "method Rehearse not implemented")
+}
+func (UnimplementedRulebookServer) Cue(context.Context, *CueRequest) (*CueReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Cue not implemented")
+}
+func (UnimplementedRulebookServer) PostPlan(context.Context, *Plan) (*PostPlanReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method PostPlan not implemented")
 }
 func (UnimplementedRulebookServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -564,6 +623,49 @@ func _Rulebook_Download_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_Rehearse_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(RulebookServer).Rehearse(&grpc.GenericServerStream[Direction, RehearsalReport]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Rulebook_RehearseServer = grpc.BidiStreamingServer[Direction, RehearsalReport]
+
+func _Rulebook_Cue_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CueRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Cue(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Cue_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Cue(ctx, req.(*CueRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Rulebook_PostPlan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Plan)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).PostPlan(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_PostPlan_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).PostPlan(ctx, req.(*Plan))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(BackupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -663,6 +765,14 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Rulebook_Download_Handler,
 		},
 		{
+			MethodName: "Cue",
+			Handler:    _Rulebook_Cue_Handler,
+		},
+		{
+			MethodName: "PostPlan",
+			Handler:    _Rulebook_PostPlan_Handler,
+		},
+		{
 			MethodName: "Vouch",
 			Handler:    _Rulebook_Vouch_Handler,
 		},
@@ -675,6 +785,12 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Stream",
 			Handler:       _Rulebook_Stream_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Rehearse",
+			Handler:       _Rulebook_Rehearse_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

@@ -54,13 +54,14 @@ type Phase string
 
 // The phases, in order. Waiting and Migrating are skipped when they are not needed.
 const (
-	Staging   Phase = "staging"
-	Compiling Phase = "compiling"
-	Waiting   Phase = "waiting" // for an earlier upgrade, whose migration the counts then show
-	Active    Phase = "active"  // reported once, as soon as the activation is answered
-	Migrating Phase = "migrating"
-	Done      Phase = "done"
-	Scheduled Phase = "scheduled" // the last, in place of Active, if the options name a time
+	Staging    Phase = "staging"
+	Compiling  Phase = "compiling"
+	Waiting    Phase = "waiting"    // for an earlier upgrade, whose migration the counts then show
+	Rehearsing Phase = "rehearsing" // only in Rehearse, where the counts are of its sample
+	Active     Phase = "active"     // reported once, as soon as the activation is answered
+	Migrating  Phase = "migrating"
+	Done       Phase = "done"
+	Scheduled  Phase = "scheduled" // the last, in place of Active, if the options name a time
 )
 
 // Progress is how far an upgrade has got. Fields keep their values in later phases.
@@ -93,14 +94,19 @@ type Progress struct {
 // activation the cluster finishes the migration by itself. Any error is an
 // *Error, and the Progress beside it tells whether the version is active.
 func (c *Client) Upgrade(ctx context.Context, module []byte, options UpgradeOptions, report func(Progress)) (Progress, error) {
+	u := c.newUpgrade(module, options, report)
+	err := u.run(ctx)
+	return u.Progress, err
+}
+
+func (c *Client) newUpgrade(module []byte, options UpgradeOptions, report func(Progress)) *upgrade {
 	if report == nil {
 		report = func(Progress) {}
 	}
 	options.Grace = cmp.Or(options.Grace, 5*time.Second)
 	u := &upgrade{client: c, module: module, options: options, report: report}
 	u.Module, u.Size = machine.HashOf(module).String(), len(module)
-	err := u.run(ctx)
-	return u.Progress, err
+	return u
 }
 
 type upgrade struct {
@@ -116,11 +122,18 @@ func (u *upgrade) enter(phase Phase) {
 	u.report(u.Progress)
 }
 
-func (u *upgrade) run(ctx context.Context) error {
+func (u *upgrade) begin() error {
 	if u.Size == 0 {
 		return &Error{Code: api.CodeBadRequest, Message: "the module is empty"}
 	}
 	u.enter(Staging)
+	return nil
+}
+
+func (u *upgrade) run(ctx context.Context) error {
+	if err := u.begin(); err != nil {
+		return err
+	}
 	for u.Version == 0 {
 		if err := u.approach(ctx); err != nil || u.Phase == Scheduled {
 			return err

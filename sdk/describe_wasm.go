@@ -24,7 +24,12 @@ func (m *module) describe() string {
 	if m.previous != nil {
 		d.message(`,"previous":`, m.previous, "the previous record")
 	}
-	d.write(`,"methods":[`)
+	d.write(`,"totals":[`)
+	for _, t := range m.totals {
+		d.comma()
+		d.quote("", t.name)
+	}
+	d.write(`],"methods":[`)
 	for _, method := range m.methods {
 		if method.run == nil {
 			d.refuse("method \"" + method.name + "\" has no function: make it with sdk.Write or sdk.Read")

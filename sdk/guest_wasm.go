@@ -73,6 +73,14 @@ func convert(key string, old unsafe.Pointer, activated int64) unsafe.Pointer {
 	return registered.convert(key, old, activated)
 }
 
+//go:wasmexport rulebook_shares
+func shares(record unsafe.Pointer) unsafe.Pointer {
+	for i := range registered.totals {
+		registered.shares[i] = registered.totals[i].share(record)
+	}
+	return unsafe.Pointer(unsafe.SliceData(registered.shares))
+}
+
 func getRecord(key string) (record unsafe.Pointer, found bool) {
 	at := hostGet(key)
 	return unsafe.Add(nil, at&^1), at&1 == 1

@@ -14,6 +14,8 @@ type module struct {
 	layout      uint32
 	record      reflect.Type
 	methods     []method
+	totals      []total
+	shares      []int64 // of one record, for the host to read
 	conversion
 	mistake string // why the module must be refused
 }
@@ -34,6 +36,11 @@ func newMethod[Args, Reply any](name, doc string, reply *Reply) method {
 		reply:   reflect.TypeFor[Reply](),
 		replyAt: unsafe.Pointer(reply),
 	}
+}
+
+type total struct {
+	name  string
+	share func(record unsafe.Pointer) int64
 }
 
 type conversion struct {

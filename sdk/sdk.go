@@ -34,6 +34,7 @@ type Rules[R any] struct {
 	Layout  uint32 // starts at 1, and rises by one whenever R or its meaning changes
 	Methods []Method[R]
 	Convert Conversion[R] // from the layout before; needed by a version that raises Layout
+	Totals  []Total[R]    // what an upgrade must not change
 }
 
 // Register makes rules the ones that this module runs. Call it once, from init.
@@ -53,6 +54,10 @@ func Register[R any](rules Rules[R]) {
 	for _, m := range rules.Methods {
 		registered.methods = append(registered.methods, m.method)
 	}
+	for _, t := range rules.Totals {
+		registered.totals = append(registered.totals, t.total)
+	}
+	registered.shares = make([]int64, len(rules.Totals))
 }
 
 // A Method is something that clients can call. [Write] and [Read] make one.
@@ -106,6 +111,18 @@ func From[Old, R any](convert func(key string, old *Old, activated int64) R) Con
 			return unsafe.Pointer(record)
 		},
 	}}
+}
+
+// A Total is an amount, such as all money held, that an upgrade must leave as it is. [Sum] makes one.
+type Total[R any] struct{ total }
+
+// Sum makes a total out of each record's share of it.
+//
+// A rehearsal asks the active rules for the share of each record as it is, and the next rules for
+// the share of the record as they would have it. If any differs, the upgrade is blocked. So a total
+// keeps its name and its unit from version to version, however the records come to store it.
+func Sum[R any](name string, share func(record *R) int64) Total[R] {
+	return Total[R]{total{name, func(record unsafe.Pointer) int64 { return share((*R)(record)) }}}
 }
 
 // A View reads the records during one command.

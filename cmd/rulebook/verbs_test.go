@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -15,10 +16,13 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/client"
 )
 
 // patience bounds a wait for something that must happen. It is no measure of speed.
@@ -27,6 +31,7 @@ const patience = 2 * time.Minute
 var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []string){
 	"start": start, "signal": signal, "finish": finish, "await": await, "until": until,
 	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "shows": shows, "edit": edit, "repeat": repeat,
+	"traffic": traffic,
 }
 
 type processesKey struct{}
@@ -142,6 +147,28 @@ func repeat(ts *testscript.TestScript, _ bool, args []string) {
 			ts.Fatalf("%s got %s", args[1], response.Status)
 		}
 	}
+}
+
+// traffic METHOD JSON keeps calling a method, as fast as the cluster answers, until the script ends. Each # in
+// the arguments becomes a number that goes round from 1 to 20,000. It returns once that many are answered.
+func traffic(ts *testscript.TestScript, _ bool, args []string) {
+	const round, callers = 20_000, 512
+	c, err := client.New(client.Addresses(ts.Getenv("RULEBOOK_ADDR")))
+	ts.Check(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	ts.Defer(func() { cancel(); c.Close() })
+	var sent, answered atomic.Int64
+	for range callers {
+		go func() {
+			for ctx.Err() == nil {
+				arguments := strings.ReplaceAll(args[1], "#", fmt.Sprint(sent.Add(1)%round+1))
+				if _, err := c.Call(ctx, args[0], json.RawMessage(arguments), nil); err == nil {
+					answered.Add(1)
+				}
+			}
+		}()
+	}
+	eventually(ts, "true", func() string { return fmt.Sprint(answered.Load() >= round) })
 }
 
 // flip FILE changes one bit in the middle of a file.

@@ -70,6 +70,11 @@ func (g *progress) describe(p client.Progress, now time.Time) string {
 		return fmt.Sprintf("%s of %s bytes", count(uint64(p.Staged)), count(uint64(p.Size)))
 	case client.Compiling:
 		return fmt.Sprintf("%d of %d voters are ready", p.Ready, p.Voters)
+	case client.Rehearsing:
+		if p.Total == 0 {
+			return "on the live state"
+		}
+		return share(p.Converted, p.Total)
 	case client.Active:
 		return fmt.Sprintf("version %d, after index %s", p.Version, count(p.Index))
 	case client.Waiting:

@@ -82,7 +82,7 @@ func serve(ctx context.Context, host string, config node.Config) error {
 		return err
 	}
 	defer n.Close()
-	s := server.New(server.Config{Backend: n, Recovery: n, Credentials: config.Credentials, Log: config.Log, Metrics: n.Metrics()})
+	s := server.New(server.Config{Backend: n, Recovery: n, Rehearser: n, Credentials: config.Credentials, Log: config.Log, Metrics: n.Metrics()})
 	defer s.Stop()
 	failed := make(chan error, 1)
 	go func() { failed <- s.Serve(clients) }()

@@ -19,12 +19,15 @@ type upgradeCommand struct {
 	Repair   bool   `help:"Replace the running migration's conversion, and retry its stuck records."`
 	At       string `placeholder:"TIME" help:"Only schedule it: for a time such as 2031-03-01T00:00:00Z, or after a delay such as 90m."`
 	probation
+	rehearsing
 	consent
 	target
 }
 
 func (*upgradeCommand) Help() string {
 	return `The cluster keeps serving. The module is uploaded, compiled by the voters, and activated by an ordinary command: every command after that index runs the new version. If the record layout changes, every record is then converted in the background, and upgrade returns when that has ended.
+
+First a few replicas rehearse it on the live state, and upgrade shows a plan: what becomes of the records and their totals, and which recent commands would get another answer. A changed total, a stuck record, replicas that disagree, or rules too slow for the present traffic block the upgrade, which then exits with 1.
 
 Stopping it before the activation changes nothing. After the activation, the cluster finishes by itself.
 
@@ -35,16 +38,18 @@ The new version is on probation. If more than 100 of its first 10,000 calls fail
 With --at, the cluster keeps the module and upgrade returns. Every command logged from that time on runs the new version, unless other rules have come first or an earlier migration is in its way. "rulebook cancel" takes it back.
 
 	rulebook upgrade examples/lanterna/v2
+	rulebook upgrade examples/lanterna/v3 --dry-run --json
 	rulebook upgrade v3.wasm --replaces 2 --yes --credentials prod/operator`
 }
 
 // upgradeReport is how far an upgrade got, and why it got no further.
 type upgradeReport struct {
 	client.Progress
-	Seconds   float64 `json:"seconds"`
-	Code      string  `json:"code,omitempty"`
-	Message   string  `json:"message,omitempty"`
-	Retryable bool    `json:"retryable,omitempty"`
+	Rehearsal *client.Plan `json:"rehearsal,omitempty"`
+	Seconds   float64      `json:"seconds"`
+	Code      string       `json:"code,omitempty"`
+	Message   string       `json:"message,omitempty"`
+	Retryable bool         `json:"retryable,omitempty"`
 }
 
 func (c *upgradeCommand) Run(ctx context.Context, out *console) error {
@@ -67,16 +72,18 @@ func (c *upgradeCommand) Run(ctx context.Context, out *console) error {
 	if options.At, err = parseWhen(c.At, cluster.Now()); err != nil {
 		return err
 	}
-	if !c.Yes {
-		if options.Replaces, err = c.ask(ctx, out, cluster, module); err != nil {
-			return err
-		}
+	var report upgradeReport
+	if !c.SkipRehearsal {
+		err = c.rehearse(ctx, out, cluster, module, &options, &report)
+	} else if !c.Yes {
+		options.Replaces, err = c.ask(ctx, out, cluster, module)
 	}
-
-	began, progress := time.Now(), newProgress()
-	p, err := cluster.Upgrade(ctx, module, options, progress.update)
-	progress.end()
-	report := upgradeReport{Progress: p, Seconds: time.Since(began).Seconds()}
+	if err == nil && c.At != "" { // a delay counts from the operator's answer
+		options.At, err = parseWhen(c.At, cluster.Now())
+	}
+	if err == nil && !c.DryRun {
+		err = report.upgrade(ctx, cluster, module, options)
+	}
 	if err == nil {
 		return out.result(report, report.show)
 	}
@@ -84,11 +91,23 @@ func (c *upgradeCommand) Run(ctx context.Context, out *console) error {
 	if !known {
 		return err
 	}
-	err = fmt.Errorf("%w\n%s", err, aftermath(p, failure))
+	err = fmt.Errorf("%w\n%s", err, aftermath(report.Progress, failure))
 	if out.json {
 		report.Code, report.Message, report.Retryable = failure.Code, err.Error(), failure.Retryable
 		out.result(report, nil)
 	}
+	return err
+}
+
+func (r *upgradeReport) upgrade(ctx context.Context, cluster *client.Client, module []byte, options client.UpgradeOptions) (err error) {
+	began, progress := time.Now(), newProgress()
+	r.Progress, err = cluster.Upgrade(ctx, module, options, func(p client.Progress) {
+		if shown := r.Rehearsal != nil && (p.Phase == client.Staging || p.Phase == client.Compiling); !shown {
+			progress.update(p)
+		}
+	})
+	progress.end()
+	r.Seconds = time.Since(began).Seconds()
 	return err
 }
 
@@ -120,6 +139,10 @@ func (c *upgradeCommand) ask(ctx context.Context, out *console, cluster *client.
 // aftermath says where a failed upgrade leaves the cluster.
 func aftermath(p client.Progress, failure *client.Error) string {
 	switch {
+	case failure.Code == codeBlocked:
+		return "The rules were not changed. Correct them, or pass --force to go ahead all the same."
+	case failure.Code == client.CodeNotRehearsed:
+		return "The rules were not changed. Try again, or pass --skip-rehearsal to do without."
 	case failure.Code == client.CodeRecordsStuck:
 		return "Run `rulebook upgrade RULES --repair` with the corrected rules. --json lists up to 1,000 stuck records."
 	case failure.Code == client.CodeProbationFailed:
@@ -135,6 +158,10 @@ func aftermath(p client.Progress, failure *client.Error) string {
 func (r upgradeReport) show(w io.Writer) {
 	if r.Phase == client.Scheduled {
 		fmt.Fprintf(w, "The upgrade is scheduled for %s. `rulebook cancel` takes it back.\n", moment(r.ActivatedAt))
+		return
+	}
+	if r.Phase == client.Rehearsing {
+		fmt.Fprintln(w, "The upgrade would go ahead. This was a dry run, so the rules were not changed.")
 		return
 	}
 	fmt.Fprintf(w, "Version %d is active from index %s", r.Version, count(r.Index+1))

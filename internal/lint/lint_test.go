@@ -14,6 +14,7 @@ var layers = []string{
 	"sdk",
 	"internal/schema", "internal/meter", "internal/sandbox",
 	"internal/crew", "internal/pages", "internal/table", "internal/kept", "internal/machine",
+	"internal/past", "internal/rehearsal",
 	"internal/build", "sdk/sdktest", ".", "internal/project",
 	"internal/cluster",
 	"internal/consensus", "internal/attest", "internal/tree", "internal/replica",
@@ -34,7 +35,7 @@ var (
 	// It starts goroutines only for its crew, whose order the tests in replay vary, and to have memory backed.
 	concurrent = []string{"internal/crew", "internal/pages"}
 	// The protocol is handed its clock, dice, disk and network, so that the simulator can run it.
-	simulated = []string{"internal/consensus", "internal/attest", "internal/tree", "internal/replica"}
+	simulated = []string{"internal/past", "internal/consensus", "internal/attest", "internal/tree", "internal/replica"}
 
 	// outside is the packages that reach the world, with those below them.
 	outside = []string{

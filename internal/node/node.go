@@ -52,6 +52,9 @@ type Node struct {
 	metrics  *metrics
 	log      *slog.Logger
 
+	name       string
+	rehearsing chan struct{} // holds a token while a rehearsal runs
+
 	packets  chan replica.Packet
 	branches chan func() // what came from a parent or a child
 	events   *queue[func()]
@@ -84,7 +87,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	wake := make(chan struct{}, 1)
 	n := &Node{
-		disk: d, programs: newPrograms(), log: cfg.Log,
+		disk: d, programs: newPrograms(), log: cfg.Log, name: cfg.Who().Name, rehearsing: make(chan struct{}, 1),
 		packets: make(chan replica.Packet, 256), branches: make(chan func(), 256),
 		events: newQueue[func()](wake), calls: newQueue[call](wake),
 		cancel: cancel, closing: ctx.Done(), stopped: make(chan struct{}),

@@ -14,8 +14,9 @@ import (
 
 // programs compiles each module once, whichever lane asks first.
 type programs struct {
-	mu     sync.Mutex
-	byHash map[machine.Hash]*program
+	mu        sync.Mutex
+	byHash    map[machine.Hash]*program
+	rehearsed []machine.Hash // Keep spares these
 }
 
 type program struct {
@@ -57,7 +58,7 @@ func (ps *programs) Keep(modules []machine.Hash) {
 		default:
 			continue
 		}
-		if !slices.Contains(modules, h) {
+		if !slices.Contains(modules, h) && !slices.Contains(ps.rehearsed, h) {
 			if delete(ps.byHash, h); p.Program != nil {
 				p.Close()
 			}

@@ -43,7 +43,7 @@ func (r *Replica) execute() {
 		r.abandonState()
 		return
 	}
-	j := job{settle: r.released().command, rewind: head.command, keep: r.modulesInUse(), view: r.viewDue}
+	j := job{settle: r.released().command, rewind: head.command, keep: r.modulesInUse(), view: r.viewDue, cue: r.cue()}
 	// It runs ahead of the commit, while the batches are still being saved. A
 	// state from a snapshot can be ahead of the log too, and must wait for it.
 	if last := r.ordered.Last(); head.Index < last && r.ordered.Holds(head.Position) {
@@ -66,7 +66,9 @@ func (r *Replica) work(f func() yield, then func(yield)) {
 			r.working = false
 			if era == r.era {
 				then(y)
-			} else if y.view != nil {
+				return
+			}
+			if dropScenes(y.stops); y.view != nil {
 				y.view.Close()
 			}
 		}
@@ -86,6 +88,7 @@ func (r *Replica) rewind() bool {
 	if keep == len(r.stops) {
 		return false
 	}
+	dropScenes(r.stops[keep:])
 	r.stops, r.attested, r.reviewedTerm = r.stops[:keep], attest.Attestation{}, 0
 	r.tally.Rewind(r.head().Index)
 	if r.view != nil && r.view.Index > r.head().Index {
@@ -104,7 +107,7 @@ func (r *Replica) onExecuted(y yield) {
 	}
 	r.busy += y.took
 	r.noteHoldUp("executing", y.took)
-	for _, s := range y.stops {
+	for i, s := range y.stops {
 		for _, got := range s.receipts {
 			if p := r.findParcel(got.parcel); p != nil {
 				p.receipts, s.parcels = got.list, append(s.parcels, p)
@@ -113,6 +116,7 @@ func (r *Replica) onExecuted(y yield) {
 		r.stops = append(r.stops, s)
 		r.tally.Executed(s.Attestation)
 		if !r.confirm(&s) {
+			dropScenes(y.stops[i+1:])
 			return
 		}
 	}
@@ -160,6 +164,7 @@ func (r *Replica) release() {
 	for r.released().Index < last.Index {
 		r.stops[0], r.stops = stop{}, r.stops[1:]
 		s := r.released()
+		r.showScene(s)
 		r.publish(s)
 		r.noteLogged(s)
 		for _, p := range s.parcels {
@@ -186,6 +191,8 @@ func (r *Replica) publish(s *stop) {
 // abandonState gives up the state, and all who wait for it.
 func (r *Replica) abandonState() {
 	r.era++
+	dropScenes(r.stops)
+	r.abandonRehearsal("it had to give up its state")
 	r.stops, r.tally, r.attested = nil, nil, attest.Attestation{}
 	r.dropView()
 	r.grantWishes(errors.New("the replica had to give up its state; try another"))

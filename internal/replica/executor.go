@@ -8,6 +8,7 @@ import (
 	"example.com/rulebook/internal/attest"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/past"
 )
 
 // executor owns the state machine. Only the machine lane touches it.
@@ -17,6 +18,7 @@ type executor struct {
 	boot    uint64
 	machine *machine.Machine // nil while there is no state
 	batches []batch
+	past    past.Memory
 }
 
 // job is one turn of the machine lane. Its parts happen in this order.
@@ -24,6 +26,7 @@ type job struct {
 	settle, rewind uint64 // commands
 	keep           []machine.Hash
 	view           bool
+	cue            machine.ID // of the ping that a rehearsal waits for, or zero
 	batches        []consensus.Batch
 }
 
@@ -47,8 +50,9 @@ type stop struct {
 
 	bytes    int // of the batch
 	seal     seal
-	receipts []receipts // for this boot's parcels in it
-	parcels  []*parcel  // those of them that the loop was still waiting for
+	receipts []receipts  // for this boot's parcels in it
+	parcels  []*parcel   // those of them that the loop was still waiting for
+	scene    *past.Scene // if it holds a rehearsal's cue
 }
 
 type receipts struct {
@@ -62,6 +66,7 @@ func (e *executor) load(state io.Reader, at consensus.Position) yield {
 		return yield{halt: err}
 	}
 	e.machine = m
+	e.past.Forget(m)
 	return yield{stops: []stop{e.stopAt(at)}, staged: e.staged()}
 }
 
@@ -77,6 +82,7 @@ func (e *executor) run(j job, programs Programs) (y yield) {
 	catalog := m.Catalog()
 	if j.rewind < m.Index() {
 		m.Rewind(j.rewind)
+		e.past.Rewind(m)
 	}
 	m.Settle(j.settle)
 	if j.keep != nil {
@@ -85,9 +91,14 @@ func (e *executor) run(j job, programs Programs) (y yield) {
 	if j.view {
 		y.view = m.Snapshot()
 	}
+	batches, cued := untilCue(j.batches, j.cue)
+	e.past.Awaited = j.cue != machine.ID{}
 	var err error
-	if y.stops, err = e.apply(j.batches); err != nil {
+	if y.stops, err = e.apply(batches); err != nil {
 		return yield{view: y.view, halt: err}
+	}
+	if cued {
+		y.stops[len(y.stops)-1].scene = e.past.Scene(m, j.cue)
 	}
 	if m.Catalog() != catalog {
 		y.staged = e.staged()
@@ -119,6 +130,7 @@ func (e *executor) prepare(entry consensus.Batch, b *batch, stops *[]stop) machi
 	var replies []byte
 	parcels := b.parcels
 	collect := func(i int, r *machine.Receipt) {
+		e.past.Hear(i, r)
 		for parcels[0].end <= i {
 			parcels = parcels[1:]
 		}
@@ -135,6 +147,7 @@ func (e *executor) prepare(entry consensus.Batch, b *batch, stops *[]stop) machi
 		kept.Reply = replies[len(replies)-len(r.Reply) : len(replies) : len(replies)]
 	}
 	done := func() {
+		e.past.Note(e.machine, b.commands)
 		s := e.stopAt(entry.Position)
 		s.bytes, s.seal, s.receipts = len(entry.Data), b.seal, ours
 		*stops = append(*stops, s)

@@ -22,6 +22,7 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/past"
 	"example.com/rulebook/internal/tree"
 )
 
@@ -100,11 +101,13 @@ type Sizes struct {
 	LogKept, LogMost uint64
 	// SnapshotEvery is the time between snapshots of a small state.
 	SnapshotEvery time.Duration
+	// Past is the memory for the latest calls, which a rehearsal replays.
+	Past int
 }
 
 // DefaultSizes keeps about four million commands for a replica that is away.
 func DefaultSizes() Sizes {
-	return Sizes{LogCache: 32 << 20, LogKept: 320 << 20, LogMost: 4 << 30, SnapshotEvery: 10 * time.Second}
+	return Sizes{LogCache: 32 << 20, LogKept: 320 << 20, LogMost: 4 << 30, SnapshotEvery: 10 * time.Second, Past: 8 << 20}
 }
 
 // Replica is one boot of one voter or observer.
@@ -131,6 +134,7 @@ type Replica struct {
 	neighbours
 	health
 	placement
+	rehearsals
 
 	catalog atomic.Pointer[machine.Catalog]
 	index   atomic.Uint64
@@ -140,7 +144,7 @@ type Replica struct {
 func New(cfg Config) *Replica {
 	cfg.Machine.Loader = cfg.Programs
 	r := &Replica{Config: cfg, boot: cfg.Rand.Uint64() | 1}
-	r.executor = &executor{world: cfg.World, options: cfg.Machine, boot: r.boot}
+	r.executor = &executor{world: cfg.World, options: cfg.Machine, boot: r.boot, past: past.Memory{Size: cfg.Sizes.Past}}
 	r.peers = make([]neighbour, r.voters()+1)
 	log := consensus.Config{
 		Self: cfg.Self, Voters: r.voters(), Boot: r.boot, Saved: cfg.Disk.Saved(),
@@ -268,6 +272,8 @@ func (r *Replica) Leave() bool {
 func (r *Replica) Close() {
 	r.failParcels(r.unserved("stopping", "is stopping"))
 	r.dropView()
+	dropScenes(r.stops)
+	r.abandonRehearsal("it is stopping")
 	r.executor.close()
 }
 

@@ -95,6 +95,27 @@ func (in *Instance) Convert(key, old []byte, activated int64) (Result, error) {
 	return in.conclude(result)
 }
 
+// Shares puts in dst a record's share of each total that the module declares. The outcome is OK or Failed.
+func (in *Instance) Shares(dst []int64, record []byte) (Result, error) {
+	d := in.program.description
+	if len(d.Totals) == 0 {
+		return Result{}, nil
+	}
+	if err := in.open(nil, true); err != nil {
+		return Result{}, err
+	}
+	var recordAt uint64
+	in.host(func() { recordAt = in.decode(d.Record, record, errDamagedRecord) })
+	in.enter(in.shares, recordAt)
+	in.host(func() {
+		shares := in.read(low(in.stack[0]), 8*uint64(len(d.Totals)))
+		for i := range d.Totals {
+			dst[i] = int64(binary.LittleEndian.Uint64(shares[8*i:]))
+		}
+	})
+	return in.conclude(Result{})
+}
+
 // open begins a call from the clean image, with all of the arena and the fuel.
 func (in *Instance) open(r Records, readOnly bool) error {
 	if err := in.reset(); err != nil {

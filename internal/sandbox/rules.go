@@ -21,6 +21,7 @@ const (
 	exportStart   = levelPrefix + "1"
 	exportCall    = "rulebook_call"
 	exportConvert = "rulebook_convert"
+	exportShares  = "rulebook_shares"
 
 	recordFuel    = 1000 // for finding a record, which misses the cache
 	maxRefusal    = 1000 // bytes of a module's reason for refusing itself
@@ -32,6 +33,7 @@ const (
 var (
 	callSignature    = signature("iiI", "i")
 	convertSignature = signature("iiiI", "i")
+	sharesSignature  = signature("i", "i")
 )
 
 // programRules is what a Program knows of the module interface.
@@ -42,9 +44,9 @@ type programRules struct {
 
 // instanceRules is what an Instance keeps for the module interface.
 type instanceRules struct {
-	call, convert api.Function
-	reasons       map[string]string // those given before, so that a decline allocates nothing
-	encoded       []byte            // the last record or reply
+	call, convert, shares api.Function
+	reasons               map[string]string // those given before, so that a decline allocates nothing
+	encoded               []byte            // the last record or reply
 
 	// Of the current call.
 	guest    schema.Guest
@@ -97,6 +99,9 @@ func (in *Instance) prepare() (err error) {
 func (in *Instance) findExports() (err error) {
 	if in.call, err = in.export(exportCall, callSignature); err == nil && in.program.description.Previous != nil {
 		in.convert, err = in.export(exportConvert, convertSignature)
+	}
+	if err == nil && len(in.program.description.Totals) > 0 {
+		in.shares, err = in.export(exportShares, sharesSignature)
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // Limits on a description. They are part of the host level.
@@ -22,6 +23,7 @@ const (
 	MaxDescriptionSize = 256 << 10
 
 	maxMethods  = 256
+	maxTotals   = 16
 	maxFields   = 1024 // in one struct; a tag then takes at most two bytes
 	maxDepth    = 12
 	maxTypeSize = 64 << 10
@@ -37,6 +39,7 @@ type Description struct {
 	Record   *Type    `json:"record"`
 	Previous *Type    `json:"previous,omitempty"` // what the conversion reads; nil if there is none
 	Methods  []Method `json:"methods"`
+	Totals   []string `json:"totals,omitempty"` // the amounts that an upgrade must not change
 
 	encoded []byte
 	indexes map[string]int
@@ -104,6 +107,21 @@ func (d *Description) prepare() error {
 			return fmt.Errorf("two methods are named %q", m.Name)
 		}
 		d.indexes[m.Name] = i
+	}
+	return checkTotals(d.Totals)
+}
+
+func checkTotals(names []string) error {
+	if len(names) > maxTotals {
+		return fmt.Errorf("the rules have %d totals, and the limit is %d", len(names), maxTotals)
+	}
+	for i, name := range names {
+		if !validName(name) {
+			return badName("the total's name", name)
+		}
+		if slices.Contains(names[:i], name) {
+			return fmt.Errorf("two totals are named %q", name)
+		}
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ const frontPage = `This is a Rulebook replica.
 POST /v1/call/{method}  run a method; the body is its arguments, as JSON
 GET  /v1/describe       the methods; ?version=N or ?index=N for an earlier version's
 GET  /v1/versions       every version, and the indexes that it ruled
+GET  /v1/rehearsal      the plan of the last rehearsal, or null
 GET  /v1/status         this replica's account of itself and its peers
 GET  /metrics           for Prometheus
 
@@ -81,6 +82,7 @@ func (s *Server) newHTTP(metrics prometheus.Gatherer) *http.Server {
 	mux.Handle("POST /v1/call/{method}", endpoint(s.postCall))
 	mux.Handle("GET /v1/describe", endpoint(s.getDescription))
 	mux.Handle("GET /v1/versions", endpoint(s.getVersions))
+	mux.Handle("GET /v1/rehearsal", endpoint(s.getRehearsal))
 	mux.Handle("GET /v1/status", endpoint(func(*http.Request) (any, *api.Refusal) { return s.backend.Status(), nil }))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, frontPage) })

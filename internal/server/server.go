@@ -27,6 +27,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/rehearsal"
 	"example.com/rulebook/internal/replica"
 )
 
@@ -54,6 +55,8 @@ type Config struct {
 	Backend Backend
 	// Without Recovery the server refuses Backup, Vouch and Resolve.
 	Recovery Recovery
+	// Without Rehearser the server refuses to rehearse.
+	Rehearser Rehearser
 	// Without Credentials the server listens only on loopback, and everyone is an operator.
 	Credentials *cluster.Credentials
 	Log         *slog.Logger
@@ -65,6 +68,7 @@ type Config struct {
 type Server struct {
 	backend     Backend
 	recovery    Recovery
+	rehearser   Rehearser
 	credentials *cluster.Credentials
 	log         *slog.Logger
 
@@ -75,6 +79,8 @@ type Server struct {
 	stopping context.Context // ends when Stop begins
 	stop     context.CancelFunc
 	unread   atomic.Int64 // bytes of replies in all streams' outboxes
+
+	lastPlan atomic.Pointer[rehearsal.Plan]
 }
 
 // New returns a server that is not yet listening.
@@ -82,6 +88,7 @@ func New(config Config) *Server {
 	s := &Server{
 		backend:     config.Backend,
 		recovery:    config.Recovery,
+		rehearser:   config.Rehearser,
 		credentials: config.Credentials,
 		log:         cmp.Or(config.Log, slog.Default()),
 		health:      health.NewServer(),

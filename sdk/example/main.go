@@ -30,6 +30,7 @@ func init() {
 	sdk.Register(sdk.Rules[Account]{
 		Name: "bank", Label: "v1", Layout: 1,
 		Methods: []sdk.Method[Account]{sdk.Write("add", "Pays money in or out.", add)},
+		Totals:  []sdk.Total[Account]{sdk.Sum("money", func(a *Account) int64 { return a.Balance })},
 	})
 }
 

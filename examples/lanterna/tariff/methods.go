@@ -37,7 +37,14 @@ func register[R any](t *Tariff, accountOf func(*R) account, convert sdk.Conversi
 	if t.quotes {
 		methods = append(methods, sdk.Read("quote", "Returns what a charge would cost.", b.quote))
 	}
-	sdk.Register(sdk.Rules[R]{Name: "lanterna", Label: t.label, Layout: t.layout, Methods: methods, Convert: convert})
+	totals := []sdk.Total[R]{sdk.Sum("money", b.money)}
+	sdk.Register(sdk.Rules[R]{Name: "lanterna", Label: t.label, Layout: t.layout, Methods: methods, Convert: convert, Totals: totals})
+}
+
+// money is all that an account holds, in millionths.
+func (b *book[R]) money(record *R) int64 {
+	a := b.accountOf(record)
+	return a.balance()
 }
 
 // find points a at the record under name, which is empty if the error is errUnknownAccount.

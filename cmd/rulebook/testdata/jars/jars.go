@@ -13,6 +13,9 @@ type (
 	Pennies struct{ Pennies int64 }
 )
 
+func (j Jar) worth() int64     { return j.Pounds * 100 }
+func (p Pennies) worth() int64 { return p.Pennies }
+
 // Range names the jars from First to Last.
 type Range struct{ First, Last int }
 
@@ -20,7 +23,7 @@ type Range struct{ First, Last int }
 type Name struct{ Jar string }
 
 // Rules are the same for both layouts. A jar that is filled gets the record that full makes.
-func Rules[R any](label string, layout uint32, full func(jar int) R) sdk.Rules[R] {
+func Rules[R interface{ worth() int64 }](label string, layout uint32, full func(jar int) R) sdk.Rules[R] {
 	fill := func(tx sdk.Tx[R], r Range) (struct{}, error) {
 		for n := r.First; n <= r.Last; n++ {
 			record := full(n)
@@ -33,7 +36,8 @@ func Rules[R any](label string, layout uint32, full func(jar int) R) sdk.Rules[R
 		return *record, nil
 	}
 	drop := func(sdk.Tx[R], struct{}) (struct{}, error) { panic("dropped") }
-	return sdk.Rules[R]{Name: "jars", Label: label, Layout: layout, Methods: []sdk.Method[R]{
+	totals := []sdk.Total[R]{sdk.Sum("pennies", func(r *R) int64 { return (*r).worth() })}
+	return sdk.Rules[R]{Name: "jars", Label: label, Layout: layout, Totals: totals, Methods: []sdk.Method[R]{
 		sdk.Write("fill", "Fills jars.", fill), sdk.Read("look", "Looks in a jar.", look), sdk.Write("drop", "Panics.", drop),
 	}}
 }

@@ -1,0 +1,293 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/rehearsal"
+	"example.com/rulebook/internal/replica"
+)
+
+const (
+	// Three of seven leave a majority undisturbed. Two can still disagree.
+	mostRehearsers, fewestRehearsers = 3, 2
+	rehearsalTries                   = 3
+	// reportWithin is how long a replica may be silent before the others go on without it.
+	reportWithin = 15 * time.Second
+	postWithin   = 2 * time.Second
+)
+
+// CodeNotRehearsed is the code of a rehearsal that too few replicas could finish.
+const CodeNotRehearsed = "not_rehearsed"
+
+// Plan is what a rehearsal found that an upgrade would do.
+type Plan = rehearsal.Plan
+
+// Rehearse stages a module, and has a few replicas try it on the live state at one
+// index. That changes no record and no version. It calls report as Upgrade does.
+//
+// To go ahead with a plan that has no Blocks, call Upgrade with Replaces set to its
+// Active.Version, and Rehearsal to its Verdict. Any error is an *Error, and one
+// that an activation would have met has the same code.
+func (c *Client) Rehearse(ctx context.Context, module []byte, options UpgradeOptions, report func(Progress)) (*Plan, error) {
+	u := c.newUpgrade(module, options, report)
+	if err := u.begin(); err != nil {
+		return nil, err
+	}
+	for tries := 1; ; tries++ {
+		if err := u.prepareRehearsal(ctx); err != nil {
+			return nil, err
+		}
+		plan, err := u.rehearse(ctx)
+		if failure, ok := errors.AsType[*Error](err); !ok || failure.Code != CodeNotRehearsed || tries == rehearsalTries {
+			return plan, err
+		}
+		sleep(ctx, time.Second)
+	}
+}
+
+// prepareRehearsal returns once the module is compiled, and the version that it replaces has come.
+func (u *upgrade) prepareRehearsal(ctx context.Context) error {
+	for {
+		state, err := u.awaitVotes(ctx)
+		if err != nil || state.Active.GetNumber() >= u.options.Replaces {
+			return err
+		}
+		if err := u.awaitTurn(ctx, func(s *api.ProgressReply) bool { return s.Active.GetNumber() >= u.options.Replaces }); err != nil {
+			return err
+		}
+	}
+}
+
+// A troupe is the replicas of one try at a rehearsal. Any of them may drop out.
+type troupe struct {
+	*upgrade
+	cue     ID
+	actors  []*actor
+	dropped []string // why
+	refusal *Error   // what the activation would meet
+}
+
+type actor struct {
+	Replica
+	conn   *grpc.ClientConn
+	stream grpc.BidiStreamingClient[api.Direction, api.RehearsalReport]
+	since  uint64
+	plan   Plan
+}
+
+func (u *upgrade) rehearse(ctx context.Context) (*Plan, error) {
+	began := time.Now()
+	candidates, voters, err := u.client.candidates(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t := &troupe{upgrade: u, cue: NewID()}
+	defer func() {
+		for _, a := range t.actors {
+			a.conn.Close()
+		}
+	}()
+	u.Total, u.Converted = 0, 0
+	u.enter(Rehearsing)
+	t.assemble(ctx, candidates)
+	if err := t.pin(ctx); err != nil {
+		return nil, err
+	}
+	t.perform()
+	switch {
+	case ctx.Err() != nil:
+		return nil, u.client.interruption(ctx)
+	case t.refusal != nil:
+		return nil, t.refusal
+	case len(t.actors) < min(fewestRehearsers, voters):
+		message := strings.Join(append([]string{"too few replicas could rehearse"}, t.dropped...), "; ")
+		return nil, &Error{Code: CodeNotRehearsed, Message: message, Retryable: true}
+	}
+	plan := t.judge()
+	plan.Seconds = time.Since(began).Seconds()
+	u.client.post(ctx, candidates, plan)
+	return plan, nil
+}
+
+func (c *Client) interruption(ctx context.Context) *Error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.interrupted(ctx)
+}
+
+// candidates lists the voters that serve, best first: a follower of each site, then the other followers, then the leader.
+func (c *Client) candidates(ctx context.Context) (list []Replica, voters int, err error) {
+	asked := c.Current()
+	own, err := c.Status(ctx, asked)
+	if err != nil {
+		return nil, 0, err
+	}
+	peers := own.Peers
+	if known, unknown := c.replica(asked); unknown == nil {
+		own.Address = known.Address // which is known to work from here
+	}
+	if own.Role != replica.Observer {
+		peers = append(peers, replica.Peer{Name: own.Name, Site: own.Site, Address: own.Address, State: own.State})
+	}
+	rank, atSite := map[string]int{own.Leader: len(peers)}, map[string]int{}
+	for _, p := range peers {
+		if p.State != replica.Serving && own.Role != replica.Observer { // which cannot tell
+			continue
+		}
+		r, unknown := c.replica(p.Name)
+		if unknown != nil {
+			r = Replica{Name: p.Name, Site: p.Site, Address: p.Address}
+		}
+		if list = append(list, r); r.Name != own.Leader {
+			rank[r.Name] = atSite[r.Site]
+			atSite[r.Site]++
+		}
+	}
+	slices.SortStableFunc(list, func(a, b Replica) int { return rank[a.Name] - rank[b.Name] })
+	return list, len(peers), nil
+}
+
+// assemble asks candidates to wait for the cue, until enough do.
+func (t *troupe) assemble(ctx context.Context, candidates []Replica) {
+	for len(t.actors) < mostRehearsers && len(candidates) > 0 {
+		for len(t.actors) < mostRehearsers && len(candidates) > 0 {
+			t.actors = append(t.actors, &actor{Replica: candidates[0], conn: t.client.newConn(candidates[0])})
+			candidates = candidates[1:]
+		}
+		t.each(func(a *actor) error {
+			if a.stream != nil {
+				return nil
+			}
+			return a.join(ctx, t.cue)
+		})
+	}
+}
+
+// pin orders the cue, and learns how far back each actor remembers.
+func (t *troupe) pin(ctx context.Context) error {
+	err := t.client.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
+		_, err := rpc.Cue(ctx, &api.CueRequest{Cue: t.cue[:]})
+		return err
+	})
+	if err == nil {
+		t.each(func(a *actor) error {
+			report, err := a.receive()
+			a.since = report.GetSince()
+			return err
+		})
+	}
+	return err
+}
+
+// perform has every actor rehearse the calls that all of them remember.
+func (t *troupe) perform() {
+	var since uint64
+	for _, a := range t.actors {
+		since = max(since, a.since)
+	}
+	var mu sync.Mutex
+	t.each(func(a *actor) error {
+		a.stream.Send(&api.Direction{ // If this fails, receive says why.
+			Module: t.Module, Replaces: t.options.Replaces, Repair: t.options.Repair, Since: since, Interpret: a == t.actors[0],
+		})
+		for {
+			report, err := a.receive()
+			if err != nil {
+				return err
+			}
+			if report.Plan != nil {
+				return json.Unmarshal([]byte(report.Plan.Json), &a.plan)
+			}
+			if mu.Lock(); report.Tried >= t.Converted {
+				t.Converted, t.Total = report.Tried, max(report.Sample, report.Tried)
+				t.enter(Rehearsing)
+			}
+			mu.Unlock()
+		}
+	})
+}
+
+func (t *troupe) judge() *Plan {
+	var accounts []*Plan
+	for _, a := range t.actors {
+		accounts = append(accounts, &a.plan)
+	}
+	plan := rehearsal.Judge(accounts)
+	for _, why := range t.dropped {
+		plan.Warnings = append(plan.Warnings, "the rehearsal went on without "+why)
+	}
+	t.Converted, t.Total = plan.Records.Sampled, plan.Records.Sampled
+	t.enter(Rehearsing)
+	return plan
+}
+
+// each takes a step with all the actors at once, and drops those for whom it fails.
+func (t *troupe) each(step func(*actor) error) {
+	failures := make([]error, len(t.actors))
+	var all sync.WaitGroup
+	for i, a := range t.actors {
+		all.Go(func() { failures[i] = step(a) })
+	}
+	all.Wait()
+	var left []*actor
+	for i, a := range t.actors {
+		if failures[i] == nil {
+			left = append(left, a)
+			continue
+		}
+		a.conn.Close()
+		refusal := api.RefusalOf(failures[i])
+		if refusal.GetIndex() != 0 || refusal.GetCode() == api.CodeForbidden {
+			t.refusal = refused(refusal)
+		}
+		t.dropped = append(t.dropped, fmt.Sprintf("%s: %s", a.Name, cmp.Or(refusal.GetMessage(), status.Convert(failures[i]).Message())))
+	}
+	t.actors = left
+}
+
+func (a *actor) join(ctx context.Context, cue ID) (err error) {
+	silence := time.AfterFunc(reportWithin, func() { a.conn.Close() })
+	defer silence.Stop()
+	if a.stream, err = api.NewRulebookClient(a.conn).Rehearse(ctx); err == nil {
+		a.stream.Send(&api.Direction{Cue: cue[:]}) // If this fails, receive says why.
+		_, err = a.receive()
+	}
+	return err
+}
+
+func (a *actor) receive() (*api.RehearsalReport, error) {
+	silence := time.AfterFunc(reportWithin, func() { a.conn.Close() })
+	report, err := a.stream.Recv()
+	if !silence.Stop() {
+		err = errors.New("it fell silent")
+	}
+	return report, err
+}
+
+// post leaves the plan at every replica that takes it promptly, for people to look at.
+func (c *Client) post(ctx context.Context, replicas []Replica, plan *Plan) {
+	text, _ := json.Marshal(plan) // It was made from JSON.
+	ctx, cancel := context.WithTimeout(ctx, postWithin)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, r := range replicas {
+		all.Go(func() {
+			conn := c.newConn(r)
+			defer conn.Close()
+			api.NewRulebookClient(conn).PostPlan(ctx, &api.Plan{Json: string(text)})
+		})
+	}
+	all.Wait()
+}

@@ -1,0 +1,212 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/big"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/rehearsal"
+)
+
+const (
+	codeBlocked = "blocked"
+	shownBytes  = 160 // of a value in an example
+)
+
+// rehearsing holds upgrade's flags about its rehearsal.
+type rehearsing struct {
+	DryRun        bool `xor:"rehearsal" help:"Stop after the plan. Exit with 1 if the upgrade would be blocked."`
+	SkipRehearsal bool `xor:"rehearsal" help:"Do not rehearse."`
+	Force         bool `help:"Go ahead even if the rehearsal blocks the upgrade. The list of versions will say so."`
+}
+
+// rehearse shows a plan and asks. If all is well, it binds the options to that plan.
+func (c *upgradeCommand) rehearse(ctx context.Context, out *console, cluster *client.Client, module []byte, options *client.UpgradeOptions, report *upgradeReport) error {
+	progress := newProgress()
+	plan, err := cluster.Rehearse(ctx, module, *options, func(p client.Progress) {
+		report.Progress = p
+		progress.update(p)
+	})
+	if progress.end(); err != nil {
+		return err
+	}
+	report.Rehearsal, report.Seconds = plan, plan.Seconds
+	report.Total, report.Converted = 0, 0 // they were of the sample
+	if c.DryRun && !out.json {
+		showPlan(os.Stdout, plan)
+	} else {
+		showPlan(os.Stderr, plan)
+	}
+	if len(plan.Blocks) > 0 && !c.Force {
+		return &client.Error{Code: codeBlocked, Message: "the rehearsal blocks the upgrade: " + plan.Blocks[0].Message}
+	}
+	if c.DryRun {
+		return nil
+	}
+	options.Replaces, options.Rehearsal = plan.Active.Version, plan.Verdict()
+	return c.confirm(ctx, "Upgrade?")
+}
+
+// planWriter writes lines under headings.
+type planWriter struct{ io.Writer }
+
+func (w planWriter) line(heading, format string, args ...any) {
+	fmt.Fprintf(w, "%-10s %s\n", heading, fmt.Sprintf(format, args...))
+}
+
+func showPlan(to io.Writer, p *client.Plan) {
+	w := planWriter{to}
+	fmt.Fprintln(w)
+	w.rules("Active", p.Active)
+	w.rules("Next", p.Next)
+	if p.Active.Module == p.Next.Module {
+		w.line("", "These are the rules that are already active.")
+	}
+	if p.Waits {
+		w.line("", "It would wait for the running migration to end.")
+	}
+	w.records(p)
+	w.totals(&p.Records)
+	w.commands(&p.Commands)
+	w.replicas(p)
+	for _, warning := range p.Warnings {
+		w.line("Warning", "%s.", warning)
+	}
+	for _, b := range p.Blocks {
+		w.line("BLOCKED", "%s.", b.Message)
+	}
+	fmt.Fprintln(w)
+}
+
+func (w planWriter) rules(heading string, r rehearsal.Rules) {
+	w.line(heading, "version %d: %s %s, layout %d, module %.12s", r.Version, r.Name, r.Label, r.Layout, r.Module)
+}
+
+func (w planWriter) records(p *client.Plan) {
+	r := &p.Records
+	switch {
+	case r.Total == 0:
+		w.line("Records", "none")
+		return
+	case !r.Converts:
+		w.line("Records", "%s, left as they are", count(r.Total))
+		return
+	case p.Repair:
+		w.line("Records", "%s still in the old layout, to get this conversion in about %v", count(r.Total), about(r.MigrationSeconds))
+	default:
+		w.line("Records", "%s, to be rewritten in about %v. That cannot be undone, so take a backup first", count(r.Total), about(r.MigrationSeconds))
+	}
+	text := fmt.Sprintf("tried %s: %s would be stuck", sample(r), count(r.Stuck))
+	if r.BytesBefore > 0 {
+		converted := r.Sampled - r.Stuck
+		text += fmt.Sprintf(", and the average goes from %d to %d bytes", r.BytesBefore/converted, r.BytesAfter/converted)
+	}
+	w.line("", "%s", text)
+	w.mishaps(r.StuckExamples)
+}
+
+func sample(r *rehearsal.Records) string {
+	if r.Sampled == r.Total {
+		return "every record"
+	}
+	return "a sample of " + share(r.Sampled, r.Total)
+}
+
+func about(seconds float64) time.Duration {
+	return max(time.Duration(seconds*float64(time.Second)), time.Second).Round(time.Second)
+}
+
+func (w planWriter) mishaps(examples []rehearsal.Mishap) {
+	for _, m := range examples {
+		w.line("", "  %q: %s", m.Key, m.What)
+	}
+}
+
+func (w planWriter) totals(r *rehearsal.Records) {
+	if r.Sampled == 0 {
+		return
+	}
+	heading := "Totals"
+	for _, t := range r.Totals {
+		if t.Changed == 0 {
+			w.line(heading, "%s stays %s, over %s", t.Name, amount(t.Before), sample(r))
+		} else {
+			w.line(heading, "%s goes from %s to %s, over %s", t.Name, amount(t.Before), amount(t.After), sample(r))
+		}
+		w.mishaps(t.Examples)
+		heading = ""
+	}
+}
+
+func amount(n *big.Int) string {
+	if n.IsUint64() {
+		return count(n.Uint64())
+	}
+	return n.String()
+}
+
+func (w planWriter) commands(c *rehearsal.Commands) {
+	if c.Replayed == 0 {
+		w.line("Commands", "none to replay: the replicas remember no recent call under the active rules")
+		return
+	}
+	differ, failures := c.Differences()
+	w.line("Commands", "%s replayed, from index %s to %s: %s differ, %s newly fail",
+		count(uint64(c.Replayed)), count(c.FirstIndex), count(c.LastIndex), count(uint64(differ)), count(uint64(failures)))
+	for _, m := range c.Methods {
+		text := fmt.Sprintf("%s: %s of %s differ", m.Name, count(uint64(m.Differ)), count(uint64(m.Calls)))
+		if m.NewFailures > 0 {
+			text += fmt.Sprintf(", %s newly fail", count(uint64(m.NewFailures)))
+		}
+		w.line("", "%s", text)
+		for _, e := range m.Examples {
+			w.line("", "  at %s  %s", count(e.Index), shorten(string(e.Arguments)))
+			w.line("", "    was  %s", answerText(e.Old))
+			w.line("", "    now  %s", answerText(e.New))
+		}
+	}
+	w.line("Cost", "a command goes from %.1f to %.1f µs, and from %s to %s fuel: %.0f%% of a replica's time, at %s a second",
+		c.Old.Microseconds, c.New.Microseconds, count(uint64(c.Old.Fuel)), count(uint64(c.New.Fuel)), 100*c.Load, count(uint64(c.PerSecond)))
+}
+
+func answerText(a rehearsal.Answer) string {
+	text := a.Outcome
+	if a.Reason != "" {
+		text += " (" + a.Reason + ")"
+	}
+	return strings.TrimSpace(text + " " + shorten(a.Printed+string(a.Reply)))
+}
+
+func shorten(text string) string {
+	if len(text) <= shownBytes {
+		return text
+	}
+	return strings.ToValidUTF8(text[:shownBytes], "") + "..."
+}
+
+func (w planWriter) replicas(p *client.Plan) {
+	var names []string
+	for _, r := range p.Replicas {
+		names = append(names, r.Name)
+	}
+	slices.Sort(names)
+	verdict := "with the same results"
+	if len(names) == 1 {
+		verdict = "alone"
+	}
+	if slices.ContainsFunc(p.Blocks, func(b rehearsal.Block) bool { return b.Code == rehearsal.Disagreement }) {
+		verdict = "with results that differ"
+	}
+	w.line("Rehearsed", "at index %s by %s, %s, in %.1f s", count(p.Index), strings.Join(names, ", "), verdict, p.Seconds)
+	for _, r := range p.Replicas {
+		if i := r.Interpreted; i != nil && i.Commands+i.Records > 0 {
+			w.line("", "the interpreter also ran %s of the commands and %s of the records", count(uint64(i.Commands)), count(uint64(i.Records)))
+		}
+	}
+}

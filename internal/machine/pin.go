@@ -1,0 +1,41 @@
+package machine
+
+import "example.com/rulebook/internal/table"
+
+// A Pin is the records and the rules as they were at one index, to try other
+// rules on. Like a Snapshot, it outlives a Rewind and the machine itself, and may
+// move to another goroutine. Its holder closes Records.
+type Pin struct {
+	Records *table.View
+	Usage   Usage
+
+	constants
+	head
+}
+
+// Pin returns the state as it is now, without copying it.
+func (m *Machine) Pin() *Pin { return &Pin{m.table.View(nil), m.Usage(), m.constants, m.head} }
+
+// Replaced returns the undo log of the batch just applied: see table.Replaced.
+// A batch's Done may call it. It is valid until the machine next changes.
+func (m *Machine) Replaced() []byte { return m.undo.records.Log() }
+
+// Index returns the index of the last command that the pin includes.
+func (p *Pin) Index() uint64 { return p.index }
+
+// Time returns the logged time of that command.
+func (p *Pin) Time() int64 { return p.time }
+
+// Catalog describes the versions at that index.
+func (p *Pin) Catalog() *Catalog { return p.upgrades.catalog }
+
+// Module is like the machine's.
+func (p *Pin) Module(h Hash) []byte { return (&Machine{head: p.head}).Module(h) }
+
+// Try returns the receipt that an activation would have got, and changes nothing.
+func (p *Pin) Try(l Loader, activate Command) (receipt Receipt, err error) {
+	m := newMachine(p.constants, p.head, Options{Loader: l, TraceSteps: 1})
+	defer m.Close()
+	err = m.Apply(p.time, [][]byte{activate.Append(nil)}, func(_ int, r *Receipt) { receipt = *r })
+	return receipt, err
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/rehearsal"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/sandbox"
+)
+
+const (
+	// seatWithin lets a rehearsal that was just cancelled finish leaving.
+	seatWithin = 2 * time.Second
+	// listenFor is enough for a replica that was too busy to remember its calls to hear thousands.
+	listenFor = 300 * time.Millisecond
+)
+
+// Rehearse calls attend with a seat, once the replica waits for the cue. It takes one rehearsal at a time.
+func (n *Node) Rehearse(ctx context.Context, cue machine.ID, attend func(*rehearsal.Seat) error) (err error) {
+	select {
+	case n.rehearsing <- struct{}{}:
+		defer func() { <-n.rehearsing }()
+	case <-time.After(seatWithin):
+		return &replica.Unserved{Code: "overloaded", Message: "the replica is busy with another rehearsal"}
+	}
+	loader := rehearsalLoader{n.replica.Programs, n.programs}
+	defer loader.release()
+	host := rehearsal.Host{Name: n.name, Loader: loader, Cores: runtime.GOMAXPROCS(0), Workers: workers()}
+	seat := rehearsal.NewSeat(ctx, host, cue)
+	defer seat.Leave()
+	if closed := n.ask(func() { err = n.replica.Admit(seat) }); closed != nil || err != nil {
+		return errors.Join(closed, err)
+	}
+	defer n.ask(n.replica.Dismiss)
+	time.Sleep(listenFor)
+	return attend(seat)
+}
+
+// rehearsalLoader shares the replica's programs, and keeps it from closing those that a rehearsal runs.
+type rehearsalLoader struct {
+	machine.Loader
+	programs *programs
+}
+
+func (l rehearsalLoader) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error) {
+	l.programs.mu.Lock()
+	l.programs.rehearsed = append(l.programs.rehearsed, h)
+	l.programs.mu.Unlock()
+	return l.Loader.Load(h, wasm)
+}
+
+func (l rehearsalLoader) release() {
+	l.programs.mu.Lock()
+	defer l.programs.mu.Unlock()
+	l.programs.rehearsed = nil
+}

@@ -1,0 +1,154 @@
+// Package past remembers the latest calls, and the records that they replaced.
+//
+// A view of the state, less those changes, is the state that the first of the
+// calls met. So a rehearsal has real commands and the state that belongs with
+// them at once, even if the cluster has been idle since.
+//
+// The memory is local, and never changes a result. It copies bytes that the
+// machine has just written, into pages that it uses again.
+package past
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"example.com/rulebook/internal/machine"
+)
+
+const (
+	pages     = 16
+	batchCost = 64 // what a batch takes beside its bytes
+	// A batch that replaced more than this is worth copying only while a rehearsal waits. Such
+	// batches come when the machine has no time to spare, and then the memory soon fills again.
+	crowdedBytes = 128 << 10
+)
+
+// Memory follows one machine, on its goroutine. It is complete from some index on,
+// and holds only calls that met the present rules.
+type Memory struct {
+	Size    int  // in bytes, roughly
+	Awaited bool // by a rehearsal
+
+	since, index uint64 // it holds all calls after the one, up to the other
+	rules        rules
+	pages        []*page // oldest first
+	spare        []*page
+	skipped      []int // the commands of the batch in hand that ran no method
+}
+
+// rules changes whenever a call might be run differently.
+type rules struct {
+	version   uint32
+	migrating bool
+}
+
+func rulesOf(m *machine.Machine) rules {
+	return rules{m.Catalog().Active().Number, m.Catalog().Migration != nil}
+}
+
+// A page's bytes are only added to, until it is used again.
+type page struct {
+	bytes   []byte
+	batches []batch
+	lent    bool // to a scene, so it is never used again
+}
+
+type batch struct {
+	last     uint64 // the index of its last command
+	time     int64
+	calls    []byte // each is its distance from that, its length and its encoding
+	replaced []byte
+}
+
+// Forget starts afresh from the machine as it is now.
+func (y *Memory) Forget(m *machine.Machine) {
+	for len(y.pages) > 0 {
+		y.dropPage()
+	}
+	y.since, y.index, y.rules, y.skipped = m.Index(), m.Index(), rulesOf(m), y.skipped[:0]
+}
+
+func (y *Memory) dropPage() {
+	if p := y.pages[0]; !p.lent {
+		p.bytes, p.batches = p.bytes[:0], p.batches[:0]
+		y.spare = append(y.spare, p)
+	}
+	y.pages = slices.Delete(y.pages, 0, 1)
+}
+
+// Rewind forgets what the machine has undone.
+func (y *Memory) Rewind(m *machine.Machine) {
+	if y.index = m.Index(); y.index < y.since {
+		y.Forget(m)
+	}
+	for _, p := range y.pages {
+		p.batches = slices.DeleteFunc(p.batches, func(b batch) bool { return b.last > y.index })
+	}
+}
+
+// Hear takes the receipt of each command of a batch.
+func (y *Memory) Hear(position int, r *machine.Receipt) {
+	if resent := r.Index != y.index+uint64(position)+1; resent || r.Outcome > machine.Failed {
+		y.skipped = append(y.skipped, position)
+	}
+}
+
+// Note follows each batch, as soon as the machine has applied it.
+func (y *Memory) Note(m *machine.Machine, commands [][]byte) {
+	if len(commands) == 0 {
+		return
+	}
+	if replaced := m.Replaced(); rulesOf(m) != y.rules || len(replaced) > crowdedBytes && !y.Awaited {
+		y.Forget(m)
+	} else {
+		y.add(m.Time(), commands, replaced)
+	}
+	y.index, y.skipped = m.Index(), y.skipped[:0]
+}
+
+// Scene returns the machine as it is now, and the calls that led up to that.
+func (y *Memory) Scene(m *machine.Machine, cue machine.ID) *Scene {
+	scene := &Scene{Pin: m.Pin(), Cue: cue, Since: y.since}
+	for _, p := range y.pages {
+		scene.batches, p.lent = append(scene.batches, p.batches...), true
+	}
+	return scene
+}
+
+func (y *Memory) add(time int64, commands [][]byte, replaced []byte) {
+	p := y.lastPage()
+	start, skipped := len(p.bytes), y.skipped
+	for i, c := range commands {
+		if len(skipped) > 0 && skipped[0] == i {
+			skipped = skipped[1:]
+		} else if machine.KindOf(c) == machine.Call {
+			p.bytes = binary.AppendUvarint(binary.AppendUvarint(p.bytes, uint64(len(commands)-1-i)), uint64(len(c)))
+			p.bytes = append(p.bytes, c...)
+		}
+	}
+	middle := len(p.bytes)
+	if p.bytes = append(p.bytes, replaced...); len(p.bytes) > start {
+		p.batches = append(p.batches, batch{y.index + uint64(len(commands)), time, p.bytes[start:middle], p.bytes[middle:]})
+	}
+}
+
+// lastPage returns a page that is not full, giving up the oldest calls for it if need be.
+func (y *Memory) lastPage() *page {
+	if n := len(y.pages); n > 0 {
+		if p := y.pages[n-1]; len(p.bytes)+batchCost*len(p.batches) <= y.Size/pages {
+			return p
+		}
+	}
+	if len(y.pages) == pages {
+		if b := y.pages[0].batches; len(b) > 0 {
+			y.since = b[len(b)-1].last
+		}
+		y.dropPage()
+	}
+	p := new(page)
+	if n := len(y.spare); n > 0 {
+		p, y.spare = y.spare[n-1], y.spare[:n-1]
+	}
+	y.pages = append(y.pages, p)
+	return p
+}

@@ -1,0 +1,111 @@
+package rehearsal
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const (
+	// mostLoad is the share of its time that a replica can spend on commands, and still absorb bursts.
+	mostLoad = 0.7
+	// Rules that burn no more than this much of the active ones' fuel are never too slow, whatever the clock says.
+	heavier = 1.25
+)
+
+// Judge makes one plan out of several replicas' accounts of the same rehearsal.
+func Judge(accounts []*Plan) *Plan {
+	p := *accounts[0]
+	p.Replicas, p.Blocks, p.Warnings = nil, []Block{}, []string{}
+	for _, a := range accounts {
+		p.Replicas = append(p.Replicas, a.Replicas...)
+		// A busy machine only ever adds time, so the quickest is the nearest to the truth.
+		p.Commands.Old.Microseconds = min(p.Commands.Old.Microseconds, a.Commands.Old.Microseconds)
+		p.Commands.New.Microseconds = min(p.Commands.New.Microseconds, a.Commands.New.Microseconds)
+		p.Commands.Load = min(p.Commands.Load, a.Commands.Load)
+		p.Records.MigrationSeconds = min(p.Records.MigrationSeconds, a.Records.MigrationSeconds)
+	}
+	p.judgeAgreement()
+	p.judgeRecords()
+	p.judgeCommands()
+	return &p
+}
+
+func (p *Plan) block(code, format string, args ...any) {
+	p.Blocks = append(p.Blocks, Block{code, fmt.Sprintf(format, args...)})
+}
+
+func (p *Plan) warn(format string, args ...any) {
+	p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
+}
+
+func (p *Plan) judgeAgreement() {
+	var digests []string
+	for _, r := range p.Replicas {
+		digests = append(digests, fmt.Sprintf("%s got %.8s", r.Name, r.Digest))
+		if r.Interpreted != nil && r.Interpreted.Differs != "" {
+			p.block(Disagreement, "the compiler and the interpreter disagree on %s, at %s", r.Name, r.Interpreted.Differs)
+		}
+	}
+	if !slices.ContainsFunc(p.Replicas, func(r Replica) bool { return r.Interpreted != nil }) {
+		p.warn("no replica checked a sample in the interpreter")
+	}
+	if slices.ContainsFunc(p.Replicas, func(r Replica) bool { return r.Digest != p.Replicas[0].Digest }) {
+		p.block(Disagreement, "the replicas disagree: %s. Check their binaries and their hardware", strings.Join(digests, ", "))
+	}
+}
+
+func (p *Plan) judgeRecords() {
+	r := &p.Records
+	if r.Stuck > 0 {
+		p.block(RecordsStuck, "the conversion fails on %d of %d records, which would be stuck", r.Stuck, r.Sampled)
+	}
+	for _, t := range r.Totals {
+		if t.Changed > 0 {
+			p.block(TotalChanged, "the total %q changes in %d of %d records", t.Name, t.Changed, r.Sampled)
+		}
+	}
+	for _, name := range r.DroppedTotals {
+		p.warn("the next rules no longer declare the total %q, so it was not compared", name)
+	}
+	if r.Converts && r.Total > 0 && len(r.Totals)+len(r.DroppedTotals) == 0 {
+		p.warn("the active rules declare no totals, so nothing shows that the conversion loses no money: see sdk.Sum")
+	}
+	if r.Uncounted > 0 {
+		p.warn("the active rules fail to give the totals of %d records, so those were not compared", r.Uncounted)
+	}
+}
+
+func (p *Plan) judgeCommands() {
+	c := &p.Commands
+	if c.Load > mostLoad && float64(c.New.Fuel) > heavier*float64(c.Old.Fuel) {
+		p.block(TooSlow, "at %.0f µs a command, the present %.0f commands a second would take %.0f%% of a replica's time, and the limit is %.0f%%",
+			c.New.Microseconds, c.PerSecond, 100*c.Load, 100*mostLoad)
+	}
+	if _, failures := c.Differences(); failures > 0 {
+		p.warn("%d of %d commands would newly fail. A command that fails changes nothing", failures, c.Replayed)
+	}
+}
+
+// Differences adds up the methods' counts.
+func (c *Commands) Differences() (differ, newFailures int) {
+	for _, m := range c.Methods {
+		differ, newFailures = differ+m.Differ, newFailures+m.NewFailures
+	}
+	return differ, newFailures
+}
+
+// Verdict is the plan in a line, for the list of versions of an upgrade that goes ahead.
+func (p *Plan) Verdict() string {
+	verdict := "passed"
+	if len(p.Blocks) > 0 {
+		var codes []string
+		for _, b := range p.Blocks {
+			codes = append(codes, b.Code)
+		}
+		verdict = "forced past " + strings.Join(slices.Compact(codes), ", ")
+	}
+	differ, failures := p.Commands.Differences()
+	return fmt.Sprintf("%s at index %d: %d of %d records tried; %d of %d answers differ, %d fail", verdict, p.Index,
+		p.Records.Sampled, p.Records.Total, differ, p.Commands.Replayed, failures)
+}

@@ -1,0 +1,160 @@
+// Package rehearsal tries the next rules on the live state, and changes nothing.
+//
+// Several replicas take a [Seat] at the same scene: the state at one attested
+// index, and the calls that led up to it. Each replays those calls under the active
+// rules and under the next, converts the records, and compares their totals. All of
+// that is a pure function of the scene, budgets included, so the replicas must agree.
+// [Judge] makes one [Plan] of their accounts, and says what blocks the upgrade.
+//
+// A rehearsal has sandboxes of its own, and only reads the scene. Fuel bounds its
+// time and its memory whatever a module does, and it takes a small share of the cores.
+package rehearsal
+
+import (
+	"encoding/json"
+	"math/big"
+	"time"
+
+	"example.com/rulebook/internal/machine"
+)
+
+// Plan is what an upgrade would do.
+type Plan struct {
+	Active Rules `json:"active"`
+	Next   Rules `json:"next"`
+	Repair bool  `json:"repair"`
+	// Waits is set if the activation would have to wait for the running migration.
+	Waits bool `json:"waits"`
+
+	// Index and Time are those of the state that was rehearsed on.
+	Index uint64    `json:"index"`
+	Time  time.Time `json:"time"`
+
+	Records  Records   `json:"records"`
+	Commands Commands  `json:"commands"`
+	Replicas []Replica `json:"replicas"`
+
+	// Blocks stop the upgrade unless it is forced. Warnings do not.
+	Blocks   []Block  `json:"blocks"`
+	Warnings []string `json:"warnings"`
+	Seconds  float64  `json:"seconds"` // that the rehearsal took
+}
+
+// Rules name one version.
+type Rules struct {
+	Version uint32       `json:"version"`
+	Name    string       `json:"name"`
+	Label   string       `json:"label"`
+	Layout  uint32       `json:"layout"`
+	Module  machine.Hash `json:"module"`
+}
+
+// Records is what the next rules make of the records.
+type Records struct {
+	Converts bool   `json:"converts"` // if not, they stay as they are, and only their totals are compared
+	Total    uint64 `json:"total"`    // in a repair, those that are still in the old layout
+	// Sampled of them were tried, chosen by a hash of their keys. All that follows is of those.
+	Sampled uint64 `json:"sampled"`
+
+	Stuck         uint64   `json:"stuck"`
+	StuckExamples []Mishap `json:"stuck_examples"`
+	BytesBefore   uint64   `json:"bytes_before"` // of those that are not stuck
+	BytesAfter    uint64   `json:"bytes_after"`
+	Totals        []Total  `json:"totals"`    // those that both versions declare
+	Uncounted     uint64   `json:"uncounted"` // records whose shares the active rules cannot give
+	DroppedTotals []string `json:"dropped_totals"`
+	// MigrationSeconds is a rough estimate for all of them, beside the present traffic.
+	MigrationSeconds float64 `json:"migration_seconds"`
+}
+
+// Mishap is what went wrong with one record.
+type Mishap struct {
+	Key  string `json:"key"`
+	What string `json:"what"`
+}
+
+// Total is an amount that an upgrade must not change.
+type Total struct {
+	Name   string   `json:"name"`
+	Before *big.Int `json:"before"`
+	After  *big.Int `json:"after"`
+	// Changed counts the records whose share differs, so a loss cannot hide behind a gain.
+	Changed  uint64   `json:"changed"`
+	Examples []Mishap `json:"examples"`
+}
+
+// Commands compares the answers to some real calls. The two versions each run
+// all of them in order, from the same state, and each sees its own earlier writes.
+type Commands struct {
+	Replayed   int      `json:"replayed"`
+	FirstIndex uint64   `json:"first_index"`
+	LastIndex  uint64   `json:"last_index"`
+	Methods    []Method `json:"methods"` // by name
+
+	PerSecond float64 `json:"per_second"` // the present traffic
+	Old       Cost    `json:"old_cost"`
+	New       Cost    `json:"new_cost"`
+	// Load is the share of a replica's time that this traffic would take under the next rules.
+	Load float64 `json:"load"`
+}
+
+// Cost is that of an average command.
+type Cost struct {
+	Fuel         int64   `json:"fuel"`
+	Microseconds float64 `json:"microseconds"` // of one core, conversions on touch included
+}
+
+// Method counts the calls of one method.
+type Method struct {
+	Name   string `json:"name"`
+	Calls  int    `json:"calls"`
+	Differ int    `json:"differ"` // the new failures included
+	// NewFailures are calls that the active rules answer, and the next would fail or refuse.
+	NewFailures int       `json:"new_failures"`
+	Examples    []Example `json:"examples"`
+}
+
+// Example is a call whose answer would differ.
+type Example struct {
+	Index     uint64          `json:"index"`
+	Arguments json.RawMessage `json:"arguments"`
+	Old       Answer          `json:"old"`
+	New       Answer          `json:"new"`
+}
+
+// Answer is what one version said to a call.
+type Answer struct {
+	Outcome string          `json:"outcome"` // "ok", "declined", "failed" or "refused"
+	Reason  string          `json:"reason,omitempty"`
+	Printed string          `json:"printed,omitempty"` // the first line, if it failed
+	Reply   json.RawMessage `json:"reply,omitempty"`
+}
+
+// Replica is one of those that rehearsed.
+type Replica struct {
+	Name string `json:"name"`
+	// Digest sums up every answer, write, conversion and share.
+	Digest      machine.Digest `json:"digest"`
+	Interpreted *Interpreted   `json:"interpreted,omitempty"`
+}
+
+// Interpreted is the sample that a replica also ran in the interpreter.
+type Interpreted struct {
+	Commands int    `json:"commands"`
+	Records  int    `json:"records"`
+	Differs  string `json:"differs,omitempty"` // where the engines first disagreed
+}
+
+// Block is a reason not to upgrade.
+type Block struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// The codes of blocks.
+const (
+	TotalChanged = "total_changed"
+	RecordsStuck = "records_stuck"
+	Disagreement = "disagreement"
+	TooSlow      = "too_slow"
+)

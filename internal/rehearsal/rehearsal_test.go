@@ -1,0 +1,220 @@
+package rehearsal
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/past"
+	"example.com/rulebook/internal/sandbox"
+)
+
+const accounts = 3200
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// once remembers what each key came to.
+func once[T any](memory *sync.Map, key any, f func() (T, error)) (T, error) {
+	get, _ := memory.LoadOrStore(key, sync.OnceValues(f))
+	return get.(func() (T, error))()
+}
+
+var modules, programs sync.Map
+
+func lanterna(version string) []byte {
+	return must(once(&modules, version, func() ([]byte, error) {
+		return build.Module(context.Background(), "../../examples/lanterna/"+version)
+	}))
+}
+
+type loader struct{}
+
+func (loader) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error) {
+	return once(&programs, h, func() (*sandbox.Program, error) { return sandbox.Load(wasm, sandbox.Options{}) })
+}
+
+// A ledger is a machine and its memory, driven as a replica drives them.
+type ledger struct {
+	*machine.Machine
+	memory   past.Memory
+	rand     *rand.Rand
+	receipts map[uint64]machine.Receipt // of commands that ran, by index
+}
+
+func newLedger(t *testing.T, version string, partitionBits, memoryBytes int) *ledger {
+	genesis := machine.Genesis{Seed: 1, Voters: 1, Time: 1.8e18, Module: lanterna(version)}
+	l := &ledger{
+		Machine: must(machine.New(genesis, machine.Options{Loader: loader{}, PartitionBits: partitionBits})),
+		memory:  past.Memory{Size: memoryBytes}, rand: rand.New(rand.NewPCG(1, 2)), receipts: map[uint64]machine.Receipt{},
+	}
+	t.Cleanup(l.Close)
+	l.memory.Forget(l.Machine)
+	for first := 0; first < accounts; first += 32 {
+		l.apply(l.call("provision", `{"first": %d, "count": 32, "seed": 1, "pooled_every": 1000}`, 1e11+first))
+	}
+	return l
+}
+
+func (l *ledger) call(method, format string, args ...any) machine.Command {
+	d := l.Catalog().Active().Description
+	i, _ := d.Method(method)
+	return machine.Command{Kind: machine.Call, Method: method, Args: must(d.Methods[i].Args.FromJSON(nil, fmt.Appendf(nil, format, args...)))}
+}
+
+func (l *ledger) apply(commands ...machine.Command) {
+	var encoded [][]byte
+	for _, c := range commands {
+		encoded = append(encoded, c.Append(nil))
+	}
+	must(0, l.Apply(l.Time()+1e6, encoded, func(i int, r *machine.Receipt) {
+		l.memory.Hear(i, r)
+		kept := *r
+		kept.Reply = bytes.Clone(r.Reply)
+		l.receipts[r.Index] = kept
+	}))
+	l.memory.Note(l.Machine, encoded)
+}
+
+func (l *ledger) stage(version string) machine.Hash {
+	module := lanterna(version)
+	hash := machine.HashOf(module)
+	for at := 0; at < len(module); at += machine.ChunkSize {
+		l.apply(machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: module[at:min(at+machine.ChunkSize, len(module))]})
+	}
+	l.apply(machine.Command{Kind: machine.Ready, Module: hash, Voter: 1})
+	return hash
+}
+
+// trade applies batches of calls, with resends, refusals, sweep steps and rewinds among them.
+func (l *ledger) trade(batches int) {
+	account := func() int { return 1e11 + l.rand.IntN(1+l.rand.IntN(accounts+100)) }
+	for range batches {
+		topup := l.call("topup", `{"account": "%d", "amount": %d}`, account(), 1+l.rand.IntN(2e7))
+		topup.ID, topup.Deadline = machine.ID{1, byte(l.rand.Uint32()), byte(l.rand.Uint32()), byte(l.rand.Uint32())}, l.Time()+60e9
+		before := l.Index()
+		l.apply(topup, l.call("open", `{"account": "%d"}`, account()), topup,
+			l.call("charge", `{"account": "%d", "service": "sms", "units": 1, "zone": "europe"}`, account()),
+			machine.Command{Kind: machine.Call, Method: "unknown"}, machine.Command{Kind: machine.Sweep, Records: 1},
+			l.call("transfer", `{"account": "%d", "to": "%d", "amount": 1000}`, account(), account()),
+			l.call("account", `{"account": "%d"}`, account()))
+		if l.rand.IntN(10) == 0 {
+			l.Rewind(before)
+			l.memory.Rewind(l.Machine)
+		}
+		l.Settle(l.Index())
+	}
+}
+
+func (l *ledger) seat(t *testing.T) (s *Seat, since uint64) {
+	s = NewSeat(t.Context(), Host{Name: "test", Loader: loader{}, Cores: 8, Workers: 1}, machine.ID{1})
+	t.Cleanup(s.Leave)
+	s.Show(l.memory.Scene(l.Machine, s.Cue()))
+	_, since, err := s.Await()
+	return s, must(since, err)
+}
+
+// Under the active rules, a replay must give the very answers that clients got. So the state
+// and the calls belong together, and a world answers as the machine does.
+func TestReplayRepeatsHistory(t *testing.T) {
+	for name, migrating := range map[string]bool{"at rest": false, "migrating": true} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedger(t, "bad", 0, 1<<20)
+			if migrating {
+				l.apply(machine.Command{Kind: machine.Activate, Module: l.stage("bad/v3"), Replaces: 1})
+			}
+			next := l.stage(map[bool]string{false: "v2", true: "v4"}[migrating])
+			l.trade(1200)
+			seat, since := l.seat(t)
+			l.trade(600) // must disturb neither the records nor the calls
+
+			c := must(newCast(seat, Request{Module: next, Replaces: l.Catalog().Active().Number, Since: since}))
+			stretch := seat.scene.After(since)
+			replayed := must(c.take(c.active, false, stretch, stretch.Calls, replayFuel))
+			if len(replayed.answers) < 1000 || since == 0 || migrating != (c.catalog.Migration != nil) {
+				t.Fatalf("it replayed %d calls, after index %d", len(replayed.answers), since)
+			}
+			for i, got := range replayed.answers {
+				if want := l.receipts[stretch.Calls[i].Index]; got.outcome != want.Outcome || got.reason != want.Reason || !bytes.Equal(got.reply, want.Reply) {
+					t.Fatalf("%+v got %+v, and had got %+v", stretch.Calls[i], got, want)
+				}
+			}
+		})
+	}
+}
+
+func TestReplicasAgreeAndChangeNothing(t *testing.T) {
+	for name, next := range map[string]string{"a rewrite": "v3", "a rewrite that must wait": "v5"} {
+		t.Run(name, func(t *testing.T) {
+			ledgers := []*ledger{newLedger(t, "v1", 0, 1<<18), newLedger(t, "v1", 9, 1<<20)}
+			var request Request
+			var seats []*Seat
+			for _, l := range ledgers {
+				if next == "v5" {
+					l.apply(machine.Command{Kind: machine.Activate, Module: l.stage("v3"), Replaces: 1})
+				}
+				request.Module, request.Replaces = l.stage(next), l.Catalog().Active().Number
+				l.trade(300)
+				seat, since := l.seat(t)
+				seats, request.Since = append(seats, seat), max(request.Since, since)
+			}
+			records, digest := ledgers[1].Usage().Records, ledgers[1].Digest()
+			var trading sync.WaitGroup
+			trading.Go(func() { ledgers[0].trade(1000) })
+			first := must(seats[0].Run(request))
+			trading.Wait()
+			request.Interpret = true
+			plan := Judge([]*Plan{first, must(seats[1].Run(request))})
+
+			r, checked := plan.Records, plan.Replicas[1].Interpreted
+			if len(plan.Blocks)+len(plan.Warnings) > 0 || plan.Waits != (next == "v5") || r.Sampled != records || r.BytesAfter <= r.BytesBefore ||
+				r.Totals[0].Before.Sign() <= 0 || plan.Commands.Replayed == 0 || checked.Commands == 0 || checked.Records == 0 {
+				t.Errorf("got %+v", plan)
+			}
+			if ledgers[1].Digest() != digest {
+				t.Error("the state changed")
+			}
+		})
+	}
+}
+
+func TestAbandoned(t *testing.T) {
+	l := newLedger(t, "v1", 0, 1<<20)
+	request, why := Request{Module: l.stage("v3"), Replaces: 1}, errors.New("a fork")
+	for _, remembered := range []bool{true, false} { // in the replay, and in the scan
+		if !remembered {
+			l.memory.Forget(l.Machine)
+		}
+		seat, since := l.seat(t)
+		request.Since = since
+		seat.Abandon(why)
+		if _, err := seat.Run(request); err != why {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestEnginesThatDisagreeBlock(t *testing.T) {
+	l := newLedger(t, "v1", 0, 1<<20)
+	request := Request{Module: l.stage("v2"), Replaces: 1}
+	l.trade(50)
+	seat, since := l.seat(t)
+	request.Since = since
+	c := must(newCast(seat, request))
+	c.interpreted = c.active // as an engine that runs the module wrongly
+	plan := Judge([]*Plan{must(c.perform())})
+	if !slices.ContainsFunc(plan.Blocks, func(b Block) bool { return b.Code == Disagreement }) {
+		t.Errorf("got %+v", plan)
+	}
+}

@@ -1,0 +1,218 @@
+package rehearsal
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/past"
+	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/schema"
+)
+
+// A replay ends with the call that reaches any of these.
+const (
+	mostCalls       = 50_000
+	replayFuel      = 1_000_000_000
+	replayBytes     = 64 << 20
+	interpretedFuel = 20_000_000 // the interpreter is some thirty times slower
+)
+
+const (
+	examplesEach = 2 // of a method's differences, and of its new failures
+	exampleBytes = 2 << 10
+	mostExamples = 64
+)
+
+// A take is one version's answers to the first calls of a stretch.
+type take struct {
+	answers []answer
+	took    time.Duration
+}
+
+// replay runs the stretch under both versions.
+func (c *cast) replay() error {
+	stretch := c.scene.After(c.request.Since)
+	calls, found := stretch.Calls[:min(len(stretch.Calls), mostCalls)], &c.plan.Commands
+	if found.Methods = []Method{}; len(calls) == 0 {
+		return nil
+	}
+	old, err := c.take(c.active, false, stretch, calls, replayFuel)
+	if err != nil {
+		return err
+	}
+	next, err := c.take(c.next, true, stretch, calls[:len(old.answers)], replayFuel)
+	if err != nil {
+		return err
+	}
+	calls = calls[:len(next.answers)]
+	if err := c.compare(calls, old.answers, next.answers); err != nil {
+		return err
+	}
+
+	// A few calls in one instant are no rate.
+	span := max(time.Duration(c.scene.Time()-calls[0].Time), 50*time.Millisecond)
+	found.PerSecond = float64(len(stretch.Calls)) / span.Seconds()
+	found.Old, found.New = old.cost(len(calls)), next.cost(len(calls))
+	found.Load = found.PerSecond * found.New.Microseconds / 1e6 / float64(c.host.Workers)
+	if c.interpreted == nil {
+		return nil
+	}
+	again, err := c.take(c.interpreted, true, stretch, calls, interpretedFuel)
+	c.checked.Commands = len(again.answers)
+	for i, a := range slices.Backward(again.answers) {
+		if a.hash != next.answers[i].hash {
+			c.checked.Differs = fmt.Sprint("the command at index ", calls[i].Index)
+		}
+	}
+	return err
+}
+
+func (c *cast) take(rules *sandbox.Program, next bool, stretch *past.Stretch, calls []past.Call, fuel int64) (t take, err error) {
+	w := &world{
+		player: c.newPlayer(), description: rules.Description(), conversions: c.conversions(rules, next, calls[0].Time),
+		stretch: stretch, records: map[string][]byte{}, touched: map[string][]byte{}, writes: xxh3.New(),
+	}
+	defer w.close()
+	if w.rules, err = w.start(rules); err != nil {
+		return t, err
+	}
+	// Starting an instance takes as long as a thousand calls, and must not count as one's cost.
+	for i := range w.conversions {
+		if w.conversions[i].instance, err = w.start(w.conversions[i].program); err != nil {
+			return t, err
+		}
+	}
+	t.answers = make([]answer, 0, len(calls))
+	t.took = processorTime(func() {
+		for i := 0; i < len(calls) && err == nil && w.fuel < fuel && w.bytes < replayBytes; i++ {
+			var a answer
+			a, err = w.call(&calls[i])
+			t.answers = append(t.answers, a)
+		}
+	})
+	return t, err
+}
+
+// cost is that of the first n calls.
+func (t *take) cost(n int) Cost {
+	var fuel int64
+	for _, a := range t.answers[:n] {
+		fuel += a.fuel
+	}
+	return Cost{fuel / int64(n), t.took.Seconds() * 1e6 / float64(len(t.answers))}
+}
+
+func (c *cast) compare(calls []past.Call, old, next []answer) error {
+	found, methods, examples := &c.plan.Commands, map[string]*comparison{}, 0
+	found.Replayed, found.FirstIndex, found.LastIndex = len(calls), calls[0].Index, calls[len(calls)-1].Index
+	for i := range calls {
+		if err := context.Cause(c.ctx); err != nil {
+			return err
+		}
+		call, a, b := &calls[i], &old[i], &next[i]
+		c.digest.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, a.hash), b.hash))
+		m := methods[call.Method]
+		if m == nil {
+			m = c.newComparison(call.Method)
+			methods[call.Method] = m
+		}
+		if like := m.count(a, b); like > 0 && like <= examplesEach && examples < mostExamples {
+			m.Examples = append(m.Examples, Example{call.Index, asJSON(m.old.Args, call.Args), a.show(m.old), b.show(m.next)})
+			examples++
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(methods)) {
+		found.Methods = append(found.Methods, methods[name].Method)
+	}
+	return nil
+}
+
+// A comparison is of the answers to one method.
+type comparison struct {
+	Method
+	old, next schema.Method // zero if that version lacks it
+	sameReply bool
+}
+
+func (c *cast) newComparison(name string) *comparison {
+	m := &comparison{Method: Method{Name: name, Examples: []Example{}}, old: methodOf(c.active, name), next: methodOf(c.next, name)}
+	m.sameReply = m.old.Reply != nil && m.next.Reply != nil && schema.SameRecord(m.old.Reply, m.next.Reply) == nil
+	return m
+}
+
+func methodOf(p *sandbox.Program, name string) schema.Method {
+	if i, ok := p.Description().Method(name); ok {
+		return p.Description().Methods[i]
+	}
+	return schema.Method{}
+}
+
+// count counts a call. If its answers differ, it returns how many have differed in that way.
+func (m *comparison) count(old, next *answer) int {
+	m.Calls++
+	if m.same(old, next) {
+		return 0
+	}
+	if m.Differ++; old.answered() && !next.answered() {
+		m.NewFailures++
+		return m.NewFailures
+	}
+	return m.Differ - m.NewFailures
+}
+
+func (m *comparison) same(old, next *answer) bool {
+	switch {
+	case !old.answered() && !next.answered():
+		return true
+	case old.outcome != next.outcome || old.reason != next.reason:
+		return false
+	case m.sameReply:
+		return bytes.Equal(old.reply, next.reply)
+	}
+	// The reply has another type, and so may say the same in other bytes.
+	return sameFields(m.old.Reply, m.next.Reply, old.reply, next.reply)
+}
+
+// sameFields reports whether a caller would find every field of the old reply unchanged in the new.
+// Replies that are too long to show count as different.
+func sameFields(oldType, nextType *schema.Type, old, next []byte) bool {
+	var before, after map[string]json.RawMessage
+	if json.Unmarshal(asJSON(oldType, old), &before) != nil || json.Unmarshal(asJSON(nextType, next), &after) != nil {
+		return false
+	}
+	for name, value := range before {
+		if !bytes.Equal(value, after[name]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (a *answer) answered() bool { return a.outcome == machine.OK || a.outcome == machine.Declined }
+
+func (a *answer) show(m schema.Method) Answer {
+	shown := Answer{Outcome: a.outcome.String(), Reason: a.reason, Printed: a.printed}
+	if a.answered() {
+		shown.Reply = asJSON(m.Reply, a.reply)
+	}
+	return shown
+}
+
+// asJSON returns a value, or a string that says that it is too long to show.
+func asJSON(t *schema.Type, wire []byte) json.RawMessage {
+	if t != nil && len(wire) <= exampleBytes {
+		if text, err := t.ToJSON(nil, wire); err == nil && len(text) <= 2*exampleBytes {
+			return text
+		}
+	}
+	return fmt.Appendf(nil, `"%d bytes, not shown"`, len(wire))
+}

@@ -1,0 +1,190 @@
+package rehearsal
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/rulebook/internal/table"
+)
+
+const (
+	// The sample is about this many bytes of records, which is also the most memory that
+	// it can keep the table from using again. Records that stay as they are need fewer.
+	convertedBytes = 2 << 30
+	keptBytes      = 64 << 20
+	// A running sweep replaces every record, so the scene lets go of most of them at once.
+	sweptShare = 8
+
+	// A scan ends with the chunk that reaches either of these.
+	convertedFuel, keptFuel = 100e9, 3e9
+	mostStuck               = 1000
+
+	chunkRecords, chunkBytes = 1024, 512 << 10
+	mostMishaps              = 5 // examples of one kind
+
+	// The sweep's floor, and what it takes to store a record: see package replica.
+	slowestSweep = 10_000
+	storeTime    = time.Microsecond
+)
+
+// A chunk is the next records in the table's order, and then what came of them.
+type chunk struct {
+	records []table.Record
+	arena   []byte
+	done    chan struct{}
+
+	tally
+	err error
+}
+
+func (k *chunk) add(r table.Record) (full bool) {
+	k.arena = append(append(k.arena, r.Key...), r.Value...)
+	held := k.arena[len(k.arena)-len(r.Key)-len(r.Value):]
+	k.records = append(k.records, table.Record{Key: held[:len(r.Key)], Value: held[len(r.Key):], Layout: r.Layout})
+	return len(k.records) == chunkRecords || len(k.arena) >= chunkBytes
+}
+
+// scan tries the records. Players take chunks as they come, and their tallies are added up in order.
+func (c *cast) scan() error {
+	found, usage := &c.plan.Records, c.scene.Usage
+	found.Converts, found.Total = c.plan.Repair || c.plan.Next.Layout != c.plan.Active.Layout, usage.Records
+	if c.plan.Repair {
+		found.Total = usage.Unconverted
+	}
+	stripes, fuel := c.sampleSize()
+	c.sample.Store(found.Total * uint64(stripes) / table.Stripes)
+
+	ctx, stop := context.WithCancel(c.ctx)
+	work, inOrder := make(chan *chunk, 2*c.players()), make(chan *chunk, 4*c.players())
+	spare := make(chan *chunk, cap(inOrder)+2)
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer stop()
+	all.Go(func() { c.read(ctx, stripes, work, inOrder, spare) })
+	for range c.players() {
+		all.Go(func() { c.try(ctx, work) })
+	}
+
+	sum := c.newTally()
+	for k := range inOrder {
+		if <-k.done; k.err != nil {
+			return k.err
+		}
+		if sum.sampled == 0 && c.interpreted != nil {
+			if err := c.interpret(k.records); err != nil {
+				return err
+			}
+		}
+		sum.add(&k.tally)
+		c.digest.Write(k.sum.Append(nil))
+		if c.tried.Store(sum.sampled); sum.fuel >= fuel || sum.stuck >= mostStuck {
+			break
+		}
+		spare <- k
+	}
+	c.report(&sum)
+	return context.Cause(c.ctx)
+}
+
+// sampleSize returns the number of the table's stripes to try, and the fuel for them.
+func (c *cast) sampleSize() (stripes int, fuel int64) {
+	found, usage := &c.plan.Records, c.scene.Usage
+	bytes := float64(usage.Bytes) * float64(found.Total) / float64(max(usage.Records, 1))
+	most, fuel := float64(keptBytes), int64(keptFuel)
+	if found.Converts {
+		most, fuel = convertedBytes, convertedFuel
+	}
+	if g := c.catalog.Migration; g != nil && !g.Swept {
+		most = min(most, max(keptBytes, bytes/sweptShare))
+	}
+	return int(max(min(most/max(bytes, 1), 1)*table.Stripes, 1)), fuel
+}
+
+// read cuts the sample into chunks, and lets go of the scene.
+func (c *cast) read(ctx context.Context, stripes int, work, inOrder chan<- *chunk, spare <-chan *chunk) {
+	defer close(work)
+	defer close(inOrder)
+	defer c.scene.Close()
+	k := new(chunk)
+	send := func() {
+		k.done = make(chan struct{})
+		work <- k // The players take all that comes.
+		select {
+		case inOrder <- k:
+		case <-ctx.Done():
+		}
+		select {
+		case k = <-spare:
+			*k = chunk{records: k.records[:0], arena: k.arena[:0]}
+		default:
+			k = new(chunk)
+		}
+	}
+	c.scene.Records.Scan(stripes, func(r table.Record) bool {
+		if repaired := c.plan.Repair && r.Layout == c.plan.Next.Layout; !repaired && k.add(r) {
+			send()
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		default:
+			return true
+		}
+	})
+	if len(k.records) > 0 {
+		send()
+	}
+}
+
+func (c *cast) try(ctx context.Context, work <-chan *chunk) {
+	t := c.newTrial(c.next)
+	defer t.close()
+	t.ctx = ctx
+	for k := range work {
+		k.tally, k.err = c.newTally(), context.Cause(ctx)
+		k.took = processorTime(func() {
+			for i := 0; i < len(k.records) && k.err == nil; i++ {
+				k.err = t.try(k.records[i], &k.tally)
+			}
+		})
+		close(k.done)
+	}
+}
+
+// interpret tries some records in both engines.
+func (c *cast) interpret(records []table.Record) error {
+	compiled, interpreted := c.newTrial(c.next), c.newTrial(c.interpreted)
+	defer compiled.close()
+	defer interpreted.close()
+	a, b := c.newTally(), c.newTally()
+	for _, r := range records {
+		if err := cmp.Or(compiled.try(r, &a), interpreted.try(r, &b)); err != nil {
+			return err
+		}
+		if c.checked.Records++; a.sum != b.sum {
+			c.checked.Differs = cmp.Or(c.checked.Differs, fmt.Sprintf("the record %q", r.Key))
+		}
+		if a.sum != b.sum || b.fuel >= interpretedFuel {
+			break
+		}
+	}
+	return nil
+}
+
+func (c *cast) report(sum *tally) {
+	found := &c.plan.Records
+	found.Sampled, found.Stuck, found.StuckExamples, found.Uncounted = sum.sampled, sum.stuck, sum.stuckExamples, sum.uncounted
+	found.BytesBefore, found.BytesAfter, found.Totals = sum.bytesBefore, sum.bytesAfter, sum.totals
+	found.DroppedTotals = slices.DeleteFunc(append([]string{}, c.before.Description().Totals...), func(name string) bool {
+		return slices.Contains(c.next.Description().Totals, name)
+	})
+	if found.Converts && sum.sampled > 0 {
+		each := sum.took.Seconds()*float64(sum.conversionFuel)/float64(max(sum.fuel, 1))/float64(sum.sampled) + storeTime.Seconds()
+		spare := max(mostLoad-c.plan.Commands.Load, 0) * float64(c.host.Workers)
+		found.MigrationSeconds = float64(found.Total) / max(spare/each, slowestSweep)
+	}
+}

@@ -1,0 +1,166 @@
+package rehearsal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/past"
+	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/schema"
+	"example.com/rulebook/internal/table"
+)
+
+// A world is one version of the rules, and the records as its calls have left them.
+// It answers as the machine would, and a test holds it to that.
+type world struct {
+	*player
+	description *schema.Description
+	rules       *sandbox.Instance
+	conversions []conversion
+	stretch     *past.Stretch
+
+	records map[string][]byte // those touched so far, converted; nil if there is none
+	bytes   int               // that it has had to keep
+
+	// Of the call in hand.
+	touched map[string][]byte
+	writes  *xxh3.Hasher
+}
+
+// An answer is what a call came to.
+type answer struct {
+	outcome         machine.Outcome
+	reason, printed string
+	reply           []byte
+	fuel            int64
+	hash            uint64 // of all this but what was printed, and of the writes
+}
+
+// interruption ends a call before the rules do.
+type interruption struct {
+	outcome machine.Outcome
+	reason  string
+}
+
+func (i *interruption) Error() string { return i.reason }
+
+func (w *world) call(c *past.Call) (answer, error) {
+	clear(w.touched)
+	w.writes.Reset()
+	a, err := w.run(c)
+	if stop, ok := errors.AsType[*interruption](err); ok {
+		const forfeit = 1_000_000 // what it had burnt is unknown
+		a, err = answer{outcome: stop.outcome, reason: stop.reason, fuel: forfeit}, nil
+	} else if errors.Is(err, sandbox.ErrBadArguments) {
+		a, err = answer{outcome: machine.Refused, reason: machine.BadArguments}, nil
+	}
+	if err != nil {
+		return a, err
+	}
+	if a.outcome == machine.OK {
+		for key, value := range w.touched {
+			w.keep(key, value)
+		}
+	}
+	w.note([]byte(a.reason), a.reply)
+	w.writes.Write(binary.AppendVarint([]byte{byte(a.outcome)}, a.fuel))
+	a.hash, w.fuel, w.bytes = w.writes.Sum64(), w.fuel+a.fuel, w.bytes+len(a.reply)
+	return a, w.pace()
+}
+
+func (w *world) run(c *past.Call) (answer, error) {
+	method, ok := w.description.Method(c.Method)
+	if !ok {
+		return answer{outcome: machine.Refused, reason: machine.UnknownMethod}, nil
+	}
+	result, err := w.rules.Call(method, c.Args, c.Time, w)
+	a := answer{reason: result.Reason, fuel: result.Fuel}
+	switch {
+	case result.Outcome == sandbox.Failed:
+		a.outcome, a.printed = machine.Failed, firstLine(result.Printed)
+	case int64(len(result.Reply)) > w.limits.ReplyBytes:
+		a.outcome, a.reason = machine.Failed, machine.ReplyTooLarge
+	case result.Outcome == sandbox.Declined:
+		a.outcome, a.reply = machine.Declined, bytes.Clone(result.Reply)
+	default:
+		a.reply = bytes.Clone(result.Reply)
+	}
+	return a, err
+}
+
+func (w *world) keep(key string, value []byte) {
+	const overhead = 64
+	old, had := w.records[key]
+	if w.records[key], w.bytes = value, w.bytes+len(value)-len(old); !had {
+		w.bytes += len(key) + overhead
+	}
+}
+
+// Get implements sandbox.Records.
+func (w *world) Get(key []byte) ([]byte, bool, error) {
+	value, ok := w.touched[string(key)]
+	if ok {
+		return value, value != nil, nil
+	}
+	if int64(len(w.touched)) == w.limits.Touches {
+		return nil, false, &interruption{machine.Failed, machine.TooManyRecords}
+	}
+	value, ok = w.records[string(key)]
+	if !ok {
+		var err error
+		if value, err = w.load(key); err != nil {
+			return nil, false, err
+		}
+	}
+	w.touched[string(key)] = value
+	return value, value != nil, nil
+}
+
+// load returns a record that no call has touched yet, in the layout of the rules.
+func (w *world) load(key []byte) ([]byte, error) {
+	r, found := w.stretch.Get(key)
+	if !found {
+		return nil, nil
+	}
+	for i := range w.conversions {
+		if result, err := w.convert(&w.conversions[i], &r); err != nil {
+			return nil, err
+		} else if result.Outcome != sandbox.OK {
+			return nil, &interruption{machine.Refused, machine.RecordStuck}
+		}
+	}
+	value := append([]byte{}, r.Value...)
+	w.keep(string(key), value)
+	return value, nil
+}
+
+// Put implements sandbox.Records.
+func (w *world) Put(key, value []byte) error {
+	switch {
+	case len(key) == 0 || int64(len(key)) > w.limits.KeyBytes:
+		return &interruption{machine.Failed, machine.BadKey}
+	case int64(len(value)) > w.limits.RecordBytes:
+		return &interruption{machine.Failed, machine.RecordTooLarge}
+	}
+	return w.write(key, append([]byte{}, value...))
+}
+
+// Delete implements sandbox.Records.
+func (w *world) Delete(key []byte) error { return w.write(key, nil) }
+
+func (w *world) write(key, value []byte) error {
+	_, _, err := w.Get(key)
+	w.touched[string(key)] = value
+	w.note(key, value)
+	return err
+}
+
+// note adds to the call's hash.
+func (w *world) note(a, b []byte) {
+	var sums [2 * table.SumBytes]byte
+	w.writes.Write(table.Hash(b, 0).Append(table.Hash(a, 0).Append(sums[:0])))
+}

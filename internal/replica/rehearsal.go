@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+
+	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/past"
+)
+
+// Audience is a rehearsal, as the replica sees it. Its methods run on the loop, and must be quick.
+//
+// Every replica that rehearses waits for the same ping, its cue, and pins the state at the end
+// of the batch that holds it. If that batch is rewound, the cue may come again in another.
+type Audience interface {
+	Cue() machine.ID
+	// Show hands over a scene that a majority has attested.
+	Show(*past.Scene)
+	// Abandon says that the rehearsal should stop, and let go of any scene.
+	Abandon(error)
+}
+
+// Admit has the replica watch for a rehearsal's cue, in place of any other, until Dismiss.
+func (r *Replica) Admit(a Audience) error {
+	if r.refusal != nil {
+		return r.refusal
+	}
+	r.audience, r.rehearsing = a, r.released().catalog.Active().Number
+	return nil
+}
+
+// Dismiss forgets the rehearsal.
+func (r *Replica) Dismiss() { r.audience = nil }
+
+type rehearsals struct {
+	audience   Audience // nil if there is none
+	rehearsing uint32   // the version that was active when it came
+}
+
+func (r *Replica) cue() machine.ID {
+	if r.audience == nil {
+		return machine.ID{}
+	}
+	return r.audience.Cue()
+}
+
+// untilCue cuts a job short after the batch that holds a cue, if one does. The cue is
+// 16 random bytes, and every replica finds them in the same batch, so no more need be parsed.
+func untilCue(batches []consensus.Batch, cue machine.ID) (_ []consensus.Batch, cued bool) {
+	for i := 0; i < len(batches) && cue != (machine.ID{}); i++ {
+		if bytes.Contains(batches[i].Data, cue[:]) {
+			return batches[:i+1], true
+		}
+	}
+	return batches, false
+}
+
+// showScene follows the release of each batch.
+func (r *Replica) showScene(s *stop) {
+	// The plan would be out of date, and a new sweep would make the scene hold a second copy of the records.
+	if r.audience != nil && s.catalog.Active().Number != r.rehearsing {
+		r.abandonRehearsal("another version was activated")
+	}
+	scene := s.scene
+	switch s.scene = nil; {
+	case scene == nil:
+	case scene.Cue == r.cue():
+		r.audience.Show(scene)
+	default:
+		scene.Close()
+	}
+}
+
+func (r *Replica) abandonRehearsal(why string) {
+	if r.audience != nil {
+		r.audience.Abandon(errors.New(why))
+		r.Dismiss()
+	}
+}
+
+func dropScenes(stops []stop) {
+	for i := range stops {
+		if s := &stops[i]; s.scene != nil {
+			s.scene.Close()
+			s.scene = nil
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/rehearsal"
+)
+
+const reportEvery = 250 * time.Millisecond
+
+// Rehearser is a replica that can try other rules on its state.
+type Rehearser interface {
+	// Rehearse calls attend with a seat, once the replica waits for the cue.
+	Rehearse(ctx context.Context, cue machine.ID, attend func(*rehearsal.Seat) error) error
+}
+
+type rehearsalStream = grpc.BidiStreamingServer[api.Direction, api.RehearsalReport]
+
+func (s *service) Rehearse(stream rehearsalStream) error {
+	operator := connOf(stream.Context()).member
+	if refusal := mayUpgrade(operator); refusal != nil {
+		return grpcError(refusal)
+	}
+	if s.rehearser == nil {
+		return grpcError(refuse(api.CodeNotFound, "this server does not rehearse"))
+	}
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	defer context.AfterFunc(s.stopping, cancel)()
+	first, err := receive(ctx, stream)
+	if err != nil {
+		return err
+	}
+	cue, refusal := parseCue(first.Cue)
+	if refusal != nil {
+		return grpcError(refusal)
+	}
+	began := time.Now()
+	err = s.rehearser.Rehearse(ctx, cue, func(seat *rehearsal.Seat) error { return attend(seat, stream) })
+	if refused, ok := errors.AsType[*rehearsal.Refused](err); ok {
+		return grpcError(refusalOf(&refused.Receipt, nil))
+	}
+	if err != nil {
+		s.log.Warn("abandoned a rehearsal", "by", operator.Name, "why", err)
+		return recoveryError(err)
+	}
+	s.log.Info("rehearsed an upgrade", "by", operator.Name, "took", time.Since(began))
+	return nil
+}
+
+func parseCue(cue []byte) (machine.ID, *api.Refusal) {
+	if len(cue) != len(machine.ID{}) || machine.ID(cue) == (machine.ID{}) {
+		return machine.ID{}, refuse(api.CodeBadRequest, "a cue is 16 random bytes")
+	}
+	return machine.ID(cue), nil
+}
+
+func attend(seat *rehearsal.Seat, stream rehearsalStream) error {
+	if err := stream.Send(&api.RehearsalReport{}); err != nil {
+		return err
+	}
+	index, since, err := seat.Await()
+	if err != nil {
+		return err
+	}
+	if err := stream.Send(&api.RehearsalReport{Index: index, Since: since}); err != nil {
+		return err
+	}
+	d, err := receive(seat.Context(), stream)
+	if err != nil {
+		return err
+	}
+	module, refusal := parseModule(d.Module)
+	if refusal != nil {
+		return refusal
+	}
+	plan, err := run(seat, stream, rehearsal.Request{Module: module, Replaces: d.Replaces, Repair: d.Repair, Since: d.Since, Interpret: d.Interpret})
+	if err != nil {
+		return err
+	}
+	text, err := json.Marshal(plan)
+	if err != nil {
+		return err
+	}
+	return stream.Send(&api.RehearsalReport{Plan: &api.Plan{Json: string(text)}})
+}
+
+// receive gives up when ctx ends, which a stream's own Recv does not.
+func receive(ctx context.Context, stream rehearsalStream) (*api.Direction, error) {
+	var d *api.Direction
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		d, err = stream.Recv()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return d, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// run reports progress meanwhile, which also tells the caller that the replica is alive.
+func run(seat *rehearsal.Seat, stream rehearsalStream, request rehearsal.Request) (*rehearsal.Plan, error) {
+	var plan *rehearsal.Plan
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		plan, err = seat.Run(request)
+		done <- err
+	}()
+	for tick := time.Tick(reportEvery); ; {
+		select {
+		case err := <-done:
+			return plan, err
+		case <-tick:
+			tried, sample := seat.Progress()
+			if err := stream.Send(&api.RehearsalReport{Tried: tried, Sample: sample}); err != nil {
+				seat.Abandon(err)
+			}
+		}
+	}
+}
+
+func (s *service) Cue(ctx context.Context, request *api.CueRequest) (*api.CueReply, error) {
+	cue, refusal := parseCue(request.Cue)
+	if refusal = cmp.Or(mayUpgrade(connOf(ctx).member), refusal); refusal == nil {
+		// Its deadline has passed, so it keeps no receipt and no quota can refuse it. Being in the log is all that it is for.
+		if _, refusal = s.order(ctx, (&machine.Command{Kind: machine.Ping, ID: cue}).Append(nil)); refusal.GetCode() == machine.DeadlinePassed {
+			refusal = nil
+		}
+	}
+	return &api.CueReply{}, grpcError(refusal)
+}
+
+func (s *service) PostPlan(ctx context.Context, posted *api.Plan) (*api.PostPlanReply, error) {
+	if refusal := mayUpgrade(connOf(ctx).member); refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	plan := new(rehearsal.Plan)
+	if err := json.Unmarshal([]byte(posted.Json), plan); err != nil {
+		return nil, grpcError(refuse(api.CodeBadRequest, "that is not a plan: %v", err))
+	}
+	s.lastPlan.Store(plan)
+	return &api.PostPlanReply{}, nil
+}
+
+// getRehearsal needs the right to call methods, since a plan quotes their answers.
+func (s *Server) getRehearsal(r *http.Request) (any, *api.Refusal) {
+	return s.lastPlan.Load(), mayCall(r.Context().Value(connKey{}).(*conn).member)
+}
