@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"example.com/rulebook/internal/drill/local"
 	"example.com/rulebook/internal/drill/report"
 	"example.com/rulebook/internal/drill/workload"
+	"example.com/rulebook/internal/size"
 	"example.com/rulebook/workloads"
 )
 
@@ -163,6 +165,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if err := errors.Join(fileErr, configErr); err != nil {
 		return err
 	}
+	debug.SetMemoryLimit(size.Memory() / 4 * 3) // the model may fill half of a small machine
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return err

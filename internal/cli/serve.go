@@ -16,6 +16,7 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/server"
+	"example.com/rulebook/internal/size"
 )
 
 const loopback = "127.0.0.1"
@@ -66,6 +67,9 @@ func serve(ctx context.Context, host string, config node.Config) error {
 	// spares commands most collections.
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(300)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(max(size.Memory()/6, 512<<20)) // the rest is the state's
 	}
 	self := config.Who()
 	config.Log = config.Log.With("replica", self.Name)

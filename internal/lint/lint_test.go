@@ -18,7 +18,7 @@ var layers = []string{
 	"internal/build", "sdk/sdktest", ".", "internal/project",
 	"internal/cluster",
 	"internal/consensus", "internal/attest", "internal/tree", "internal/replica",
-	"internal/storage", "internal/transport", "internal/node",
+	"internal/size", "internal/storage", "internal/transport", "internal/node",
 	"api", "internal/server", "client",
 	"internal/cli", "cmd/rulebook",
 	"examples", "workloads",

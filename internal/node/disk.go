@@ -18,11 +18,15 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/size"
 	"example.com/rulebook/internal/storage"
 	"example.com/rulebook/internal/transport"
 )
 
 const snapshotStream = "snapshot"
+
+// smallPace keeps snapshots to about a fifth of one core.
+var smallPace = storage.Pace{Write: 60e6, Transfer: 100e6}
 
 // disk is the real replica.Disk: storage, and the mesh to fetch snapshots over.
 type disk struct {
@@ -38,6 +42,9 @@ func openDisk(ctx context.Context, fs vfs.FS, cfg Config) (*disk, error) {
 	d, err := storage.Open(fs, cfg.Data, id, cfg.Log)
 	if err != nil {
 		return nil, err
+	}
+	if size.Small() {
+		d.SetPace(smallPace)
 	}
 	return &disk{Disk: d, ctx: ctx, dir: cfg.Data, log: cfg.Log}, nil
 }
@@ -60,8 +67,8 @@ func (d *disk) Snapshot() consensus.SnapshotMeta     { return d.latest().Meta }
 func (d *disk) ReadSnapshot() (io.ReadCloser, error) { return d.Disk.ReadSnapshot(d.latest()) }
 func (d *disk) DiscardSnapshot() error               { return d.Disk.DiscardSnapshot(d.latest()) }
 
-func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) error {
-	_, err := d.Disk.WriteSnapshot(d.ctx, meta, state)
+func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) (err error) {
+	size.Yielding(func() { _, err = d.Disk.WriteSnapshot(d.ctx, meta, state) })
 	return err
 }
 

@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/size"
 	"example.com/rulebook/internal/transport"
 	"example.com/rulebook/internal/tree"
 )
@@ -98,7 +98,7 @@ func Start(cfg Config) (*Node, error) {
 	n.replica = replica.New(replica.Config{
 		File: cfg.File, Self: cfg.Self, Observer: cfg.Who(), World: n.world, Disk: d, Programs: hooks.programs(n.programs),
 		Machine: machine.Options{Workers: workers(), OnFailure: newFailureLog(cfg.Log).note},
-		Sizes:   replica.DefaultSizes(), Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
+		Sizes:   replica.DefaultSizes(), Small: size.Small(), Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
 	})
 	n.world.mesh = transport.Start(transport.Config{
 		File: cfg.File, Self: cfg.Self, Credentials: cfg.Credentials, Listener: cfg.Peers, Log: cfg.Log,
@@ -304,4 +304,4 @@ func (n *Node) Close() {
 }
 
 // workers leaves a quarter of the cores to the rest of the replica. Beyond six, the machine's serial part is the limit.
-func workers() int { return min(max(runtime.GOMAXPROCS(0)*3/4, 1), 6) }
+func workers() int { return min(max(size.Cores()*3/4, 1), 6) }

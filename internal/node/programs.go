@@ -3,13 +3,13 @@ package node
 import (
 	"errors"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/size"
 )
 
 // programs compiles each module once, whichever lane asks first.
@@ -37,7 +37,8 @@ func (ps *programs) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error) 
 	ps.mu.Unlock()
 	if !started {
 		// Half of the cores stay free for commands.
-		p.Program, p.err = sandbox.Load(wasm, sandbox.Options{Spares: workers(), Workers: min(max(runtime.GOMAXPROCS(0)/2, 1), 4)})
+		options := sandbox.Options{Spares: workers(), Workers: min(max(size.Cores()/2, 1), 4)}
+		size.Yielding(func() { p.Program, p.err = sandbox.Load(wasm, options) })
 		if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
 			ps.mu.Lock()
 			delete(ps.byHash, h) // the host's trouble may pass

@@ -62,7 +62,7 @@ func (r *Replica) checkStarved() {
 	if late := now - r.tickedAt - lateTick; late > 0 && r.ticks > 1 {
 		r.slack = min(r.slack+int(2*late/consensus.TickInterval), mostSlack)
 	} else if r.ticks%10 == 0 {
-		r.slack = max(r.slack-1, 0)
+		r.slack = max(r.slack-1, r.pace.leastSlack)
 	}
 	r.noteHoldUp("the loop", now-r.tickedAt)
 	r.tickedAt = now

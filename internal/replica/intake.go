@@ -110,7 +110,7 @@ func (r *Replica) forward(now time.Duration) (wait time.Duration) {
 	if now < r.nextSend && !here {
 		return r.nextSend - now
 	}
-	r.unsent, r.nextSend = false, now+parcelGap
+	r.unsent, r.nextSend = false, now+r.pace.parcelGap
 	out := Parcel{Term: term}
 	if r.carried.Term == term {
 		out = r.carried

@@ -31,7 +31,9 @@ func newObserving(r *Replica, log consensus.Config) *observing {
 	o := &observing{Replica: r, follower: consensus.NewFollower(log)}
 	o.climber = tree.NewClimber(tree.ClimberConfig{
 		Self: r.who, Voters: r.File.Replicas, Log: o.follower, Send: r.World.SendUp, Rand: r.Rand, Logger: r.Log,
-		Describe: func(p *tree.Plea) { p.Room = r.feeder.Room(o.stock()) },
+		Describe: func(p *tree.Plea) {
+			p.Room, p.Compiling = r.feeder.Room(o.stock()), r.compiling() || r.feeder.Compiling()
+		},
 	})
 	return o
 }

@@ -104,6 +104,6 @@ func (r *Replica) propose(now time.Duration) bool {
 	}
 	clear(r.queue[:n])
 	r.queue, r.queuedBytes = r.queue[n:], r.queuedBytes-(len(b)-header)
-	r.nextBatch, r.sealed = now+batchGap, sealed
+	r.nextBatch, r.sealed = now+r.pace.batchGap, sealed
 	return true
 }

@@ -88,6 +88,7 @@ type Config struct {
 	Programs Programs
 	Machine  machine.Options // its Loader is Programs
 	Sizes    Sizes
+	Small    bool       // the machine has one core
 	Rand     *rand.Rand // seeded afresh at every start
 	Log      *slog.Logger
 }
@@ -114,6 +115,7 @@ func DefaultSizes() Sizes {
 type Replica struct {
 	Config
 	boot    uint64
+	pace    pace
 	who     cluster.Replica
 	role    role
 	ordered orderedLog
@@ -143,7 +145,7 @@ type Replica struct {
 // New starts a replica. Call Flush next.
 func New(cfg Config) *Replica {
 	cfg.Machine.Loader = cfg.Programs
-	r := &Replica{Config: cfg, boot: cfg.Rand.Uint64() | 1}
+	r := &Replica{Config: cfg, pace: paceOf(cfg.Small), boot: cfg.Rand.Uint64() | 1}
 	r.executor = &executor{world: cfg.World, options: cfg.Machine, boot: r.boot, past: past.Memory{Size: cfg.Sizes.Past}}
 	r.peers = make([]neighbour, r.voters()+1)
 	log := consensus.Config{

@@ -112,7 +112,7 @@ func (r *Replica) scheduleSnapshot() {
 		r.viewDue = true
 	}
 	period := r.Sizes.SnapshotEvery
-	for usage := r.head().usage; (2*period).Seconds()*snapshotRate <= float64(usage.Bytes+usage.ReceiptBytes); {
+	for usage := r.head().usage; (2*period).Seconds()*r.pace.snapshotRate <= float64(usage.Bytes+usage.ReceiptBytes); {
 		period *= 2
 	}
 	turn := period * time.Duration(r.Self) / time.Duration(r.voters())

@@ -21,6 +21,10 @@ const (
 	sweepStepEvery = 2 * time.Millisecond
 	leastSweepStep = 64
 	mostSweepSteps = 32 // unanswered at once
+
+	// A voter holds its verdict this long for the observers beneath it, whose
+	// clients would otherwise wait at the activation until they had compiled.
+	observersGraceTicks = 300
 )
 
 // upgrades compiles staged modules, says so in the log, and paces the sweep.
@@ -37,6 +41,7 @@ type upgrades struct {
 type verdict struct {
 	machine.Vote
 	sending bool
+	castAt  int // tick
 }
 
 // catalogShape changes whenever the set of modules in use may have.
@@ -65,6 +70,7 @@ func (r *Replica) compile(staged map[machine.Hash][]byte) {
 		r.World.Do(CompileLane, func() func() {
 			_, err := r.Programs.Load(s.Module, module)
 			return func() {
+				v.castAt = r.ticks
 				if v.Vote = judge(err); err != nil {
 					r.Log.Warn("cannot run a staged module", "module", s.Module, "error", err)
 				}
@@ -73,6 +79,16 @@ func (r *Replica) compile(staged map[machine.Hash][]byte) {
 		})
 	}
 	r.warmFallback()
+}
+
+// compiling reports whether a serving replica has yet to finish with a staged module.
+func (r *Replica) compiling() bool {
+	for _, v := range r.verdicts {
+		if !v.Cast() && r.refusal == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // hasRefused reports whether this voter has logged that a module is at fault.
@@ -98,6 +114,9 @@ func (r *Replica) vote() {
 	for _, s := range r.head().catalog.Staged {
 		v, logged := r.verdicts[s.Module], s.Votes[r.Self-1]
 		if v == nil || !v.Cast() || v.sending || logged.Cast() && logged.Ready == v.Ready {
+			continue
+		}
+		if r.feeder.Compiling() && r.ticks-v.castAt < observersGraceTicks {
 			continue
 		}
 		v.sending = true
@@ -160,7 +179,7 @@ func (r *Replica) paceSweep() {
 			busiest = max(busiest, p.report.Busy)
 		}
 	}
-	change := 1 + (busyTarget-busiest)/3
+	change := 1 + (r.pace.busyTarget-busiest)/3
 	if r.sweepSteps >= mostSweepSteps {
 		change = min(change, 0.9)
 	}

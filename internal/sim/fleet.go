@@ -15,6 +15,7 @@ import (
 // fleet is a run's observers. Each shares the partitions of one voter, its home.
 type fleet struct {
 	observers []*host
+	small     bool             // every machine has one core
 	byName    map[string]*host // voters too
 }
 
@@ -22,6 +23,7 @@ type fleet struct {
 // all at once. They take most of the commands, and have faults of their own.
 func RunFleet(rules *Rules, seed uint64, observers int, trace io.Writer) (Stats, error) {
 	w := newWorld(rules, rand.New(rand.NewPCG(seed, 1)), 7, trace)
+	w.small = w.chance(.5)
 	return w.stats, w.play(w.pickSizes(), func() {
 		w.addObservers(observers, pick(w, "A", "A", "D"))
 		w.brewStorm()

@@ -65,7 +65,7 @@ func (h *host) start() {
 	h.boot, h.programs.rules = b, w.rules
 	b.replica = replica.New(replica.Config{
 		File: w.file, Self: h.voter, Observer: h.who, World: b, Disk: disk{b}, Programs: &h.programs,
-		Machine: machine.Options{PartitionBits: 1 + w.rng.IntN(3), TraceSteps: 1000}, Sizes: h.sizes,
+		Machine: machine.Options{PartitionBits: 1 + w.rng.IntN(3), TraceSteps: 1000}, Sizes: h.sizes, Small: w.small,
 		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), Log: w.logger(h.who.Name),
 	})
 	b.on(w.upTo(consensus.TickInterval), b.tick)

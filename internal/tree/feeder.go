@@ -169,6 +169,9 @@ func (f *Feeder) Room(s Stock) (levels int) {
 // Idle reports whether there are no children.
 func (f *Feeder) Idle() bool { return len(f.children) == 0 }
 
+// Compiling reports whether any child has said so.
+func (f *Feeder) Compiling() bool { return f.find(func(c *child) bool { return c.Compiling }) != nil }
+
 // Drop stops feeding a child.
 func (f *Feeder) Drop(name string) {
 	f.children = slices.DeleteFunc(f.children, func(c *child) bool { return c.From.Name == name })

@@ -28,6 +28,8 @@ type Plea struct {
 	Last   uint64        // the end of its log; 0 if it has none
 	Rewind bool          // it has missed what follows Last
 	Room   int           // how many levels beneath it the nearest free place is; 0 if there is none
+	// Compiling says that it, or one beneath it, is not yet ready for a staged module.
+	Compiling bool `json:",omitempty"`
 }
 
 // Down is what a replica says to an observer.
