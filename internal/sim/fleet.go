@@ -25,7 +25,10 @@ func RunFleet(rules *Rules, seed uint64, observers int, trace io.Writer) (Stats,
 	w := newWorld(rules, rand.New(rand.NewPCG(seed, 1)), 7, trace)
 	w.small = w.chance(.5)
 	return w.stats, w.play(w.pickSizes(), func() {
+		w.weather = fairWeather
+		w.runFor(time.Second)
 		w.addObservers(observers, pick(w, "A", "A", "D"))
+		w.runFor(pick(w, 0, time.Second))
 		w.brewStorm()
 		w.troubleObservers()
 		w.startClients()
@@ -163,6 +166,9 @@ func (w *world) calmObservers() {
 	}
 }
 
+// mostDepth leaves a level to spare for 1,000 observers.
+const mostDepth = 5
+
 // settleObservers requires that all come to serve the voters' last state, in a
 // tree that is within its bounds and crosses to a site once at most.
 func (w *world) settleObservers() {
@@ -198,7 +204,9 @@ func (w *world) flawInTree() string {
 			}
 			served[s.Site] = true
 		}
-		depth = max(depth, len(s.FedBy))
+		if depth = max(depth, len(s.FedBy)); depth > mostDepth {
+			return fmt.Sprintf("%s is fed through all of %v", s.Name, s.FedBy)
+		}
 	}
 	w.stats["depth"] = depth
 	return ""

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -28,7 +29,7 @@ func TestFleet(t *testing.T) {
 			t.Parallel()
 			stats, err := RunFleet(rules(t), seed, *observers, tracer())
 			if err != nil {
-				t.Fatalf("%v\nreplay: go test ./internal/sim -run 'Fleet$' -observers %d -fleets 1 -trace -first %d", err, *observers, seed)
+				t.Fatalf("seed %d: %v\nreplay: go test ./internal/sim -run 'Fleet$' -observers %d -fleets 1 -trace -first %d", seed, err, *observers, seed)
 			}
 			t.Log(stats)
 		})
@@ -45,7 +46,7 @@ func inFairWeather(t *testing.T, observers int, script func(w *world)) {
 		w.runFor(3 * time.Second) // the lead settles
 		w.addObservers(observers, "A")
 		w.settleObservers()
-		w.every(5*time.Millisecond, func() { w.call("pay", args{"1", "2", 1}, func() {}) })
+		w.every(time.Millisecond, func() { w.call("pay", args{"1", "2", 1}, func() {}) })
 		w.runFor(time.Second)
 		script(w)
 	})
@@ -65,6 +66,37 @@ func TestACrowdOfObserversFillsFromOneAnother(t *testing.T) {
 		}
 		if feeds := w.machines[w.lastLeader].boot.replica.Status().Feeds; len(feeds) > 0 {
 			t.Errorf("the leader feeds %v", feeds)
+		}
+	})
+}
+
+func TestTheLeadersPacketsDoNotGrowWithTheObservers(t *testing.T) {
+	var without int
+	for _, observers := range []int{0, 10, 93} {
+		inFairWeather(t, observers, func(w *world) {
+			packets := 0
+			w.censor = func(p *replica.Packet) bool {
+				if p.From == w.lastLeader || p.To == w.lastLeader {
+					packets++
+				}
+				return true
+			}
+			w.runFor(time.Second)
+			t.Log(observers, "observers:", packets, "packets a second")
+			if without = cmp.Or(without, packets); packets > without*11/10 {
+				t.Errorf("the leader has %d packets with %d observers, and %d without", packets, observers, without)
+			}
+		})
+	}
+}
+
+func TestAnObserverCannotVoteOnAModule(t *testing.T) {
+	inFairWeather(t, 1, func(w *world) {
+		answered := false
+		vote := machine.Command{Kind: machine.Ready, Module: machine.HashOf(module(2)), Voter: 1}
+		w.observers[0].boot.replica.Submit(vote.Append(nil), func(_ machine.Receipt, err error) { answered = err == nil })
+		if w.runFor(time.Second); answered {
+			t.Error("its verdict reached the log")
 		}
 	})
 }

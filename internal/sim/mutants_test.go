@@ -24,7 +24,8 @@ type mutant struct {
 }
 
 const (
-	anySeed = "" // in place of a story: random search must catch it
+	anySeed  = ""      // in place of a story: random search must catch it
+	anyFleet = "fleet" // the same, with observers
 
 	nodeFile  = "consensus/node.go"
 	trustFile = "consensus/trust.go"
@@ -63,6 +64,10 @@ var mutants = []mutant{
 	{"own-clock", "wrong-clock", []edit{{"replica/order.go", "appendBatchHeader(r.buffer[:0], r.clock.agreedAt(now)", "appendBatchHeader(r.buffer[:0], r.World.Wall().UnixNano()"}}},
 	{"forget-own-answers", "chosen-replays-wrongly", []edit{{"replica/fork.go", "ok && s.Position == r.shown.Position", "false"}}},
 
+	{"observer-believes-itself", anyFleet, []edit{{"replica/observer.go", "func (r *observing) corroborate() {",
+		"func (r *observing) corroborate() {\n if r.tally != nil { r.tally.Confirm(r.head().Index, r.head().Hash, r.head().Term) }"}}},
+	{"feed-before-final", anyFleet, []edit{{"replica/role.go", "last = r.shown.Index", "last = r.raft.Last()"}}},
+
 	// Only a replica that starts from a snapshot keeps the rules that it had there.
 	{"replay-under-the-wrong-version", "replay-from-mid-migration", []edit{
 		{"machine/runner.go", "rules.module != u.active().Module {", "rules.module != u.active().Module && !m.replaying {"},
@@ -87,7 +92,9 @@ func TestMutants(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			tests := "Seeds"
-			if m.story != anySeed {
+			if m.story == anyFleet {
+				tests = "Fleet$"
+			} else if m.story != anySeed {
 				tests = "Stories/^" + m.story + "$"
 			}
 			out, _ := simulate(t, m.edits, tests, mostSeeds)
@@ -104,7 +111,7 @@ const mostSeeds = 2000
 
 func simulate(t *testing.T, edits []edit, tests string, seeds uint64) ([]byte, error) {
 	return exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay(t, edits), ".",
-		"-run", tests, "-failures=1", fmt.Sprint("-seeds=", seeds)).CombinedOutput()
+		"-run", tests, "-failures=1", fmt.Sprint("-seeds=", seeds), "-failfast", "-fleets=200").CombinedOutput()
 }
 
 // overlay writes the edited files, and returns the list of them that go build takes.

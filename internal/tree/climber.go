@@ -63,6 +63,7 @@ type Climber struct {
 	pleadAt     time.Duration
 	rewindAt    time.Duration
 	unconfirmed int // bytes
+	room        int // as last pleaded
 
 	search *search
 	lookAt time.Duration
@@ -103,7 +104,9 @@ func (c *Climber) Stock(now time.Duration) Stock {
 		Base: log.Base(), Last: log.Last(), Behind: log.Last() == 0 || log.Last()+behindBy < c.seal.Index,
 	}
 	if c.parent.Site == c.cfg.Self.Site {
-		s.Vacancy = c.stock.Vacancy
+		s.Vacancy, s.Guest = c.stock.Vacancy, c.stock.Guest
+	} else if c.room != 0 {
+		s.Vacancy, s.Guest = len(c.stock.Path)+c.room, &c.cfg.Self
 	}
 	return s
 }
@@ -257,6 +260,9 @@ func (c *Climber) startSearch(now time.Duration) {
 	for _, voter := range c.cfg.Voters {
 		c.addPlace(place{voter, c.costOf(voter, &Stock{Path: []string{voter.Name}})})
 	}
+	if c.stock.Guest != nil {
+		c.addPlace(place{*c.stock.Guest, c.stock.Vacancy})
+	}
 	c.askNext(now)
 }
 
@@ -295,5 +301,6 @@ func (c *Climber) renew(now time.Duration, rewind bool) {
 func (c *Climber) plead(now time.Duration, to cluster.Replica, rewind bool) {
 	p := &Plea{From: c.cfg.Self, Sent: now, Last: c.cfg.Log.Last(), Rewind: rewind}
 	c.cfg.Describe(p)
+	c.room = p.Room
 	c.cfg.Send(to, Up{Plea: p})
 }

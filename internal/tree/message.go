@@ -80,6 +80,8 @@ type Stock struct {
 	Reluctant bool `json:",omitempty"`
 	// Vacancy is the least depth at which the site has a free place; 0 if unknown.
 	Vacancy int `json:",omitempty"`
+	// Guest is the observer above that is fed from another site, if there is one.
+	Guest *cluster.Replica `json:",omitempty"`
 }
 
 // A message is its format, some numbers, its bulk, and then any rare parts as
