@@ -49,6 +49,7 @@ func TestScripts(t *testing.T) {
 //	$ROOT, $LANTERNA, $JARS   the repository, and two sets of rules
 //	$P0 to $P9                free ports, each with the one 50 above it
 //	$A0 to $A9                the same, as loopback addresses
+//	$Q0 to $Q9                those 50 above
 func setUp(env *testscript.Env) error {
 	root, err := filepath.Abs("../..")
 	if err != nil {
@@ -65,10 +66,12 @@ func setUp(env *testscript.Env) error {
 	env.Defer(func() { claim.Close() })
 	for i := range scriptPorts {
 		env.Setenv(fmt.Sprint("P", i), strconv.Itoa(first+i))
+		env.Setenv(fmt.Sprint("Q", i), strconv.Itoa(first+50+i))
 		env.Setenv(fmt.Sprint("A", i), address(first+i))
 	}
 	env.Setenv("RULEBOOK_ADDR", address(first))
 
+	env.Values[loadsKey{}] = loads{}
 	running := processes{}
 	env.Values[processesKey{}] = running
 	env.Defer(running.killAll)

@@ -31,7 +31,8 @@ const patience = 2 * time.Minute
 var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []string){
 	"start": start, "signal": signal, "finish": finish, "await": await, "until": until,
 	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "shows": shows, "edit": edit, "repeat": repeat,
-	"traffic": traffic,
+	"traffic": traffic, "replace": replace, "await-url": awaitURL, "has-metrics": hasMetrics,
+	"provision": provision, "load": load, "unload": unload, "roll": roll,
 }
 
 type processesKey struct{}
@@ -97,6 +98,30 @@ func until(ts *testscript.TestScript, _ bool, args []string) {
 		output, _ := cmd.CombinedOutput() // failing may be what is awaited
 		return string(output)
 	})
+}
+
+// await-url ADDRESS/PATH PATTERN waits until a page matches.
+func awaitURL(ts *testscript.TestScript, _ bool, args []string) {
+	eventually(ts, args[1], func() string {
+		response, err := http.Get("http://" + args[0])
+		if err != nil {
+			return err.Error()
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		return string(body)
+	})
+}
+
+// has-metrics FILES... checks that the last output has every metric that they name.
+func hasMetrics(ts *testscript.TestScript, _ bool, files []string) {
+	for _, file := range files {
+		for _, name := range regexp.MustCompile(`rulebook_\w+`).FindAllString(ts.ReadFile(file), -1) {
+			if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `\b`).MatchString(ts.ReadFile("stdout")) {
+				ts.Fatalf("%s names %s, which a replica does not have", file, name)
+			}
+		}
+	}
 }
 
 func eventually(ts *testscript.TestScript, pattern string, look func() string) {
@@ -169,6 +194,11 @@ func traffic(ts *testscript.TestScript, _ bool, args []string) {
 		}()
 	}
 	eventually(ts, "true", func() string { return fmt.Sprint(answered.Load() >= round) })
+}
+
+// replace FILE OLD NEW changes a file's text.
+func replace(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), []byte(strings.ReplaceAll(ts.ReadFile(args[0]), args[1], args[2])), 0o600))
 }
 
 // flip FILE changes one bit in the middle of a file.

@@ -15,16 +15,21 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	kongcompletion "github.com/jotaen/kong-completion"
 )
 
 type commands struct {
 	JSON bool `help:"Print the result, or the error, as one JSON object."`
+
+	Completion kongcompletion.Completion `cmd:"" help:"Set up completion for bash, zsh or fish."`
 
 	Dev         devCommand         `cmd:"" group:"Running a cluster:" help:"Run a cluster on this machine, to try things."`
 	Init        initCommand        `cmd:"" group:"Running a cluster:" help:"Make a cluster's file, credentials and first disks."`
 	Serve       serveCommand       `cmd:"" group:"Running a cluster:" help:"Run one replica."`
 	Credentials credentialsCommand `cmd:"" group:"Running a cluster:" help:"Admit another caller or operator."`
 	Status      statusCommand      `cmd:"" group:"Running a cluster:" help:"Show how every replica is."`
+	Console     consoleCommand     `cmd:"" group:"Running a cluster:" help:"Show the console to a browser on this machine."`
+	Rotate      rotateCommand      `cmd:"" group:"Running a cluster:" help:"Replace all credentials and their authority, while the cluster serves."`
 	DevReplica  devReplicaCommand  `cmd:"" hidden:""`
 
 	New       newCommand       `cmd:"" group:"Using and changing its rules:" help:"Make a project with working rules and a test."`
@@ -54,6 +59,7 @@ func Main(args []string) int {
 			"To try it, run `rulebook dev --rules examples/lanterna/v1`, and then `rulebook describe`."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
 	)
+	kongcompletion.Register(parser)
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}

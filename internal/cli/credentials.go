@@ -19,7 +19,7 @@ type credentialsCommand struct {
 }
 
 func (*credentialsCommand) Help() string {
-	return `The replicas need not be told. Credentials cannot be revoked.
+	return `The replicas need not be told. Only ` + "`rulebook rotate`" + ` revokes credentials. A voter's name gives that voter's, for a new machine.
 
 	rulebook credentials maria --role operator --dir prod
 	rulebook credentials o1@A=10.0.1.9:7100:7200 --role observer --dir prod`
@@ -43,6 +43,8 @@ func (c *credentialsCommand) Run(ctx context.Context, out *console) error {
 		file, c.Name, advice = file.With(observer), observer.Name, "On its machine, run rulebook serve --dir"
 	} else if c.FrontDoor {
 		return errors.New("only an observer can be a front door: add --role observer")
+	} else if _, voter := file.Number(c.Name); voter {
+		c.Role, advice = string(cluster.Voter), "On its machine, run rulebook serve --dir"
 	}
 	credentials, err := authority.Issue(file, c.Name, cluster.Role(c.Role))
 	if err != nil {

@@ -166,5 +166,5 @@ func (c *devReplicaCommand) Run(ctx context.Context, out *console) error {
 	if !ok {
 		return fmt.Errorf("the cluster in %s has no replica %s", c.Dir, c.Name)
 	}
-	return serve(ctx, "", node.Config{File: file, Self: self, Data: cluster.DataDir(c.Dir, c.Name), Log: out.logger()})
+	return serve(ctx, "", "", node.Config{File: file, Self: self, Data: cluster.DataDir(c.Dir, c.Name), Log: out.logger()})
 }

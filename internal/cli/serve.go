@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strconv"
+	"time"
 
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
@@ -22,10 +23,11 @@ import (
 const loopback = "127.0.0.1"
 
 type serveCommand struct {
-	Dir    string `required:"" placeholder:"DIR" help:"The replica's folder, made by init or restore, or an observer's, made by credentials."`
-	Data   string `placeholder:"DIR" help:"Where its disk is, if not in DIR/data. An empty one is filled from the other replicas."`
-	Listen string `placeholder:"HOST" help:"The host to listen on, such as 0.0.0.0, if not the one in the cluster file."`
-	Pprof  uint16 `placeholder:"PORT" help:"Serve Go's profiles at /debug/pprof/ on this loopback port."`
+	Dir     string `required:"" placeholder:"DIR" help:"The replica's folder, made by init or restore, or an observer's, made by credentials."`
+	Data    string `placeholder:"DIR" help:"Where its disk is, if not in DIR/data. An empty one is filled from the other replicas."`
+	Listen  string `placeholder:"HOST" help:"The host to listen on, such as 0.0.0.0, if not the one in the cluster file."`
+	Monitor string `placeholder:"HOST:PORT" help:"Also serve /metrics, /livez and /readyz here, without TLS or credentials."`
+	Pprof   uint16 `placeholder:"PORT" help:"Serve Go's profiles at /debug/pprof/ on this loopback port."`
 }
 
 func (*serveCommand) Help() string {
@@ -48,7 +50,7 @@ func (c *serveCommand) Run(ctx context.Context, out *console) error {
 			return err
 		}
 	}
-	return serve(ctx, c.Listen, node.Config{
+	return serve(ctx, c.Listen, c.Monitor, node.Config{
 		File: credentials.File, Self: self, Credentials: credentials,
 		Data: cmp.Or(c.Data, filepath.Join(c.Dir, cluster.DataFolder)), Log: out.logger(),
 	})
@@ -61,8 +63,8 @@ func (c *console) logger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, nil))
 }
 
-// serve runs a replica until ctx ends. It listens on host, unless that is empty.
-func serve(ctx context.Context, host string, config node.Config) error {
+// serve runs a replica until ctx ends. It listens on host, and at monitor, unless they are empty.
+func serve(ctx context.Context, host, monitor string, config node.Config) error {
 	// The state lies outside the heap, so a roomy one costs little memory, and
 	// spares commands most collections.
 	if os.Getenv("GOGC") == "" {
@@ -88,9 +90,14 @@ func serve(ctx context.Context, host string, config node.Config) error {
 	defer n.Close()
 	s := server.New(server.Config{Backend: n, Recovery: n, Rehearser: n, Credentials: config.Credentials, Log: config.Log, Metrics: n.Metrics()})
 	defer s.Stop()
-	failed := make(chan error, 1)
+	failed := make(chan error, 2)
+	if monitor != "" {
+		plain := &http.Server{Addr: monitor, Handler: s.Monitor(), ReadTimeout: time.Minute, WriteTimeout: time.Minute}
+		defer plain.Close()
+		go func() { failed <- fmt.Errorf("--monitor: %w", plain.ListenAndServe()) }()
+	}
 	go func() { failed <- s.Serve(clients) }()
-	config.Log.Info("listening", "clients", clients.Addr(), "peers", config.Peers.Addr(), "cluster", config.File.ID)
+	config.Log.Info("listening", "clients", clients.Addr(), "peers", config.Peers.Addr(), "cluster", config.File.ID, "binary", node.Binary())
 
 	select {
 	case err = <-failed:

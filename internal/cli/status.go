@@ -6,12 +6,17 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/replica"
 )
 
-type statusCommand struct{ target }
+type statusCommand struct {
+	target
+	Wait time.Duration `placeholder:"TIME" help:"Wait this long for every voter to serve, and fail if one does not. Use it between restarts."`
+}
 
 func (*statusCommand) Help() string {
 	return `It asks every replica, and needs no majority. Replicas record a digest at every 10,000th command; the last column compares each replica's with the leader's. Observers follow, as the tree in which they are fed.
@@ -19,10 +24,14 @@ func (*statusCommand) Help() string {
 With --json it prints one replica's status object, the same as GET /v1/status. If it was given more than one replica, that is the leader's, and all of them are under "replicas".
 
 	rulebook status
+	rulebook status --wait 10m
 	rulebook status --addr 127.0.0.1:7101 --json`
 }
 
 func (c *statusCommand) Run(ctx context.Context, out *console) error {
+	if err := c.await(ctx); err != nil {
+		return err
+	}
 	if out.json && (len(c.Addr) == 1 || len(c.Addr) == 0 && c.Credentials == "") {
 		cluster, status, err := c.connect(ctx)
 		if err != nil {
@@ -39,6 +48,24 @@ func (c *statusCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	return out.result(members.report(), members.show)
+}
+
+// await returns once every voter serves, if that was asked for.
+func (c *statusCommand) await(ctx context.Context) error {
+	for began := time.Now(); c.Wait > 0; {
+		_, members, err := c.survey(ctx)
+		if err == nil {
+			missing := members.where(func(m member) bool { return !m.is(replica.Serving) })
+			if len(missing) == 0 {
+				break
+			}
+			err = fmt.Errorf("%s: %s", missing[0].Name, missing[0].trouble())
+		}
+		if time.Since(began) > c.Wait || pause(ctx, pollEvery) != nil {
+			return fmt.Errorf("not every voter serves, so stop no other. %w", err)
+		}
+	}
+	return nil
 }
 
 func (r roster) show(w io.Writer) {
@@ -62,7 +89,11 @@ func (r roster) show(w io.Writer) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", m.Name, m.Site, m.Address, statusCells(m.Status), agreement(lead, m.Name))
 	}
 	r.showObservers(w)
-	if notes := r.notes(); len(notes) > 0 {
+	notes := slices.Concat(
+		r.differences("Binary", func(s *client.Status) string { return s.Binary }),
+		r.differences("Trusting", func(s *client.Status) string { return strings.Join(s.Authorities, " and ") }),
+		r.notes())
+	if len(notes) > 0 {
 		fmt.Fprintln(w)
 		for _, note := range notes {
 			fmt.Fprintln(w, note)
@@ -91,6 +122,23 @@ func agreement(lead *client.Status, name string) string {
 		return fmt.Sprintf("%s at %s", p.Digests, count(p.DigestIndex))
 	}
 	return string(p.Digests)
+}
+
+// differences says which replicas are which way, unless they are all alike.
+func (r roster) differences(what string, of func(*client.Status) string) (lines []string) {
+	groups := map[string]roster{}
+	for _, m := range r {
+		if m.Status != nil {
+			groups[of(m.Status)] = append(groups[of(m.Status)], m)
+		}
+	}
+	if len(groups) < 2 {
+		return nil
+	}
+	for _, value := range slices.Sorted(maps.Keys(groups)) {
+		lines = append(lines, fmt.Sprintf("%s %s: %s", what, value, groups[value]))
+	}
+	return lines
 }
 
 // notes are the members' alarms, and their reasons for not serving.

@@ -24,6 +24,8 @@ const validYears = 10
 type Authority struct {
 	cert *x509.Certificate
 	key  any
+	// others are trusted too, while one authority replaces another.
+	others []*x509.Certificate
 }
 
 // NewAuthority makes the authority of a new cluster.
@@ -39,16 +41,25 @@ func NewAuthority(clusterID string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{cert, key}, nil
+	return &Authority{cert: cert, key: key}, nil
 }
 
-// LoadAuthority reads an authority that Save wrote.
+// LoadAuthority reads an authority that Save wrote. During a rotation, it
+// returns the one that signs at this step.
 func LoadAuthority(folder string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(folder, AuthorityFile), filepath.Join(folder, KeyFile))
+	signer, other, step := folder, filepath.Join(folder, nextFolder), lastStep(folder)
+	if step == Switch {
+		signer, other = other, signer
+	}
+	pair, err := tls.LoadX509KeyPair(filepath.Join(signer, AuthorityFile), filepath.Join(signer, KeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("%s does not hold a cluster's authority: %w", folder, err)
 	}
-	return &Authority{pair.Leaf, pair.PrivateKey}, nil
+	a := &Authority{cert: pair.Leaf, key: pair.PrivateKey}
+	if step != Retire {
+		a.others, err = readCertificates(filepath.Join(other, AuthorityFile))
+	}
+	return a, err
 }
 
 // Save writes the authority's certificate and key into a folder.
@@ -79,7 +90,7 @@ func (a *Authority) Issue(f File, name string, role Role) (*Credentials, error) 
 	if err != nil {
 		return nil, err
 	}
-	return newCredentials(f, a.cert, tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: key, Leaf: cert})
+	return newCredentials(f, append([]*x509.Certificate{a.cert}, a.others...), tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: key, Leaf: cert})
 }
 
 func addHosts(template *x509.Certificate, hosts ...string) {
@@ -100,7 +111,7 @@ func certify(template *x509.Certificate, signer *Authority) (*x509.Certificate, 
 		return nil, nil, err
 	}
 	if signer == nil {
-		signer = &Authority{template, key}
+		signer = &Authority{cert: template, key: key}
 	}
 	now := time.Now()
 	template.NotBefore, template.NotAfter = now.AddDate(-validYears, 0, 0), now.AddDate(validYears, 0, 0)
@@ -123,21 +134,29 @@ func writePair(folder, certName string, cert *x509.Certificate, key any) error {
 	if err := writeFile(filepath.Join(folder, KeyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600); err != nil {
 		return err
 	}
-	return writeCertificate(filepath.Join(folder, certName), cert)
+	return writeCertificates(filepath.Join(folder, certName), cert)
 }
 
-func writeCertificate(path string, cert *x509.Certificate) error {
-	return writeFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw}), 0o644)
+func writeCertificates(path string, certs ...*x509.Certificate) error {
+	var data []byte
+	for _, cert := range certs {
+		data = append(data, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw})...)
+	}
+	return writeFile(path, data, 0o644)
 }
 
-func readCertificate(path string) (*x509.Certificate, error) {
+// readCertificates returns at least one.
+func readCertificates(path string) ([]*x509.Certificate, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	block, _ := pem.Decode(data)
-	if block == nil {
+	var der []byte
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		der = append(der, block.Bytes...)
+	}
+	if len(der) == 0 {
 		return nil, fmt.Errorf("%s holds no certificate", path)
 	}
-	return x509.ParseCertificate(block.Bytes)
+	return x509.ParseCertificates(der)
 }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"time"
 )
 
 // Role says what a certificate's holder may do.
@@ -38,30 +40,32 @@ type Credentials struct {
 	File File
 	Member
 
-	authority *x509.Certificate
-	roots     *x509.CertPool
-	pair      tls.Certificate
+	authorities []*x509.Certificate // the first signed pair
+	roots       *x509.CertPool
+	pair        tls.Certificate
 }
 
 // LoadCredentials reads a credentials folder, and checks that its four files
 // belong together.
 func LoadCredentials(folder string) (*Credentials, error) {
 	f, fileErr := Load(filepath.Join(folder, FileName))
-	authority, authorityErr := readCertificate(filepath.Join(folder, AuthorityFile))
+	authorities, authorityErr := readCertificates(filepath.Join(folder, AuthorityFile))
 	pair, pairErr := tls.LoadX509KeyPair(filepath.Join(folder, CertificateFile), filepath.Join(folder, KeyFile))
 	if err := cmp.Or(fileErr, authorityErr, pairErr); err != nil {
 		return nil, fmt.Errorf("%s is not a credentials folder from `rulebook init`: %w", folder, err)
 	}
-	c, err := newCredentials(f, authority, pair)
+	c, err := newCredentials(f, authorities, pair)
 	if err != nil {
 		return nil, fmt.Errorf("the files in %s do not belong together: %w", folder, err)
 	}
 	return c, nil
 }
 
-func newCredentials(f File, authority *x509.Certificate, pair tls.Certificate) (*Credentials, error) {
-	c := &Credentials{File: f, authority: authority, roots: x509.NewCertPool(), pair: pair}
-	c.roots.AddCert(authority)
+func newCredentials(f File, authorities []*x509.Certificate, pair tls.Certificate) (*Credentials, error) {
+	c := &Credentials{File: f, authorities: authorities, roots: x509.NewCertPool(), pair: pair}
+	for _, authority := range authorities {
+		c.roots.AddCert(authority)
+	}
 	_, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 	if err != nil {
 		return nil, err
@@ -77,10 +81,15 @@ func (c *Credentials) Save(folder string) error {
 	if err := writePair(folder, CertificateFile, c.pair.Leaf, c.pair.PrivateKey); err != nil {
 		return err
 	}
-	if err := writeCertificate(filepath.Join(folder, AuthorityFile), c.authority); err != nil {
+	if err := writeCertificates(filepath.Join(folder, AuthorityFile), c.authorities...); err != nil {
 		return err
 	}
 	return c.File.Save(filepath.Join(folder, FileName))
+}
+
+// Expiry returns when the holder's certificate, or its authority's, runs out.
+func (c *Credentials) Expiry() time.Time {
+	return slices.MinFunc([]time.Time{c.pair.Leaf.NotAfter, c.authorities[0].NotAfter}, time.Time.Compare)
 }
 
 // ServerTLS returns a new configuration for the client port. It admits every

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -30,6 +32,20 @@ type timer struct {
 	slack    int // ticks
 	attempts int // campaigns since then
 	retryAt  int // the value of quiet for the next one
+
+	lastLeader int
+	vacancy    string // why its time is ending, if this voter has seen why
+}
+
+// whyVacant says why there is an election, as far as this voter can tell.
+func (n *Node) whyVacant() string {
+	switch {
+	case n.vacancy != "":
+		return n.vacancy
+	case n.lastLeader == 0:
+		return "this replica has known no leader since it started"
+	}
+	return "other voters lost touch with " + n.cfg.Name(n.lastLeader)
 }
 
 // SetRank says how many voters should get their turn to campaign before this one.
@@ -53,6 +69,7 @@ func (n *Node) Tick() {
 func (n *Node) Lost(voter int) {
 	if voter == n.leader {
 		n.quiet = max(n.quiet, leaseTicks+n.slack)
+		n.vacancy = n.cfg.Name(voter) + " closed its connection"
 	}
 }
 
@@ -71,7 +88,8 @@ func (n *Node) tickLeader() {
 		n.raft.Tick()
 	}
 	if n.drain(); !n.Leads() {
-		n.cfg.Log.Warn("no longer leading: a majority has gone quiet", "term", n.hard.Term)
+		n.vacancy = n.cfg.Name(n.cfg.Self) + " no longer heard from a majority"
+		n.cfg.Log.Warn("no longer leading", "why", n.vacancy, "term", n.hard.Term)
 		return
 	}
 	for id := range n.office.acks {
@@ -100,12 +118,16 @@ func (n *Node) remindOfSnapshots() {
 
 func (n *Node) tickFollower() {
 	if n.quiet++; n.quiet >= leaseTicks+n.slack && n.leader != 0 {
-		n.cfg.Log.Warn("the leader has gone quiet", "leader", n.leader, "term", n.hard.Term)
+		n.vacancy = cmp.Or(n.vacancy, fmt.Sprintf("%s was silent for %v", n.cfg.Name(n.leader), time.Duration(n.quiet)*TickInterval))
+		n.cfg.Log.Warn("lost the leader", "why", n.vacancy, "term", n.hard.Term)
 		_ = n.raft.ForgetLeader() // cannot fail
 		n.drain()
 	}
 	if n.quiet < max(n.retryAt, leaseTicks+n.slack+marginTicks+n.rank*turnTicks) {
 		return
+	}
+	if n.attempts == 0 {
+		n.cfg.Log.Info("calling an election", "why", n.whyVacant(), "term", n.hard.Term)
 	}
 	// Later attempts wait longer, in case votes take long to save, and at
 	// random, in case two voters keep colliding.
@@ -123,12 +145,23 @@ func (n *Node) resetTimer(p Packet) {
 	switch p.Raft.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		n.heardLeader()
+		n.vacancy = ""
 	case raftpb.MsgVote:
+		if len(p.Raft.GetContext()) > 0 { // only a leader can have a voter campaign like this
+			n.noteHandOver()
+		}
 		if n.hard.Vote == uint64(p.From) {
 			n.postpone()
 		}
 	case raftpb.MsgTimeoutNow:
+		n.noteHandOver()
 		n.postpone()
+	}
+}
+
+func (n *Node) noteHandOver() {
+	if n.lastLeader != 0 {
+		n.vacancy = cmp.Or(n.vacancy, n.cfg.Name(n.lastLeader)+" called the election, and its log says why")
 	}
 }
 

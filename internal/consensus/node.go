@@ -42,6 +42,7 @@ type Config struct {
 	CacheBytes int
 	Rand       *rand.Rand
 	Log        *slog.Logger
+	Name       func(voter int) string // for the log
 }
 
 // Node is one boot of one voter.
@@ -298,7 +299,8 @@ func (n *Node) record(rd raft.Ready, voted bool) {
 func (n *Node) changeRole(state raft.StateType, leader int) {
 	led := n.Leads()
 	if leader != n.leader && leader != 0 {
-		n.cfg.Log.Info("new leader", "leader", leader, "term", n.hard.Term)
+		n.cfg.Log.Info("new leader", "leader", n.cfg.Name(leader), "term", n.hard.Term, "why", n.whyVacant())
+		n.vacancy, n.lastLeader = "", leader
 	}
 	n.state, n.leader = state, leader
 	if n.Leads() && !led {

@@ -266,6 +266,7 @@ func (n *Node) watchCommits() {
 
 // reelect steps down into the next term, and campaigns at once.
 func (n *Node) reelect(why string) {
+	n.vacancy = why
 	n.cfg.Log.Info("calling an election", "why", why, "term", n.hard.Term)
 	self := uint64(n.cfg.Self)
 	n.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &self, Term: new(n.hard.Term + 1)})

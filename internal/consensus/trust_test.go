@@ -6,6 +6,7 @@ package consensus
 import (
 	"log/slog"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -37,6 +38,7 @@ type leader struct {
 func newLeader(t *testing.T) *leader {
 	l := new(leader)
 	l.Node = New(Config{
+		Name: strconv.Itoa,
 		Self: 1, Voters: 3, Boot: 1, CacheBytes: 1 << 20, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler),
 		Saved: Saved{HardState: HardState{Term: 1, Commit: 1}, Base: Position{1, 1}, Last: 1},
 		Send:  func(p Packet) { l.entriesSent += len(p.Raft.GetEntries()) },

@@ -19,7 +19,7 @@ var layers = []string{
 	"internal/cluster",
 	"internal/consensus", "internal/attest", "internal/tree", "internal/replica",
 	"internal/size", "internal/storage", "internal/transport", "internal/node",
-	"api", "internal/server", "client",
+	"api", "internal/traffic", "internal/console", "internal/server", "client",
 	"internal/cli", "cmd/rulebook",
 	"examples", "workloads",
 	"internal/replay", "internal/sim", "internal/drill", "cmd/drill", "audit",

@@ -35,6 +35,8 @@ type disk struct {
 	dir  string
 	mesh *transport.Mesh
 	log  *slog.Logger
+
+	metrics *metrics
 }
 
 func openDisk(ctx context.Context, fs vfs.FS, cfg Config) (*disk, error) {
@@ -69,10 +71,12 @@ func (d *disk) DiscardSnapshot() error               { return d.Disk.DiscardSnap
 
 func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) (err error) {
 	size.Yielding(func() { _, err = d.Disk.WriteSnapshot(d.ctx, meta, state) })
+	d.metrics.noteSnapshot(err, "written", "write_failed")
 	return err
 }
 
-func (d *disk) FetchSnapshot(from cluster.Replica) error {
+func (d *disk) FetchSnapshot(from cluster.Replica) (err error) {
+	defer func() { d.metrics.noteSnapshot(err, "fetched", "fetch_failed") }()
 	dialling, cancel := context.WithTimeout(d.ctx, 2*time.Second)
 	defer cancel()
 	conn, err := d.mesh.DialReplica(dialling, from, snapshotStream)

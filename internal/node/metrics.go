@@ -1,33 +1,42 @@
 package node
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"example.com/rulebook/internal/replica"
 )
 
-// gauges are read off the replica's status at each scrape.
-var gauges = []struct {
-	name, help string
-	value      func(*replica.Status) uint64
+const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+
+type status = replica.Status
+
+// readings are taken from the replica's status at each scrape.
+var readings = []struct {
+	name  string
+	kind  prometheus.ValueType
+	help  string
+	value func(*status) uint64
 }{
-	{"serving", "1 if the replica answers commands.", func(s *replica.Status) uint64 { return flag(s.State == replica.Serving) }},
-	{"halted", "1 if the replica has halted.", func(s *replica.Status) uint64 { return flag(s.State == replica.Halted) }},
-	{"leader", "1 if the replica leads.", func(s *replica.Status) uint64 { return flag(s.Role == replica.Leader) }},
-	{"alarms", "The alarms in the replica's status.", func(s *replica.Status) uint64 { return uint64(len(s.Alarms)) }},
-	{"term", "The Raft term, which rises with each election.", func(s *replica.Status) uint64 { return s.Term }},
-	{"index", "The last command that a majority has attested.", func(s *replica.Status) uint64 { return s.Index }},
-	{"version", "The active version of the rules.", func(s *replica.Status) uint64 { return uint64(s.Version) }},
-	{"digest_index", "The index of the last attested digest.", func(s *replica.Status) uint64 { return s.Digest.Index }},
-	{"state_bytes", "The size of all keys and records.", func(s *replica.Status) uint64 { return s.Bytes }},
-	{"receipts", "The receipts kept for resends.", func(s *replica.Status) uint64 { return s.Receipts }},
-	{"unconverted_records", "The records that a migration has yet to convert.", func(s *replica.Status) uint64 {
-		if s.Migration == nil {
-			return 0
-		}
-		return s.Migration.Total - s.Migration.Converted
-	}},
+	{"serving", gauge, "1 if the replica answers commands.", func(s *status) uint64 { return flag(s.State == replica.Serving) }},
+	{"halted", gauge, "1 if the replica has halted.", func(s *status) uint64 { return flag(s.State == replica.Halted) }},
+	{"leader", gauge, "1 if the replica leads.", func(s *status) uint64 { return flag(s.Role == replica.Leader) }},
+	{"alarms", gauge, "The alarms in the replica's status.", func(s *status) uint64 { return uint64(len(s.Alarms)) }},
+	{"term", gauge, "The Raft term, which rises with each election.", func(s *status) uint64 { return s.Term }},
+	{"forks_total", counter, "The times that its results or its memory went wrong.", func(s *status) uint64 { return s.Forks }},
+	{"index", gauge, "The last command that a majority has attested.", func(s *status) uint64 { return s.Index }},
+	{"lag_commands", gauge, "How far the furthest voter that it hears is ahead of it.", lag},
+	{"version", gauge, "The active version of the rules.", func(s *status) uint64 { return uint64(s.Version) }},
+	{"digest_index", gauge, "The index of the last attested digest.", func(s *status) uint64 { return s.Digest.Index }},
+	{"records", gauge, "The records, in all layouts.", records},
+	{"state_bytes", gauge, "The size of all keys and records.", func(s *status) uint64 { return s.Bytes }},
+	{"receipts", gauge, "The receipts kept for resends.", func(s *status) uint64 { return s.Receipts }},
+	{"unconverted_records", gauge, "The records that a migration has yet to convert, the stuck ones included.",
+		func(s *status) uint64 { return orZero(s.Migration).Total - orZero(s.Migration).Converted }},
+	{"stuck_records", gauge, "The records whose conversion failed.", func(s *status) uint64 { return orZero(s.Migration).Stuck }},
+	{"snapshot_index", gauge, "The last command in its snapshot.", func(s *status) uint64 { return orZero(s.Snapshot).Index }},
 }
 
 func flag(b bool) uint64 {
@@ -37,33 +46,108 @@ func flag(b bool) uint64 {
 	return 0
 }
 
+func orZero[T any](p *T) *T {
+	if p == nil {
+		return new(T)
+	}
+	return p
+}
+
+func lag(s *status) uint64 {
+	furthest := s.Index
+	for _, p := range s.Peers {
+		furthest = max(furthest, p.Index)
+	}
+	return furthest - s.Index
+}
+
+func records(s *status) (sum uint64) {
+	for _, n := range s.Layouts {
+		sum += n
+	}
+	return sum
+}
+
+var (
+	infoMetric = prometheus.NewDesc("rulebook_info", "Always 1.", []string{"replica", "site", "binary"}, nil)
+	peerMetric = prometheus.NewDesc("rulebook_peer_reachable", "1 if packets pass both ways between this voter and another.", []string{"peer"}, nil)
+)
+
+// metrics is what a replica tells Prometheus. Its server adds the calls.
 type metrics struct {
 	node     *Node
 	registry *prometheus.Registry
 	descs    []*prometheus.Desc
+
+	lanes     [replica.Lanes]prometheus.Observer
+	snapshots *prometheus.CounterVec
 }
 
-func newMetrics(n *Node) *metrics {
+func newMetrics(n *Node, cfg Config) *metrics {
 	m := &metrics{node: n, registry: prometheus.NewRegistry()}
-	for _, g := range gauges {
-		m.descs = append(m.descs, prometheus.NewDesc("rulebook_"+g.name, g.help, nil, nil))
+	for _, r := range readings {
+		m.descs = append(m.descs, prometheus.NewDesc("rulebook_"+r.name, r.help, nil, nil))
 	}
-	m.registry.MustRegister(m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.lanes[replica.LogLane] = m.timer("sync", "Saving a run of batches to the log, with its sync.", 100*time.Microsecond)
+	m.lanes[replica.MachineLane] = m.timer("execute", "Executing a run of batches, or loading the state.", 100*time.Microsecond)
+	m.lanes[replica.SnapshotLane] = m.timer("snapshot", "Writing, checking or fetching a snapshot.", 10*time.Millisecond)
+	m.lanes[replica.CompileLane] = m.timer("compile", "Compiling a staged module.", 10*time.Millisecond)
+	m.snapshots = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "rulebook_snapshots_total", Help: "The snapshots that it has made or copied, or failed to.",
+	}, []string{"result"})
+	for _, result := range []string{"written", "write_failed", "fetched", "fetch_failed"} {
+		m.snapshots.WithLabelValues(result)
+	}
+	m.registry.MustRegister(m, m.snapshots, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if cfg.Credentials != nil {
+		m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "rulebook_credentials_expiry_timestamp_seconds", Help: "When its certificate or its authority's expires.",
+		}, func() float64 { return float64(cfg.Credentials.Expiry().Unix()) }))
+	}
 	return m
+}
+
+func (m *metrics) timer(name, help string, least time.Duration) prometheus.Observer {
+	h := prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "rulebook_" + name + "_seconds", Help: help, Buckets: prometheus.ExponentialBuckets(least.Seconds(), 2, 16),
+	})
+	m.registry.MustRegister(h)
+	return h
+}
+
+// noteJob times one job of a lane, if that lane has a timer.
+func (m *metrics) noteJob(lane replica.Lane, took time.Duration) {
+	if timer := m.lanes[lane]; timer != nil {
+		timer.Observe(took.Seconds())
+	}
+}
+
+func (m *metrics) noteSnapshot(err error, done, failed string) {
+	if err != nil {
+		done = failed
+	}
+	m.snapshots.WithLabelValues(done).Inc()
 }
 
 // Metrics returns what the replica has to tell Prometheus.
 func (n *Node) Metrics() prometheus.Gatherer { return n.metrics.registry }
 
 func (m *metrics) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range m.descs {
+	for _, d := range append(m.descs, infoMetric, peerMetric) {
 		out <- d
 	}
 }
 
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
-	status := m.node.Status()
-	for i, g := range gauges {
-		out <- prometheus.MustNewConstMetric(m.descs[i], prometheus.GaugeValue, float64(g.value(&status)))
+	s := m.node.Status()
+	for i, r := range readings {
+		out <- prometheus.MustNewConstMetric(m.descs[i], r.kind, float64(r.value(&s)))
+	}
+	out <- prometheus.MustNewConstMetric(infoMetric, gauge, 1, s.Name, s.Site, s.Binary)
+	if s.Role == replica.Observer {
+		return
+	}
+	for _, p := range s.Peers {
+		out <- prometheus.MustNewConstMetric(peerMetric, gauge, float64(flag(p.Reachable)), p.Name)
 	}
 }

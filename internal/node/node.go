@@ -55,6 +55,9 @@ type Node struct {
 	name       string
 	rehearsing chan struct{} // holds a token while a rehearsal runs
 
+	binary      string
+	credentials *cluster.Credentials
+
 	packets  chan replica.Packet
 	branches chan func() // what came from a parent or a child
 	events   *queue[func()]
@@ -88,11 +91,13 @@ func Start(cfg Config) (*Node, error) {
 	wake := make(chan struct{}, 1)
 	n := &Node{
 		disk: d, programs: newPrograms(), log: cfg.Log, name: cfg.Who().Name, rehearsing: make(chan struct{}, 1),
+		binary: Binary(), credentials: cfg.Credentials,
 		packets: make(chan replica.Packet, 256), branches: make(chan func(), 256),
 		events: newQueue[func()](wake), calls: newQueue[call](wake),
 		cancel: cancel, closing: ctx.Done(), stopped: make(chan struct{}),
 	}
-	n.world, n.metrics = newWorld(n.events), newMetrics(n)
+	n.metrics = newMetrics(n, cfg)
+	n.world, d.metrics = newWorld(n.events, n.metrics), n.metrics
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	n.replica = replica.New(replica.Config{
@@ -233,7 +238,10 @@ func (n *Node) Status() (s replica.Status) {
 	if err := n.ask(func() { s = n.replica.Status() }); err != nil {
 		s = replica.Status{Role: replica.Follower, State: replica.Halted, Reason: err.Error()}
 	}
-	s.PID = os.Getpid()
+	s.PID, s.Binary = os.Getpid(), n.binary
+	if n.credentials != nil {
+		s.Authorities = n.credentials.Authorities()
+	}
 	return s
 }
 

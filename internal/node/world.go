@@ -15,23 +15,23 @@ import (
 type world struct {
 	began   time.Time
 	mesh    *transport.Mesh
+	metrics *metrics
 	lanes   [replica.Lanes]*queue[func() func()]
 	quit    chan struct{}
 	running sync.WaitGroup
 }
 
-func newWorld(events *queue[func()]) *world {
-	w := &world{began: time.Now(), quit: make(chan struct{})}
+func newWorld(events *queue[func()], m *metrics) *world {
+	w := &world{began: time.Now(), metrics: m, quit: make(chan struct{})}
 	for i := range w.lanes {
 		wake := make(chan struct{}, 1)
-		lane := newQueue[func() func()](wake)
-		w.lanes[i] = lane
-		w.running.Go(func() { w.work(lane, wake, events) })
+		w.lanes[i] = newQueue[func() func()](wake)
+		w.running.Go(func() { w.work(replica.Lane(i), wake, events) })
 	}
 	return w
 }
 
-func (w *world) work(lane *queue[func() func()], wake <-chan struct{}, events *queue[func()]) {
+func (w *world) work(lane replica.Lane, wake <-chan struct{}, events *queue[func()]) {
 	var jobs []func() func()
 	for {
 		select {
@@ -39,11 +39,13 @@ func (w *world) work(lane *queue[func() func()], wake <-chan struct{}, events *q
 			return
 		case <-wake:
 		}
-		jobs = lane.take(jobs)
+		jobs = w.lanes[lane].take(jobs)
 		for _, job := range jobs {
+			began := w.Elapsed()
 			if then := job(); then != nil {
 				events.put(then)
 			}
+			w.metrics.noteJob(lane, w.Elapsed()-began)
 		}
 	}
 }

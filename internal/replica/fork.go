@@ -25,6 +25,8 @@ const (
 )
 
 type forks struct {
+	forksSeen uint64 // of its own, in this boot
+
 	strikes   int
 	struckAt  int    // tick
 	forkAt    uint64 // a batch by which the last fork had happened
@@ -193,6 +195,7 @@ func (r *Replica) damaged(damage *machine.Damage) {
 
 func (r *Replica) raiseAlarm(what string) string {
 	r.forkAlarm, r.struckAt = what+". No client saw a wrong result", r.ticks
+	r.forksSeen++
 	r.Log.Error("fork", "what", what, "strikes_before", r.strikes)
 	return what
 }

@@ -230,7 +230,7 @@ func (r *Replica) Status() Status {
 		Name: self.Name, Site: self.Site, Address: self.Client, State: r.state(), Term: r.ordered.Term(),
 		Index: s.command, Time: r.Now().UTC(), Digest: Digest{s.checkpoint.Index, s.checkpoint.Digest},
 		Layouts: s.usage.Layouts(), Bytes: s.usage.Bytes, Receipts: s.usage.Receipts, Busy: r.own.Busy,
-		Peers: []Peer{}, Alarms: r.alarms(),
+		Peers: []Peer{}, Alarms: r.alarms(), Forks: r.forksSeen,
 	}
 	r.role.describe(&status)
 	if r.refusal != nil {

@@ -151,7 +151,7 @@ func New(cfg Config) *Replica {
 	log := consensus.Config{
 		Self: cfg.Self, Voters: r.voters(), Boot: r.boot, Saved: cfg.Disk.Saved(),
 		Send:    func(p consensus.Packet) { cfg.World.Send(Packet{Packet: p}) },
-		ReadLog: r.readLog, CacheBytes: cfg.Sizes.LogCache, Rand: cfg.Rand, Log: cfg.Log,
+		ReadLog: r.readLog, CacheBytes: cfg.Sizes.LogCache, Rand: cfg.Rand, Log: cfg.Log, Name: r.name,
 	}
 	if cfg.Self == 0 {
 		r.who = cfg.Observer

@@ -37,8 +37,11 @@ type Status struct {
 	Reason  string `json:"reason,omitempty"` // why it is not serving, and what to do
 	Blank   bool   `json:"blank"`            // its disk was found empty, and has not yet been filled
 	PID     int    `json:"pid"`
-	Leader  string `json:"leader,omitempty"`
-	Term    uint64 `json:"term"`
+	Binary  string `json:"binary"` // the start of its program's SHA-256
+	// Authorities are those that it trusts. The first signed its own certificate.
+	Authorities []string `json:"authorities,omitempty"`
+	Leader      string   `json:"leader,omitempty"`
+	Term        uint64   `json:"term"`
 
 	Index     uint64     `json:"index"`
 	Version   uint32     `json:"version"`
@@ -63,6 +66,7 @@ type Status struct {
 	// Peers are the voters. An observer knows only where they are.
 	Peers  []Peer   `json:"peers"`
 	Alarms []string `json:"alarms"`
+	Forks  uint64   `json:"forks"` // of its own, since it started
 }
 
 // Digest is the state's digest at one index.

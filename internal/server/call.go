@@ -60,7 +60,10 @@ func (s *Server) ping(ctx context.Context) (*machine.Receipt, *machine.Catalog, 
 }
 
 // call runs one method, from start to finish.
-func (s *Server) call(ctx context.Context, c *api.Command) (*api.Answer, *api.Refusal) {
+func (s *Server) call(ctx context.Context, c *api.Command) (answer *api.Answer, refusal *api.Refusal) {
+	defer func(arrived time.Time) {
+		s.traffic.Count(s.backend.Now(), ending(answer, refusal, time.Since(arrived)))
+	}(time.Now())
 	command, refusal, doubtful := s.encode(c, s.backend.Catalog())
 	if doubtful {
 		command, refusal = s.encodeAfterPing(ctx, c)
@@ -72,7 +75,7 @@ func (s *Server) call(ctx context.Context, c *api.Command) (*api.Answer, *api.Re
 	if refusal != nil {
 		return nil, refusal
 	}
-	answer := &api.Answer{Tag: c.Tag}
+	answer = &api.Answer{Tag: c.Tag}
 	fillAnswer(answer, receipt)
 	if c.Json != "" {
 		refusal = s.replyAsJSON(ctx, answer, c.Method)

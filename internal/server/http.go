@@ -12,27 +12,14 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/internal/console"
 	"example.com/rulebook/internal/machine"
 )
 
 const requestWithin = 10 * time.Second
-
-const frontPage = `This is a Rulebook replica.
-
-POST /v1/call/{method}  run a method; the body is its arguments, as JSON
-GET  /v1/describe       the methods; ?version=N or ?index=N for an earlier version's
-GET  /v1/versions       every version, and the indexes that it ruled
-GET  /v1/rehearsal      the plan of the last rehearsal, or null
-GET  /v1/status         this replica's account of itself and its peers
-GET  /metrics           for Prometheus
-
-gRPC is on this port too, with reflection.
-`
 
 var outcomeNames = [...]string{
 	api.Outcome_OUTCOME_OK:       "ok",
@@ -77,17 +64,22 @@ type versionBody struct {
 
 type connKey struct{}
 
-func (s *Server) newHTTP(metrics prometheus.Gatherer) *http.Server {
+func (s *Server) newHTTP() *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("POST /v1/call/{method}", endpoint(s.postCall))
 	mux.Handle("GET /v1/describe", endpoint(s.getDescription))
 	mux.Handle("GET /v1/versions", endpoint(s.getVersions))
 	mux.Handle("GET /v1/rehearsal", endpoint(s.getRehearsal))
 	mux.Handle("GET /v1/status", endpoint(func(*http.Request) (any, *api.Refusal) { return s.backend.Status(), nil }))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, frontPage) })
+	mux.Handle("GET /v1/vitals", endpoint(s.getVitals))
+	mux.Handle("GET /v1/survey", endpoint(s.getSurvey))
+	for _, path := range monitorPaths {
+		mux.Handle(path, s.monitor)
+	}
+	mux.Handle("GET /{$}", console.Page())
+	mux.Handle("GET /console/", console.Page())
 	mux.Handle("/", endpoint(func(r *http.Request) (any, *api.Refusal) {
-		return nil, refuse(api.CodeNotFound, "there is no %s %s: calls are POST /v1/call/{method}, and GET / lists the rest", r.Method, r.URL.Path)
+		return nil, refuse(api.CodeNotFound, "there is no %s %s: calls are POST /v1/call/{method}, GET /v1/describe lists the methods, and GET / is the console", r.Method, r.URL.Path)
 	}))
 
 	// A browser lends its certificate, and its place on loopback, to any page that it shows.

@@ -96,7 +96,12 @@ func TestHTTP(t *testing.T) {
 		{"GET /v1/describe?version=2", ``, `404 {"code":"unknown_version"`},
 		{"GET /v1/describe?version=x", ``, `400 {"code":"bad_request"`},
 		{"GET /metrics", ``, `200 # HELP`},
-		{"GET /", ``, `200 .../v1/call/`},
+		{"GET /", ``, `200 ...<title>Rulebook`},
+		{"GET /console/main.js", ``, `200 `},
+		{"GET /livez", ``, `200 `},
+		{"GET /readyz", ``, `200 {"state":"serving"}`},
+		{"GET /v1/survey", ``, `200 {"replicas":[{"name":..."seconds":[{"at":..."answered":`},
+		{"GET /v1/survey?since=x", ``, `400 {"code":"bad_request"`},
 	} {
 		c.want(t, test.want, test.line, test.body)
 	}
@@ -119,6 +124,7 @@ func TestHTTPAcrossAnUpgrade(t *testing.T) {
 	// A replica that has missed the upgrade must not claim that the new method is unknown.
 	late.want(t, `503 ..."retryable":true,"unknown":false`, "POST /v1/call/new", pay)
 	late.want(t, `503 `, "GET /v1/versions", "")
+	late.want(t, `200 `, "GET /livez", "")
 	cluster.Replicas[2].Peers.Open()
 	var again string
 	servertest.Eventually(t, "the replica is back", func() bool {

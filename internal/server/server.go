@@ -26,9 +26,11 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/console"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/rehearsal"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/traffic"
 )
 
 const (
@@ -76,6 +78,12 @@ type Server struct {
 	http   *http.Server
 	health *health.Server
 
+	began    time.Time
+	monitor  http.Handler
+	checkup  atomic.Pointer[checkup]
+	traffic  traffic.Meter
+	surveyor *console.Surveyor
+
 	stopping context.Context // ends when Stop begins
 	stop     context.CancelFunc
 	unread   atomic.Int64 // bytes of replies in all streams' outboxes
@@ -92,10 +100,14 @@ func New(config Config) *Server {
 		credentials: config.Credentials,
 		log:         cmp.Or(config.Log, slog.Default()),
 		health:      health.NewServer(),
+		began:       time.Now(),
+		surveyor:    console.NewSurveyor(config.Credentials),
 	}
+	s.checkup.Store(&checkup{time.Now(), replica.Joining, "the replica is starting"})
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.grpc = s.newGRPC()
-	s.http = s.newHTTP(cmp.Or(config.Metrics, prometheus.DefaultGatherer))
+	s.monitor = s.newMonitor(cmp.Or(config.Metrics, prometheus.DefaultGatherer))
+	s.http = s.newHTTP()
 	return s
 }
 
@@ -146,8 +158,10 @@ func (s *Server) watchHealth() {
 }
 
 func (s *Server) reportHealth() {
+	status := s.backend.Status()
+	s.checkup.Store(&checkup{time.Now(), status.State, status.Reason})
 	state := healthpb.HealthCheckResponse_NOT_SERVING
-	if s.backend.Status().State == replica.Serving {
+	if status.State == replica.Serving {
 		state = healthpb.HealthCheckResponse_SERVING
 	}
 	s.health.SetServingStatus("", state)

@@ -11,6 +11,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/traffic"
 )
 
 const (
@@ -61,13 +62,15 @@ type stream struct {
 	described map[uint32]bool
 	answers   []api.Answer
 	message   api.Answers
+	ended     []traffic.Call
 }
 
 // ticket is what a stream remembers of a command.
 type ticket struct {
 	tag        uint64
 	size       int
-	jsonMethod string // set if the reply is wanted as JSON
+	arrived    time.Duration // since the server began
+	jsonMethod string        // set if the reply is wanted as JSON
 }
 
 type result struct {
@@ -123,9 +126,9 @@ func (st *stream) read() error {
 		if message.WantPulse {
 			st.pulse()
 		}
-		catalog := st.backend.Catalog()
+		catalog, now := st.backend.Catalog(), time.Since(st.began)
 		for _, c := range message.Commands {
-			t := ticket{tag: c.Tag, size: len(c.Method) + len(c.Arguments) + len(c.Json)}
+			t := ticket{tag: c.Tag, size: len(c.Method) + len(c.Arguments) + len(c.Json), arrived: now}
 			if !st.reserve(t.size) {
 				return nil
 			}
@@ -269,7 +272,8 @@ func (st *stream) compose(results []result, pulse bool) int {
 		st.answers = make([]api.Answer, 2*n)
 	}
 	st.message = api.Answers{Answers: st.message.Answers[:0]}
-	ordered := false
+	st.ended = st.ended[:0]
+	ordered, now := false, time.Since(st.began)
 	for i := range n {
 		a, r := &st.answers[i], &results[i]
 		refusal := r.refusal
@@ -281,10 +285,13 @@ func (st *stream) compose(results []result, pulse bool) int {
 		}
 		a.Tag, ordered = r.tag, ordered || r.receipt.Index != 0
 		st.message.Answers = append(st.message.Answers, a)
+		st.ended = append(st.ended, ending(a, refusal, now-r.arrived))
 	}
+	clock := st.backend.Now()
+	st.traffic.Count(clock, st.ended...)
 	// Refusals count, or a client whose deadlines are all past would never learn the time.
 	if ordered {
-		st.message.Time = st.backend.Now().UnixNano()
+		st.message.Time = clock.UnixNano()
 	}
 	if pulse {
 		st.message.Pulse = &api.Pulse{Index: st.backend.Index()}

@@ -1,0 +1,128 @@
+//go:build tools
+
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/cdproto/log"
+	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/chromedp"
+	"github.com/rogpeppe/go-internal/testscript"
+)
+
+var screenshots = flag.String("screenshots", "", "a folder in which to keep pictures of the console")
+
+// TestTools runs the stories that need more than Go. .ci/run installs what they need.
+func TestTools(t *testing.T) {
+	if err := buildPrograms(); err != nil {
+		t.Fatal(err)
+	}
+	all := maps.Clone(verbs)
+	all["browse"], all["sees"], all["click"], all["screenshot"] = browse, sees, click, screenshot
+	testscript.Run(t, testscript.Params{Dir: "testdata/tools", Cmds: all, RequireExplicitExec: true, Setup: func(env *testscript.Env) error {
+		env.Values[browserKey{}] = new(browser)
+		return setUp(env)
+	}})
+}
+
+type browserKey struct{}
+
+// browser is a script's headless Chromium.
+type browser struct {
+	tab context.Context
+
+	mu     sync.Mutex
+	faults []string
+}
+
+func browserOf(ts *testscript.TestScript) *browser { return ts.Value(browserKey{}).(*browser) }
+
+// browse URL opens a page.
+func browse(ts *testscript.TestScript, _ bool, args []string) {
+	b := browserOf(ts)
+	if b.tab == nil {
+		options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.DisableGPU, chromedp.WSURLReadTimeout(patience),
+			chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+		allocator, end := chromedp.NewExecAllocator(context.Background(), options...)
+		ts.Defer(end)
+		b.tab, end = chromedp.NewContext(allocator)
+		ts.Defer(end)
+		ts.Check(chromedp.Listen(b.tab, b.note))
+	}
+	ts.Check(chromedp.Do(b.tab, chromedp.EmulateViewport(1280, 720), chromedp.Navigate(args[0])))
+}
+
+// note keeps exceptions, and breaches of the page's policy, such as loading from elsewhere.
+func (b *browser) note(event any) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch e := event.(type) {
+	case *runtime.EventExceptionThrown:
+		b.faults = append(b.faults, fmt.Sprint(e.ExceptionDetails.Text, e.ExceptionDetails.Exception.Description))
+	case *log.EventEntryAdded:
+		if e.Entry.Source == "security" {
+			b.faults = append(b.faults, e.Entry.Text)
+		}
+	}
+}
+
+var nonsense = regexp.MustCompile(`\b(NaN|undefined|null|Infinity|object Object)\b`)
+
+// text returns the words in an element. It fails if anything has gone wrong on the page.
+func (b *browser) text(ts *testscript.TestScript, selector string) string {
+	found, err := chromedp.Run(b.tab, chromedp.Evaluate[[]string](
+		fmt.Sprintf(`[document.body.innerHTML, [...document.querySelectorAll(%q)].map((e) => e.innerText ?? e.textContent).join(" ")]`, selector)))
+	ts.Check(err)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.faults) > 0 || nonsense.MatchString(found[0]) {
+		ts.Fatalf("the page has gone wrong: %q\n%s", b.faults, found[0])
+	}
+	return strings.Join(strings.Fields(found[1]), " ") + "\n"
+}
+
+// sees SELECTOR PATTERN waits until the words in some elements match.
+func sees(ts *testscript.TestScript, _ bool, args []string) {
+	eventually(ts, args[1], func() string { return browserOf(ts).text(ts, args[0]) })
+}
+
+// click SELECTOR clicks.
+func click(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Check(chromedp.Do(browserOf(ts).tab, chromedp.Click(args[0])))
+}
+
+// screenshot NAME draws the page in light and in dark, and at a phone's width, where it must fit too.
+func screenshot(ts *testscript.TestScript, _ bool, args []string) {
+	tab, folder := browserOf(ts).tab, *screenshots
+	if folder == "" {
+		folder = ts.MkAbs(".")
+	}
+	for _, look := range []struct {
+		name, scheme string
+		width        int64
+	}{{"light", "light", 1280}, {"dark", "dark", 1280}, {"narrow", "light", 400}} {
+		_, err := chromedp.Call(tab, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{
+			Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: look.scheme}},
+		})
+		ts.Check(err)
+		ts.Check(chromedp.Do(tab, chromedp.EmulateViewport(look.width, 720)))
+		picture, err := chromedp.Run(tab, chromedp.FullScreenshot(100))
+		ts.Check(err)
+		ts.Check(os.WriteFile(filepath.Join(folder, args[0]+"-"+look.name+".png"), picture, 0o644))
+		if fits, err := chromedp.Run(tab, chromedp.Evaluate[bool](`document.documentElement.scrollWidth <= innerWidth`)); !fits {
+			ts.Fatalf("the page is wider than %d pixels (%v)", look.width, err)
+		}
+	}
+	ts.Check(chromedp.Do(tab, chromedp.EmulateViewport(1280, 720)))
+}

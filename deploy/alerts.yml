@@ -1,0 +1,91 @@
+# Prometheus rules for one cluster, scraped as the job "rulebook".
+# docs/operating.md says what to do about each. "page" should wake someone.
+groups:
+  - name: rulebook
+    rules:
+      - alert: RulebookNotServing
+        expr: absent(rulebook_serving == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No replica serves. `rulebook status` says what the cluster waits for."}
+
+      - alert: RulebookNoVoterToSpare
+        # Each voter has a series for every other, so one more than half of those is a bare majority.
+        expr: max(sum by (instance) (rulebook_peer_reachable)) == floor((max(count by (instance) (rulebook_peer_reachable)) + 1) / 2)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "One more lost voter will stop the cluster. Restart none, and bring back the missing."}
+
+      - alert: RulebookReplicaHalted
+        expr: rulebook_halted == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has halted. Its status says why, and what to do."}
+
+      - alert: RulebookFork
+        expr: increase(rulebook_forks_total[15m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} got results that no majority did. Its log names the evidence."}
+
+      - alert: RulebookRefusingCalls
+        expr: >
+          sum by (code) (rate(rulebook_refusals_total{code=~"overloaded|receipts_full|state_full|record_stuck"}[1m]))
+          > 0.001 * scalar(sum(rate(rulebook_commands_total[1m])))
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Over 0.1% of calls are refused as {{ $labels.code }}."}
+
+      - alert: RulebookRulesFailing
+        expr: sum(rate(rulebook_commands_total{outcome="failed"}[1m])) / sum(rate(rulebook_commands_total[1m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The rules fail over 1% of calls. The logs show what they printed. See `rulebook rollback`."}
+
+      - alert: RulebookSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(rulebook_wait_seconds_bucket[1m]))) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "One call in a hundred waits over 50 ms."}
+
+      - alert: RulebookReplicaAway
+        expr: up{job="rulebook"} == 0 or rulebook_serving == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has not served for ten minutes."}
+
+      - alert: RulebookAlarm
+        expr: rulebook_alarms > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has an alarm in its status."}
+
+      - alert: RulebookElections
+        expr: max(changes(rulebook_term[15m])) > 8
+        labels: {severity: ticket}
+        annotations: {summary: "The lead keeps changing. The logs say why, at \"new leader\"."}
+
+      - alert: RulebookSlowDisk
+        expr: histogram_quantile(0.99, rate(rulebook_sync_seconds_bucket[5m])) > 0.025
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} takes over 25 ms to sync its log."}
+
+      - alert: RulebookNearCapacity
+        expr: rate(rulebook_execute_seconds_sum[5m]) > 0.8 and rulebook_unconverted_records == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} spends over 80% of its time executing."}
+
+      - alert: RulebookMigrationStalled
+        expr: min(rulebook_unconverted_records) > 0 and max(changes(rulebook_unconverted_records[10m])) == 0
+        labels: {severity: ticket}
+        annotations: {summary: "A migration is paused, or has stuck records. No other layout can follow until it ends."}
+
+      - alert: RulebookSnapshotsFailing
+        expr: increase(rulebook_snapshots_total{result="write_failed"}[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot write a snapshot, so its log grows. Check its free space."}
+
+      - alert: RulebookCredentialsExpiring
+        expr: min(rulebook_credentials_expiry_timestamp_seconds) - time() < 90 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "Credentials expire within 90 days. See `rulebook rotate`."}

@@ -1,0 +1,32 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a site is lost, and then the rest
+    interval: 1m
+    input_series:
+      - {series: 'rulebook_serving{instance="a1"}', values: 1x9 0x5}
+      - {series: 'rulebook_peer_reachable{instance="a1", peer="b1"}', values: 1x9 0x5}
+      - {series: 'rulebook_peer_reachable{instance="a1", peer="c1"}', values: 1x4 0x10}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS', exp_samples: []}
+      - eval_time: 8m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="RulebookNoVoterToSpare"}', value: 1}]
+      - eval_time: 13m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="RulebookNotServing"}', value: 1}]
+
+  - name: new rules fail calls, and the cluster is overloaded
+    interval: 15s
+    input_series:
+      - {series: 'rulebook_serving{instance="a1"}', values: 1x60}
+      - {series: 'rulebook_commands_total{instance="a1", outcome="ok"}', values: 0+1000x60}
+      - {series: 'rulebook_commands_total{instance="a1", outcome="failed"}', values: 0+1x20 20+50x39}
+      - {series: 'rulebook_refusals_total{instance="a1", code="overloaded"}', values: 0x20 0+5x39}
+    promql_expr_test:
+      - {eval_time: 5m, expr: 'ALERTS', exp_samples: []}
+      - eval_time: 10m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="RulebookRulesFailing"}', value: 1}
+          - {labels: '{alertname="RulebookRefusingCalls"}', value: 1}

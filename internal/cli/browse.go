@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"sync/atomic"
+	"time"
+
+	"example.com/rulebook/client"
+)
+
+type consoleCommand struct {
+	target
+	Port uint16 `default:"7099" placeholder:"PORT" help:"The loopback port to serve it on (default ${default})."`
+}
+
+func (*consoleCommand) Help() string {
+	return `Every replica serves the console at /, but admits only those with credentials. This lends yours to a browser on this machine, for reading only, and moves to another replica when one fails. Anyone on this machine can then read the cluster's status.
+
+	rulebook console --credentials prod/operator`
+}
+
+func (c *consoleCommand) Run(ctx context.Context, out *console) error {
+	config, err := c.everyone(ctx)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", loopbackPort(int(c.Port)))
+	if err != nil {
+		return fmt.Errorf("%w: choose another --port", err)
+	}
+	server := &http.Server{Handler: newRelay(config), ReadHeaderTimeout: 10 * time.Second}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	url := "http://" + listener.Addr().String()
+	out.result(map[string]string{"url": url}, func(w io.Writer) { fmt.Fprintf(w, "The console is at %s. Ctrl-C stops it.\n", url) })
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// relay passes a browser's requests to a replica that answers.
+type relay struct {
+	replicas  []client.Replica
+	scheme    string
+	transport *http.Transport
+	current   atomic.Int64
+}
+
+func newRelay(config client.Config) http.Handler {
+	const within = 4 * time.Second
+	r := &relay{replicas: config.Replicas, scheme: "http", transport: &http.Transport{
+		DialContext: (&net.Dialer{Timeout: within}).DialContext, TLSHandshakeTimeout: within, ResponseHeaderTimeout: within,
+	}}
+	if config.Credentials != nil {
+		r.scheme, r.transport.TLSClientConfig = "https", config.Credentials.ClientTLS("")
+	}
+	proxy := &httputil.ReverseProxy{
+		Rewrite: func(*httputil.ProxyRequest) {}, Transport: r,
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			http.Error(w, "no replica answers: "+err.Error(), http.StatusBadGateway)
+		},
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		// Any other name for loopback may belong to a page from elsewhere.
+		if host, _, _ := net.SplitHostPort(request.Host); request.Method != http.MethodGet || host != loopback && host != "localhost" {
+			http.Error(w, "this only reads, and only for "+loopback, http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(w, request)
+	})
+}
+
+func (r *relay) RoundTrip(request *http.Request) (response *http.Response, err error) {
+	first := int(r.current.Load())
+	for i := range r.replicas {
+		at, attempt := (first+i)%len(r.replicas), request.Clone(request.Context())
+		attempt.URL.Scheme, attempt.URL.Host, attempt.Body = r.scheme, r.replicas[at].Address, nil
+		if response, err = r.transport.RoundTrip(attempt); err == nil {
+			r.current.Store(int64(at))
+			break
+		}
+	}
+	return response, err
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"example.com/rulebook/internal/cluster"
+)
+
+type rotateCommand struct {
+	Step string `arg:"" enum:"trust,switch,retire" help:"trust, then switch, then retire."`
+	Dir  string `required:"" placeholder:"DIR" help:"The folder made by init, with cluster.json, authority/ and every credentials folder to keep."`
+}
+
+func (*rotateCommand) Help() string {
+	return `Each step rewrites ca.pem, cert.pem and key.pem in every credentials folder in DIR. Hand those out, and restart the replicas one at a time, and the callers, before the next step. The cluster serves throughout.
+
+Whoever has no folder in DIR is shut out by the last step. That is how credentials are revoked.
+
+	rulebook rotate trust --dir prod    # everyone trusts a new authority too
+	rulebook rotate switch --dir prod   # everyone is signed by it
+	rulebook rotate retire --dir prod   # nobody trusts the old one`
+}
+
+var afterRotating = map[cluster.Step]string{
+	cluster.Trust:  "Once they all have theirs, run `rulebook rotate switch`.",
+	cluster.Switch: "Once they all have theirs, run `rulebook rotate retire`.",
+	cluster.Retire: "Once the replicas have theirs, nothing that the old authority signed is admitted.",
+}
+
+func (c *rotateCommand) Run(out *console) error {
+	if !exists(c.Dir) {
+		return fmt.Errorf("there is no folder %s: --dir must hold the authority that `rulebook init` made", c.Dir)
+	}
+	dir, err := openFolder(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer dir.close()
+	members, err := cluster.Rotate(c.Dir, cluster.Step(c.Step))
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, m := range members {
+		names = append(names, m.Name)
+	}
+	return out.result(map[string]any{"step": c.Step, "members": names}, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote new .pem files for %s.\n", strings.Join(names, ", "))
+		fmt.Fprintln(w, "Hand them out, and restart each holder: replicas one at a time.")
+		fmt.Fprintln(w, afterRotating[cluster.Step(c.Step)])
+	})
+}

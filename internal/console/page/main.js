@@ -1,0 +1,119 @@
+// Asks the replica for a survey each second, keeps the history, and shows it.
+
+import { drawCharts } from "./chart.js";
+import { bytes, clock, count, h, pill, seconds, show, some, wait } from "./dom.js";
+import { leadOf, notice, showNotices, showSites, showVerdict } from "./replicas.js";
+import { showRehearsal, showUpgrade, showVersions } from "./upgrades.js";
+
+const remembered = 600; // seconds
+const overlap = 4; // seconds that are asked for again, in case a replica was late
+
+const view = { span: 60, end: 0, pointer: -1, seconds: new Map(), marks: [] };
+const history = { versions: [], asOf: "", migrating: new Map(), progress: [] };
+
+async function get(path) {
+  const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(10_000) });
+  if (!response.ok) throw new Error(`it answered ${response.status}`);
+  return response.json();
+}
+
+// remember keeps the fuller account of each second, since a replica that stops takes its counts with it.
+function remember(survey, now) {
+  const calls = (s) => (s ? s.answered + s.refused : 0);
+  for (const s of survey.seconds) {
+    if (calls(s) >= calls(view.seconds.get(s.at))) view.seconds.set(s.at, s);
+  }
+  for (const at of view.seconds.keys()) {
+    if (at < now - remembered) view.seconds.delete(at);
+  }
+  view.end = Math.floor(now - 0.1) - 1; // the last whole second
+}
+
+// The list of versions takes a round of consensus, so it is read only when it may have changed.
+async function readVersions(lead) {
+  const asOf = [lead.version, !lead.migration, lead.probation?.verdict].join();
+  if (asOf === history.asOf) return;
+  try {
+    history.versions = (await get("v1/versions")).versions;
+    history.asOf = asOf;
+  } catch {
+    // Without a majority, the list that we have is the best there is.
+  }
+}
+
+// followMigration marks the upgrades, and returns the records converted each second of late.
+function followMigration({ migration }, now) {
+  if (migration) history.migrating.set(migration.version, now);
+  view.marks = history.versions.filter((v) => v.activated_at).map((v) => ({
+    at: seconds(v.activated_at), until: Math.max(history.migrating.get(v.version) ?? 0, seconds(v.activated_at)),
+    label: v.restores ? `back to ${v.label}` : v.label || `version ${v.version}`, tone: v.restores ? "warn" : "change",
+  }));
+  history.progress = migration ? [...history.progress.slice(-5), { now, converted: migration.converted }] : [];
+  const [first] = history.progress;
+  return first && now > first.now ? (migration.converted - first.converted) / (now - first.now) : 0;
+}
+
+function showFigures(lead, last) {
+  const active = history.versions.find((v) => v.version === lead.version);
+  const records = Object.values(lead.layouts ?? {}).reduce((a, b) => a + b, 0);
+  const figures = [
+    ["Rules", active ? `${active.name} ${active.label}` : "–", lead.version ? `version ${lead.version}${active ? `, layout ${active.layout}` : ""}` : "not loaded"],
+    ["Calls a second", count(last?.answered ?? 0), `${count(last?.failed ?? 0)} failed, ${count(last?.refused ?? 0)} refused`],
+    ["Wait, p99", last?.answered ? wait(last.p99_ms) : "–", last?.answered ? `median ${wait(last.p50_ms)}` : "no calls"],
+    ["Records", count(records), bytes(lead.bytes)],
+    ["Index", count(lead.index), lead.leader ? `${lead.leader} leads term ${lead.term}` : `no leader in term ${lead.term}`],
+  ];
+  show("figures", figures.map(([name, value, note]) => h("div", h("dt.faint", name), h("dd.value", value), h("dd.faint", note))));
+}
+
+async function refresh() {
+  const [survey, plan] = await Promise.all([get(`v1/survey?since=${Math.max(view.end - overlap, 0)}`), get("v1/rehearsal").catch(() => null)]);
+  const members = survey.replicas;
+  const lead = leadOf(members);
+  const now = seconds(lead.time);
+  await readVersions(lead);
+  remember(survey, now);
+  const last = view.seconds.get(view.end);
+  showVerdict(members);
+  showNotices(members, lead);
+  showFigures(lead, last);
+  showUpgrade(lead, followMigration(lead, now));
+  showRehearsal(plan);
+  showSites(members, lead, last?.answered ?? 0);
+  showVersions(history.versions);
+  drawCharts(view);
+  show("source", `As ${members[0].name} finds ${some(members.length, "replica")}, at ${clock(now)} UTC`);
+}
+
+async function keepRefreshing() {
+  const next = new Promise((resolve) => setTimeout(resolve, 1000));
+  try {
+    if (!document.hidden) await refresh();
+    document.body.classList.remove("stale");
+  } catch (error) {
+    document.body.classList.add("stale");
+    show("verdict", pill("bad", "No connection"));
+    show("notices", notice("bad", "This page is out of date", `its replica does not answer: ${error.message}`,
+      "It keeps trying. The cluster may well be serving, so open another replica's console."));
+  }
+  next.then(keepRefreshing);
+}
+
+function redraw(change) {
+  Object.assign(view, change);
+  if (view.end > 0) drawCharts(view);
+}
+
+for (const chart of document.querySelectorAll(".chart")) {
+  chart.onpointermove = (event) => redraw({ pointer: event.clientX - chart.getBoundingClientRect().left });
+  chart.onpointerleave = () => redraw({ pointer: -1 });
+  new ResizeObserver(() => redraw({})).observe(chart);
+}
+const spans = document.querySelectorAll("#spans button");
+for (const button of spans) {
+  button.onclick = () => {
+    for (const other of spans) other.ariaPressed = other === button;
+    redraw({ span: Number(button.value) });
+  };
+}
+keepRefreshing();

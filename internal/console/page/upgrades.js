@@ -1,0 +1,93 @@
+// Shows the upgrade under way, the last rehearsal, and every version so far.
+
+import { bar, count, date, faint, h, heading, percent, pill, prose, row, show, some, span, table, toned } from "./dom.js";
+
+const mostVersions = 50;
+
+const rules = (v) => `${v.name} ${v.label}`.trim();
+const sum = (list, of) => list.reduce((total, item) => total + of(item), 0);
+
+// pace is in records a second.
+export function showUpgrade({ migration, probation, schedule, version }, pace) {
+  const parts = [migration && migrating(migration, pace), probation && onProbation(probation, version), schedule && scheduled(schedule)].filter(Boolean);
+  show("upgrade",
+    heading("Upgrade", migration && (migration.paused ? pill("warn", "paused") : migration.stuck ? pill("warn", "records stuck") : pill("change", "migrating"))),
+    parts.length ? parts : h("p.faint", version ? "None is under way. Every record is in the active layout." : "No replica has loaded its state yet."));
+}
+
+function migrating(m, pace) {
+  const share = m.converted / Math.max(m.total, 1);
+  const left = m.total - m.converted - m.stuck;
+  return h("div.part",
+    row(h("b", `Layout ${m.from_layout} to ${m.to_layout}`), h("b", `${Math.floor(100 * share)}%`)),
+    bar(m.paused || m.stuck ? "warn" : "change", share),
+    row(`${count(m.converted)} of ${some(m.total, "record")}`,
+      m.stuck ? toned("warn", `${count(m.stuck)} stuck`) : !m.paused && pace > 0 && faint(`about ${span(left / pace)} left`)));
+}
+
+function onProbation(p, version) {
+  const failed = p.verdict === "failed";
+  return h("div.part",
+    row(h("b", `Version ${version} ${failed ? "failed its" : "is on"} probation`)),
+    bar(failed ? "bad" : "rate", Math.min(p.calls / p.window, 1)),
+    row(`${count(p.calls)} of ${some(p.window, "call")}`, toned(p.failures ? "warn" : "plain", `${count(p.failures)} failed, ${count(p.allowed)} allowed`)));
+}
+
+function scheduled(s) {
+  return h("div.part",
+    row(h("b", rules(s)), s.lapsed ? pill("bad", `refused: ${s.lapsed}`) : pill("change", "scheduled")),
+    row(`by ${s.by}`, `${date(s.at)} UTC`));
+}
+
+export function showRehearsal(plan) {
+  if (!plan) {
+    show("rehearsal", heading("Last rehearsal"), h("p.faint", prose("This replica has heard of none. `rulebook upgrade --dry-run` holds one.")));
+    return;
+  }
+  const { records, commands } = plan;
+  const [methods, blocks] = [commands.methods ?? [], plan.blocks ?? []];
+  const differing = methods.filter((m) => m.differ);
+  const failures = sum(methods, (m) => m.new_failures);
+  const growth = records.bytes_after / records.bytes_before - 1;
+  const agree = !blocks.some((block) => block.code === "disagreement");
+  show("rehearsal",
+    heading("Last rehearsal", blocks.length ? pill("bad", "blocked") : pill("good", "passed")),
+    row(h("b", `${rules(plan.active)} → ${plan.next.label}`), faint(`at ${date(plan.time).slice(11)}`)),
+    records.converts && row("Records converted", [count(records.sampled - records.stuck), records.stuck > 0 && toned("bad", `, ${count(records.stuck)} stuck`)]),
+    records.converts && records.bytes_before > 0 && row("Their size", `${growth > 0 ? "+" : ""}${percent(growth)}`),
+    (records.totals ?? []).map((t) => row(`Total ${t.name}`, t.changed ? toned("bad", `differs in ${some(t.changed, "record")}`) : toned("good", "✓ unchanged"))),
+    row("Answers that differ", h("span", { title: differing.map((m) => `${m.name}: ${count(m.differ)} of ${count(m.calls)}`).join("\n") },
+      `${count(sum(methods, (m) => m.differ))} of ${count(commands.replayed)}`)),
+    row("New failures", failures ? toned("warn", count(failures)) : "none"),
+    row("Rehearsed on", [(plan.replicas ?? []).map((r) => r.name).join(", "), !agree && toned("bad", ", which disagree")]),
+    blocks.map((block) => h("p.remark.toned.bad", prose(block.message))),
+    (plan.warnings ?? []).map((warning) => h("p.remark.toned.warn", prose(warning))));
+}
+
+// cause says how a version came about.
+function cause(v) {
+  if (v.why === "probation") return toned("warn", `back to ${v.restores}, by probation`);
+  if (v.why === "rollback") return toned("warn", `rolled back to ${v.restores}`);
+  return { genesis: "first", schedule: "scheduled" }[v.why] ?? v.why ?? "upgrade";
+}
+
+function rehearsed({ rehearsal }) {
+  if (!rehearsal) return faint("none");
+  const [, verdict, rest] = rehearsal.match(/^(\w*)(.*)$/s);
+  return h("span", { title: rehearsal }, toned(verdict === "passed" ? "good" : "warn", verdict), faint(rest));
+}
+
+export function showVersions(versions) {
+  const rows = versions.slice(-mostVersions).reverse().map((v) => [
+    [h("b", `${v.version} `), !v.last_index && pill("change", "active")], rules(v),
+    [`${v.layout}`, v.migrated_index > 0 && faint(` · done at ${count(v.migrated_index)}`)],
+    `${count(v.first_index)} to ${v.last_index ? count(v.last_index) : "now"}`,
+    v.activated_at ? date(v.activated_at) : faint("–"), cause(v), v.by || faint("–"), rehearsed(v),
+    h("code", { title: v.module }, v.module.slice(0, 8)),
+  ]);
+  show("versions",
+    heading("Versions", versions.length > mostVersions && faint(`the last ${mostVersions}`)),
+    rows.length
+      ? table(["Version", "Rules", "Layout", "Indexes", "Activated (UTC)", "How", "By", "Rehearsal", "Module"], rows)
+      : h("p.faint", "The list needs a replica that serves."));
+}

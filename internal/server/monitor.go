@@ -1,0 +1,95 @@
+package server
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/console"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/traffic"
+)
+
+// stuckAfter is how long the replica's loop may leave the health watcher waiting.
+const stuckAfter = 10 * time.Second
+
+// checkup is the last status that the health watcher got.
+type checkup struct {
+	at     time.Time
+	state  replica.State
+	reason string
+}
+
+var monitorPaths = []string{"GET /metrics", "GET /livez", "GET /readyz"}
+
+// Monitor serves /metrics, /livez and /readyz, and nothing else. They show no
+// record and change nothing, so it may be served without credentials.
+func (s *Server) Monitor() http.Handler { return s.monitor }
+
+func (s *Server) newMonitor(metrics prometheus.Gatherer) http.Handler {
+	own := prometheus.NewRegistry()
+	own.MustRegister(&s.traffic)
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{metrics, own}, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	mux.Handle("GET /livez", endpoint(s.getLiveness))
+	mux.Handle("GET /readyz", endpoint(s.getReadiness))
+	return mux
+}
+
+// getLiveness fails only if a restart would help. A halted replica still votes,
+// and restarting those that lack a majority could make the cluster wait for all.
+func (s *Server) getLiveness(*http.Request) (any, *api.Refusal) {
+	last := s.checkup.Load()
+	if time.Since(last.at) > stuckAfter && s.stopping.Err() == nil {
+		return nil, &api.Refusal{Code: api.CodeTimeout, Message: "the replica is stuck: restart it", Retryable: true}
+	}
+	return map[string]replica.State{"state": last.state}, nil
+}
+
+func (s *Server) getReadiness(r *http.Request) (any, *api.Refusal) {
+	switch last := s.checkup.Load(); {
+	case s.stopping.Err() != nil:
+		return nil, stopping
+	case last.state != replica.Serving:
+		return nil, &api.Refusal{Code: string(last.state), Message: last.reason, Retryable: true}
+	}
+	return s.getLiveness(r)
+}
+
+func (s *Server) vitals(r *http.Request) (vitals *console.Vitals, since int64, refusal *api.Refusal) {
+	since, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("since"), "0"), 10, 64)
+	if err != nil {
+		return nil, 0, refuse(api.CodeBadRequest, "since is a whole number of seconds from 1970")
+	}
+	status := s.backend.Status()
+	since = max(since, status.Time.Unix()-traffic.Remembered)
+	return &console.Vitals{Status: status, Seconds: s.traffic.Since(since)}, since, nil
+}
+
+func (s *Server) getVitals(r *http.Request) (any, *api.Refusal) {
+	vitals, _, refusal := s.vitals(r)
+	return vitals, refusal
+}
+
+func (s *Server) getSurvey(r *http.Request) (any, *api.Refusal) {
+	vitals, since, refusal := s.vitals(r)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return s.surveyor.Survey(r.Context(), vitals, since), nil
+}
+
+// ending says how a call ended, for the meter.
+func ending(a *api.Answer, refusal *api.Refusal, wait time.Duration) traffic.Call {
+	if refusal != nil {
+		return traffic.Call{Refusal: refusal.Code}
+	}
+	return traffic.Call{Outcome: machine.Outcome(slices.Index(outcomes[:], a.Outcome)), Wait: wait}
+}

@@ -1,0 +1,44 @@
+package traffic
+
+import (
+	"maps"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+)
+
+var (
+	commandsMetric = prometheus.NewDesc("rulebook_commands_total", "The calls that this replica answered.", []string{"outcome"}, nil)
+	refusalsMetric = prometheus.NewDesc("rulebook_refusals_total", "The calls that got no answer here.", []string{"code"}, nil)
+	waitMetric     = prometheus.NewDesc("rulebook_wait_seconds", "From a call's arrival here until its answer leaves.", nil, nil)
+)
+
+// Describe is part of prometheus.Collector.
+func (m *Meter) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(m, out) }
+
+// Collect is part of prometheus.Collector.
+func (m *Meter) Collect(out chan<- prometheus.Metric) {
+	// Prometheus sees no rise in a series that starts above zero.
+	refusals := map[string]uint64{
+		api.CodeOverloaded: 0, api.CodeNoMajority: 0, machine.ReceiptsFull: 0, machine.StateFull: 0, machine.RecordStuck: 0,
+	}
+	m.mu.Lock()
+	waits, waited, outcomes := m.waits, m.waited, m.outcomes
+	maps.Copy(refusals, m.refusals)
+	m.mu.Unlock()
+
+	for outcome, n := range outcomes {
+		out <- prometheus.MustNewConstMetric(commandsMetric, prometheus.CounterValue, float64(n), machine.Outcome(outcome).String())
+	}
+	for code, n := range refusals {
+		out <- prometheus.MustNewConstMetric(refusalsMetric, prometheus.CounterValue, float64(n), code)
+	}
+	buckets, below := map[float64]uint64{}, uint64(0)
+	for i, bound := range bounds {
+		below += waits[i]
+		buckets[bound.Seconds()] = below
+	}
+	out <- prometheus.MustNewConstHistogram(waitMetric, waits.Calls(), waited, buckets)
+}
