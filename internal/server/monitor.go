@@ -20,13 +20,6 @@ import (
 // stuckAfter is how long the replica's loop may leave the health watcher waiting.
 const stuckAfter = 10 * time.Second
 
-// checkup is the last status that the health watcher got.
-type checkup struct {
-	at     time.Time
-	state  replica.State
-	reason string
-}
-
 var monitorPaths = []string{"GET /metrics", "GET /livez", "GET /readyz"}
 
 // Monitor serves /metrics, /livez and /readyz, and nothing else. They show no
@@ -46,21 +39,24 @@ func (s *Server) newMonitor(metrics prometheus.Gatherer) http.Handler {
 // getLiveness fails only if a restart would help. A halted replica still votes,
 // and restarting those that lack a majority could make the cluster wait for all.
 func (s *Server) getLiveness(*http.Request) (any, *api.Refusal) {
-	last := s.checkup.Load()
-	if time.Since(last.at) > stuckAfter && s.stopping.Err() == nil {
+	if time.Since(s.began)-time.Duration(s.heardAt.Load()) > stuckAfter && s.stopping.Err() == nil {
 		return nil, &api.Refusal{Code: api.CodeTimeout, Message: "the replica is stuck: restart it", Retryable: true}
 	}
-	return map[string]replica.State{"state": last.state}, nil
+	return map[string]bool{"live": true}, nil
 }
 
 func (s *Server) getReadiness(r *http.Request) (any, *api.Refusal) {
-	switch last := s.checkup.Load(); {
-	case s.stopping.Err() != nil:
+	if s.stopping.Err() != nil {
 		return nil, stopping
-	case last.state != replica.Serving:
-		return nil, &api.Refusal{Code: string(last.state), Message: last.reason, Retryable: true}
 	}
-	return s.getLiveness(r)
+	if _, stuck := s.getLiveness(r); stuck != nil {
+		return nil, stuck
+	}
+	status := s.backend.Status()
+	if status.State != replica.Serving {
+		return nil, &api.Refusal{Code: string(status.State), Message: status.Reason, Retryable: true}
+	}
+	return map[string]replica.State{"state": status.State}, nil
 }
 
 func (s *Server) vitals(r *http.Request) (vitals *console.Vitals, since int64, refusal *api.Refusal) {

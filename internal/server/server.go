@@ -80,7 +80,7 @@ type Server struct {
 
 	began    time.Time
 	monitor  http.Handler
-	checkup  atomic.Pointer[checkup]
+	heardAt  atomic.Int64 // when the replica last gave its status, since began
 	traffic  traffic.Meter
 	surveyor *console.Surveyor
 
@@ -103,7 +103,6 @@ func New(config Config) *Server {
 		began:       time.Now(),
 		surveyor:    console.NewSurveyor(config.Credentials),
 	}
-	s.checkup.Store(&checkup{time.Now(), replica.Joining, "the replica is starting"})
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.grpc = s.newGRPC()
 	s.monitor = s.newMonitor(cmp.Or(config.Metrics, prometheus.DefaultGatherer))
@@ -158,12 +157,11 @@ func (s *Server) watchHealth() {
 }
 
 func (s *Server) reportHealth() {
-	status := s.backend.Status()
-	s.checkup.Store(&checkup{time.Now(), status.State, status.Reason})
 	state := healthpb.HealthCheckResponse_NOT_SERVING
-	if status.State == replica.Serving {
+	if s.backend.Status().State == replica.Serving {
 		state = healthpb.HealthCheckResponse_SERVING
 	}
+	s.heardAt.Store(int64(time.Since(s.began)))
 	s.health.SetServingStatus("", state)
 	s.health.SetServingStatus(api.Rulebook_ServiceDesc.ServiceName, state)
 }
