@@ -38,10 +38,8 @@ type Status struct {
 	Blank   bool   `json:"blank"`            // its disk was found empty, and has not yet been filled
 	PID     int    `json:"pid"`
 	Binary  string `json:"binary"` // the start of its program's SHA-256
-	// Authorities are those that it trusts. The first signed its own certificate.
-	Authorities []string `json:"authorities,omitempty"`
-	Leader      string   `json:"leader,omitempty"`
-	Term        uint64   `json:"term"`
+	Leader  string `json:"leader,omitempty"`
+	Term    uint64 `json:"term"`
 
 	Index     uint64     `json:"index"`
 	Version   uint32     `json:"version"`
@@ -67,6 +65,8 @@ type Status struct {
 	Peers  []Peer   `json:"peers"`
 	Alarms []string `json:"alarms"`
 	Forks  uint64   `json:"forks"` // of its own, since it started
+	// Authorities are those that it trusts. The first signed its own certificate.
+	Authorities []string `json:"authorities,omitempty"`
 }
 
 // Digest is the state's digest at one index.

@@ -25,6 +25,8 @@ const charts = {
 // drawCharts shows the seconds up to view.end. If view.pointer is an x, the legends read off the second there.
 export function drawCharts(view) {
   const times = Array.from({ length: view.span }, (_, i) => view.end - view.span + 1 + i);
+  const marks = view.marks.filter((mark) => mark.until > times[0])
+    .map((mark) => ({ ...mark, at: Math.min(mark.at, view.end), until: Math.min(mark.until, view.end) }));
   for (const [id, chart] of Object.entries(charts)) {
     const { clientWidth: width, clientHeight: height } = document.getElementById(id);
     const lines = chart.lines
@@ -36,6 +38,7 @@ export function drawCharts(view) {
     const x = (at) => left + (at - times[0]) * step;
     const y = (value) => floor - (value / levels.at(-1)) * (floor - chart.top);
     const pointed = view.pointer >= left ? Math.min(Math.round((view.pointer - left) / step), view.span - 1) : null;
+    const every = [10, 15, 30, 60, 120, 300].find((seconds) => seconds * step > 90);
     const upright = (selector, at) => svg(selector, { x1: x(at), x2: x(at), y1: chart.top, y2: floor });
 
     show(id, svg("svg", { width, height, role: "img", "aria-label": chart.label },
@@ -43,14 +46,14 @@ export function drawCharts(view) {
         svg("line.grid", { x1: left, x2: width, y1: Math.round(y(level)) + 0.5, y2: Math.round(y(level)) + 0.5 }),
         svg("text", { x: left - 8, y: y(level) + 4, "text-anchor": "end" }, level ? chart.tick(level) : "0"),
       ]),
-      id === "wait" && times.filter((at) => at % (view.span / 4) === 0 && x(at) < width - 28)
+      id === "wait" && times.filter((at) => at % every === 0 && x(at) < width - 28)
         .map((at) => svg("text", { x: x(at), y: height - 4, "text-anchor": "middle" }, clock(at))),
       lines.map((line) => curve(line, line.values.map((value, i) => value !== null && [x(times[i]), y(value)]), floor)),
-      view.marks.filter((mark) => mark.until > times[0] && mark.at <= view.end).map((mark, i, marks) => {
+      marks.map((mark, i) => {
         const from = x(Math.max(mark.at, times[0]));
         const room = i + 1 < marks.length ? x(marks[i + 1].at) - from : Infinity;
         return svg(`g.mark.${mark.tone}`,
-          svg("rect.area", { x: from, y: chart.top, width: x(Math.min(mark.until, view.end)) - from, height: floor - chart.top }),
+          svg("rect.area", { x: from, y: chart.top, width: x(mark.until) - from, height: floor - chart.top }),
           mark.at >= times[0] && upright("line", mark.at),
           id === "rate" && room > 7 * mark.label.length &&
             svg("text", { x: from, y: 12, "text-anchor": from > width - 7 * mark.label.length ? "end" : "start" }, mark.label));

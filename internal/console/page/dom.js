@@ -46,7 +46,8 @@ export function bar(tone, share) {
 
 // prose sets `commands` in a message as code.
 export const prose = (text) => text.split("`").map((part, i) => (i % 2 ? h("code", part) : part));
-export const sentence = (text) => prose(text.replace(/^./, (first) => first.toUpperCase()).replace(/\.?$/, "."));
+export const capital = (text) => text.replace(/^./, (first) => first.toUpperCase());
+export const sentence = (text) => prose(capital(text).replace(/\.?$/, "."));
 
 export const count = (n) => Math.round(n).toLocaleString("en");
 export const some = (n, thing) => `${count(n)} ${thing}${n === 1 ? "" : "s"}`;

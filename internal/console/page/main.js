@@ -1,7 +1,7 @@
 // Asks the replica for a survey each second, keeps the history, and shows it.
 
 import { drawCharts } from "./chart.js";
-import { bytes, clock, count, h, pill, seconds, show, some, wait } from "./dom.js";
+import { bytes, clock, count, h, pill, seconds, show, wait } from "./dom.js";
 import { leadOf, notice, showNotices, showSites, showVerdict } from "./replicas.js";
 import { showRehearsal, showUpgrade, showVersions } from "./upgrades.js";
 
@@ -9,7 +9,7 @@ const remembered = 600; // seconds
 const overlap = 4; // seconds that are asked for again, in case a replica was late
 
 const view = { span: 60, end: 0, pointer: -1, seconds: new Map(), marks: [] };
-const history = { versions: [], asOf: "", migrating: new Map(), progress: [] };
+const history = { versions: [], asOf: "", migrating: new Map(), progress: [], observers: new Map() };
 
 async function get(path) {
   const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(10_000) });
@@ -27,6 +27,13 @@ function remember(survey, now) {
     if (at < now - remembered) view.seconds.delete(at);
   }
   view.end = Math.floor(now - 0.1) - 1; // the last whole second
+}
+
+// No replica names an observer once it has gone, so the page shows it as lost for a while.
+function withLostObservers(members, now) {
+  for (const m of members.filter((m) => !m.voter)) history.observers.set(m.name, { ...m, status: null, seen: now });
+  const lost = (o) => o.seen > now - remembered && !members.some((m) => m.name === o.name);
+  return [...members, ...[...history.observers.values()].filter(lost)];
 }
 
 // The list of versions takes a round of consensus, so it is read only when it may have changed.
@@ -68,9 +75,9 @@ function showFigures(lead, last) {
 
 async function refresh() {
   const [survey, plan] = await Promise.all([get(`v1/survey?since=${Math.max(view.end - overlap, 0)}`), get("v1/rehearsal").catch(() => null)]);
-  const members = survey.replicas;
-  const lead = leadOf(members);
+  const lead = leadOf(survey.replicas);
   const now = seconds(lead.time);
+  const members = withLostObservers(survey.replicas, now);
   await readVersions(lead);
   remember(survey, now);
   const last = view.seconds.get(view.end);
@@ -82,7 +89,7 @@ async function refresh() {
   showSites(members, lead, last?.answered ?? 0);
   showVersions(history.versions);
   drawCharts(view);
-  show("source", `As ${members[0].name} finds ${some(members.length, "replica")}, at ${clock(now)} UTC`);
+  show("source", `Seen from ${members[0].name} at ${clock(now)} UTC`);
 }
 
 async function keepRefreshing() {

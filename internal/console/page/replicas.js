@@ -1,6 +1,6 @@
 // Shows who serves, who lags, whose digests agree, and what needs an operator.
 
-import { count, faint, h, heading, pill, prose, row, sentence, show, some, table, toned } from "./dom.js";
+import { brief, capital, count, faint, h, heading, pill, prose, row, sentence, show, some, table, toned } from "./dom.js";
 
 const mostNotices = 6;
 
@@ -26,34 +26,40 @@ export function showVerdict(members) {
 }
 
 export function notice(tone, title, what, next) {
-  return h(`section.card.notice.${tone}`, h("h2", title), h("p", sentence(what)), next && h("p", h("b", "Next: "), prose(next)));
+  return h(`section.card.notice.${tone}`, h("h2", title), h("p", sentence(what)), next && h("p", h("b", "Next: "), sentence(next)));
 }
 
-// troubles returns what is wrong with one replica, as [tone, predicate, cause].
+// waits tells a replica that lacks a majority, which is an alarm, from one that is only catching up.
+const waits = (status) => status.alarms?.includes(status.reason);
+
+// trouble splits a replica's message where it starts to say what to do. If it never does, the advice is otherwise.
+function trouble(tone, what, message, otherwise) {
+  const [, cause, next] = message.match(/^(.*?)[.;] ((?:[Ss]ee|[Ss]et|Mend|Start|Check|Run|Upgrade) .*)$/s) ?? [null, message, otherwise];
+  return { tone, what, cause, next };
+}
+
 function troubles({ name, status, error }, lead) {
   if (!status) {
-    const heard = lead.peers?.find((p) => p.name === name)?.reachable;
-    return [heard
-      ? ["warn", "no answer on the client port", `the other voters still hear from it (${error}). Check its firewall and its load`]
-      : ["bad", "out of reach", "it does not answer. Start it, or mend the network. It will catch up by itself"]];
+    return [lead.peers?.find((p) => p.name === name)?.reachable
+      ? trouble("warn", "no answer on the client port", `the other voters still hear from it (${error})`, "check its firewall and its load")
+      : trouble("bad", "out of reach", "it does not answer", "start it, or mend the network. It will catch up by itself")];
   }
-  const own = (text) => text.replace(`replica ${name} `, "it ");
-  const alarms = (status.alarms ?? []).filter((alarm) => alarm !== status.reason).map((alarm) => ["warn", "alarm", own(alarm)]);
-  if (status.state === "serving") return alarms;
-  const waits = status.alarms?.includes(status.reason);
-  const state = status.state === "halted" ? ["bad", "halted"] : waits ? ["bad", "not serving"] : ["warn", "joining"];
-  return [[...state, own(status.reason).replace("; try another replica", "")], ...alarms];
+  const own = (text) => text.replace(`replica ${name} `, "it ").replace(/; try another( replica)?$/, "");
+  const found = (status.alarms ?? []).filter((alarm) => alarm !== status.reason).map((alarm) => trouble("warn", "alarm", own(alarm)));
+  if (status.state === "halted") found.unshift(trouble("bad", "halted", own(status.reason)));
+  else if (waits(status)) found.unshift(trouble("bad", "not serving", own(status.reason), "start the missing voters, or mend the network"));
+  else if (status.state !== "serving") found.unshift(trouble("warn", "joining", own(status.reason)));
+  return found;
 }
 
-// showNotices says each thing once, however many replicas say it. A message ends with what to do.
+// showNotices says each thing once, however many replicas say it, and the worst first.
 export function showNotices(members, lead) {
-  const all = members.toSorted(byName).flatMap((m) => troubles(m, lead).map((trouble) => ({ name: m.name, trouble })));
-  const groups = [...Map.groupBy(all, ({ trouble }) => trouble.join()).values()].sort((a, b) => a[0].trouble[0].localeCompare(b[0].trouble[0]));
+  const all = members.toSorted(byName).flatMap((m) => troubles(m, lead).map((t) => ({ ...t, name: m.name })));
+  const groups = [...Map.groupBy(all, (t) => t.what + t.cause).values()].sort(([a], [b]) => (b.tone === "bad") - (a.tone === "bad"));
   show("notices", groups.slice(0, mostNotices).map((group) => {
-    const [tone, what, message] = group[0].trouble;
-    const who = group.length > 7 ? some(group.length, "replica") : group.map(({ name }) => name).join(", ");
-    const [, cause, next] = message.match(/^(.*)(?:\. |; (?=see ))(.+)$/s) ?? [null, message];
-    return notice(tone, `${who}: ${what}`, cause, next?.replace(/\.?$/, "."));
+    const [{ tone, what, cause, next }] = group;
+    const who = group.length > 7 ? some(group.length, "replica") : group.map((t) => t.name).join(", ");
+    return notice(tone, group.length === members.length ? capital(what) : `${who}: ${what}`, cause, next);
   }), groups.length > mostNotices && faint(prose(`And ${groups.length - mostNotices} more: see \`rulebook status\`.`)));
 }
 
@@ -61,7 +67,8 @@ export function showNotices(members, lead) {
 function lag({ status }, lead, rate) {
   if (!status?.version) return faint("–");
   const behind = lead.index - status.index;
-  return behind <= rate / 2 + 100 && status.state === "serving" ? "in step" : toned("warn", `${count(Math.max(behind, 0))} behind`);
+  if (status.state === "serving" && behind <= rate / 2 + 100) return "in step";
+  return behind > 0 ? toned("warn", `${brief(behind)} behind`) : faint("none");
 }
 
 // agreement compares a replica's digest with the lead's. Voters do that themselves, at every digest.
@@ -75,7 +82,8 @@ function agreement({ name, status, voter }, lead, members) {
 }
 
 function role({ status }) {
-  if (status?.state !== "serving") return toned(status?.state === "joining" ? "warn" : "bad", status?.state ?? "unreachable");
+  if (status?.state === "joining") return toned("warn", waits(status) ? "waiting" : "joining");
+  if (status?.state !== "serving") return toned("bad", status?.state ?? "unreachable");
   return status.role === "leader" ? pill("rate", "leader") : status.role;
 }
 
@@ -85,7 +93,7 @@ export function showSites(members, lead, rate) {
     [name, address, s?.version && `index ${count(s.index)}, digest ${s.digest.value.slice(0, 8)} at ${count(s.digest.index)}`].filter(Boolean).join("\n");
   const line = (m) => [
     h(`b.dot.${toneOf(m)}`, { title: about(m) }, m.name), role(m), lag(m, lead, rate),
-    digests[agreement(m, lead, members)]?.() ?? faint("not compared"),
+    digests[agreement(m, lead, members)]?.() ?? h("span.faint", { title: "Not compared" }, "–"),
   ];
   const sites = [...Map.groupBy(members.toSorted(byName), (m) => m.site)].sort(([a], [b]) => a.localeCompare(b));
   show("sites", sites.map(([site, here]) => {

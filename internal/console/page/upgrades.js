@@ -1,8 +1,9 @@
 // Shows the upgrade under way, the last rehearsal, and every version so far.
 
-import { bar, count, date, faint, h, heading, percent, pill, prose, row, show, some, span, table, toned } from "./dom.js";
+import { bar, count, date, faint, h, heading, percent, pill, prose, row, sentence, show, some, span, table, toned } from "./dom.js";
 
 const mostVersions = 50;
+const mostMethods = 3;
 
 const rules = (v) => `${v.name} ${v.label}`.trim();
 const sum = (list, of) => list.reduce((total, item) => total + of(item), 0);
@@ -46,7 +47,7 @@ export function showRehearsal(plan) {
   }
   const { records, commands } = plan;
   const [methods, blocks] = [commands.methods ?? [], plan.blocks ?? []];
-  const differing = methods.filter((m) => m.differ);
+  const differing = methods.filter((m) => m.differ).sort((a, b) => b.differ - a.differ);
   const failures = sum(methods, (m) => m.new_failures);
   const growth = records.bytes_after / records.bytes_before - 1;
   const agree = !blocks.some((block) => block.code === "disagreement");
@@ -56,12 +57,12 @@ export function showRehearsal(plan) {
     records.converts && row("Records converted", [count(records.sampled - records.stuck), records.stuck > 0 && toned("bad", `, ${count(records.stuck)} stuck`)]),
     records.converts && records.bytes_before > 0 && row("Their size", `${growth > 0 ? "+" : ""}${percent(growth)}`),
     (records.totals ?? []).map((t) => row(`Total ${t.name}`, t.changed ? toned("bad", `differs in ${some(t.changed, "record")}`) : toned("good", "✓ unchanged"))),
-    row("Answers that differ", h("span", { title: differing.map((m) => `${m.name}: ${count(m.differ)} of ${count(m.calls)}`).join("\n") },
-      `${count(sum(methods, (m) => m.differ))} of ${count(commands.replayed)}`)),
+    row("Answers that differ", `${count(sum(methods, (m) => m.differ))} of ${count(commands.replayed)}`),
+    differing.slice(0, mostMethods).map((m) => h("div.row.within.faint", h("code", m.name), h("span", `${count(m.differ)} of ${count(m.calls)}`))),
     row("New failures", failures ? toned("warn", count(failures)) : "none"),
     row("Rehearsed on", [(plan.replicas ?? []).map((r) => r.name).join(", "), !agree && toned("bad", ", which disagree")]),
-    blocks.map((block) => h("p.remark.toned.bad", prose(block.message))),
-    (plan.warnings ?? []).map((warning) => h("p.remark.toned.warn", prose(warning))));
+    blocks.map((block) => h("p.remark.toned.bad", sentence(block.message))),
+    (plan.warnings ?? []).map((warning) => h("p.remark.toned.warn", sentence(warning))));
 }
 
 // cause says how a version came about.
