@@ -20,7 +20,7 @@ The terms travel in the activating command, so a later binary can change the def
 | **More than 1% of the whole window, as soon as that is certain** | One caller can still undo a version, by failing 101 times |
 
 We chose the last, with a window of 10,000 calls. The least count then comes free: 101 failures, however quiet the cluster.
-Lanterna's `bad` fails about 10 calls in the window. Arguments that do not fit the type are refused, and never count.
+In a drill Lanterna's `bad` failed 40 of some 51,000 calls, which is 8 in a window, and stayed. Arguments that do not fit the type are refused, and never count.
 There is no limit in time: rules that are activated at midnight should meet the morning's traffic on probation.
 
 ## Going back is going forward
@@ -32,7 +32,8 @@ We had thought that an unchanged layout was all that a return needs. It is not: 
 and the old rules would write twice. So a return passes the same check on methods as an upgrade.
 
 A return has no votes, since those would take a round of consensus. Instead each replica keeps the fallback compiled, and after a restart compiles it
-again in the background. A return in the first second after a restart can still make that one replica wait for the compiler.
+again in the background. On three restarted replicas, the call that brought the rules back took 497 ms without that and 4 ms with it, and the next 6 ms (one run each).
+A return in the first second after a restart can still make that one replica wait for the compiler.
 
 ## A schedule takes no index
 
@@ -44,4 +45,5 @@ in case the cluster is idle.
 
 Workers attempt up to 1,024 commands ahead, under the version that was active when the run was planned. A run now ends where a call changes the version,
 or where a schedule falls due. `TestSteeringIsTheSameHoweverItIsRun` writes such a history one command at a time, and replays it with four workers,
-stray branches and restores.
+stray branches and restores. We took out each of the four guards in turn, and at first two passed unnoticed: the history had no calls right after
+a return, and no sweep step that a scheduled repair overtook. Both are tested now.

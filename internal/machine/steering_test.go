@@ -28,6 +28,7 @@ func composeSteering(t *testing.T, seed uint64) []moment {
 	a.busy(100)
 	a.activate("dearer", Command{Probation: strict})
 	a.until(judged)
+	a.busy(40)
 	a.activate("dearer", Command{Probation: Terms{Window: 30, Allowed: 30}, At: a.now + 10e9})
 	a.until(unscheduled)
 	a.until(judged)

@@ -56,6 +56,8 @@ type story struct {
 	backups map[*host]image
 	marked  Stats
 	last    *attempt
+
+	scheduledFor int64
 }
 
 // attempt is a write that was sent once.
@@ -157,6 +159,7 @@ var verbs = map[string]func(*story, line){
 	"flood":     (*story).flood,
 	"offer":     func(s *story, l line) { s.upgrade(l.number(0), func() {}) },
 	"upgrade":   func(s *story, l line) { s.upgrade(l.number(0), func() {}); s.awaitAnswers() },
+	"schedule":  (*story).schedule,
 	"outcome":   (*story).checkOutcome,
 	"until":     (*story).until,
 	"mark":      func(s *story, _ line) { s.marked = maps.Clone(s.stats) },
@@ -186,6 +189,8 @@ var hostVerbs = map[string]func(*story, *host, line){
 	"vouch":    func(s *story, h *host, l line) { s.checkRefusal(h.boot.replica.Vouch(), l) },
 	"resolve":  func(s *story, h *host, l line) { s.checkRefusal(h.boot.replica.Resolve(), l) },
 	"evidence": (*story).checkEvidenceOf,
+
+	"scheduled": (*story).checkSchedule,
 }
 
 func (s *story) giveWrongProgram(h *host, l line) {
