@@ -3,13 +3,13 @@ package node
 import (
 	"context"
 	"errors"
-	"runtime"
 	"time"
 
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/rehearsal"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/size"
 )
 
 const (
@@ -29,7 +29,7 @@ func (n *Node) Rehearse(ctx context.Context, cue machine.ID, attend func(*rehear
 	}
 	loader := rehearsalLoader{n.replica.Programs, n.programs}
 	defer loader.release()
-	host := rehearsal.Host{Name: n.name, Loader: loader, Cores: runtime.GOMAXPROCS(0), Workers: workers()}
+	host := rehearsal.Host{Name: n.name, Loader: loader, Cores: size.Cores(), Workers: workers()}
 	seat := rehearsal.NewSeat(ctx, host, cue)
 	defer seat.Leave()
 	if closed := n.ask(func() { err = n.replica.Admit(seat) }); closed != nil || err != nil {

@@ -170,7 +170,7 @@ func (r *Replica) sweeping() bool {
 // paceSweep steers the busiest serving replica towards busyTarget.
 func (r *Replica) paceSweep() {
 	if !r.sweeping() {
-		r.sweepRate = slowestSweep
+		r.sweepRate = r.pace.slowestSweep
 		return
 	}
 	busiest := r.own.Busy
@@ -183,7 +183,7 @@ func (r *Replica) paceSweep() {
 	if r.sweepSteps >= mostSweepSteps {
 		change = min(change, 0.9)
 	}
-	r.sweepRate = min(max(r.sweepRate*change, slowestSweep), fastestSweep)
+	r.sweepRate = min(max(r.sweepRate*change, r.pace.slowestSweep), fastestSweep)
 }
 
 // sweep orders the migration's next step, if one is due.
