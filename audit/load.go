@@ -63,7 +63,11 @@ func (a *audit) draw(random *rand.Rand) *history.Command {
 func (a *audit) attempt(c *history.Command, replica int, direct bool) history.Attempt {
 	deadline := a.deadline
 	if *upgrades > 0 {
-		deadline = time.Now().Add(time.Minute)
+		first := a.now() // only one goroutine sends a command in this mode
+		if len(c.Attempts) > 0 {
+			first = c.Attempts[0].Sent
+		}
+		deadline = a.began.Add(first + patience)
 	}
 	return a.record(c, func() (got history.Attempt) {
 		switch {
@@ -111,6 +115,9 @@ func (a *audit) send(c *history.Command, random *rand.Rand) {
 	}
 	for try := range 3 {
 		got := a.attempt(c, random.IntN(rig.Size), random.IntN(5) == 0)
+		if *upgrades > 0 && keyed(c) && got.Unknown {
+			a.insist(c, patience) // now, since its receipt will be gone by the end
+		}
 		if got.Answer != nil || !keyed(c) || random.IntN(3) == 0 || *upgrades > 0 {
 			return
 		}
