@@ -18,8 +18,8 @@ who got there first, which is why a conversion stays even if its command is decl
 
 A step gathers old records in hash order, converts them, and stores them. It ends at a number of records, of fuel or of
 bytes, or when it has passed over 16 records for each that it may convert. Without that last bound, a repair of three
-records would look at 30 million in one step. Results are taken in order until the fuel is spent, so conversions could
-run on several cores and give the same step. They do not yet.
+records would look at 30 million in one step. Results are taken in order until the fuel is spent, so conversions
+[run on several cores](parallel-execution.md) and give the same step.
 
 ## Stuck records
 
@@ -29,7 +29,8 @@ moves the cursor back. A command that touches a stuck record tries the conversio
 or a delete that never reads the record, or the count of stuck records would be wrong. The cost is that a stuck record
 is listed only once the sweep reaches it.
 
-## A limit that we lack
+## What one command can cost
 
-Nothing bounds the sum of the conversions that one command causes, beyond each one's fuel and the command's own. Any
-such bound would make the answer depend on how far the sweep had got.
+At first one command could touch about 900 unconverted records, each with 1,000,000 fuel of its own. A bound on the sum of
+that fuel would make the answer depend on how far the sweep had got. So the limit is on records touched, converted or not:
+128. That still allows 129,000,000 fuel, but only to rules whose conversion is that slow, and only once for each record that it converts.

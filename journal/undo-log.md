@@ -15,7 +15,8 @@ So the machine changes its state in place, and remembers for each unsettled batc
 - a pointer to the versions, staged modules and migration, which are immutable and copied when they change.
 
 `Rewind` plays that back, and `Settle` drops it. A command's own writes still wait in a small buffer until it succeeds,
-since the conversions that it caused must stay when its writes do not. A rehearsal can run on a machine restored from a snapshot.
+since the conversions that it caused must stay when its writes do not. The drafts of [parallel execution](parallel-execution.md)
+are one layer, and last for one run. A rehearsal can run on a machine restored from a snapshot.
 
 One case needed care. A snapshot may be reading a receipt that a rewind takes back, so those bytes stay where they are,
 and later receipts start a new bucket.
