@@ -39,7 +39,7 @@ func (m *Machine) judge(c *Command) (*schema.Description, error) {
 	if err != nil {
 		return nil, fmt.Errorf("this host cannot run version %d: %w", c.Replaces+1, err)
 	}
-	if d := program.Description(); m.layoutFits(d, c.Repair) && m.argumentsFit(d) {
+	if d := program.Description(); m.nameFits(d) && m.layoutFits(d, c.Repair) && m.argumentsFit(d) {
 		return d, nil
 	}
 	return nil, nil
@@ -80,6 +80,14 @@ func (m *Machine) majorityReady(votes []Vote) bool {
 		m.refuseForNow(NotReady, "%d of %d voters are ready for the module, and it needs %d", ready, m.voters, majority)
 	}
 	return false
+}
+
+func (m *Machine) nameFits(d *schema.Description) bool {
+	name := m.upgrades.active().Description.Name
+	if d.Name != name {
+		m.refuse(WrongRules, "the cluster runs the rules %q, and the module holds %q; check the folder and the address", name, d.Name)
+	}
+	return d.Name == name
 }
 
 func (m *Machine) layoutFits(d *schema.Description, repair bool) bool {

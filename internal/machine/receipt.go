@@ -81,6 +81,7 @@ const (
 	NotReady          = "not_ready"      // retryable: no majority has compiled it yet
 	ModuleRefused     = "module_refused" // a majority refuses it, or is unable to run it
 	WrongPredecessor  = "wrong_predecessor"
+	WrongRules        = "wrong_rules"        // the module has another name
 	WrongLayout       = "wrong_layout"       // it skips or lowers a layout
 	RecordChanged     = "record_changed"     // the same layout with another record type
 	MissingConversion = "missing_conversion" // none, or from another record type

@@ -132,12 +132,16 @@ func bank[R any, P interface {
 }
 
 func register[R any](label string, layout uint32, methods []sdk.Method[R], convert sdk.Conversion[R]) {
-	sdk.Register(sdk.Rules[R]{Name: "bank", Label: label, Layout: layout, Methods: methods, Convert: convert})
+	name := "bank"
+	if label == "other-name" {
+		name = "shop"
+	}
+	sdk.Register(sdk.Rules[R]{Name: name, Label: label, Layout: layout, Methods: methods, Convert: convert})
 }
 
 func init() {
 	switch name := strings.TrimRight(variant[len("variant="):], "_"); name {
-	case "whole":
+	case "whole", "other-name":
 		register(name, 1, bank[Whole](1, 0), sdk.Conversion[Whole]{})
 	case "fee": // a new price, and a new method in place of all the others but add
 		now := sdk.Read("now", "", func(view sdk.View[Whole], _ Nothing) (struct{ Now int64 }, error) {
