@@ -228,8 +228,8 @@ func (r *Replica) Status() Status {
 	self, s := r.who, &r.shown
 	status := Status{
 		Name: self.Name, Site: self.Site, Address: self.Client, State: r.state(), Term: r.ordered.Term(),
-		Index: s.command, Time: r.Now().UTC(), Digest: Digest{s.checkpoint.Index, s.checkpoint.Digest},
-		Layouts: s.usage.Layouts(), Bytes: s.usage.Bytes, Receipts: s.usage.Receipts, Busy: r.own.Busy,
+		Index: s.command, Time: r.Now().UTC(),
+		Layouts: map[uint32]uint64{}, Bytes: s.usage.Bytes, Receipts: s.usage.Receipts, Busy: r.own.Busy,
 		Peers: []Peer{}, Alarms: r.alarms(), Forks: r.forksSeen,
 	}
 	r.role.describe(&status)
@@ -237,7 +237,8 @@ func (r *Replica) Status() Status {
 		status.Reason = r.refusal.Message
 	}
 	if s.catalog != nil {
-		status.Version = s.catalog.Active().Number
+		status.Version, status.Layouts = s.catalog.Active().Number, s.usage.Layouts()
+		status.Digest = Digest{s.checkpoint.Index, s.checkpoint.Digest.String()}
 		if m := s.catalog.Migration; m != nil {
 			status.Migration = &Migration{m.Version, m.From, m.To, m.Total, m.Total - s.usage.Unconverted, m.Stuck, m.Paused}
 		}

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"time"
-
-	"example.com/rulebook/internal/machine"
 )
 
 // Role is a replica's part in ordering commands.
@@ -71,8 +69,8 @@ type Status struct {
 
 // Digest is the state's digest at one index.
 type Digest struct {
-	Index uint64         `json:"index"`
-	Value machine.Digest `json:"value"`
+	Index uint64 `json:"index"`
+	Value string `json:"value"` // in hexadecimal; empty until the replica has a state
 }
 
 // Migration is the progress of a change of layout.

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/rulebook/internal/consensus"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 )
 
@@ -18,13 +17,13 @@ type oracle struct {
 	lastLeader int
 	entries    map[consensus.Position][]byte
 	committed  map[uint64]uint64 // index to term
-	digests    map[uint64]machine.Digest
+	digests    map[uint64]string
 }
 
 func newOracle() oracle {
 	return oracle{
 		leaders: map[uint64]uint64{}, entries: map[consensus.Position][]byte{},
-		committed: map[uint64]uint64{}, digests: map[uint64]machine.Digest{},
+		committed: map[uint64]uint64{}, digests: map[uint64]string{},
 	}
 }
 

@@ -17,7 +17,6 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/drill/check"
 	"example.com/rulebook/internal/drill/clock"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 )
 
@@ -57,7 +56,7 @@ type Watch struct {
 }
 
 type digest struct {
-	value    machine.Digest
+	value    string
 	replica  string
 	compared bool
 }
@@ -135,7 +134,7 @@ func (w *Watch) note(i int, s Sighting) {
 		}
 		w.versions[s.Version] = span{min(seen.lowest, s.Index), max(seen.highest, s.Index)}
 	}
-	if s.Digest.Value != (machine.Digest{}) {
+	if s.Digest.Value != "" {
 		w.compare(s.Name, s.Digest)
 	}
 }

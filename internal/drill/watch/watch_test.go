@@ -1,18 +1,18 @@
 package watch
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/drill/check"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 )
 
 func status(name string, index uint64, version uint32, digestIndex uint64, value byte) client.Status {
-	return client.Status{Name: name, Index: index, Version: version, Digest: replica.Digest{Index: digestIndex, Value: machine.Digest{value}}}
+	return client.Status{Name: name, Index: index, Version: version, Digest: replica.Digest{Index: digestIndex, Value: fmt.Sprint(value)}}
 }
 
 func TestStatusesAreHeldToThePromises(t *testing.T) {
