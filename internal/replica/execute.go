@@ -26,6 +26,7 @@ type execution struct {
 
 	attested attest.Attestation
 	busy     time.Duration // spent executing, in all
+	backlog  uint64        // the most batches left waiting by a job, since the last report
 }
 
 func (r *Replica) released() *stop { return &r.stops[0] }
@@ -120,6 +121,7 @@ func (r *Replica) onExecuted(y yield) {
 			return
 		}
 	}
+	r.backlog = max(r.backlog, r.ordered.Last()-min(r.ordered.Last(), r.head().Index))
 	r.compile(y.staged)
 }
 

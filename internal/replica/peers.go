@@ -25,6 +25,7 @@ type Report struct {
 	Fit           bool    // to lead
 	Split, Chosen bool    // a fork holds it up; an operator chose its results
 	Busy          float64 // the share of its time spent executing
+	Backlog       uint64  // the most batches that have lately waited for a turn to be executed
 	Wall          int64
 	Index         uint64 // the last command released
 	Checkpoint    machine.Checkpoint
@@ -75,10 +76,11 @@ func (p *neighbour) roundTrip() time.Duration {
 func (r *Replica) sendReports() {
 	now := r.World.Elapsed()
 	busy := float64(r.busy-r.busyBefore) / float64(max(now-r.own.Sent, 1))
-	r.busyBefore = r.busy
+	backlog := r.backlog
+	r.busyBefore, r.backlog = r.busy, 0
 	r.own = Report{
 		State: r.state(), Fit: r.fit(), Busy: (r.own.Busy + min(busy, 1.5)) / 2, Wall: r.World.Wall().UnixNano(),
-		Index: r.shown.command, Checkpoint: r.shown.checkpoint, Split: r.split(), Chosen: r.chosen,
+		Backlog: backlog, Index: r.shown.command, Checkpoint: r.shown.checkpoint, Split: r.split(), Chosen: r.chosen,
 		Released: r.shown.Index, Last: r.raft.Last(), Snapshot: r.snapshot.Index,
 		Vacancy:    r.feeder.Room(r.role.stock()),
 		RoundTrips: make([]time.Duration, len(r.peers)), Sent: now,

@@ -11,9 +11,12 @@ import (
 )
 
 const (
-	// busyTarget is the share of its time that the busiest replica should spend
+	// busyTarget is the share of its time that the busiest replica may spend
 	// executing while a sweep runs. The rest absorbs bursts.
-	busyTarget = 0.7
+	busyTarget = 0.85
+	// mostBacklog is how many batches may wait at any replica before the sweep
+	// gives way. It is what commands feel, and it shows before the share does.
+	mostBacklog = 3
 	// The sweep's pace, in records a second. The floor sees it to its end even
 	// under overload.
 	slowestSweep, fastestSweep = 10_000, 4_000_000
@@ -167,20 +170,20 @@ func (r *Replica) sweeping() bool {
 	return r.head().catalog.Sweeping()
 }
 
-// paceSweep steers the busiest serving replica towards busyTarget.
+// paceSweep goes as fast as the most pressed serving replica allows.
 func (r *Replica) paceSweep() {
 	if !r.sweeping() {
 		r.sweepRate = r.pace.slowestSweep
 		return
 	}
-	busiest := r.own.Busy
+	busiest, backlog := r.own.Busy, r.own.Backlog
 	for voter, p := range r.peers {
 		if r.reachable(voter) && p.report.State == Serving {
-			busiest = max(busiest, p.report.Busy)
+			busiest, backlog = max(busiest, p.report.Busy), max(backlog, p.report.Backlog)
 		}
 	}
-	change := 1 + (r.pace.busyTarget-busiest)/3
-	if r.sweepSteps >= mostSweepSteps {
+	change := 1 + (r.pace.busyTarget-busiest)/4
+	if backlog > mostBacklog || r.sweepSteps >= mostSweepSteps {
 		change = min(change, 0.9)
 	}
 	r.sweepRate = min(max(r.sweepRate*change, r.pace.slowestSweep), fastestSweep)
