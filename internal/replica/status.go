@@ -2,6 +2,8 @@ package replica
 
 import (
 	"time"
+
+	"example.com/rulebook/internal/machine"
 )
 
 // Role is a replica's part in ordering commands.
