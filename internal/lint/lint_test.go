@@ -52,6 +52,7 @@ var (
 type rule func(files []file) (faults []string)
 
 var rules = map[string]rule{
+	"it is all Go":                   allGo,
 	"imports point down":             importsPointDown,
 	"the core has no world":          coreHasNoWorld,
 	"rulebook knows no rules":        rulebookKnowsNoRules,
@@ -76,6 +77,7 @@ func TestRules(t *testing.T) {
 
 func TestRulesCatchPlantedFaults(t *testing.T) {
 	for _, plant := range []struct{ rule, pkg, source string }{
+		{"it is all Go", "internal/storage", `import "C"`},
 		{"imports point down", "internal/table", `import "example.com/rulebook/internal/machine"`},
 		{"imports point down", "internal/unheard", ``},
 		{"the core has no world", "internal/machine", `import clock "time"; var _ = clock.Now()`},
@@ -106,6 +108,15 @@ func layerOf(pkg string) int {
 		}
 		pkg = pkg[:parent]
 	}
+}
+
+func allGo(files []file) (faults []string) {
+	for _, f := range files {
+		if slices.Contains(f.imports, "C") {
+			faults = append(faults, f.path+" calls C")
+		}
+	}
+	return faults
 }
 
 func importsPointDown(files []file) (faults []string) {

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -113,6 +114,28 @@ func TestHostileModulesFailWithAFixedCode(t *testing.T) {
 					checkReset(t, in, name)
 				}
 			})
+		}
+	}
+}
+
+func TestTheOutsideIsShut(t *testing.T) {
+	zero64 := []byte{0x42, 0}
+	// Each stores what it learns at address 0.
+	for name, s := range map[string]sketch{
+		"clock":  {imports: wasi("clock_time_get", "iIi", "i"), functions: only(numbers(0), zero64, numbers(0), callTo(0), drop)},
+		"random": {imports: wasi("random_get", "ii", "i"), functions: only(numbers(0, 8), callTo(0), drop)},
+		"file": {imports: wasi("path_open", "iiiiiIIii", "i"),
+			functions: only(numbers(0, 3, 0, 16, 1, 0), zero64, zero64, numbers(0, 32), callTo(0), store32)},
+	} {
+		learn := func() uint64 {
+			in, run := startSketch(t, s, Options{})
+			if got := run(); got.failure != "" {
+				t.Fatalf("%s: %+v", name, got)
+			}
+			return binary.LittleEndian.Uint64(in.memory.guest)
+		}
+		if first, second := learn(), learn(); first != second || name == "file" && first != errnoBadFile {
+			t.Errorf("%s: one host gave %d, and another %d", name, first, second)
 		}
 	}
 }

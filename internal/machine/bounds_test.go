@@ -1,0 +1,33 @@
+package machine
+
+import "testing"
+
+// What holds up other commands is the work of one command, so that must not grow with the records.
+func TestNoCommandRewritesMoreThanOneStep(t *testing.T) {
+	for _, groups := range []int{1, 200} {
+		m := startBank(t)
+		for i := range groups {
+			apply(t, m, call(t, m, "spread", `{"key": "g%d-", "amount": 50}`, i))
+		}
+		left := m.Usage().Records
+		if upgrade(t, m, variant(t, "tenths")); m.Usage().Unconverted != left {
+			t.Fatalf("the activation left %d of %d records unconverted", m.Usage().Unconverted, left)
+		}
+		for ; left > 0; left = m.Usage().Unconverted {
+			apply(t, m, Command{Kind: Sweep, Records: 1 << 30})
+			if done := left - m.Usage().Unconverted; done == 0 || done > uint64(m.limits.SweepRecords) {
+				t.Fatalf("a step converted %d of %d records", done, left)
+			}
+		}
+	}
+}
+
+func TestDigestsComeEveryTenThousandCommands(t *testing.T) {
+	m := startBank(t)
+	for m.Index() < 30_000 {
+		apply(t, m, Command{Kind: Ping})
+		if c := m.Checkpoint(); c.Index != m.Index()/10_000*10_000 || c.Index == m.Index() && c.Digest != m.Digest() {
+			t.Fatalf("at index %d, the latest digest is %+v", m.Index(), c)
+		}
+	}
+}

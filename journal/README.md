@@ -1,0 +1,54 @@
+# The journal
+
+Why Rulebook is built as it is: each problem, the options with their numbers, and our wrong guesses.
+"spikes/x at 7852344" is a folder of early experiments, kept in that commit.
+
+**Upgrades**
+
+- [Migrating without closing](convert-on-touch.md): converting on touch, against refusing and against stopping the world.
+- [Probation, rollback and schedules](probation.md): the state machine itself takes back rules that fail.
+
+**Agreement**
+
+- [Attested answers](attested-answers.md): no result leaves a replica until a majority has got the same.
+- [Trusting a disk](trusting-a-disk.md): any three may be old or empty, and what that costs.
+- [One loop, four lanes](the-loop.md): a replica without I/O, its elections and its clock.
+- [Executing before commit](undo-log.md): an undo log, and not layers of changes.
+
+**The state machine**
+
+- [Where the records live](state-store.md): a table in memory, off the Go heap.
+- [The digest and the chain](digest.md): a sum of hashes, and what it cannot see.
+- [Keeping receipts](kept-receipts.md): millions of them, expiring by the bucket.
+- [Executing on several cores](parallel-execution.md): attempt ahead, adopt in order.
+
+**Rules**
+
+- [The sandbox](sandbox.md): limits that are in the bytecode, and a reset after every command.
+- [Making Go's WebAssembly faster](guest-speed.md): what a command and a compilation cost.
+- [The host encodes](host-side-codec.md): rules see plain structs.
+- [Keeping ordinary Go off the heap](sdk-and-the-heap.md): the SDK's arena and its warm-up.
+- [Lanterna's rules](lanterna-rules.md): a tariff that is believable and can be checked.
+- [What a new project carries](new-projects.md): the real machine, as its test kit.
+
+**Disk and network**
+
+- [Where the log lives](log-store.md): Pebble, the one store that noticed all damage.
+- [Snapshots on disk and in transit](snapshot-files.md): chained checksums, out of the log's way.
+- [Connections between replicas](peer-connections.md): frames on TCP, and partitions that heal at once.
+
+**Clients and operators**
+
+- [gRPC streams and HTTP](client-protocol.md): both on one port.
+- [When a client gives up on its replica](client-failover.md): suspect quickly, and move only on proof.
+- [The command line](command-line.md): `dev`, `init`, `vouch` and their tests.
+
+**Checking it**
+
+- [Bugs](bugs.md): each one, and what found it.
+- [The simulator](simulator.md): seeds, stories and planted bugs.
+- [One history, replayed every way](replay-and-its-figures.md): and what a command costs.
+- [An independent model](independent-model.md): Lanterna again, from its specification alone.
+- [What the drill's checks trust](drill-checks.md): indexes, unknown fates and other machines' clocks.
+- [The drill's history](drill-history.md): on disk, and checked afterwards.
+- [Three sites on one machine](drill-network.md): delaying proxies, and their error.

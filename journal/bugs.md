@@ -1,0 +1,44 @@
+# Bugs, and what found them
+
+These are the faults found in Rulebook once the code was written. Wrong guesses about speed are in the entries that they belong to,
+and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md). No run of the drill or the audit has shown a wrong or lost answer, leaving aside the void one in the last row.
+
+| Bug | Found by | Mended in |
+|---|---|---|
+| **Could have lost or falsified an answer** | | |
+| A parcel could be logged twice, so [a refused command could still run](attested-answers.md) | Reading a failed seed's trace | 7cade9a |
+| [Logged time could be a year early](the-loop.md#time) | The simulator, seed 355 | 7cade9a |
+| [Three in `resolve`](simulator.md#bugs-in-the-replica-and-what-found-them), such as a chosen replica that contradicted an answer | Review | a589859 |
+| A deposed leader could seal a batch that its log lacked | Review | a589859 |
+| Another product's rules were accepted as an upgrade, if the records matched | The audit, `hostile` | 332c8a0 |
+| **Stopped or slowed a replica, or the cluster** | | |
+| The log was trimmed past what Raft had applied: a panic | The simulator, seed 219 | 7cade9a |
+| A snapshot that proved damaged was never replaced | The simulator, seed 1515 | b2bc4ac |
+| A dispute about a released batch counted as open | Review | a589859 |
+| One bad host in a bare majority halted the sound ones | Review | a589859 |
+| `resolve` was advised, and then refused | The story `wrong-choice-after-restarts` | a589859 |
+| After a crash, [a sound disk came back blank](log-store.md#what-the-tests-found) | `TestCrashAtEveryPoint` | 09e2a17 |
+| A valid module of 300 KB [took 23 s and 10 GB to compile](sandbox.md#limits-on-size-were-not-enough) | A module written to try it | dd4f6b7 |
+| A snapshot in mid-migration [held a second copy of the records](state-store.md#what-we-got-wrong) | Measuring memory | c4f2e97 |
+| A client whose clock had fallen behind [was refused for ever](client-failover.md#a-mistake) | Not recorded | 18839c0 |
+| The lead moved to a replica that was catching up, and then bounced | The drill, `failover` | a589859 |
+| A leader that was starved by its compiler was deposed | The drill, `smoke` on two cores | a589859 |
+| On a machine with no core to spare, overload lasted as long as the load | The drill, `rewrite-5m` | Open |
+| Each upgrade cost 2.4 times its module in memory, and each snapshot packed every module again | The audit, 300 upgrades | Open |
+| An old disk caught up more slowly than an empty one, compiling every module ever staged | The audit | Open |
+| `backup` gave up at the first replica that was catching up | The audit | Open |
+| **Said something untrue or unclear** | | |
+| With four voters halted, the other three said that they served | Review | a589859 |
+| After a split, some said only that they were catching up | The story `wrong-choice` | a589859 |
+| A replica with no state yet showed a digest of zeros | The audit, `placeholder` | 0860221 |
+| A refused upgrade said that it may have run | The audit, `hostile` | Open |
+| The evidence of a fork with no majority could be empty | The audit | Open |
+| Logs called the leader by a number | The audit | c405953 |
+| Go rules that ran out of memory [failed as `out_of_fuel`](sandbox.md#fuel) | Hostile rules, in a test | dd4f6b7 |
+| `dev` [said that it was ready too soon](command-line.md) | `TestReadme`, on two busy cores | 0a53a95 |
+| **In the checks themselves** | | |
+| [Three mistakes in the simulator's weather, and a judge that was too kind](simulator.md#corrections-to-the-simulator) | Failed seeds, and review | See there |
+| [Planted bugs seemed caught](simulator.md#planted-bugs) by stories that failed anyway | A control run | 0e1d3e5 |
+| [Two guards of probation](probation.md#with-workers) had no test | Taking each out | d46ee78 |
+| The audit took any alarm for a fork's, and expected a halted replica to exit | Its own runs | f122aab |
+| The audit resent writes after their receipts had expired, which voided a run | Its own `replay` check | 78fd440 |
