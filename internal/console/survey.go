@@ -74,9 +74,9 @@ func NewSurveyor(credentials *cluster.Credentials) *Surveyor {
 }
 
 // Survey starts from a replica's own vitals, and goes on to every replica that
-// is named in any status. It returns the seconds from since on.
-func (s *Surveyor) Survey(ctx context.Context, own *Vitals, since int64) Survey {
-	s.turns <- struct{}{}
+// is named in any status. It asks each for the last so many seconds.
+func (s *Surveyor) Survey(ctx context.Context, own *Vitals, last int64) Survey {
+	s.turns <- struct{}{} // Any member may ask, so the work for all of them is bounded.
 	defer func() { <-s.turns }()
 	ctx, cancel := context.WithTimeout(ctx, surveyWithin)
 	defer cancel()
@@ -104,7 +104,7 @@ func (s *Surveyor) Survey(ctx context.Context, own *Vitals, since int64) Survey 
 				at := len(members)
 				members = append(members, m)
 				go func() {
-					vitals, err := s.ask(ctx, m, since)
+					vitals, err := s.ask(ctx, m, last)
 					replies <- reply{at, vitals, err}
 				}()
 			}
@@ -123,8 +123,8 @@ func neighbours(s *replica.Status) (members []Member) {
 	return members
 }
 
-func (s *Surveyor) ask(ctx context.Context, m Member, since int64) (*Vitals, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s://%s/v1/vitals?since=%d", s.scheme, m.Address, since), nil)
+func (s *Surveyor) ask(ctx context.Context, m Member, last int64) (*Vitals, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s://%s/v1/vitals?seconds=%d", s.scheme, m.Address, last), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -33,6 +33,7 @@ type disk struct {
 	*storage.Disk
 	ctx  context.Context
 	dir  string
+	file cluster.File
 	mesh *transport.Mesh
 	log  *slog.Logger
 
@@ -48,7 +49,7 @@ func openDisk(ctx context.Context, fs vfs.FS, cfg Config) (*disk, error) {
 	if size.Small() {
 		d.SetPace(smallPace)
 	}
-	return &disk{Disk: d, ctx: ctx, dir: cfg.Data, log: cfg.Log}, nil
+	return &disk{Disk: d, ctx: ctx, dir: cfg.Data, file: cfg.File, log: cfg.Log}, nil
 }
 
 // Entries sets a damaged log aside, so that the next start repairs it from peers.
@@ -95,7 +96,11 @@ func (d *disk) serve(from int, purpose string, conn net.Conn) {
 		return
 	}
 	if err := d.ServeSnapshot(conn); err != nil {
-		d.log.Warn("sending a snapshot failed", "to", from, "error", err)
+		to := "the observer at " + conn.RemoteAddr().String()
+		if from != 0 {
+			to = d.file.Voter(from).Name
+		}
+		d.log.Warn("sending a snapshot failed", "to", to, "error", err)
 	}
 }
 

@@ -107,7 +107,7 @@ func Start(cfg Config) (*Node, error) {
 	})
 	n.world.mesh = transport.Start(transport.Config{
 		File: cfg.File, Self: cfg.Self, Credentials: cfg.Credentials, Listener: cfg.Peers, Log: cfg.Log,
-		OnMessage: func(from int, frame []byte) { n.receive(from, cfg.Self, frame) },
+		OnMessage: func(from int, frame []byte) { n.receive(&cfg, from, frame) },
 		OnDown:    func(peer int) { n.events.put(func() { n.replica.Lost(peer) }) },
 		OnStream:  d.serve,
 		Children:  hear(n, tree.ParseUp, n.replica.FromChild, n.replica.LostChild),
@@ -119,10 +119,10 @@ func Start(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) receive(from, to int, frame []byte) {
-	p, err := replica.ParsePacket(from, to, frame)
+func (n *Node) receive(cfg *Config, from int, frame []byte) {
+	p, err := replica.ParsePacket(from, cfg.Self, frame)
 	if err != nil {
-		n.log.Warn("dropped a packet", "from", from, "error", err)
+		n.log.Warn("dropped a packet", "from", cfg.File.Voter(from).Name, "error", err)
 		return
 	}
 	select {

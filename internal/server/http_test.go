@@ -101,7 +101,7 @@ func TestHTTP(t *testing.T) {
 		{"GET /livez", ``, `200 `},
 		{"GET /readyz", ``, `200 {"state":"serving"}`},
 		{"GET /v1/survey", ``, `200 {"replicas":[{"name":..."seconds":[{"at":..."answered":`},
-		{"GET /v1/survey?since=x", ``, `400 {"code":"bad_request"`},
+		{"GET /v1/survey?seconds=x", ``, `400 {"code":"bad_request"`},
 	} {
 		c.want(t, test.want, test.line, test.body)
 	}

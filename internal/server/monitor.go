@@ -59,14 +59,15 @@ func (s *Server) getReadiness(r *http.Request) (any, *api.Refusal) {
 	return map[string]replica.State{"state": status.State}, nil
 }
 
-func (s *Server) vitals(r *http.Request) (vitals *console.Vitals, since int64, refusal *api.Refusal) {
-	since, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("since"), "0"), 10, 64)
+// vitals returns the replica's status, and its calls in the last so many seconds.
+func (s *Server) vitals(r *http.Request) (vitals *console.Vitals, seconds int64, refusal *api.Refusal) {
+	seconds, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("seconds"), "10"), 10, 32)
 	if err != nil {
-		return nil, 0, refuse(api.CodeBadRequest, "since is a whole number of seconds from 1970")
+		return nil, 0, refuse(api.CodeBadRequest, "seconds is a whole number; %d are kept", traffic.Remembered)
 	}
 	status := s.backend.Status()
-	since = max(since, status.Time.Unix()-traffic.Remembered)
-	return &console.Vitals{Status: status, Seconds: s.traffic.Since(since)}, since, nil
+	since := status.Time.Unix() - min(seconds, traffic.Remembered)
+	return &console.Vitals{Status: status, Seconds: s.traffic.Since(since)}, seconds, nil
 }
 
 func (s *Server) getVitals(r *http.Request) (any, *api.Refusal) {
@@ -75,11 +76,11 @@ func (s *Server) getVitals(r *http.Request) (any, *api.Refusal) {
 }
 
 func (s *Server) getSurvey(r *http.Request) (any, *api.Refusal) {
-	vitals, since, refusal := s.vitals(r)
+	vitals, seconds, refusal := s.vitals(r)
 	if refusal != nil {
 		return nil, refusal
 	}
-	return s.surveyor.Survey(r.Context(), vitals, since), nil
+	return s.surveyor.Survey(r.Context(), vitals, seconds), nil
 }
 
 // ending says how a call ended, for the meter.

@@ -9,7 +9,7 @@ const remembered = 600; // seconds
 const overlap = 4; // seconds that are asked for again, in case a replica was late
 
 const view = { span: 60, end: 0, pointer: -1, seconds: new Map(), marks: [] };
-const history = { versions: [], asOf: "", migrating: new Map(), progress: [], observers: new Map() };
+const history = { versions: [], asOf: "", migrating: new Map(), progress: [], observers: new Map(), span: 0, askedAt: 0 };
 
 async function get(path) {
   const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(10_000) });
@@ -74,9 +74,13 @@ function showFigures(lead, last) {
 }
 
 async function refresh() {
-  const [survey, plan] = await Promise.all([get(`v1/survey?since=${Math.max(view.end - overlap, 0)}`), get("v1/rehearsal").catch(() => null)]);
+  const { span } = view;
+  const asked = Date.now() / 1000;
+  const wanted = Math.ceil(span > history.span ? span : Math.min(Math.abs(asked - history.askedAt), span)) + overlap;
+  const [survey, plan] = await Promise.all([get(`v1/survey?seconds=${wanted}`), get("v1/rehearsal").catch(() => null)]);
   const lead = leadOf(survey.replicas);
-  const now = seconds(lead.time);
+  const now = seconds(lead.time) || asked; // A replica that has heard no majority knows no time.
+  Object.assign(history, { span, askedAt: asked });
   const members = withLostObservers(survey.replicas, now);
   await readVersions(lead);
   remember(survey, now);

@@ -1,0 +1,50 @@
+package cluster
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestNeighbouringStepsAcceptEachOther(t *testing.T) {
+	dir, load := initCluster(t)
+	callers, voters := []*Credentials{load("caller")}, []*Credentials{load("a1")}
+	for _, step := range []Step{Trust, Switch, Retire} {
+		_, err := Rotate(dir, step)
+		check(t, err)
+		callers, voters = append(callers, load("caller")), append(voters, load("a1"))
+	}
+	for i, caller := range callers {
+		for j, voter := range voters {
+			if _, err := shake(t, caller.ClientTLS("a1"), voter.ServerTLS()); (err == nil) != (max(i-j, j-i) <= 1) {
+				t.Errorf("a caller after %d steps and a voter after %d: %v", i, j, err)
+			}
+		}
+	}
+}
+
+func TestAnInterruptedStepIsTakenAgain(t *testing.T) {
+	dir, load := initCluster(t)
+	check(t, os.RemoveAll(filepath.Join(dir, "b1"))) // it has moved to its machine
+	for _, step := range []Step{Trust, Switch} {
+		_, err := Rotate(dir, step)
+		check(t, err)
+	}
+	next := load("b1").Authorities()[0]
+
+	// Keys are written first, so a crash can leave one that does not match its certificate.
+	authority := filepath.Join(dir, AuthorityFolder)
+	key, err := os.ReadFile(filepath.Join(authority, nextFolder, KeyFile))
+	check(t, err)
+	check(t, os.WriteFile(filepath.Join(authority, KeyFile), key, 0o600))
+	check(t, os.WriteFile(filepath.Join(dir, "caller", KeyFile), key, 0o600))
+	for range 2 {
+		_, err = Rotate(dir, Retire)
+		check(t, err)
+		if got := load("caller").Authorities(); len(got) != 1 || got[0] != next {
+			t.Errorf("the caller trusts %v, want only %s", got, next)
+		}
+	}
+	_, err = Rotate(dir, Switch)
+	mustMention(t, err, "the next step is trust")
+}
