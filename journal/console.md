@@ -5,6 +5,7 @@ Then we saw that a voter knows only the observers that it feeds, that a replica 
 report would be larger whether anyone looked or not. So the replica that serves the page asks the others at their client ports, going down the tree.
 The protocol is untouched, and a halted replica gives its reason in its own words. The price: replicas must reach each other's client ports,
 and the calls that a dead replica had answered vanish from the chart, unless the page was already open.
+With 7 voters and 93 observers, all idle on one busy machine, a survey took 27 to 183 ms, and about 20 ms of the asking replica's processor.
 
 **Where are waits measured?** Timing each parcel on the loop would have been cheapest, but it misses the queue before the loop, which is where a stall shows.
 So the server reads the clock once for each message in and out, and counts a message's answers under one lock: 18 ns a call, and 24 with four cores contending
@@ -30,5 +31,9 @@ that was interrupted is simply taken again.
 - Replicas without a majority read "joining, 0 behind". They now read "waiting".
 - The time axis had ticks 75 s apart.
 
+**And reading the logs?** We paused, stopped and killed real leaders. The voter that was handed the lead said that the others had lost touch
+with the old one, because its term had already moved on when it looked at the message. The old leader said only "not fit to lead". Both now give the cause.
+
 **Not tried.** The unit is checked by `systemd-analyze verify`, but has not run under systemd. The runbook's scripts run on one machine.
+In them the second binary is the fault build; we ran the same script once from an earlier commit's, which spoke the same protocol.
 The page has been seen only in Chromium, and uses CSS and JavaScript from 2024.

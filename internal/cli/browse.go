@@ -77,14 +77,14 @@ func newRelay(config client.Config) http.Handler {
 }
 
 func (r *relay) RoundTrip(request *http.Request) (response *http.Response, err error) {
-	first := int(r.current.Load())
-	for i := range r.replicas {
-		at, attempt := (first+i)%len(r.replicas), request.Clone(request.Context())
+	for range r.replicas {
+		at, attempt := r.current.Load(), request.Clone(request.Context())
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Body = r.scheme, r.replicas[at].Address, nil
-		if response, err = r.transport.RoundTrip(attempt); err == nil {
-			r.current.Store(int64(at))
+		if response, err = r.transport.RoundTrip(attempt); err == nil || request.Context().Err() != nil {
 			break
 		}
+		// The next request starts from there too, in case the browser gives up on this one.
+		r.current.CompareAndSwap(at, (at+1)%int64(len(r.replicas)))
 	}
 	return response, err
 }

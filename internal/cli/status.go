@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -136,7 +137,7 @@ func (r roster) differences(what string, of func(*client.Status) string) (lines 
 		return nil
 	}
 	for _, value := range slices.Sorted(maps.Keys(groups)) {
-		lines = append(lines, fmt.Sprintf("%s %s: %s", what, value, groups[value]))
+		lines = append(lines, fmt.Sprintf("%s %s: %s", what, cmp.Or(value, "unknown"), groups[value]))
 	}
 	return lines
 }

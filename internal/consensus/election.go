@@ -139,6 +139,7 @@ func (n *Node) tickFollower() {
 
 // resetTimer notes a packet from the leader, or a vote for one to be.
 func (n *Node) resetTimer(p Packet) {
+	n.noteHandOver(p.Raft)
 	if p.Raft.GetTerm() != n.hard.Term {
 		return
 	}
@@ -147,20 +148,18 @@ func (n *Node) resetTimer(p Packet) {
 		n.heardLeader()
 		n.vacancy = ""
 	case raftpb.MsgVote:
-		if len(p.Raft.GetContext()) > 0 { // only a leader can have a voter campaign like this
-			n.noteHandOver()
-		}
 		if n.hard.Vote == uint64(p.From) {
 			n.postpone()
 		}
 	case raftpb.MsgTimeoutNow:
-		n.noteHandOver()
 		n.postpone()
 	}
 }
 
-func (n *Node) noteHandOver() {
-	if n.lastLeader != 0 {
+// noteHandOver recognises an election that a leader asked for. Only its votes have a context.
+func (n *Node) noteHandOver(m *raftpb.Message) {
+	asked := m.GetType() == raftpb.MsgTimeoutNow || m.GetType() == raftpb.MsgVote && len(m.GetContext()) > 0
+	if asked && n.leader == 0 && n.lastLeader != 0 {
 		n.vacancy = cmp.Or(n.vacancy, n.cfg.Name(n.lastLeader)+" called the election, and its log says why")
 	}
 }

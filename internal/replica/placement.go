@@ -34,8 +34,10 @@ func (r *Replica) placeLeader() {
 	if r.ticks < r.handOverAt || r.fit() && r.ticks%reportTicks != 0 {
 		return
 	}
-	successor, why := r.successor(), "this replica is not fit to lead"
-	if r.fit() {
+	successor, why := r.successor(), "this replica's disk is slow to sync"
+	if r.refusal != nil {
+		why = r.refusal.Message
+	} else if r.fit() {
 		if successor == 0 || r.longestWait(successor)+betterBy > r.longestWait(r.Self)*9/10 {
 			r.misplaced = 0
 			return

@@ -42,7 +42,7 @@ function scheduled(s) {
 
 export function showRehearsal(plan) {
   if (!plan) {
-    show("rehearsal", heading("Last rehearsal"), h("p.faint", prose("This replica has heard of none. `rulebook upgrade --dry-run` holds one.")));
+    show("rehearsal", heading("Last rehearsal"), h("p.faint", prose("This replica has heard of none. To hold one, run `rulebook upgrade --dry-run`.")));
     return;
   }
   const { records, commands } = plan;
