@@ -42,6 +42,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [gRPC streams and HTTP](client-protocol.md): both on one port.
 - [When a client gives up on its replica](client-failover.md): suspect quickly, and move only on proof.
 - [The command line](command-line.md): `dev`, `init`, `vouch` and their tests.
+- [The console, and what operators see](console.md): a survey on demand, liveness, and rotating credentials.
 
 **Checking it**
 
