@@ -5,16 +5,16 @@ import "time"
 // pace holds the settings that follow from the machine's size. None changes a
 // result, so replicas of one cluster need not agree on them.
 type pace struct {
-	batchGap, parcelGap time.Duration
-	busyTarget          float64
-	slowestSweep        float64
-	snapshotRate        float64
-	leastSlack          int // ticks
+	batchGap, parcelGap       time.Duration
+	busyTarget                float64
+	slowestSweep, steadySweep float64
+	snapshotRate              float64
+	leastSlack                int // ticks
 }
 
 func paceOf(small bool) pace {
 	if !small {
-		return pace{batchGap, parcelGap, busyTarget, slowestSweep, snapshotRate, 0}
+		return pace{batchGap, parcelGap, busyTarget, slowestSweep, steadySweep, snapshotRate, 0}
 	}
 	// One core pays for every packet, sync and snapshot out of the time that it has for commands.
 	return pace{

@@ -17,6 +17,9 @@ const (
 	// mostBacklog is how many batches may wait at any replica before the sweep
 	// gives way. It is what commands feel, and it shows before the share does.
 	mostBacklog = 3
+	// Below steadySweep, in records a second, a large state would take too long,
+	// so the sweep accepts longer waits at the most pressed replica.
+	steadySweep, pressingBacklog = 150_000, 8
 	// The sweep's pace, in records a second. The floor sees it to its end even
 	// under overload.
 	slowestSweep, fastestSweep = 10_000, 4_000_000
@@ -182,8 +185,12 @@ func (r *Replica) paceSweep() {
 			busiest, backlog = max(busiest, p.report.Busy), max(backlog, p.report.Backlog)
 		}
 	}
-	change := 1 + (r.pace.busyTarget-busiest)/4
-	if backlog > mostBacklog || r.sweepSteps >= mostSweepSteps {
+	target, allowed := r.pace.busyTarget, uint64(mostBacklog)
+	if r.sweepRate < r.pace.steadySweep {
+		target, allowed = (1+target)/2, pressingBacklog
+	}
+	change := 1 + (target-busiest)/4
+	if backlog > allowed || r.sweepSteps >= mostSweepSteps {
 		change = min(change, 0.9)
 	}
 	r.sweepRate = min(max(r.sweepRate*change, r.pace.slowestSweep), fastestSweep)
