@@ -19,7 +19,6 @@ type ordering struct {
 	queuedBytes    int
 	nextBatch      time.Duration
 	sealed         uint64 // the last command under a seal that this replica logged
-	batchSize      int    // smoothed
 	buffer, packed []byte
 }
 
@@ -96,7 +95,6 @@ func (r *Replica) propose(now time.Duration) bool {
 	if !r.raft.Propose(data) { // which copies it
 		return false
 	}
-	r.batchSize += (len(b) - r.batchSize) / 64
 	clear(r.queue[:n])
 	r.queue, r.queuedBytes = r.queue[n:], r.queuedBytes-(len(b)-header)
 	r.nextBatch, r.sealed = now+batchGap, sealed

@@ -19,8 +19,6 @@ type Packet struct {
 	Attestation attest.Attestation
 	Parcel      Parcel
 	Note        *Note
-	PassTo      []Addressee // others at the receiver's site who should get the Raft message
-	Relay       int         // the voter that passed it on, if one did
 }
 
 // Parcel carries commands to the leader of one term.
@@ -49,10 +47,7 @@ func (p *Packet) Marshal() []byte {
 		note, _ = json.Marshal(p.Note) // plain data cannot fail
 	}
 	b := make([]byte, 0, 96+len(p.Parcel.Data)+len(note)+proto.Size(p.Raft))
-	b = append(b, packetFormat, byte(p.Standing), byte(p.From), byte(len(p.PassTo)))
-	for _, to := range p.PassTo {
-		b = binary.LittleEndian.AppendUint64(append(b, byte(to.Voter)), to.Boot)
-	}
+	b = append(b, packetFormat, byte(p.Standing))
 	b = binary.LittleEndian.AppendUint64(b, p.FromBoot)
 	b = binary.LittleEndian.AppendUint64(b, p.ToBoot)
 	b = binary.AppendUvarint(b, p.Base)
@@ -74,14 +69,7 @@ func ParsePacket(from, to int, b []byte) (Packet, error) {
 	if r.byte() != packetFormat {
 		return p, errors.New("a packet in a format that this binary does not know")
 	}
-	p.Standing, p.From = consensus.Standing(r.byte()), int(r.byte())
-	if p.From != from {
-		p.Relay = from
-	}
-	for range r.byte() {
-		p.PassTo = append(p.PassTo, Addressee{int(r.byte()), r.fixed()})
-	}
-	p.FromBoot, p.ToBoot, p.Base = r.fixed(), r.fixed(), r.number()
+	p.Standing, p.FromBoot, p.ToBoot, p.Base = consensus.Standing(r.byte()), r.fixed(), r.fixed(), r.number()
 	if p.Attestation.Index = r.number(); p.Attestation.Index != 0 {
 		p.Attestation.Term = r.number()
 		copy(p.Attestation.Hash[:], r.take(16))
@@ -96,7 +84,7 @@ func ParsePacket(from, to int, b []byte) (Packet, error) {
 	}
 	if len(r.rest) > 0 {
 		p.Raft = new(raftpb.Message)
-		if proto.Unmarshal(r.rest, p.Raft) != nil || p.Raft.GetFrom() != uint64(p.From) {
+		if proto.Unmarshal(r.rest, p.Raft) != nil || p.Raft.GetFrom() != uint64(from) {
 			return p, errBadPacket
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // can put its parcel in a batch that every replica can read.
 func FuzzPacket(f *testing.F) {
 	full := Packet{
-		Packet: consensus.Packet{From: 1, FromBoot: 7, ToBoot: 9, Standing: consensus.Proven, Base: 3,
+		Packet: consensus.Packet{FromBoot: 7, ToBoot: 9, Standing: consensus.Proven, Base: 3,
 			Raft: &raftpb.Message{From: new(uint64(1)), Entries: []*raftpb.Entry{{Data: []byte("batch")}}}},
 		Attestation: attest.Attestation{Position: consensus.Position{Term: 2, Index: 5}, Hash: attest.Hash{1}},
 		Parcel:      Parcel{2, encodeParcel(7, 1, appendSized(nil, []byte("command")))},

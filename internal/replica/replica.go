@@ -105,10 +105,9 @@ func DefaultSizes() Sizes {
 // Replica is one boot of one voter.
 type Replica struct {
 	Config
-	boot   uint64
-	raft   *consensus.Node
-	ticks  int
-	outbox []Packet
+	boot  uint64
+	raft  *consensus.Node
+	ticks int
 
 	halt   string // why it has stopped executing, if it has
 	broken bool   // its log has failed, so it must not even vote
@@ -135,7 +134,7 @@ func New(cfg Config) *Replica {
 	r.peers = make([]neighbour, r.voters()+1)
 	r.raft = consensus.New(consensus.Config{
 		Self: cfg.Self, Voters: r.voters(), Boot: r.boot, Saved: cfg.Disk.Saved(),
-		Send:    r.post,
+		Send:    func(p consensus.Packet) { cfg.World.Send(Packet{Packet: p}) },
 		ReadLog: r.readLog, CacheBytes: cfg.Sizes.LogCache, Rand: cfg.Rand, Log: cfg.Log,
 	})
 	r.noteSnapshot()
@@ -157,7 +156,6 @@ func (r *Replica) Receive(p Packet) {
 	}
 	defer r.catchLogFailure()
 	r.peers[p.From].heardAt = r.ticks + 1
-	r.passOn(p)
 	r.raft.Receive(p.Packet)
 	if p.Attestation.Index != 0 && r.tally != nil {
 		r.tally.Hear(p.From, p.Attestation)
@@ -218,7 +216,6 @@ func (r *Replica) Flush() time.Duration {
 	now := r.World.Elapsed()
 	wait := sooner(r.sweep(now), r.forward(now))
 	wait = sooner(wait, r.order(now))
-	r.sendPosted()
 	r.saveLog()
 	r.obtainState()
 	r.execute()
