@@ -19,7 +19,7 @@ func (c *Cluster) admitObservers(ctx context.Context, dir string, ports []int, o
 		}
 		c.Replicas = append(c.Replicas, &Replica{
 			Name: name, Site: site, shop: c.shop, dir: filepath.Join(dir, name), onCrash: o.OnCrash,
-			prefix: []string{"env", "GOMAXPROCS=1"}, // or each would size itself for the whole machine
+			prefix: []string{"env", "GOMAXPROCS=2"}, // or each would size itself for the whole machine
 		})
 	}
 	return nil
