@@ -36,6 +36,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [Where the log lives](log-store.md): Pebble, the one store that noticed all damage.
 - [Snapshots on disk and in transit](snapshot-files.md): chained checksums, out of the log's way.
 - [Connections between replicas](peer-connections.md): frames on TCP, and partitions that heal at once.
+- [Observers, and machines of one core](observers.md): a tree of final batches, and slow work that yields.
 
 **Clients and operators**
 

@@ -34,7 +34,7 @@ In the simulator:
 | Snapshots that voters send when 93 start empty | 12 of 93 |
 | Until all of 60 observers answer, after a parent or a voter dies in silence | 640 to 651 ms |
 | The same, after the leader dies | 303 ms |
-| 1,000 observers, 10 seeds with about 200 faults on observers each | All passed. Voters sent 13 to 26 snapshots in the four that we read |
+| 1,000 observers, 10 seeds with about 150 faults on observers each | All passed. Voters sent 13 to 28 snapshots |
 
     go test ./internal/sim -run 'Fleet$' -observers 1000 -fleets 1      # about 4 GiB
 
@@ -67,7 +67,7 @@ Seven voters and three observers, each confined to a core that other work also u
 |---|---|
 | A replica's peak memory and disk | 2.69 GiB and 2.4 GiB |
 | The busiest replica | 0.52 cores; an observer 0.38 |
-| Elections for silence, other than the kill | 0. The lead was handed over four times during the load, three because the leader judged itself unfit |
+| Elections for silence, other than the kill | 0. The lead was handed over four times during the load, each because the leader judged itself unfit; we did not find out why |
 | Worst window's p99 | 1,020 ms, which says more of the shared cores than of us |
 | The rewrite under load | 15,000 records a second, which would take 330 s |
 

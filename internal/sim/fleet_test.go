@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,11 +25,15 @@ func TestFleet(t *testing.T) {
 	if testing.Short() {
 		count = 2
 	}
+	var failures atomic.Uint64
 	for seed := *first; seed < *first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+			if t.Parallel(); failures.Load() >= *most {
+				return
+			}
 			stats, err := RunFleet(rules(t), seed, *observers, tracer())
 			if err != nil {
+				failures.Add(1)
 				t.Fatalf("seed %d: %v\nreplay: go test ./internal/sim -run 'Fleet$' -observers %d -fleets 1 -trace -first %d", seed, err, *observers, seed)
 			}
 			t.Log(stats)

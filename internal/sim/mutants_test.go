@@ -111,7 +111,7 @@ const mostSeeds = 2000
 
 func simulate(t *testing.T, edits []edit, tests string, seeds uint64) ([]byte, error) {
 	return exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay(t, edits), ".",
-		"-run", tests, "-failures=1", fmt.Sprint("-seeds=", seeds), "-failfast", "-fleets=200").CombinedOutput()
+		"-run", tests, "-failures=1", fmt.Sprint("-seeds=", seeds), "-fleets=200").CombinedOutput()
 }
 
 // overlay writes the edited files, and returns the list of them that go build takes.
