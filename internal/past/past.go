@@ -98,7 +98,11 @@ func (y *Memory) Note(m *machine.Machine, commands [][]byte) {
 	if len(commands) == 0 {
 		return
 	}
-	if replaced := m.Replaced(); rulesOf(m) != y.rules || len(replaced) > crowdedBytes && !y.Awaited {
+	most := crowdedBytes
+	if y.Awaited {
+		most = max(most, y.Size/4)
+	}
+	if replaced := m.Replaced(); rulesOf(m) != y.rules || len(replaced) > most {
 		y.Forget(m)
 	} else {
 		y.add(m.Time(), commands, replaced)
@@ -108,11 +112,14 @@ func (y *Memory) Note(m *machine.Machine, commands [][]byte) {
 
 // Scene returns the machine as it is now, and the calls that led up to that.
 func (y *Memory) Scene(m *machine.Machine, cue machine.ID) *Scene {
-	scene := &Scene{Pin: m.Pin(), Cue: cue, Since: y.since}
+	return &Scene{Pin: m.Pin(), Cue: cue, Since: y.since, batches: y.lend()}
+}
+
+func (y *Memory) lend() (batches []batch) {
 	for _, p := range y.pages {
-		scene.batches, p.lent = append(scene.batches, p.batches...), true
+		batches, p.lent = append(batches, p.batches...), true
 	}
-	return scene
+	return batches
 }
 
 func (y *Memory) add(time int64, commands [][]byte, replaced []byte) {

@@ -132,9 +132,9 @@ func TestReplayRepeatsHistory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := newLedger(t, "bad", 0, 1<<20)
 			if migrating {
-				l.apply(machine.Command{Kind: machine.Activate, Module: l.stage("bad/v3"), Replaces: 1})
+				l.apply(machine.Command{Kind: machine.Activate, Module: l.stage("v3"), Replaces: 1})
 			}
-			next := l.stage(map[bool]string{false: "v2", true: "v4"}[migrating])
+			next := l.stage(map[bool]string{false: "v2", true: "v3"}[migrating])
 			l.trade(1200)
 			seat, since := l.seat(t)
 			l.trade(600) // must disturb neither the records nor the calls

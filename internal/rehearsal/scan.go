@@ -21,7 +21,7 @@ const (
 
 	// A scan ends with the chunk that reaches either of these.
 	convertedFuel, keptFuel = 100e9, 3e9
-	mostStuck               = 1000
+	mostFailures            = 1000
 
 	chunkRecords, chunkBytes = 1024, 512 << 10
 	mostMishaps              = 5 // examples of one kind
@@ -81,7 +81,7 @@ func (c *cast) scan() error {
 		}
 		sum.add(&k.tally)
 		c.digest.Write(k.sum.Append(nil))
-		if c.tried.Store(sum.sampled); sum.fuel >= fuel || sum.stuck >= mostStuck {
+		if c.tried.Store(sum.sampled); sum.fuel >= fuel || sum.failures >= mostFailures {
 			break
 		}
 		spare <- k

@@ -49,7 +49,6 @@ type Seat struct {
 	cancel context.CancelCauseFunc
 	expiry *time.Timer
 
-	seen  bool // on the replica's loop
 	shown chan *past.Scene
 	scene *past.Scene
 
@@ -67,15 +66,8 @@ func NewSeat(ctx context.Context, host Host, cue machine.ID) *Seat {
 // Cue returns the id of the ping at which the state is pinned.
 func (s *Seat) Cue() machine.ID { return s.cue }
 
-// Show takes the scene. A resend of the cue may bring another, which is of no use.
-func (s *Seat) Show(scene *past.Scene) {
-	if s.seen {
-		scene.Close()
-		return
-	}
-	s.seen = true
-	s.shown <- scene
-}
+// Show takes the scene, once.
+func (s *Seat) Show(scene *past.Scene) { s.shown <- scene }
 
 // Abandon makes Await or Run return soon.
 func (s *Seat) Abandon(why error) { s.cancel(why) }

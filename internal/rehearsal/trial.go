@@ -15,6 +15,7 @@ import (
 // A tally is what came of some records.
 type tally struct {
 	sampled, stuck, uncounted uint64
+	failures                  uint64 // of the next rules, to convert or to count
 	stuckExamples             []Mishap
 	bytesBefore, bytesAfter   uint64
 	totals                    []Total
@@ -38,6 +39,7 @@ func (t *tally) add(u *tally) {
 	t.sampled, t.stuck, t.uncounted = t.sampled+u.sampled, t.stuck+u.stuck, t.uncounted+u.uncounted
 	t.bytesBefore, t.bytesAfter = t.bytesBefore+u.bytesBefore, t.bytesAfter+u.bytesAfter
 	t.fuel, t.conversionFuel, t.took = t.fuel+u.fuel, t.conversionFuel+u.conversionFuel, t.took+u.took
+	t.failures += u.failures
 	t.stuckExamples = addMishaps(t.stuckExamples, u.stuckExamples...)
 	for i, more := range u.totals {
 		total := &t.totals[i]
@@ -105,7 +107,7 @@ func (t *trial) follow(r table.Record, into *tally) error {
 	}
 	t.scratch = append(append(t.scratch, result.Reason...), r.Value...)
 	if into.conversionFuel += result.Fuel; result.Outcome != sandbox.OK {
-		into.stuck++
+		into.stuck, into.failures = into.stuck+1, into.failures+1
 		into.stuckExamples = addMishaps(into.stuckExamples, Mishap{string(r.Key), trouble(result)})
 		return nil
 	}
@@ -124,6 +126,8 @@ func (t *trial) compareShares(key, old, converted []byte, into *tally) error {
 	result, err := t.count(&t.after, converted)
 	if err != nil {
 		return err
+	} else if result.Outcome != sandbox.OK {
+		into.failures++
 	}
 	for i := range into.totals {
 		total := &into.totals[i]

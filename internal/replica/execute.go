@@ -44,7 +44,7 @@ func (r *Replica) execute() {
 		r.abandonState()
 		return
 	}
-	j := job{settle: r.released().command, rewind: head.command, keep: r.modulesInUse(), view: r.viewDue, cue: r.cue()}
+	j := job{settle: r.released().command, rewind: head.command, keep: r.modulesInUse(), view: r.viewDue, cue: r.cue}
 	// It runs ahead of the commit, while the batches are still being saved. A
 	// state from a snapshot can be ahead of the log too, and must wait for it.
 	if last := r.ordered.Last(); head.Index < last && r.ordered.Holds(head.Position) {

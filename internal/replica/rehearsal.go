@@ -15,7 +15,7 @@ import (
 // of the batch that holds it. If that batch is rewound, the cue may come again in another.
 type Audience interface {
 	Cue() machine.ID
-	// Show hands over a scene that a majority has attested.
+	// Show hands over the scene, once a majority has attested it.
 	Show(*past.Scene)
 	// Abandon says that the rehearsal should stop, and let go of any scene.
 	Abandon(error)
@@ -26,23 +26,17 @@ func (r *Replica) Admit(a Audience) error {
 	if r.refusal != nil {
 		return r.refusal
 	}
-	r.audience, r.rehearsing = a, r.released().catalog.Active().Number
+	r.rehearsals = rehearsals{a, a.Cue(), r.released().catalog.Active().Number}
 	return nil
 }
 
 // Dismiss forgets the rehearsal.
-func (r *Replica) Dismiss() { r.audience = nil }
+func (r *Replica) Dismiss() { r.rehearsals = rehearsals{} }
 
 type rehearsals struct {
-	audience   Audience // nil if there is none
-	rehearsing uint32   // the version that was active when it came
-}
-
-func (r *Replica) cue() machine.ID {
-	if r.audience == nil {
-		return machine.ID{}
-	}
-	return r.audience.Cue()
+	audience   Audience   // nil if there is none
+	cue        machine.ID // zero unless it waits for its scene
+	rehearsing uint32     // the version that was active when it came
 }
 
 // untilCue cuts a job short after the batch that holds a cue, if one does. The cue is
@@ -65,7 +59,8 @@ func (r *Replica) showScene(s *stop) {
 	scene := s.scene
 	switch s.scene = nil; {
 	case scene == nil:
-	case scene.Cue == r.cue():
+	case scene.Cue == r.cue:
+		r.cue = machine.ID{}
 		r.audience.Show(scene)
 	default:
 		scene.Close()

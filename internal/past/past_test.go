@@ -1,0 +1,53 @@
+package past
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"example.com/rulebook/internal/machine"
+)
+
+// Package rehearsal tests that a stretch repeats history, and package sim that replicas agree on it.
+
+func calls(n int) (commands [][]byte) {
+	for i := range n {
+		c := machine.Command{Kind: machine.Call, ID: machine.ID{1}, Method: "charge", Args: fmt.Appendf(nil, "%32d", i)}
+		commands = append(commands, c.Append(nil))
+	}
+	return commands
+}
+
+func TestMemoryIsBoundedAndLeavesWhatItLent(t *testing.T) {
+	y, batch := Memory{Size: 64 << 10}, calls(10)
+	fill := func() {
+		for range 1000 {
+			y.add(0, batch, nil)
+			y.index += uint64(len(batch))
+		}
+	}
+	fill()
+	scene := &Scene{Pin: new(machine.Pin), Since: y.since, batches: y.lend()}
+	index := y.index
+	slices.Reverse(batch)
+	fill()
+
+	got := scene.After(scene.Since).Calls
+	if len(got) != int(index-scene.Since) || len(got)*len(batch[0]) > y.Size || len(got)*len(batch[0]) < y.Size/2 {
+		t.Fatalf("it holds %d calls, from index %d to %d", len(got), scene.Since, index)
+	}
+	for _, c := range got {
+		if want := fmt.Sprintf("%32d", (c.Index-1)%10); string(c.Args) != want {
+			t.Fatalf("the call at index %d is %q", c.Index, c.Args)
+		}
+	}
+}
+
+// BenchmarkRemember is what the memory adds to a batch of 60 commands, which is a millisecond at 60,000 a second.
+func BenchmarkRemember(b *testing.B) {
+	y, batch, replaced := Memory{Size: 8 << 20}, calls(60), make([]byte, 60*340)
+	b.ReportAllocs()
+	for b.Loop() {
+		y.add(0, batch, replaced)
+	}
+}
