@@ -6,6 +6,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 **Upgrades**
 
 - [Migrating without closing](convert-on-touch.md): converting on touch, against refusing and against stopping the world.
+- [Rehearsing an upgrade](rehearsal.md): real commands on the state that they met, and what blocks.
 - [Probation, rollback and schedules](probation.md): the state machine itself takes back rules that fail.
 
 **Agreement**

@@ -177,7 +177,7 @@ func repeat(ts *testscript.TestScript, _ bool, args []string) {
 // traffic METHOD JSON keeps calling a method, as fast as the cluster answers, until the script ends. Each # in
 // the arguments becomes a number that goes round from 1 to 20,000. It returns once that many are answered.
 func traffic(ts *testscript.TestScript, _ bool, args []string) {
-	const round, callers = 20_000, 512
+	const round, callers = 20_000, 4096 // so many, that long waits on a busy machine leave the rate high
 	c, err := client.New(client.Addresses(ts.Getenv("RULEBOOK_ADDR")))
 	ts.Check(err)
 	ctx, cancel := context.WithCancel(context.Background())

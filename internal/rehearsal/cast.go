@@ -84,6 +84,13 @@ func (c *cast) perform() (*Plan, error) {
 	return p, nil
 }
 
+// busyFor returns the seconds for which a task would hold up the machine, given those that it took here.
+// Its workers share that part, and storing the result is left to one: see journal/parallel-execution.md.
+func (c *cast) busyFor(seconds float64) float64 {
+	const storing = 2e-6
+	return seconds/float64(c.host.Workers) + storing
+}
+
 func rulesOf(version uint32, module machine.Hash, d *schema.Description) Rules {
 	return Rules{version, d.Name, d.Label, d.Layout, module}
 }

@@ -62,7 +62,7 @@ func (c *cast) replay() error {
 	span := max(time.Duration(c.scene.Time()-calls[0].Time), 10*time.Millisecond)
 	found.PerSecond = float64(len(stretch.Calls)) / span.Seconds()
 	found.Old, found.New = old.cost(len(calls)), next.cost(len(calls))
-	found.Load = found.PerSecond * found.New.Microseconds / 1e6 / float64(c.host.Workers)
+	found.Load = found.PerSecond * c.busyFor(found.New.Microseconds/1e6)
 	if c.interpreted == nil {
 		return nil
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/rulebook/internal/table"
 )
@@ -26,9 +25,7 @@ const (
 	chunkRecords, chunkBytes = 1024, 512 << 10
 	mostMishaps              = 5 // examples of one kind
 
-	// The sweep's floor, and what it takes to store a record: see package replica.
-	slowestSweep = 10_000
-	storeTime    = time.Microsecond
+	slowestSweep = 10_000 // records a second: see package replica
 )
 
 // A chunk is the next records in the table's order, and then what came of them.
@@ -183,8 +180,8 @@ func (c *cast) report(sum *tally) {
 		return slices.Contains(c.next.Description().Totals, name)
 	})
 	if found.Converts && sum.sampled > 0 {
-		each := sum.took.Seconds()*float64(sum.conversionFuel)/float64(max(sum.fuel, 1))/float64(sum.sampled) + storeTime.Seconds()
-		spare := max(mostLoad-c.plan.Commands.Load, 0) * float64(c.host.Workers)
+		each := c.busyFor(sum.took.Seconds() * float64(sum.conversionFuel) / float64(max(sum.fuel, 1)) / float64(sum.sampled))
+		spare := max(mostLoad-c.plan.Commands.Load, 0)
 		found.MigrationSeconds = float64(found.Total) / max(spare/each, slowestSweep)
 	}
 }

@@ -23,6 +23,8 @@ type Host struct {
 	Cores  int            // in all
 	// Workers is the number of them that execute commands.
 	Workers int
+	// Aside runs work that may take seconds, so that it does not hold up commands.
+	Aside func(work func())
 }
 
 // Request says what to rehearse.
@@ -89,7 +91,12 @@ func (s *Seat) Await() (index, since uint64, err error) {
 func (s *Seat) Progress() (tried, of uint64) { return s.tried.Load(), s.sample.Load() }
 
 // Run rehearses, once, and returns this replica's account for Judge. The error may be *Refused.
-func (s *Seat) Run(r Request) (*Plan, error) {
+func (s *Seat) Run(r Request) (plan *Plan, err error) {
+	s.host.Aside(func() { plan, err = s.run(r) })
+	return plan, err
+}
+
+func (s *Seat) run(r Request) (*Plan, error) {
 	defer s.scene.Close()
 	if r.Since < s.scene.Since {
 		return nil, errors.New("it does not remember the calls that far back")

@@ -6,12 +6,15 @@ import (
 	"example.com/rulebook/sdk"
 )
 
-var thought uint64 = 1
+// Many processors are slow with numbers this small, and none is quick with a chain of divisions.
+var tiny, one = 1e-310, 1.0
 
-func full(jar int) jars.Jar {
-	for range 12_000 {
-		thought = (thought*thought + 1e18) / (thought | uint64(jar) | 1)
+func full(int) jars.Jar {
+	x := tiny
+	for range 5000 {
+		x = x / one / one / one / one / one / one / one / one
 	}
+	tiny = x
 	return jars.Jar{Pounds: 3}
 }
 

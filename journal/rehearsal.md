@@ -1,0 +1,68 @@
+# Rehearsing an upgrade
+
+Attestation cannot catch a tariff that is wrong on every replica. We wanted to run the next rules on real records and real
+commands before they count, without touching the state or the clients. [docs/rehearsal.md](../docs/rehearsal.md) says what we built.
+
+## Which commands, on which state
+
+Replaying the last commands on the present state is easy and wrong: every `open` finds its account there, and every report finds its
+reservation spent. We weighed three pairs that do belong together, and built only the last.
+
+| | Why not, or why |
+|---|---|
+| The last snapshot, and the log after it | Loading it doubles the state, and each replica's is at another index. |
+| A view, and the commands that follow it | Free until asked for. But an idle cluster has nothing to show, and a quiet one makes the operator wait. |
+| A view, less the undo logs of the last batches | The machine writes those logs anyway. The answer is there at once, however long ago the commands came. |
+
+So each replica copies its last 8 MiB of calls and undo logs (`past`): 15,000 to 33,000 of Lanterna's calls in our runs. That is the one
+cost on the way of a command: 2.8 to 7.3 µs for a batch of 60 (`BenchmarkRemember`, at a load average of 125 on 32 cores), or 1 to 2% of executing it.
+A batch that replaced over 128 KiB is not copied unless a rehearsal is waiting, which spares the top rates and fast sweeps.
+
+The replay does not run in a `machine`, whose table would have to read through to a view. It keeps the machine's limits in a hundred lines of its own,
+and `TestReplayRepeatsHistory` requires that the active rules give the very answers that clients got, through resends, rewinds and a migration.
+Whether the activation would be accepted is asked of a real machine, with no records.
+
+## One index on several replicas
+
+We first planned a new kind of command to pin the views. Then every replica that replays the log would take a view, and an older binary would halt.
+Instead the chosen replicas are told a random id, and pin the end of the batch that holds a ping with it. The ping is sent already expired, so it
+keeps no receipt. The view waits for its attestation beside the batch's receipts, and a rewind drops both.
+In 40 simulated storms, 1,373 comparisons of scenes for one cue found no difference, and 266 waits were abandoned.
+
+Budgets are in fuel and bytes, never in time, and tallies are added in the table's order. Otherwise two replicas would stop at different
+records, and could not be compared.
+
+## Totals are compared record by record
+
+Two sums would be enough to show lost money, but not whose, and a loss could hide behind a gain. Asking each version for each record's share
+costs two more calls a record, and names the accounts. It also works on a sample, and in a migration.
+
+## New failures warn, and do not block
+
+Lanterna's `bad` showed 10 new failures in 19,257 commands, with the panic's text. We let that go ahead. A failed command changes nothing,
+the version can be rolled back, and probation does so by itself above 1%. A method that is removed on purpose looks just the same.
+If every such plan needed `--force`, people would pass it by habit, and it also overrides lost money.
+
+## Too slow
+
+A clock on a busy machine says little. So we take the thread's processor time, the least of the replicas' figures, and block only if fuel,
+which is the same everywhere, also rose by a quarter. Our first model divided all of a command's cost among the workers. It promised the
+rewrite of 5 million records in 5 s, which [parallel-execution.md](parallel-execution.md) rules out, so 2 µs a task now count as serial.
+We have not checked the estimate against a real rewrite.
+
+## Figures
+
+Seven replicas and 5 million accounts, under the drill, on one machine of 32 cores **that other work overloaded throughout**.
+Times are the rehearsal's own, without staging and compiling.
+
+| Offered | Load average | Price change | Rewrite, every record | Clients |
+|---|---|---|---|---|
+| 60,000/s | 140 to 275 | 18.9 s, and 7.6 s | 43.7 s | The cluster was not keeping up, 25 s before the first rehearsal |
+| 15,000/s | 117, then up to 306 | 1.3 s | 51.4 s | None refused or unanswered; see below |
+
+Neither run had a violation. In the second, a window's write p99 was 29 to 91 ms before any rehearsal, 85 ms in the price change's,
+131 to 584 ms during the rewrite's, and 35 to 77 ms after. The load average rose from 110 to 306 in that same minute, so we cannot say how much of
+that was the rehearsal's three threads on each of three replicas. **That clients stay within their limits is not shown.** It needs a quiet machine.
+
+Over the rewrite's rehearsal, peak memory grew by 500 to 640 MiB on the three replicas that took part, and by 320 to 470 MiB on the rest.
+The first run peaked at 4.2 GiB, with its queues full.
