@@ -62,7 +62,12 @@ Times are the rehearsal's own, without staging and compiling.
 
 Neither run had a violation. In the second, a window's write p99 was 29 to 91 ms before any rehearsal, 85 ms in the price change's,
 131 to 584 ms during the rewrite's, and 35 to 77 ms after. The load average rose from 110 to 306 in that same minute, so we cannot say how much of
-that was the rehearsal's three threads on each of three replicas. **That clients stay within their limits is not shown.** It needs a quiet machine.
+that was the rehearsal's three threads on each of three replicas.
+
+So we alternated: 1 million accounts at 15,000/s, five spells of rehearsing the rewrite with pauses between, at a load average of 150 to 210.
+A window's write p99 had a median of 83 ms (45 to 198) in the eleven windows with a rehearsal, and 59 ms (46 to 152) in the eight without.
+The slowest command took 313 ms, and none was refused. With no core to spare, a rehearsal does cost clients something.
+**That they stay within their limits is not shown.** That needs a machine that meets them without one.
 
 Over the rewrite's rehearsal, peak memory grew by 500 to 640 MiB on the three replicas that took part, and by 320 to 470 MiB on the rest.
 The first run peaked at 4.2 GiB, with its queues full.
