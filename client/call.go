@@ -1,12 +1,11 @@
 package client
 
 import (
-	"cmp"
+	"container/heap"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"example.com/rulebook/api"
@@ -18,7 +17,7 @@ type stage uint8
 
 const (
 	preparing stage = iota // its arguments are not yet encoded
-	held                   // it waits for a search to end
+	held                   // it waits for a search to end, or for room in the window
 	queued                 // it waits for its link's writer
 	sent
 	resting // it backs off
@@ -34,6 +33,7 @@ type call struct {
 	message api.Command
 
 	stage    stage
+	place    int   // in the line, while it is held
 	link     *link // while it is queued or sent
 	sentAt   time.Time
 	refusals int
@@ -108,34 +108,12 @@ func (c *Client) launch(k *call) {
 	c.linkTo(replica).enqueue(k)
 }
 
-func (c *Client) dispatch(k *call) {
-	if c.search != nil || c.current == nil {
-		k.stage = held
-		c.startSearch()
-		return
-	}
-	c.current.enqueue(k)
-}
-
-// release dispatches the held calls, oldest first.
-func (c *Client) release() {
-	var calls []*call
-	for _, k := range c.calls {
-		if k.stage == held {
-			calls = append(calls, k)
-		}
-	}
-	slices.SortFunc(calls, func(a, b *call) int { return cmp.Compare(a.message.Tag, b.message.Tag) })
-	for _, k := range calls {
-		c.dispatch(k)
-	}
-}
-
 // answered ends an attempt with what its replica said.
-func (c *Client) answered(k *call, a *api.Answer) {
+func (c *Client) answered(k *call, a *api.Answer, now time.Time) {
 	l := k.link
 	if a.Refusal == nil {
 		c.endAttempt(k, nil)
+		c.window.answered(now, now.Sub(k.sentAt))
 		c.finish(k, c.answerOf(k, a, l.replica.Name), nil)
 		return
 	}
@@ -143,12 +121,12 @@ func (c *Client) answered(k *call, a *api.Answer) {
 	c.endAttempt(k, err)
 	k.refusals++
 	if err.unserved() {
-		c.refusedBy(l, err, k.refusals)
+		c.refusedBy(l, err, k.sentAt)
 	}
 	switch {
 	case k.command.Once || !err.unserved() && err.Code != machine.ReceiptsFull:
 		c.fail(k, err)
-	case k.refusals == 1 && (c.search != nil || l != c.current):
+	case err.Code == api.CodeOverloaded, k.refusals == 1 && (c.search != nil || l != c.current):
 		c.dispatch(k)
 	default:
 		c.rest(k)
@@ -224,7 +202,13 @@ func (c *Client) fail(k *call, why *Error) {
 }
 
 func (c *Client) finish(k *call, answer Answer, err error) {
+	if k.stage == held {
+		heap.Remove(&c.held, k.place)
+	}
 	delete(c.calls, k.message.Tag)
+	if k.message.Tag == c.oldestTag {
+		c.oldest()
+	}
 	k.stage, k.answer, k.err = finished, answer, err
 	c.finished = append(c.finished, k)
 }
@@ -236,11 +220,19 @@ func (k *call) id() (id ID) {
 
 // expire gives up on the calls that have had their time.
 func (c *Client) expire(now time.Time) {
-	for _, k := range c.calls {
-		if now.After(k.expires) {
-			c.abandon(k, c.timedOut(nil))
+	for k := c.oldest(); k != nil && now.After(k.expires); k = c.oldest() {
+		c.abandon(k, c.timedOut(nil))
+	}
+}
+
+// oldest returns the unfinished call that was started first, and so expires first, or nil.
+func (c *Client) oldest() *call {
+	for ; c.oldestTag <= c.lastTag; c.oldestTag++ {
+		if k := c.calls[c.oldestTag]; k != nil {
+			return k
 		}
 	}
+	return nil
 }
 
 // interrupted explains the end of a context.

@@ -8,6 +8,8 @@
 // When its replica breaks, refuses or falls silent, the client holds its
 // commands and asks others to order a ping. It moves only if one succeeds before
 // its own answers anything, so slowness alone does not multiply the load.
+// When the cluster is overloaded, the client sends fewer commands at a time, and
+// keeps the rest in line.
 //
 // An answer means that the command was ordered and saved. An error means that it
 // did not happen, unless Error.Unknown is set.
@@ -116,10 +118,12 @@ type Client struct {
 	ctx          context.Context // ends with Close
 	stop         context.CancelFunc
 
-	mu      sync.Mutex
-	calls   map[uint64]*call // the unfinished ones, by tag
-	lastTag uint64
-	links   map[string]*link // by replica
+	mu                 sync.Mutex
+	calls              map[uint64]*call // the unfinished ones, by tag
+	oldestTag, lastTag uint64           // they lie between these
+	held               line
+	window             window
+	links              map[string]*link // by replica
 	// Commands go to current, unless a search is on. Then they wait for its end.
 	current    *link
 	search     *search
@@ -157,6 +161,7 @@ func New(config Config) (*Client, error) {
 		preferred: preference(config.Replicas, config.Site),
 		calls:     map[uint64]*call{},
 		links:     map[string]*link{},
+		window:    window{size: float64(config.MaxOutstanding)},
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	go c.watch()
@@ -227,8 +232,9 @@ func (c *Client) replica(name string) (Replica, *Error) {
 	return Replica{}, &Error{Code: api.CodeBadRequest, Message: fmt.Sprintf("the client knows no replica named %q", name)}
 }
 
-// unlock releases the lock, and then runs the callbacks that fell due under it.
+// unlock sends what there is now room for, gives up the lock, and then runs the callbacks that fell due under it.
 func (c *Client) unlock() {
+	c.release()
 	attempts, finished := c.attempts, c.finished
 	c.attempts, c.finished = nil, nil
 	c.mu.Unlock()

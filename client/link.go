@@ -116,7 +116,7 @@ func (c *Client) receive(l *link, message *api.Answers) error {
 	}
 	for _, a := range message.Answers {
 		if k := c.calls[a.Tag]; k != nil && k.link == l {
-			c.answered(k, a)
+			c.answered(k, a, now)
 		}
 	}
 	return nil

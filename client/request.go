@@ -22,7 +22,7 @@ func (c *Client) invoke(ctx context.Context, writes bool, r request) error {
 	for tries := 1; ; tries++ {
 		l, err := c.awaitCurrent(ctx)
 		if err == nil {
-			if err = c.try(ctx, l, r, tries); err == nil {
+			if err = c.try(ctx, l, r); err == nil {
 				return nil
 			}
 		}
@@ -59,19 +59,21 @@ func (c *Client) awaitCurrent(ctx context.Context) (*link, *Error) {
 	return nil, c.interrupted(ctx)
 }
 
-func (c *Client) try(ctx context.Context, l *link, r request, tries int) *Error {
+func (c *Client) try(ctx context.Context, l *link, r request) *Error {
+	sent := time.Now()
 	failure := r(ctx, l.rpc)
 	c.mu.Lock()
 	defer c.unlock()
 	l.waiting--
 	if failure == nil {
 		l.health = health{answeredAt: time.Now()}
+		c.window.answered(l.answeredAt, 0) // some requests are slow by nature
 		return nil
 	}
 	err := c.explain(ctx, l, failure)
 	if err.unserved() && ctx.Err() == nil {
 		own := *err
-		c.refusedBy(l, &own, tries)
+		c.refusedBy(l, &own, sent)
 	}
 	return err
 }

@@ -38,7 +38,7 @@ func (c *Client) startSearch() {
 	}
 	candidates, gap := c.preferred, firstStagger
 	if c.current != nil {
-		candidates, gap = afterTrouble(c.preferred, c.current.replica), stagger
+		candidates, gap = afterTrouble(c.preferred, c.current.replica), stagger+c.window.patienceAt(time.Now())/4
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	c.search, c.lastSearch = &search{cancel: cancel, ended: make(chan struct{})}, time.Now()
@@ -147,26 +147,30 @@ func (c *Client) serves(l *link) {
 	c.search.cancel()
 	close(c.search.ended)
 	c.search, c.trouble = nil, nil
-	c.release()
 }
 
 // refusedBy notes that a replica would not order something. Overload is usually
-// the whole cluster's, so it is a reason to look elsewhere only if it lasts.
-func (c *Client) refusedBy(l *link, why *Error, refusals int) {
+// the whole cluster's, so it is a reason to look elsewhere only if nothing is answered.
+func (c *Client) refusedBy(l *link, why *Error, sent time.Time) {
 	if l != c.current {
 		return
 	}
 	c.trouble = why
-	if why.Code != api.CodeOverloaded || refusals > 2 && time.Since(c.lastSearch) > overloadSearchEvery {
-		c.startSearch()
+	if why.Code == api.CodeOverloaded {
+		now := time.Now()
+		c.window.overloaded(now, sent, l.waiting)
+		if !c.window.shutOut(now) || now.Sub(c.lastSearch) < overloadSearchEvery {
+			return
+		}
 	}
+	c.startSearch()
 }
 
 // tryReturn probes a replica that the client prefers to its current one, and
 // holds a place in busy until that is done.
 func (c *Client) tryReturn(busy chan struct{}) {
 	target := c.preferred[0]
-	if c.search != nil || c.current == nil || c.current.replica == target {
+	if c.search != nil || c.current == nil || c.current.replica == target || c.window.patienceAt(time.Now()) > 0 {
 		return
 	}
 	if c.current.replica.Site != target.Site {

@@ -105,7 +105,7 @@ func (c *Client) inspect(now time.Time) time.Duration {
 		}
 		quiet := now.Sub(l.answeredAt)
 		next = min(next, max(pulseAfter-quiet, pulseAfter/4))
-		if code := l.ailment(now); code != "" {
+		if code := l.ailment(now.Add(-c.window.patienceAt(now))); code != "" {
 			message := fmt.Sprintf("replica %s was %s for %v", l.replica.Name, code, quiet.Round(time.Millisecond))
 			c.suspect(l, &Error{Code: code, Message: message, Retryable: true})
 		}

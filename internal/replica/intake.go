@@ -23,6 +23,9 @@ const (
 	mostWaitingBytes = 16 << 20
 	manyWaiting      = 2000
 	overloadTicks    = 80
+	// While execution lags, no more may wait than were lately answered in this time.
+	// Age alone tells too late: three times the capacity leaves three times as much to do.
+	backlogTicks = 40
 )
 
 // intake holds this replica's commands from Submit until they are answered.
@@ -41,6 +44,9 @@ type intake struct {
 	lastNumber   uint64
 	waiting      int // commands
 	waitingBytes int
+
+	answered, mostAnswered int // commands in backlogTicks: so far, and at best of late
+	overload               *Unserved
 }
 
 type parcel struct {
@@ -61,7 +67,10 @@ type parcel struct {
 func (r *Replica) Submit(command []byte, done func(machine.Receipt, error)) {
 	refusal := r.refusal
 	if refusal == nil && r.overloaded() {
-		refusal = r.unserved("overloaded", "has more commands waiting than it can serve; try again shortly")
+		if r.overload == nil {
+			r.overload = r.unserved("overloaded", "has more commands waiting than it can serve; try again shortly")
+		}
+		refusal = r.overload
 	}
 	if refusal != nil {
 		done(machine.Receipt{}, refusal)
@@ -72,7 +81,13 @@ func (r *Replica) Submit(command []byte, done func(machine.Receipt, error)) {
 
 func (r *Replica) overloaded() bool {
 	return r.waitingBytes > mostWaitingBytes ||
-		r.waiting > manyWaiting && r.ticks-r.parcels[0].bornAt > overloadTicks
+		r.waiting > manyWaiting && r.ticks-r.parcels[0].bornAt > overloadTicks ||
+		r.waiting > max(manyWaiting, r.answered, r.mostAnswered) && r.lagging()
+}
+
+// lagging reports whether the log runs well ahead of execution.
+func (r *Replica) lagging() bool {
+	return r.tally == nil || r.ordered.Last() > r.head().Index+keepingUp
 }
 
 func (r *Replica) admit(command []byte, done func(machine.Receipt, error)) {
@@ -151,10 +166,13 @@ func (r *Replica) carry(p Parcel) {
 // reviewParcels sends again what may have been lost on the way, and gives up on
 // what has waited too long.
 func (r *Replica) reviewParcels() {
+	if r.ticks%backlogTicks == 0 {
+		r.answered, r.mostAnswered = 0, max(r.answered, r.mostAnswered*7/8)
+	}
 	for len(r.parcels) > 0 && r.ticks-r.parcels[0].bornAt > giveUpTicks {
 		r.fail(r.parcels[0], r.unserved("no_majority", "got no majority to confirm the command in time"))
 	}
-	if r.tally == nil || r.ordered.Last() > r.head().Index+keepingUp {
+	if r.lagging() {
 		return // they are more likely in the backlog
 	}
 	for _, p := range r.parcels {
@@ -183,6 +201,7 @@ func (r *Replica) findParcel(number uint64) *parcel {
 }
 
 func (r *Replica) answer(p *parcel) {
+	r.answered += len(p.done)
 	for i, done := range r.finish(p) {
 		done(p.receipts[i], nil)
 	}

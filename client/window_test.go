@@ -1,0 +1,113 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/rulebook/api"
+)
+
+// desk is a client with one link and no network. The test plays the replica.
+type desk struct {
+	*Client
+	link   *link
+	failed []error
+}
+
+func newDesk(t *testing.T) *desk {
+	d := &desk{link: &link{}}
+	d.Client = &Client{
+		config: Config{Timeout: time.Hour, MaxOutstanding: 1000}, ctx: t.Context(),
+		calls: map[uint64]*call{}, current: d.link, window: window{size: 1000}, lastSearch: time.Now(),
+	}
+	return d
+}
+
+func (d *desk) offer(n int) {
+	for range n {
+		d.lastTag++
+		k := &call{expires: time.Now().Add(time.Hour), done: func(_ Answer, err error) {
+			if err != nil {
+				d.failed = append(d.failed, err)
+			}
+		}}
+		k.message.Tag, d.calls[d.lastTag] = d.lastTag, k
+		d.dispatch(k)
+	}
+}
+
+// round answers the first few commands that are out, refuses the rest, and returns the tags of both.
+func (d *desk) round(capacity int) (served, refused []uint64) {
+	d.mu.Lock()
+	d.window.pausedTo = time.Time{}
+	d.unlock()
+	var out api.Commands
+	var back api.Answers
+	d.link.fill(&out)
+	for i, c := range out.Commands {
+		a := &api.Answer{Tag: c.Tag}
+		if i < capacity {
+			served = append(served, c.Tag)
+		} else {
+			refused, a.Refusal = append(refused, c.Tag), &api.Refusal{Code: api.CodeOverloaded, Retryable: true}
+		}
+		back.Answers = append(back.Answers, a)
+	}
+	slices.Reverse(back.Answers) // refusals come at once, and answers take their time
+	d.receive(d.link, &back)
+	return served, refused
+}
+
+func TestOverloadIsWorkedOffInOrder(t *testing.T) {
+	const calls, capacity = 1000, 20
+	d := newDesk(t)
+	d.offer(calls)
+	if _, refused := d.round(capacity); len(refused) != calls-capacity {
+		t.Fatalf("before any refusal, only %d of %d calls left", capacity+len(refused), calls)
+	}
+	rounds, refusals, last := 0, 0, uint64(capacity)
+	for ; len(d.calls) > 0 && rounds < calls; rounds++ {
+		served, refused := d.round(capacity)
+		refusals += len(refused)
+		for _, tag := range served {
+			if last++; tag != last {
+				t.Fatalf("call %d was served in the place of %d", tag, last)
+			}
+		}
+	}
+	// Sending everything again each time would make 24,000 refusals.
+	if refusals > 2*calls || rounds > 2*calls/capacity || d.search != nil || d.failed != nil {
+		t.Errorf("%d refusals in %d rounds; search %v; failures %v", refusals, rounds, d.search, d.failed)
+	}
+}
+
+func TestAHeldCallIsGivenUpBeforeItIsTooLate(t *testing.T) {
+	d := newDesk(t)
+	d.offer(4)
+	d.round(0)
+	d.calls[1].expires, d.calls[2].expires = time.Now().Add(-time.Second), time.Now().Add(time.Minute)
+	d.expire(time.Now())
+	if served, _ := d.round(1); len(served) != 1 || served[0] != 3 || len(d.failed) != 2 {
+		t.Fatalf("served %v, and failed %v", served, d.failed)
+	}
+	for i, code := range []string{api.CodeTimeout, api.CodeOverloaded} {
+		if e, _ := errors.AsType[*Error](d.failed[i]); e.Code != code || e.Unknown {
+			t.Errorf("call %d failed with %+v", i+1, e)
+		}
+	}
+}
+
+func TestPatienceFollowsTheCluster(t *testing.T) {
+	w, now := window{}, time.Now()
+	if w.answered(now, 50*time.Millisecond); w.patienceAt(now) != 0 {
+		t.Error("a quick cluster made the client slower to fail over")
+	}
+	if w.overloaded(now, now, 10); w.patienceAt(now) == 0 || w.shutOut(now) {
+		t.Error("one refusal is a reason to wait, and none to search")
+	}
+	if later := now.Add(time.Minute); w.patienceAt(later) != 0 || !w.shutOut(later) {
+		t.Error("a replica that only refuses is a reason to search")
+	}
+}
