@@ -17,8 +17,8 @@ type Catalog struct {
 	modules []module // of the versions
 }
 
-// Module returns the module of a version. The caller must not change it.
-func (c *Catalog) Module(number uint32) []byte { return c.modules[number-1].code.bytes }
+// Module returns the module of a version, or nil if it is damaged. The caller must not change it.
+func (c *Catalog) Module(number uint32) []byte { return c.modules[number-1].code.bytes() }
 
 // Active returns the version that runs the next command.
 func (c *Catalog) Active() *Version { return &c.Versions[len(c.Versions)-1] }

@@ -60,14 +60,24 @@ func decodeTerms(d *decoder) Terms { return Terms{d.uint32(), d.uint32()} }
 func decodeTally(d *decoder) Tally { return Tally{d.uint32(), d.uint32()} }
 
 // blobs are the ones that a snapshot carried, by their hashes.
-type blobs map[table.Sum][]byte
+type blobs struct {
+	plain map[table.Sum][]byte
+	codes map[table.Sum]*code
+}
 
 // decode reads a blob's hash. The zero hash stands for no blob.
 func (b blobs) decode(d *decoder) blob {
 	sum := d.sum()
-	bytes, ok := b[sum]
+	bytes, ok := b.plain[sum]
 	d.require(ok || sum == table.Sum{})
 	return blob{bytes, sum}
+}
+
+// decodeCode reads a module's hash. The zero hash stands for none.
+func (b blobs) decodeCode(d *decoder) *code {
+	sum := d.sum()
+	d.require(b.codes[sum] != nil || sum == table.Sum{})
+	return b.codes[sum]
 }
 
 func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
@@ -75,9 +85,12 @@ func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
 	var modules []module
 	descriptions := map[table.Sum]*schema.Description{}
 	for i := range d.count() {
-		hash, mod := d.hash(), module{b.decode(d), b.decode(d)}
+		hash, mod := d.hash(), module{b.decodeCode(d), b.decode(d)}
+		if d.require(mod.code != nil); d.bad {
+			return nil
+		}
 		v := Version{
-			Number: uint32(i + 1), Module: hash, Size: uint32(len(mod.code.bytes)), First: d.uint64(), Last: d.uint64(),
+			Number: uint32(i + 1), Module: hash, Size: mod.code.size, First: d.uint64(), Last: d.uint64(),
 			ActivatedAt: d.int64(), By: d.string(), Rehearsal: d.string(), Repair: d.flag(), MigratedAt: d.uint64(),
 			Why: Why(d.string()), Restores: d.uint32(), Probation: Probation{Verdict(d.string()), decodeTerms(d), decodeTally(d)},
 			Description: descriptions[mod.description.sum],
@@ -148,7 +161,11 @@ func decodeSchedule(d *decoder) *Schedule {
 func (s *staged) encode(e *encoder) {
 	e.hash(s.Module)
 	e.uint32(s.Size)
-	e.sum(s.code.sum)
+	var sum table.Sum
+	if s.Complete {
+		sum = s.code.sum
+	}
+	e.sum(sum)
 	for _, chunk := range s.chunks {
 		e.sum(chunk.sum)
 	}
@@ -160,8 +177,10 @@ func (s *staged) encode(e *encoder) {
 }
 
 func decodeStaged(d *decoder, b blobs, voters int) staged {
-	s := staged{Staged: Staged{Module: d.hash(), Size: d.uint32()}, code: b.decode(d)}
-	s.Complete, s.Received = s.code.bytes != nil, uint32(len(s.code.bytes))
+	s := staged{Staged: Staged{Module: d.hash(), Size: d.uint32()}, code: b.decodeCode(d)}
+	if s.code != nil {
+		s.Complete, s.Received = true, s.code.size
+	}
 	for !s.Complete && len(s.chunks) < chunksIn(s.Size) && !d.bad {
 		chunk := b.decode(d)
 		s.chunks, s.Received = append(s.chunks, chunk), s.Received+uint32(len(chunk.bytes))
@@ -200,7 +219,7 @@ func decodeMigration(d *decoder) *migration {
 	return g
 }
 
-// blobs returns each blob that the encodings name, once.
+// blobs returns each description and chunk that the encodings name, once.
 func (u *upgrades) blobs() []blob {
 	var all []blob
 	seen := map[table.Sum]bool{{}: true}
@@ -212,10 +231,9 @@ func (u *upgrades) blobs() []blob {
 		}
 	}
 	for _, mod := range u.modules {
-		add(mod.code, mod.description)
+		add(mod.description)
 	}
 	for i := range u.staged {
-		add(u.staged[i].code)
 		add(u.staged[i].chunks...)
 	}
 	return all

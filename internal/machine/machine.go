@@ -138,7 +138,7 @@ func New(g Genesis, o Options) (*Machine, error) {
 	m := newMachine(c, head{time: g.Time}, o)
 	first := Version{Number: 1, Module: hash, Size: uint32(len(g.Module)), First: 1, Why: ByGenesis, ActivatedAt: g.Time, Description: program.Description()}
 	var u upgrades
-	u.setVersions([]Version{first}, []module{{newBlob(g.Module), newBlob(first.Description.Bytes())}})
+	u.setVersions([]Version{first}, []module{{newCode(g.Module), newBlob(first.Description.Bytes())}})
 	m.publish(u)
 	m.recordDigest()
 	return m, nil

@@ -18,7 +18,7 @@ type runner struct {
 func (m *Machine) load(u *upgrades, number uint32) (*sandbox.Program, error) {
 	m.loading.Lock()
 	defer m.loading.Unlock()
-	program, err := m.options.Loader.Load(u.versions[number-1].Module, u.modules[number-1].code.bytes)
+	program, err := m.options.Loader.Load(u.versions[number-1].Module, u.modules[number-1].code.bytes())
 	if err != nil {
 		return nil, fmt.Errorf("this host cannot run version %d: %w", number, err)
 	}

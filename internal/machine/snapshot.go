@@ -15,11 +15,17 @@ import (
 
 // A snapshot is this line, and then:
 //
-//	the blobs     modules, descriptions and chunks, each after its length; then a length of zero
+//	the blobs     descriptions, chunks and packed modules, each after its length and kind; then a length of zero
 //	the header    after its length: all that is small, the digest, and the header's own hash
 //	the receipts  see package kept; they come early, since a view of them holds all their memory
 //	the records   see package table
-const magic = "rulebook state 1\n"
+const magic = "rulebook state 2\n"
+
+// The kinds of blob.
+const (
+	plainBlob byte = iota
+	packedModule
+)
 
 const bufferBytes = 32 << 10
 
@@ -83,8 +89,6 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	return counter.n, err
 }
 
-var errBlobDamaged = errors.New("a module does not match its hash")
-
 // write relies on w to keep its first error, and to return it from every later call.
 func (s *Snapshot) write(w *bufio.Writer) error {
 	w.WriteString(magic)
@@ -92,7 +96,13 @@ func (s *Snapshot) write(w *bufio.Writer) error {
 		if newBlob(b.bytes).sum != b.sum {
 			return errBlobDamaged
 		}
-		writeBlock(w, b.bytes)
+		writeBlob(w, plainBlob, b.bytes)
+	}
+	codes, wanted := s.upgrades.codes()
+	for _, c := range codes {
+		if err := c.writePacked(wanted[c.sum], func(b []byte) { writeBlob(w, packedModule, b) }); err != nil {
+			return err
+		}
 	}
 	writeBlock(w, nil)
 	writeBlock(w, s.header())
@@ -123,6 +133,11 @@ func (s *Snapshot) header() []byte {
 
 func writeBlock(w *bufio.Writer, b []byte) {
 	w.Write(binary.AppendUvarint(nil, uint64(len(b))))
+	w.Write(b)
+}
+
+func writeBlob(w *bufio.Writer, kind byte, b []byte) {
+	w.Write(append(binary.AppendUvarint(nil, uint64(1+len(b))), kind))
 	w.Write(b)
 }
 
@@ -183,19 +198,31 @@ func read(r *bufio.Reader, o Options) (*Machine, error) {
 }
 
 func readBlobs(r *bufio.Reader) (blobs, error) {
+	all := blobs{map[table.Sum][]byte{}, map[table.Sum]*code{}}
 	line := make([]byte, len(magic))
 	if _, err := io.ReadFull(r, line); err != nil {
-		return nil, err
+		return all, err
 	}
 	if string(line) != magic {
-		return nil, fmt.Errorf("it begins with %q, and this binary reads only %q", line, magic)
+		return all, fmt.Errorf("it begins with %q, and this binary reads only %q", line, magic)
 	}
-	for all := (blobs{}); ; {
+	for {
 		b, err := readBlock(r)
 		if err != nil || len(b) == 0 {
 			return all, err
 		}
-		all[newBlob(b).sum] = b
+		switch b[0] {
+		case plainBlob:
+			all.plain[newBlob(b[1:]).sum] = b[1:]
+		case packedModule:
+			c, err := unpackCode(b[1:])
+			if err != nil {
+				return all, err
+			}
+			all.codes[c.sum] = c
+		default:
+			return all, errBlobDamaged
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 type staged struct {
 	Staged
 	chunks []blob // until it is complete; those yet to come are empty
-	code   blob   // from then on
+	code   *code  // from then on
 
 	// The SHA-256 of chunks[:hashed], so that the last chunk need not wait for all
 	// of it. This is only a cache, and is cloned before it changes.
@@ -66,7 +66,7 @@ func (m *Machine) stage(c *Command) {
 func (m *Machine) newStaged(c *Command) staged {
 	s := staged{Staged: Staged{Module: c.Module, Size: c.Size, Votes: make([]Vote, m.voters)}}
 	if mod, ok := m.upgrades.retained(c.Module); ok {
-		size := uint32(len(mod.code.bytes))
+		size := mod.code.size
 		s.code, s.Size, s.Received, s.Complete = mod.code, size, size, true
 	} else {
 		s.chunks = make([]blob, chunksIn(c.Size))
@@ -85,11 +85,11 @@ func (s *staged) add(offset uint32, chunk []byte) bool {
 	s.Received += uint32(len(chunk))
 	s.hashAhead()
 	if s.Received == s.Size && Hash(s.hasher.Sum(nil)) == s.Module {
-		code := make([]byte, 0, s.Size)
+		plain := make([]byte, 0, s.Size)
 		for _, chunk := range s.chunks {
-			code = append(code, chunk.bytes...)
+			plain = append(plain, chunk.bytes...)
 		}
-		s.code, s.Complete, s.chunks, s.hasher = newBlob(code), true, nil, nil
+		s.code, s.Complete, s.chunks, s.hasher = newCode(plain), true, nil, nil
 	}
 	return true
 }

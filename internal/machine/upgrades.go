@@ -15,7 +15,10 @@ type blob struct {
 func newBlob(b []byte) blob { return blob{b, table.Hash(b, 0)} }
 
 // module is what the state keeps of a version. Versions of the same module share it.
-type module struct{ code, description blob }
+type module struct {
+	code        *code
+	description blob
+}
 
 // upgrades is the state of the rules: what ran, what is staged, and what is left to
 // convert. It is immutable once published. A command that changes it publishes a
@@ -78,8 +81,8 @@ func (m *Machine) publish(u upgrades) {
 // or nil. The bytes never change, and the caller must not change them.
 func (m *Machine) Module(h Hash) []byte {
 	if i := m.upgrades.findStaged(h); i >= 0 {
-		return m.upgrades.staged[i].code.bytes
+		return m.upgrades.staged[i].code.bytes()
 	}
 	mod, _ := m.upgrades.retained(h)
-	return mod.code.bytes
+	return mod.code.bytes()
 }

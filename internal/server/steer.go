@@ -81,7 +81,8 @@ func (s *service) Download(ctx context.Context, r *api.DownloadRequest) (*api.Ch
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	rest := s.backend.Catalog().Module(v.Number)[min(r.Offset, v.Size):]
+	module := s.backend.Catalog().Module(v.Number)
+	rest := module[min(uint64(r.Offset), uint64(len(module))):] // the client checks the hash
 	return &api.Chunk{Module: v.Module.String(), Size: v.Size, Offset: r.Offset, Data: rest[:min(len(rest), downloadBytes)]}, nil
 }
 

@@ -1,0 +1,149 @@
+package machine
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"example.com/rulebook/internal/pages"
+	"example.com/rulebook/internal/table"
+)
+
+// code is a module's bytes. Every module is kept for ever, so the first snapshot
+// that meets one packs it, off the command path, and later ones copy the result.
+// Only the size and the sum of the plain bytes are replicated, so no digest
+// depends on a compressor.
+type code struct {
+	size uint32
+	sum  table.Sum
+
+	mu     sync.Mutex
+	plain  []byte        // nil while nobody is likely to ask
+	packed *pages.Sealed // its own hash, then a Zstandard frame
+}
+
+var errBlobDamaged = errors.New("a module does not match its hash")
+
+// mostUnpacked keeps a malformed snapshot from asking for any amount of memory.
+const mostUnpacked = 1 << 30
+
+// These fail only on bad options.
+var (
+	packer = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false))
+		return e
+	})
+	unpacker = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(mostUnpacked))
+		return d
+	})
+)
+
+func pack(plain []byte) []byte {
+	frame := packer().EncodeAll(plain, nil)
+	var e encoder
+	e.sum(table.Hash(frame, 0))
+	return append(e, frame...)
+}
+
+func intact(packed []byte) bool {
+	return len(packed) > table.SumBytes && table.Hash(packed[table.SumBytes:], 0) == table.ParseSum(packed[:table.SumBytes])
+}
+
+// unpack returns nil for what is damaged.
+func unpack(packed []byte) []byte {
+	if !intact(packed) {
+		return nil
+	}
+	plain, err := unpacker().DecodeAll(packed[table.SumBytes:], nil)
+	if err != nil {
+		return nil
+	}
+	return plain
+}
+
+func newCode(plain []byte) *code {
+	return &code{size: uint32(len(plain)), sum: table.Hash(plain, 0), plain: plain}
+}
+
+// unpackCode reads what writePacked wrote.
+func unpackCode(packed []byte) (*code, error) {
+	plain := unpack(packed)
+	if len(plain) == 0 {
+		return nil, errBlobDamaged
+	}
+	c := newCode(plain)
+	c.plain, c.packed = nil, pages.Seal(packed)
+	return c, nil
+}
+
+// bytes returns the module, or nil if there is none or it is damaged.
+func (c *code) bytes() []byte {
+	if c == nil {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.plain == nil {
+		c.packed.Lend(func(packed []byte) {
+			if plain := unpack(packed); table.Hash(plain, 0) == c.sum {
+				c.plain = plain
+			}
+		})
+	}
+	return c.plain
+}
+
+// writePacked checks both forms against their sums, and passes on the packed
+// one. It lets go of the plain one, unless that is still wanted.
+func (c *code) writePacked(wanted bool, write func([]byte)) (err error) {
+	c.mu.Lock() // but not while packing, since a command may need the bytes
+	plain, packed := c.plain, c.packed
+	c.mu.Unlock()
+	if plain != nil && table.Hash(plain, 0) != c.sum {
+		return errBlobDamaged
+	}
+	if packed == nil {
+		b := pack(plain)
+		// This becomes the only copy, here and on the disk.
+		if table.Hash(unpack(b), 0) != c.sum {
+			return errBlobDamaged
+		}
+		packed = pages.Seal(b)
+	}
+	c.mu.Lock()
+	if c.packed = packed; !wanted {
+		c.plain = nil
+	}
+	c.mu.Unlock()
+	packed.Lend(func(b []byte) {
+		if !intact(b) {
+			err = errBlobDamaged
+			return
+		}
+		write(b)
+	})
+	return err
+}
+
+// codes returns each module once, and which of them a command may soon need.
+func (u *upgrades) codes() (all []*code, wanted map[table.Sum]bool) {
+	wanted = map[table.Sum]bool{}
+	seen := map[*code]bool{nil: true}
+	add := func(c *code, soon bool) {
+		if !seen[c] {
+			seen[c], all = true, append(all, c)
+		}
+		if soon && c != nil {
+			wanted[c.sum] = true
+		}
+	}
+	for i, mod := range u.modules {
+		add(mod.code, i >= len(u.modules)-2 || u.migration != nil && u.versions[i].Number == u.migration.Version)
+	}
+	for i := range u.staged {
+		add(u.staged[i].code, true)
+	}
+	return all, wanted
+}
