@@ -24,6 +24,8 @@ const (
 	mostSteps    = 20_000
 )
 
+const noMajority = "no majority got the same results"
+
 type forks struct {
 	forksSeen uint64 // of its own, in this boot
 
@@ -33,6 +35,9 @@ type forks struct {
 	pastFork  uint64 // the next state must come from a snapshot at least this new
 	forkAlarm string
 	inquest   *inquest
+	// disputed is what the commands did here that last found no majority. It
+	// outlives the state, since the other side of the dispute will ask for it.
+	disputed []machine.Step
 
 	stalledAt uint64 // the released batch, while others dispute what follows
 	stalled   int    // ticks
@@ -50,7 +55,8 @@ type Evidence struct {
 	// The fork lies after AgreedThrough, and no later than ExecutedThrough.
 	AgreedThrough   uint64 `json:"agreed_through"`
 	ExecutedThrough uint64 `json:"executed_through"`
-	// FirstDifference is 0 if no witness still remembered those commands.
+	// FirstDifference is 0 if no witness still remembered those commands. The witness
+	// is of the majority, or of the other side if there was no majority.
 	FirstDifference uint64   `json:"first_difference"`
 	Keys            []string `json:"keys"`
 	Witness         string   `json:"witness,omitempty"`
@@ -58,13 +64,18 @@ type Evidence struct {
 }
 
 // Inquiry asks a replica what the commands from First to Last did there.
-type Inquiry struct{ First, Last uint64 }
+type Inquiry struct {
+	First, Last uint64
+	// Disputed asks for results that were never released, since no majority agreed.
+	Disputed bool `json:",omitempty"`
+}
 
 // inquest looks for the first command at which this replica differed.
 type inquest struct {
 	Evidence
-	steps []machine.Step
-	until int // tick
+	steps    []machine.Step
+	until    int // tick
+	disputed bool
 }
 
 // Resolve makes this replica's results the cluster's, where no majority
@@ -166,7 +177,7 @@ func (r *Replica) watchStall() {
 		return
 	}
 	if r.stalled++; r.stalled > stalledTicks && (released >= r.forkAt || r.snapshotSource(min(index, r.forkAt)) != 0) {
-		r.noteFork(index, "no majority got the same results")
+		r.noteFork(index, noMajority)
 		r.abandonState()
 	}
 }
@@ -224,7 +235,10 @@ func (r *Replica) inquire(e Evidence) {
 			if r.inquest != nil {
 				r.saveEvidence(r.inquest.Evidence)
 			}
-			r.inquest = &inquest{Evidence: e, steps: steps, until: r.ticks + inquiryTicks}
+			r.inquest = &inquest{Evidence: e, steps: steps, until: r.ticks + inquiryTicks, disputed: e.Cause == noMajority}
+			if r.inquest.disputed {
+				r.disputed = steps
+			}
 			r.askWitness()
 		}
 	})
@@ -241,18 +255,30 @@ func (r *Replica) pursueInquest() {
 	}
 }
 
-// askWitness asks a replica that has released what we could not.
+// askWitness asks a replica that has released what we could not. If nobody
+// could, it asks each in turn, until one has other results.
 func (r *Replica) askWitness() {
 	if q := r.inquest; len(q.steps) > 0 {
-		r.role.consult(q.AgreedThrough, &Note{Inquiry: &Inquiry{q.steps[0].Index, q.steps[len(q.steps)-1].Index}})
+		released := q.AgreedThrough + 1
+		if q.disputed {
+			released = 0
+		}
+		r.role.consult(released, &Note{Inquiry: &Inquiry{q.steps[0].Index, q.steps[len(q.steps)-1].Index, q.disputed}})
 	}
 }
 
 func (r *Replica) onInquiry(q Inquiry, reply func(*Note)) {
+	if at := slices.IndexFunc(r.disputed, func(s machine.Step) bool { return s.Index == q.First }); q.Disputed && at >= 0 {
+		reply(&Note{Testimony: r.disputed[at:]})
+		return
+	}
 	if r.tally == nil {
 		return
 	}
-	last := min(q.Last, q.First+mostSteps, r.released().command)
+	last := min(q.Last, q.First+mostSteps)
+	if !q.Disputed {
+		last = min(last, r.released().command)
+	}
 	r.World.Do(MachineLane, func() func() {
 		steps := r.executor.trace(q.First, last)
 		return func() { reply(&Note{Testimony: steps}) }

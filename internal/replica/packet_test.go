@@ -20,7 +20,7 @@ func FuzzPacket(f *testing.F) {
 			Raft: &raftpb.Message{From: new(uint64(1)), Entries: []*raftpb.Entry{{Data: []byte("batch")}}}},
 		Attestation: attest.Attestation{Position: consensus.Position{Term: 2, Index: 5}, Hash: attest.Hash{1}},
 		Parcel:      Parcel{2, appendParcel(nil, 7, 1, appendSized(nil, []byte("command")))},
-		Note:        &Note{Inquiry: &Inquiry{1, 2}},
+		Note:        &Note{Inquiry: &Inquiry{1, 2, true}},
 	}
 	encoded := full.Marshal()
 	if p, err := ParsePacket(1, 2, encoded); err != nil || !bytes.Equal(p.Marshal(), encoded) {

@@ -301,6 +301,9 @@ func (r *Replica) saveLog() {
 	if writes == nil {
 		return
 	}
+	if r.halt != "" {
+		r.noteUnexecuted(writes)
+	}
 	r.savingSince = r.World.Elapsed() + 1
 	r.World.Do(LogLane, func() func() {
 		err := r.Disk.Save(writes)

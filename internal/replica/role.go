@@ -50,8 +50,8 @@ type role interface {
 	// snapshotWanted returns the least batch that a snapshot must hold for the log to go on, or 0.
 	snapshotWanted() uint64
 	sourceOf(needed uint64) (from cluster.Replica, ok bool)
-	// consult sends a note to a replica that has released more than the given command.
-	consult(past uint64, n *Note)
+	// consult sends a note to a replica that has released the given command.
+	consult(released uint64, n *Note)
 
 	// supply returns the last batch that children may be fed, and the latest seal.
 	supply() (last uint64, seal tree.Seal)
@@ -141,10 +141,10 @@ func (r *voting) sourceOf(needed uint64) (from cluster.Replica, ok bool) {
 }
 
 // consult asks the voters in turn.
-func (r *voting) consult(past uint64, n *Note) {
+func (r *voting) consult(released uint64, n *Note) {
 	for i := range r.voters() {
 		voter := (r.ticks/reportTicks+i)%r.voters() + 1
-		if r.reachable(voter) && r.peers[voter].report.Index > past {
+		if r.reachable(voter) && r.peers[voter].report.Index >= released {
 			r.send(voter, Packet{Note: n})
 			return
 		}

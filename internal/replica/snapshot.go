@@ -43,6 +43,10 @@ type snapshots struct {
 
 	logged     uint64 // bytes released in this boot
 	milestones []milestone
+
+	// While it is halted:
+	unexecuted uint64 // bytes saved since the log was last trimmed
+	trimAt     uint64 // the batch that the next snapshot must reach, or 0
 }
 
 // view is a state that will be written out once it is released.
@@ -56,6 +60,9 @@ type wish struct {
 	command uint64
 	done    func(error)
 }
+
+// entryBytes is roughly what a batch takes in the log, beside its data.
+const entryBytes = 48
 
 // milestone is a place at which the log may be trimmed.
 type milestone struct{ index, logged uint64 }
@@ -263,7 +270,6 @@ func (r *Replica) fetch(needed uint64) {
 
 // noteLogged measures the log as it is released.
 func (r *Replica) noteLogged(s *stop) {
-	const entryBytes = 48
 	r.logged += uint64(s.bytes) + entryBytes
 	if r.logged-r.milestones[len(r.milestones)-1].logged > r.Sizes.LogKept/16 {
 		r.milestones = append(r.milestones, milestone{s.Index, r.logged})
@@ -272,7 +278,14 @@ func (r *Replica) noteLogged(s *stop) {
 
 // trimLog drops the log that no replica is likely to ask for.
 func (r *Replica) trimLog() {
-	if r.ticks%trimTicks != 0 || r.tally == nil {
+	if r.ticks%trimTicks != 0 {
+		return
+	}
+	if r.halt != "" {
+		r.trimHalted()
+		return
+	}
+	if r.unexecuted, r.trimAt = 0, 0; r.tally == nil {
 		return
 	}
 	wanted := r.logWantedFrom()
@@ -284,5 +297,30 @@ func (r *Replica) trimLog() {
 		}
 		r.ordered.Trim(m.index)
 		r.milestones = r.milestones[1:]
+	}
+}
+
+// noteUnexecuted measures the log that a halted replica goes on saving.
+func (r *Replica) noteUnexecuted(writes []consensus.Write) {
+	for _, w := range writes {
+		for _, e := range w.Entries {
+			r.unexecuted += uint64(len(e.GetData())) + entryBytes
+		}
+	}
+}
+
+// trimHalted keeps a halted replica's disk from filling. It can write no snapshot,
+// so it copies a neighbour's, which it need not be able to run, and trims up to that.
+func (r *Replica) trimHalted() {
+	if r.trimAt == 0 && r.unexecuted > r.Sizes.LogMost {
+		r.trimAt = r.ordered.Commit()
+	}
+	switch {
+	case r.trimAt == 0 || r.copying || r.loading:
+	case r.snapshot.Index < r.trimAt:
+		r.fetch(r.trimAt)
+	default:
+		r.ordered.Trim(r.snapshot.Index)
+		r.unexecuted, r.trimAt = 0, 0
 	}
 }

@@ -77,9 +77,6 @@ var mutants = []mutant{
 	{"convert-twice", anySeed, []edit{{"machine/migration.go", "Value: result.Reply, Layout: g.To}", "Value: result.Reply, Layout: g.From}"}}},
 }
 
-// Several rules matter only to a replica that executes a batch before it is committed.
-var executeOnAppend = edit{"replica/execute.go", "last := r.raft.Commit();", "last := r.raft.Last();"}
-
 var violation = regexp.MustCompile(`(seed \d+|\(telling \d+\)): (.*?) at \d`)
 
 // TestMutants builds the simulator with each bug in turn, through an overlay.
@@ -127,7 +124,6 @@ func overlay(t *testing.T, edits []edit) string {
 		replace[source] = write(t, copied, []byte(strings.Replace(text, e.old, e.new, 1)))
 		return strings.Count(text, e.old)
 	}
-	apply(executeOnAppend)
 	for _, e := range edits {
 		if found := apply(e); found != 1 {
 			t.Fatalf("%s holds %q %d times: bring this mutant up to date", e.file, e.old, found)

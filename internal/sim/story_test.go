@@ -189,6 +189,7 @@ var hostVerbs = map[string]func(*story, *host, line){
 	"vouch":    func(s *story, h *host, l line) { s.checkRefusal(h.boot.replica.Vouch(), l) },
 	"resolve":  func(s *story, h *host, l line) { s.checkRefusal(h.boot.replica.Resolve(), l) },
 	"evidence": (*story).checkEvidenceOf,
+	"log":      (*story).checkLog,
 
 	"scheduled": (*story).checkSchedule,
 }
@@ -245,10 +246,13 @@ func (s *story) checkOutcome(l line) {
 
 // flood gives a replica many commands at once, and counts what becomes of them.
 func (s *story) flood(l line) {
-	command := (&machine.Command{Kind: machine.Call, Method: "nothing", Args: make([]byte, l.number(2))}).Append(nil)
+	command := machine.Command{Kind: machine.Call, Method: "nothing", Args: make([]byte, l.number(2))}
 	b := l.hosts[0].boot
 	for range l.number(0) {
-		b.replica.Submit(command, func(_ machine.Receipt, err error) {
+		for i := 0; i < len(command.Args) && slices.Contains(l.words, "random"); i++ {
+			command.Args[i] = byte(s.rng.Uint32())
+		}
+		b.replica.Submit(command.Append(nil), func(_ machine.Receipt, err error) {
 			if unserved, ok := errors.AsType[*replica.Unserved](err); ok {
 				s.stats[unserved.Code]++
 			} else {
@@ -264,6 +268,20 @@ func (s *story) snapshot(h *host, l line) {
 	r.Snapshot(r.Status().Index, func(err error) { done = err == nil })
 	if !s.runUntil(l.limit(), func() bool { return done }) {
 		s.fail("story", "%s wrote no snapshot", h.name())
+	}
+}
+
+// checkLog waits for a host's log to hold fewer than so many bytes.
+func (s *story) checkLog(h *host, l line) {
+	size := 0
+	if !s.runUntil(l.limit(), func() bool {
+		size = 0
+		for _, e := range h.disk.entries {
+			size += len(e.GetData())
+		}
+		return size < l.number(1)
+	}) {
+		s.fail("story", "%s's log holds %d bytes", h.name(), size)
 	}
 }
 
