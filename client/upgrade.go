@@ -144,6 +144,14 @@ func (u *upgrade) run(ctx context.Context) error {
 	return u.follow(ctx)
 }
 
+// final lists the refusals that follow from the module and the version that it replaces.
+// One settles an attempt that a failover cut off: had that run, its receipt would have
+// come instead, and if it is still on its way, it can only be refused too.
+var final = []string{
+	machine.WrongPredecessor, machine.WrongRules, machine.WrongLayout,
+	machine.MissingConversion, machine.RecordChanged, machine.ArgumentsChanged,
+}
+
 // approach goes as far as an attempt to activate, or waits for what is in its way.
 func (u *upgrade) approach(ctx context.Context) error {
 	state, err := u.awaitVotes(ctx)
@@ -153,8 +161,14 @@ func (u *upgrade) approach(ctx context.Context) error {
 	if state.Active.GetNumber() < u.options.Replaces {
 		return u.awaitTurn(ctx, func(s *api.ProgressReply) bool { return s.Active.GetNumber() >= u.options.Replaces })
 	}
+	if refusal := votedDown(state.Staged.Votes); refusal != nil && state.Active.GetNumber() == u.options.Replaces {
+		return refusal
+	}
 	err = u.activate(ctx)
 	refusal, ok := errors.AsType[*Error](err)
+	if ok && slices.Contains(final, refusal.Code) {
+		refusal.Unknown = false
+	}
 	switch {
 	case !ok || refusal.Index == 0:
 		return err
@@ -231,7 +245,7 @@ func (u *upgrade) awaitVotes(ctx context.Context) (*api.ProgressReply, error) {
 		}
 		switch {
 		case u.Voters-against < majority:
-			return state, nil // The activation's refusal will say why.
+			return state, nil
 		case ready >= majority && (!slices.ContainsFunc(state.Staged.Votes, awaited) || time.Since(majorityAt) >= u.options.Grace):
 			return state, nil
 		case ready < majority && time.Since(began) > u.client.config.Timeout:
@@ -253,6 +267,28 @@ func tally(votes []*api.Vote) (ready, against int) {
 		}
 	}
 	return ready, against
+}
+
+// votedDown returns nil while a majority may yet be ready. Otherwise no activation
+// is sent: votes can change, so one that was cut off would leave the outcome open.
+func votedDown(votes []*api.Vote) *Error {
+	var refusals, inabilities []string
+	for _, vote := range votes {
+		if vote.Incapable {
+			inabilities = append(inabilities, vote.Refusal)
+		} else if vote.Refusal != "" {
+			refusals = append(refusals, vote.Refusal)
+		}
+	}
+	reasons, verb := refusals, "refuse"
+	spare := len(votes) - (len(votes)/2 + 1)
+	if len(reasons) <= spare {
+		reasons, verb = append(inabilities, refusals...), "cannot run"
+	}
+	if len(reasons) <= spare {
+		return nil
+	}
+	return &Error{Code: machine.ModuleRefused, Message: fmt.Sprintf("%d of %d voters %s the module: %s", len(reasons), len(votes), verb, reasons[0])}
 }
 
 func notReady(votes []*api.Vote) *Error {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -57,6 +58,25 @@ func TestUpgradeThroughAFailover(t *testing.T) {
 	}
 	_, _, err = c.Describe(ctx, 3)
 	wantError(t, err, "unknown_version", false)
+}
+
+func TestARefusalIsCertainAfterAFailover(t *testing.T) {
+	cluster := servertest.Start(t, true, "a", "b", "c")
+	home := &cluster.Named("a1").Clients
+	for code, module := range map[string][]byte{"module_refused": []byte("not a module"), "wrong_rules": renamed(t)} {
+		c := connect(t, cluster, "a")
+		_, err := c.Upgrade(t.Context(), module, client.UpgradeOptions{Grace: time.Minute}, func(p client.Progress) {
+			if p.Phase == client.Compiling && (p.Ready == p.Voters || code == "module_refused") {
+				home.Shut() // so the answer to the next step is lost
+			}
+		})
+		wantError(t, err, code, false)
+		home.Open()
+	}
+}
+
+func renamed(t *testing.T) []byte {
+	return bytes.ReplaceAll(servertest.Module(t, "v2"), []byte("bank"), []byte("tank"))
 }
 
 func TestUpgradeRefusedStuckAndRepaired(t *testing.T) {
