@@ -23,7 +23,7 @@ import (
 const example = "sdk/example"
 
 // libraries are the modules that the test kit needs. Rules themselves need none.
-var libraries = []string{"github.com/klauspost/cpuid/v2", "github.com/tetratelabs/wazero", "github.com/zeebo/xxh3", "golang.org/x/sys"}
+var libraries = []string{"github.com/klauspost/compress", "github.com/klauspost/cpuid/v2", "github.com/tetratelabs/wazero", "github.com/zeebo/xxh3", "golang.org/x/sys"}
 
 const readme = `# %s
 
