@@ -124,6 +124,9 @@ func (r *Replica) diagnose() *Unserved {
 		return obstacle
 	case r.tally == nil && r.copying:
 		return r.unserved("joining", "is fetching a snapshot; try another replica")
+	case r.tally == nil && r.sourceless:
+		return r.unserved("joining", "needs a snapshot that no replica within its reach has; try another replica. "+
+			"If all say so, start the missing ones, or see `rulebook restore --help`")
 	case r.tally == nil:
 		return r.unserved("joining", "is loading its state; try another replica")
 	case !r.current:

@@ -39,6 +39,7 @@ type snapshots struct {
 
 	fetchAt       int // tick
 	fetchFailures int
+	sourceless    bool // nobody within reach had the snapshot that it last wanted
 	snapshotAlarm string
 
 	logged     uint64 // bytes released in this boot
@@ -217,7 +218,7 @@ func (r *Replica) obtainState() {
 
 func (r *Replica) load() {
 	meta, began := r.snapshot, r.World.Elapsed()
-	r.loading = true
+	r.loading, r.sourceless = true, false
 	r.work(func() yield {
 		state, err := r.Disk.ReadSnapshot()
 		if err != nil {
@@ -252,7 +253,7 @@ func (r *Replica) fetch(needed uint64) {
 		return
 	}
 	from, ok := r.role.sourceOf(needed)
-	if !ok {
+	if r.sourceless = !ok; !ok {
 		return
 	}
 	r.Log.Info("fetching a snapshot", "from", from.Name)

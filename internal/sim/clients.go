@@ -39,6 +39,7 @@ type history struct {
 	requests    []*request
 	activations []uint64 // the index of each upgrade, from version 2
 	unanswered  int
+	steered     bool
 	finalGoal   int // the last version to activate
 }
 
@@ -86,6 +87,33 @@ func (w *world) gamble() {
 			}
 		})
 	})
+}
+
+// steerSweep pauses or resumes the sweep, which must change no answer.
+func (w *world) steerSweep() {
+	if w.steer(pick(w, machine.Pause, machine.Pause, machine.Resume)); !w.steered {
+		w.steered = true
+		w.keepResuming()
+	}
+}
+
+// keepResuming lifts any pause, also one that is ordered after the storm.
+func (w *world) keepResuming() {
+	w.after(time.Second, func() {
+		if b := w.anyDoor().boot; b != nil {
+			if c := b.replica.Catalog(); c != nil && c.Migration != nil && c.Migration.Paused {
+				w.note("sweep resumed")
+				w.steer(machine.Resume)
+			}
+		}
+		w.keepResuming()
+	})
+}
+
+func (w *world) steer(kind machine.Kind) {
+	if b := w.anyDoor().boot; b != nil {
+		b.on(0, func() { b.replica.Submit((&machine.Command{Kind: kind}).Append(nil), func(machine.Receipt, error) {}) })
+	}
 }
 
 func (w *world) newCall(method string, a args) *request {

@@ -59,6 +59,7 @@ func (w *world) brewStorm() {
 		{.2, 3000 * ms, w.ageHost},
 		{.3, 2000 * ms, w.skewClock},
 		{.2, 2000 * ms, w.leave},
+		{.3, 500 * ms, w.steerSweep},
 	} {
 		if w.chance(fault.share) {
 			w.keepStriking(fault.gap, fault.strike)
