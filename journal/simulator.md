@@ -30,13 +30,14 @@ own tests, and the drill.
 | A dispute about a released batch counted as open. | review; a test in package attest |
 | A chosen replica could write a snapshot from before the seal that refutes it, and could go on writing unattested ones. | review; no test of its own |
 | A deposed leader that copied a later snapshot could seal a batch that its log lacks. | review; no test of its own |
+| A halted replica saved the log without trimming it. It now copies a snapshot whenever its log has grown by the most that others keep. | review; `halted-and-trimming` |
+| Where no majority agreed, the evidence was empty: witnesses spoke only of what they had released. | the audit; `evidence-without-a-majority` |
 
 Seed numbers are as they were then: any change to the replica or the weather deals them anew.
 
-Two limits remain. Resolve knows an answer from the log's seals, from its own boot, and from the voters
+One limit remains. Resolve knows an answer from the log's seals, from its own boot, and from the voters
 that it has heard. If all who released an answer restart or are lost before it is sealed, about 20 ms
-later, a replica that miscomputed it could be chosen. And a halted replica saves the log without
-trimming it, until it is mended.
+later, a replica that miscomputed it could be chosen.
 
 ## Corrections to the simulator
 
@@ -54,7 +55,15 @@ now spared only with three voters, before any answer.
 **A damaged snapshot could be one bad disk too many** (seed 4178). Of three voters, one lagged, one was
 rolled back, and the third lost the only snapshot that its trimmed log followed from. The state was
 gone, and the cluster rightly stayed down. A log that no sound snapshot leads up to now counts as a
-spoilt disk. The reviewer made this third correction, and nobody else has checked it yet.
+spoilt disk. The reviewer made this third correction, and someone else checked it afterwards.
+
+The verdict: it is as strict as the promises. We promise service while at most a minority of disks are old, empty or
+damaged, and seed 4178 had two of three. A disk newly counts only if its own snapshot was damaged or set aside, so every storm
+that is now withheld has more than a minority of bad disks. The count is even harder on the cluster than the promise, since a damaged
+snapshot that a neighbour can replace counts for nothing. No check was loosened.
+
+It did leave one thing untested. Beyond that budget we still promise no wrong answer and a clear halt, and the halt was not clear: a replica
+with no snapshot to copy said for ever that it was loading its state. It now says what it lacks, and `no-snapshot-anywhere` holds that.
 
 The review also found the judge too kind. The calm restarted whatever had halted, and repair hid any
 bug that made one replica differ. Now a host may halt, or give up its state, only for a fault that the
@@ -62,8 +71,7 @@ run dealt. A snapshot must be of a batch that proves final, and power often fail
 
 ## Planted bugs
 
-Each is a small edit to the source, built through an overlay, so production code has no hooks. All run
-with batches executed before they are committed, as several rules matter only then.
+Each is a small edit to the source, built through an overlay, so production code has no hooks.
 
 | Caught by | Bug, and the violation |
 |-|-|
