@@ -22,7 +22,7 @@ var layers = []string{
 	"api", "internal/traffic", "internal/console", "internal/server", "client",
 	"internal/cli", "cmd/rulebook",
 	"examples", "workloads",
-	"internal/replay", "internal/sim", "internal/drill", "cmd/drill", "audit",
+	"internal/replay", "internal/sim", "internal/drill", "cmd/drill", "audit", "compare",
 	"internal/lint",
 }
 

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"example.com/rulebook/internal/drill"
+	"example.com/rulebook/internal/drill/report"
+	"example.com/rulebook/internal/drill/workload"
+)
+
+// Rulebook's clients batch nothing themselves. They send each command when it is due, without waiting for the last.
+var rulebookStyles = []style{
+	{name: "few", connections: 24, guess: 120_000, rewrites: true},
+	{name: "many", connections: 1000, guess: 60_000, rewrites: true},
+}
+
+// rulebook runs a whole drill for each trial, on a new cluster with the default settings.
+type rulebook struct{ dir string }
+
+func startRulebook(_ context.Context, c *comparison) (cluster, error) { return rulebook{c.Dir}, nil }
+
+func (rulebook) close() {}
+
+func (r rulebook) drill(ctx context.Context, s style, file *workload.File) (*report.Result, trial, error) {
+	file.Clients = s.connections
+	result, err := drill.Run(ctx, drill.Options{File: file, Dir: r.dir, Progress: io.Discard})
+	if err != nil {
+		return nil, trial{}, err
+	}
+	if len(result.Violations) > 0 {
+		return nil, trial{}, fmt.Errorf("the drill found violations:\n%s", strings.Join(result.Violations, "\n"))
+	}
+	return result, trial{
+		rate: file.PeakRate(), missed: max(result.Refused, result.Unanswered),
+		p50: result.P50, p99: result.P99, max: result.Max, lag: result.LagP99,
+	}, nil
+}
+
+func (r rulebook) try(ctx context.Context, s style, file *workload.File) (trial, error) {
+	_, t, err := r.drill(ctx, s, file)
+	return t, err
+}
+
+// rewrite is timed from the submission of v3, so it includes staging and compiling.
+// Only its p99 is that of the rewrite alone: the drill gives the rest for the whole load.
+func (r rulebook) rewrite(ctx context.Context, s style, file *workload.File) ([]rewrite, error) {
+	file.Events = []workload.Event{{At: workload.Seconds(rewriteAt.Seconds()), Upgrade: "v3"}}
+	result, t, err := r.drill(ctx, s, file)
+	if err != nil {
+		return nil, err
+	}
+	upgrade := result.Upgrades[0]
+	t.p99 = upgrade.P99
+	return []rewrite{{trial: t, way: "upgrade", took: time.Duration(upgrade.Migrated - upgrade.Submitted)}}, nil
+}
