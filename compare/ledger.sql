@@ -16,7 +16,7 @@ BEGIN
 END $$;
 
 -- The same for commands sorted by account, in two statements, which write a busy account only once.
--- Everything locks rows in ascending order, so nothing deadlocks.
+-- Batches lock rows in ascending order, so they cannot deadlock.
 CREATE FUNCTION apply_batch(targets int[], kinds int[], units int[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
 DECLARE
   ids int[]; balances bigint[]; changes bigint[]; change bigint; slot int := 1;
@@ -34,13 +34,22 @@ BEGIN
   RETURN changes;
 END $$;
 
--- Rewrites one share of the table, 200 rows at a time. Only the last commit waits for the
--- standbys, which then have all before it too, so no row stays locked for a round trip.
-CREATE PROCEDURE rewrite(share int, shares int, total int) LANGUAGE plpgsql AS $$
+-- Rewrites one share of the table, 200 rows at a time, and then the busy rows that it skipped, one at a time.
+-- So it never waits while it holds a lock. Only its last commit waits for the standbys, which then have the rest too.
+CREATE PROCEDURE rewrite(share int, shares int, total int, next_layout int) LANGUAGE plpgsql AS $$
+DECLARE account int;
 BEGIN
+  SET synchronous_commit = off;
   FOR low IN share * 200 .. total - 1 BY shares * 200 LOOP
-    IF low + shares * 200 < total THEN SET LOCAL synchronous_commit = off; END IF;
-    UPDATE accounts SET layout = layout + 1, profile = reverse(profile) WHERE id BETWEEN low AND low + 199;
+    UPDATE accounts SET layout = next_layout, profile = reverse(profile)
+     WHERE ctid = ANY (ARRAY(SELECT ctid FROM accounts WHERE id BETWEEN low AND low + 199 FOR NO KEY UPDATE SKIP LOCKED));
     COMMIT;
   END LOOP;
+  SET enable_seqscan = on;
+  FOR account IN SELECT id FROM accounts WHERE layout < next_layout AND id / 200 % shares = share LOOP
+    UPDATE accounts SET layout = next_layout, profile = reverse(profile) WHERE id = account;
+    COMMIT;
+  END LOOP;
+  SET synchronous_commit = on;
+  PERFORM pg_logical_emit_message(true, 'rewritten', '');
 END $$;

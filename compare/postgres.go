@@ -40,8 +40,9 @@ var (
 // postgres is a primary and six standbys, any three of which must have flushed a commit.
 type postgres struct {
 	*members
-	bin   string
-	owner *syscall.Credential // nil: ourselves
+	bin    string
+	owner  *syscall.Credential // nil: ourselves
+	layout int
 }
 
 func startPostgres(ctx context.Context, c *comparison) (cluster, error) {
@@ -53,7 +54,7 @@ func startPostgres(ctx context.Context, c *comparison) (cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &postgres{members: m, bin: filepath.Dir(slices.Max(installed))}
+	p := &postgres{members: m, bin: filepath.Dir(slices.Max(installed)), layout: 1}
 	for _, step := range []func(context.Context) error{p.dropRoot, p.fill, p.replicate} {
 		if err := step(ctx); err != nil {
 			p.close()
@@ -197,31 +198,33 @@ func (p *postgres) try(ctx context.Context, s style, file *workload.File) (trial
 	return drive(ctx, p, s, file, nil)
 }
 
-// rewrite tries one worker, which is gentle, and eight, which are quick.
+// rewrite tries two workers, which are gentle, and eight, which are quick.
 func (p *postgres) rewrite(ctx context.Context, s style, file *workload.File) (all []rewrite, err error) {
-	for _, workers := range []int{1, 8} {
+	for _, workers := range []int{2, 8} {
 		if err := p.rest(ctx); err != nil {
 			return nil, err
 		}
+		p.layout++
 		r := rewrite{way: fmt.Sprintf("UPDATE x%d", workers)}
 		r.trial, err = drive(ctx, p, s, file, func(ctx context.Context) error {
 			defer func(began time.Time) { r.took = time.Since(began) }(time.Now())
 			var group errgroup.Group
 			for share := range workers {
-				group.Go(func() error { return p.exec(ctx, fmt.Sprintf("CALL rewrite(%d, %d, %d)", share, workers, p.accounts)) })
+				group.Go(func() error {
+					return p.exec(ctx, fmt.Sprintf("CALL rewrite(%d, %d, %d, %d)", share, workers, p.accounts, p.layout))
+				})
 			}
 			return group.Wait()
 		})
 		if err != nil {
 			return nil, err
 		}
+		if oldest, err := p.number(ctx, "SELECT min(layout) FROM accounts"); int(oldest) != p.layout {
+			return nil, errors.Join(errors.New("the rewrite missed some rows"), err)
+		}
 		all = append(all, r)
 	}
-	layouts, err := p.number(ctx, "SELECT max(layout) - min(layout) FROM accounts")
-	if layouts != 0 {
-		err = errors.New("a rewrite missed some rows")
-	}
-	return all, err
+	return all, nil
 }
 
 type postgresConnection struct{ conn *pgx.Conn }
