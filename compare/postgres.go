@@ -198,9 +198,9 @@ func (p *postgres) try(ctx context.Context, s style, file *workload.File) (trial
 	return drive(ctx, p, s, file, nil)
 }
 
-// rewrite tries two workers, which are gentle, and eight, which are quick.
+// rewrite tries one worker, which is gentle, and four, which are quick.
 func (p *postgres) rewrite(ctx context.Context, s style, file *workload.File) (all []rewrite, err error) {
-	for _, workers := range []int{2, 8} {
+	for _, workers := range []int{1, 4} {
 		if err := p.rest(ctx); err != nil {
 			return nil, err
 		}
