@@ -44,7 +44,7 @@ type comparison struct {
 	Refine   int           `default:"2" help:"Halve the gap between a rate that is sustained and one that is not this many times."`
 	Common   float64       `default:"30000" help:"Rewrite under this many commands a second."`
 	Rewrite  time.Duration `default:"30s" help:"Keep the load up this long for a rewrite."`
-	Repeats  int           `default:"1" help:"Do it all this many times, each on new clusters."`
+	Repeats  int           `default:"1" help:"Do it all this many times."`
 	Dir      string        `help:"Keep the disks under this folder, and not the system's temporary one."`
 }
 
@@ -72,55 +72,63 @@ func (c *comparison) Run(ctx context.Context) error {
 	var found findings
 	for range c.Repeats {
 		for _, name := range c.Systems {
-			if err := c.measure(ctx, name, &found); err != nil {
-				return fmt.Errorf("%s: %w", name, err)
+			for _, s := range systems[name].styles {
+				if err := c.measure(ctx, name, s, &found); err != nil {
+					return fmt.Errorf("%s %s: %w", name, s.name, err)
+				}
 			}
 		}
 	}
 	return found.write(os.Stdout)
 }
 
-func (c *comparison) measure(ctx context.Context, name string, found *findings) error {
-	began := time.Now()
-	members, err := systems[name].start(ctx, c)
-	if err != nil {
-		return err
+// measure starts a new cluster for each figure, since PostgreSQL does much worse on one that earlier trials have worn.
+func (c *comparison) measure(ctx context.Context, name string, s style, found *findings) error {
+	if len(c.Styles) > 0 && !slices.Contains(c.Styles, s.name) {
+		return nil
 	}
-	defer members.close()
-	sayf("%s is ready after %.0f s", name, time.Since(began).Seconds())
-	for _, s := range systems[name].styles {
-		if len(c.Styles) > 0 && !slices.Contains(c.Styles, s.name) {
-			continue
+	for _, figure := range c.Measures {
+		find := c.findRate
+		if figure == "rewrite" {
+			if find = c.timeRewrites; !s.rewrites {
+				continue
+			}
 		}
-		label := name + " " + s.name
-		if slices.Contains(c.Measures, "rate") {
-			best, err := c.highest(s.guess, func(rate float64) (trial, error) {
-				t, err := members.try(ctx, s, c.traffic(rate, c.Trial))
-				if err == nil {
-					sayf("%s: %v", label, t)
-				}
-				return t, err
-			})
-			if err != nil {
-				return err
-			}
-			found.addRate(label, best)
+		members, err := systems[name].start(ctx, c)
+		if err != nil {
+			return err
 		}
-		if slices.Contains(c.Measures, "rewrite") && s.rewrites {
-			rewrites, err := members.rewrite(ctx, s, c.traffic(c.Common, c.Rewrite))
-			if err != nil {
-				return err
-			}
-			for _, r := range rewrites {
-				sayf("%s, %s: rewritten in %.1f s at %v", label, r.way, r.took.Seconds(), r.trial)
-				if rewriteAt+r.took > c.Rewrite {
-					return errors.New("the rewrite outlasted its load: raise --rewrite")
-				}
-				found.addRewrite(label+", "+r.way, r)
-			}
+		err = find(ctx, members, s, name+" "+s.name, found)
+		members.close()
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (c *comparison) findRate(ctx context.Context, members cluster, s style, label string, found *findings) error {
+	best, err := c.highest(s.guess, func(rate float64) (trial, error) {
+		t, err := members.try(ctx, s, c.traffic(rate, c.Trial))
+		if err == nil {
+			sayf("%s: %v", label, t)
+		}
+		return t, err
+	})
+	found.addRate(label, best)
+	return err
+}
+
+func (c *comparison) timeRewrites(ctx context.Context, members cluster, s style, label string, found *findings) error {
+	rewrites, err := members.rewrite(ctx, s, c.traffic(c.Common, c.Rewrite))
+	for _, r := range rewrites {
+		sayf("%s, %s: rewritten in %.1f s at %v", label, r.way, r.took.Seconds(), r.trial)
+		if rewriteAt+r.took > c.Rewrite {
+			return errors.New("the rewrite outlasted its load: raise --rewrite")
+		}
+		found.addRewrite(label+", "+r.way, r)
+	}
+	return err
 }
 
 // traffic is what every system is sent: nine charges to a top-up, half of them to a few busy accounts.

@@ -46,6 +46,11 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [The command line](command-line.md): `dev`, `init`, `vouch` and their tests.
 - [The console, and what operators see](console.md): a survey on demand, liveness, and rotating credentials.
 
+**Speed**
+
+- [The baseline](baseline.md): what the first working cluster did.
+- [Against PostgreSQL and etcd](against-others.md): lower waits, and where batched PostgreSQL is faster.
+
 **Checking it**
 
 - [Bugs](bugs.md): each one, and what found it.

@@ -21,19 +21,19 @@ To see that the test can fail, we planted four faults, and it caught each:
 | A rewind does not revive expired receipts | The replays with rewinds |
 
 **The figures** come from `BenchmarkRewrite5m`, pinned to one core: 5 million accounts, the traffic of `rewrite-5m.json`, and an id on every write.
-Commands are timed after 65 s of traffic, when 3.3 million receipts are kept and as many expire as arrive. The machine was very busy with other
-work (a load of over 100 on 32 cores), and the times are by the wall clock, so a quiet one should do better.
+Commands are timed after 65 s of traffic, when 3.3 million receipts are kept and as many expire as arrive. We ran it once at [the baseline](baseline.md)
+on a quiet machine, and three times on a very busy one (a load of over 100 on 32 cores). Quiet made little difference.
 
-| | Target | Median of three | Range |
-|---|--:|--:|--:|
-| A command, under v1 | 5 µs | 4.60 µs | 4.41 to 5.76 |
-| A command, under v3 | 5 µs | 4.56 µs | 4.53 to 4.91 |
-| A record swept to v3 | 3 µs | 3.07 µs | 2.63 to 3.12 |
-| A record swept to v5 | 3 µs | 2.57 µs | 2.40 to 2.98 |
-| The conversion alone, to v3 and to v5 (`BenchmarkConvert`) | 3 µs | 2.00 and 2.08 µs | 1.82 to 2.22 |
-| Provisioning an account | | 6.0 µs | 5.9 to 6.1 |
-| The process's memory over the records' bytes, keys left out | 1.6 | 1.24 | |
-| The same, with a minute of receipts | 1.6 | 1.50 | |
+| | Target | Quiet | Busy: median | Busy: range |
+|---|--:|--:|--:|--:|
+| A command, under v1 | 5 µs | 4.65 µs | 4.60 µs | 4.41 to 5.76 |
+| A command, under v3 | 5 µs | 4.76 µs | 4.56 µs | 4.53 to 4.91 |
+| A record swept to v3 | 3 µs | 2.85 µs | 3.07 µs | 2.63 to 3.12 |
+| A record swept to v5 | 3 µs | 2.57 µs | 2.57 µs | 2.40 to 2.98 |
+| The conversion alone, to v3 and to v5 (`BenchmarkConvert`) | 3 µs | | 2.00 and 2.08 µs | 1.82 to 2.22 |
+| Provisioning an account | | 4.9 µs | 6.0 µs | 5.9 to 6.1 |
+| The process's memory over the records' bytes, keys left out | 1.6 | 1.24 | 1.24 | |
+| The same, with a minute of receipts | 1.6 | 1.50 | 1.50 | |
 
 **The first version missed,** at 5.5 µs a command. A profile gave 1.0 µs to the rules, 1.5 to the codec, 0.8 to finding the record, 0.7 to storing it,
 0.5 to receipts and 0.3 to the reset. Finding records and receipts was nearly all waiting for memory, one miss after another.
