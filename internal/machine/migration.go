@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -27,32 +28,15 @@ func (m *Machine) unconverted() uint64 {
 	return m.records.Count(m.upgrades.migration.From)
 }
 
-// stuckError says that a record's conversion failed.
-type stuckError struct {
-	key, reason string
-	to          uint32
-}
+var errUnconverted = errors.New("the sweep has yet to convert a record; try again later")
 
-func (e *stuckError) Error() string {
-	return fmt.Sprintf("record %q cannot be converted to layout %d (%s); it is intact, and can be used again after a repair", e.key, e.to, e.reason)
-}
-
-// touch returns a record in the active layout, converting it first if need be.
-// The conversion stays whatever becomes of the command, since no command can tell.
+// touch returns a record, unless it is still in the old layout.
 func (w *worker) touch(key []byte) (value []byte, found bool, err error) {
 	r, found := w.records.Get(key)
-	g := w.upgrades.migration
-	if !found || g == nil || r.Layout == g.To {
-		return r.Value, found, nil
+	if g := w.upgrades.migration; found && g != nil && r.Layout != g.To {
+		return nil, false, errUnconverted
 	}
-	result, err := w.convert(r)
-	if err != nil {
-		return nil, false, err
-	}
-	if result.Outcome != sandbox.OK {
-		return nil, false, &stuckError{string(key), result.Reason, g.To}
-	}
-	return w.tx.hold(result.Reply), true, nil
+	return r.Value, found, nil
 }
 
 // sweep converts one record for a sweep step.
