@@ -124,7 +124,7 @@ func (c *Client) answered(k *call, a *api.Answer, now time.Time) {
 		c.refusedBy(l, err, k.sentAt)
 	}
 	switch {
-	case k.command.Once || !err.unserved() && err.Code != machine.ReceiptsFull && err.Code != machine.Unconverted:
+	case k.command.Once || !err.unserved() && err.Code != machine.ReceiptsFull:
 		c.fail(k, err)
 	case err.Code == api.CodeOverloaded, k.refusals == 1 && (c.search != nil || l != c.current):
 		c.dispatch(k)

@@ -64,7 +64,7 @@ func (m *Machine) adopt(t *task) bool {
 	}
 	m.await(t)
 	mark := m.records.Mark()
-	if !t.attempted || t.answer.Reason == StateFull || !m.records.Adopt(t.steps) {
+	if !t.attempted || t.answer.Outcome == Refused || !m.records.Adopt(t.steps) {
 		return false
 	}
 	if t.grew && stateBytes(m.records) > m.limits.StateBytes {

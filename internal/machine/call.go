@@ -98,8 +98,8 @@ func (w *worker) conclude(result *sandbox.Result) {
 func (w *worker) interrupted(err error) error {
 	if limit, ok := errors.AsType[*limitError](err); ok {
 		w.fail(limit.reason, []byte(limit.detail))
-	} else if errors.Is(err, errUnconverted) {
-		w.task.answer = Receipt{Outcome: Refused, Reason: Unconverted, Detail: err.Error(), Retryable: true}
+	} else if stuck, ok := errors.AsType[*stuckError](err); ok {
+		w.task.answer.refuseForNow(RecordStuck, "%v", stuck)
 	} else if errors.Is(err, sandbox.ErrBadArguments) {
 		w.task.answer.refuse(BadArguments, "%s, in version %d: %v", w.task.method, w.upgrades.active().Number, err)
 	} else {

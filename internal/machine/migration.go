@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -28,15 +27,32 @@ func (m *Machine) unconverted() uint64 {
 	return m.records.Count(m.upgrades.migration.From)
 }
 
-var errUnconverted = errors.New("the sweep has yet to convert a record; try again later")
+// stuckError says that a record's conversion failed.
+type stuckError struct {
+	key, reason string
+	to          uint32
+}
 
-// touch returns a record, unless it is still in the old layout.
+func (e *stuckError) Error() string {
+	return fmt.Sprintf("record %q cannot be converted to layout %d (%s); it is intact, and can be used again after a repair", e.key, e.to, e.reason)
+}
+
+// touch returns a record in the active layout, converting it first if need be.
+// The conversion stays whatever becomes of the command, since no command can tell.
 func (w *worker) touch(key []byte) (value []byte, found bool, err error) {
 	r, found := w.records.Get(key)
-	if g := w.upgrades.migration; found && g != nil && r.Layout != g.To {
-		return nil, false, errUnconverted
+	g := w.upgrades.migration
+	if !found || g == nil || r.Layout == g.To {
+		return r.Value, found, nil
 	}
-	return r.Value, found, nil
+	result, err := w.convert(r)
+	if err != nil {
+		return nil, false, err
+	}
+	if result.Outcome != sandbox.OK {
+		return nil, false, &stuckError{string(key), result.Reason, g.To}
+	}
+	return w.tx.hold(result.Reply), true, nil
 }
 
 // sweep converts one record for a sweep step.

@@ -62,7 +62,6 @@ const (
 	BadArguments  = "bad_arguments"
 	TooLarge      = "too_large"    // the arguments, or a staged module
 	RecordStuck   = "record_stuck" // retryable, after a repair
-	Unconverted   = "unconverted"  // retryable, once the sweep has passed
 	StateFull     = "state_full"   // retryable, after deletes
 )
 

@@ -20,13 +20,13 @@ const (
 	// Below steadySweep, in records a second, a large state would take too long,
 	// so the sweep accepts longer waits at the most pressed replica.
 	steadySweep, pressingBacklog = 150_000, 8
-	// The sweep's pace, in records a second. Clients wait for it, so it goes as
-	// fast as its steps are answered.
-	slowestSweep, fastestSweep = 1_000_000, 1_000_000
+	// The sweep's pace, in records a second. The floor sees it to its end even
+	// under overload.
+	slowestSweep, fastestSweep = 10_000, 4_000_000
 	// A step holds this much of the pace, so that no command waits long behind one.
 	sweepStepEvery = 2 * time.Millisecond
 	leastSweepStep = 64
-	mostSweepSteps = 16 // unanswered at once
+	mostSweepSteps = 32 // unanswered at once
 
 	// A voter holds its verdict this long for the observers beneath it, whose
 	// clients would otherwise wait at the activation until they had compiled.
