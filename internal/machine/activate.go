@@ -20,9 +20,6 @@ func (m *Machine) activate(c *Command) error {
 	default:
 		m.addVersion(c, d, ByUpgrade, m.index+1)
 	}
-	if err == nil && m.upgrades.active().Number != m.receipt.Version {
-		return m.sweepAll()
-	}
 	return err
 }
 

@@ -108,20 +108,3 @@ func (m *Machine) sweep(s *step, tasks []task) error {
 	m.publish(u)
 	return nil
 }
-
-// sweepAll converts every record within the activating command, on all workers. It stores
-// a run at a time and keeps no undo log, which would be a second copy of the records.
-func (m *Machine) sweepAll() error {
-	m.closeIdleRunners()
-	for m.sweeping() {
-		m.undo.final = true
-		m.tasks, m.steps = m.tasks[:0], m.steps[:0]
-		s := m.planStep(2 * longestRun)
-		m.beginRun()
-		err := m.sweep(s, m.tasks)
-		if m.endRun(); err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -13,7 +13,6 @@ type undo struct {
 	before   head
 	records  table.Undo
 	receipts kept.Undo
-	final    bool // it rewrote the records, which cannot be undone
 }
 
 // Settled batches are used again, unless there are plenty or their logs grew large.
@@ -28,7 +27,7 @@ func (m *Machine) begin(time int64) {
 	} else {
 		m.undo = new(undo)
 	}
-	m.undo.before, m.undo.final = m.head, false
+	m.undo.before = m.head
 	m.unsettled = append(m.unsettled, m.undo)
 	m.time = max(m.time, time)
 	m.receipts.SetTime(m.time)
@@ -49,9 +48,6 @@ func (m *Machine) Rewind(index uint64) {
 func (m *Machine) undoBatch() {
 	last := len(m.unsettled) - 1
 	b := m.unsettled[last]
-	if b.final {
-		panic("machine: cannot undo a rewrite; start again from the snapshot")
-	}
 	m.unsettled = slices.Delete(m.unsettled, last, last+1)
 	m.table.Revert(&b.records)
 	m.receipts.Revert(&b.receipts)
