@@ -20,6 +20,8 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | After a crash, [a sound disk came back blank](log-store.md#what-the-tests-found) | `TestCrashAtEveryPoint` | 09e2a17 |
 | A valid module of 300 KB [took 23 s and 10 GB to compile](sandbox.md#limits-on-size-were-not-enough) | A module written to try it | dd4f6b7 |
 | A snapshot in mid-migration [held a second copy of the records](state-store.md#what-we-got-wrong) | Measuring memory | c4f2e97 |
+| The observers' tree [grew 9 deep](observers.md) at a site with no voter | Not recorded | 94e4dab |
+| On one core, [the sweep never rose above a floor that was too slow](observers.md) | The drill, with observers | 2643d9b |
 | A client whose clock had fallen behind [was refused for ever](client-failover.md#a-mistake) | Not recorded | 18839c0 |
 | The lead moved to a replica that was catching up, and then bounced | The drill, `failover` | a589859 |
 | A leader that was starved by its compiler was deposed | The drill, `smoke` on two cores | a589859 |
@@ -36,6 +38,9 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | Logs called the leader by a number | The audit | c405953 |
 | Go rules that ran out of memory [failed as `out_of_fuel`](sandbox.md#fuel) | Hostile rules, in a test | dd4f6b7 |
 | `dev` [said that it was ready too soon](command-line.md) | `TestReadme`, on two busy cores | 0a53a95 |
+| A rehearsal's [estimate was too hopeful](rehearsal.md), as it shared serial work among the workers | The figures of parallel execution | 9f0c9dc |
+| Readiness lagged behind the replica, and [the console had several blemishes](console.md) | A test, and looking | See there |
+| Logs [gave the wrong cause for a handover](console.md) | Reading them after real faults | 48fa33d |
 | **In the checks themselves** | | |
 | [Three mistakes in the simulator's weather, and a judge that was too kind](simulator.md#corrections-to-the-simulator) | Failed seeds, and review | See there |
 | [Planted bugs seemed caught](simulator.md#planted-bugs) by stories that failed anyway | A control run | 0e1d3e5 |
