@@ -45,10 +45,12 @@ type call struct {
 
 func (c *Client) start(k *call) {
 	encoded := c.descriptions.encode(k) == nil
-	k.expires = time.Now().Add(c.config.Timeout)
+	now := time.Now()
+	k.expires = now.Add(c.config.Timeout)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.glance(now)
 	c.lastTag++
 	k.message.Tag = c.lastTag
 	if err := c.admit(k); err != nil {

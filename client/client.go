@@ -132,6 +132,7 @@ type Client struct {
 	// The cluster's time was clusterTime when the local clock read learnedAt.
 	clusterTime int64
 	learnedAt   time.Time
+	usualWait   time.Duration
 	// What unlock has yet to report.
 	finished []*call
 	attempts []Attempt

@@ -27,6 +27,7 @@ type health struct {
 	answeredAt time.Time // or when the wait began
 	askedAt    time.Time // for the latest pulse
 	pulseDue   bool
+	glanced    bool // the standby has been tried
 	pulse      *api.Pulse
 	advancedAt time.Time // when one pulse last showed a higher index than the one before
 }
@@ -83,6 +84,7 @@ func (c *Client) watch() {
 		}
 		if now.After(returnAt) && len(returning) == 0 {
 			c.tryReturn(returning)
+			c.standby()
 			returnAt = now.Add(jitter(returnEvery))
 		}
 		c.unlock()
@@ -92,6 +94,7 @@ func (c *Client) watch() {
 // inspect acts on the health of every link, and says when to look again.
 func (c *Client) inspect(now time.Time) time.Duration {
 	next := pulseAfter
+	c.glance(now)
 	for _, l := range c.links {
 		if l.waiting == 0 {
 			if l != c.current && l.lent == 0 && now.Sub(l.usedAt) > closeIdleAfter {
