@@ -125,7 +125,7 @@ func (r *Replica) forward(now time.Duration) (wait time.Duration) {
 	if now < r.nextSend && !here {
 		return r.nextSend - now
 	}
-	r.unsent, r.nextSend = false, now+r.pace.parcelGap
+	r.unsent, r.nextSend = false, now+stretched(r.pace.parcelGap, r.own.Busy)
 	out := Parcel{Term: term}
 	if r.carried.Term == term {
 		out = r.carried

@@ -104,6 +104,7 @@ func (r *Replica) propose(now time.Duration) bool {
 	}
 	clear(r.queue[:n])
 	r.queue, r.queuedBytes = r.queue[n:], r.queuedBytes-(len(b)-header)
-	r.nextBatch, r.sealed = now+r.pace.batchGap, sealed
+	busiest, _ := r.pressure()
+	r.nextBatch, r.sealed = now+stretched(r.pace.batchGap, busiest), sealed
 	return true
 }

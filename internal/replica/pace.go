@@ -23,3 +23,22 @@ func paceOf(small bool) pace {
 		busyTarget: 0.4, slowestSweep: 20_000,
 	}
 }
+
+// pressure returns the highest share of time spent executing, and the longest
+// backlog of batches, among the serving voters.
+func (r *Replica) pressure() (busiest float64, backlog uint64) {
+	busiest, backlog = r.own.Busy, r.own.Backlog
+	for voter, p := range r.peers {
+		if r.reachable(voter) && p.report.State == Serving {
+			busiest, backlog = max(busiest, p.report.Busy), max(backlog, p.report.Backlog)
+		}
+	}
+	return busiest, backlog
+}
+
+// stretched lengthens a gap to double as execution goes from half of the time
+// to three quarters. Larger batches need fewer packets and share out better
+// among workers, which by then saves more time than the wait for them costs.
+func stretched(gap time.Duration, busy float64) time.Duration {
+	return gap + time.Duration(min(max(4*(busy-0.5), 0), 1)*float64(gap))
+}

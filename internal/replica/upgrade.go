@@ -14,12 +14,12 @@ const (
 	// busyTarget is the share of its time that the busiest replica may spend
 	// executing while a sweep runs. The rest absorbs bursts.
 	busyTarget = 0.85
-	// mostBacklog is how many batches may wait at any replica before the sweep
+	// mostBacklog is how long batches may wait at any replica before the sweep
 	// gives way. It is what commands feel, and it shows before the share does.
-	mostBacklog = 3
+	mostBacklog = 8 * time.Millisecond
 	// Below steadySweep, in records a second, a large state would take too long,
 	// so the sweep accepts longer waits at the most pressed replica.
-	steadySweep, pressingBacklog = 150_000, 8
+	steadySweep, pressingBacklog = 125_000, 12 * time.Millisecond
 	// The sweep's pace, in records a second. The floor sees it to its end even
 	// under overload.
 	slowestSweep, fastestSweep = 10_000, 4_000_000
@@ -179,13 +179,9 @@ func (r *Replica) paceSweep() {
 		r.sweepRate = r.pace.slowestSweep
 		return
 	}
-	busiest, backlog := r.own.Busy, r.own.Backlog
-	for voter, p := range r.peers {
-		if r.reachable(voter) && p.report.State == Serving {
-			busiest, backlog = max(busiest, p.report.Busy), max(backlog, p.report.Backlog)
-		}
-	}
-	target, allowed := r.pace.busyTarget, uint64(mostBacklog)
+	busiest, batches := r.pressure()
+	backlog := time.Duration(batches) * stretched(r.pace.batchGap, busiest)
+	target, allowed := r.pace.busyTarget, max(mostBacklog, 3*r.pace.batchGap)
 	if r.sweepRate < r.pace.steadySweep {
 		target, allowed = (1+target)/2, pressingBacklog
 	}
