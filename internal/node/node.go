@@ -311,5 +311,6 @@ func (n *Node) Close() {
 	})
 }
 
-// workers leaves a quarter of the cores to the rest of the replica. Beyond six, the machine's serial part is the limit.
-func workers() int { return min(max(size.Cores()*3/4, 1), 6) }
+// workers leaves half of the cores to the rest of the replica. Beyond four, helpers
+// cost more in waking and waiting than they gain, since much of a run is serial.
+func workers() int { return min(max(size.Cores()/2, 1), 4) }
