@@ -8,6 +8,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [Migrating without closing](convert-on-touch.md): converting on touch, against refusing and against stopping the world.
 - [Rehearsing an upgrade](rehearsal.md): real commands on the state that they met, and what blocks.
 - [Probation, rollback and schedules](probation.md): the state machine itself takes back rules that fail.
+- [Keeping every module](retained-modules.md): packed once, off the heap.
 
 **Agreement**
 
@@ -43,6 +44,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 
 - [gRPC streams and HTTP](client-protocol.md): both on one port.
 - [When a client gives up on its replica](client-failover.md): suspect quickly, and move only on proof.
+- [Overload that ends](overload.md): a window in the client, and admission by throughput.
 - [The command line](command-line.md): `dev`, `init`, `vouch` and their tests.
 - [The console, and what operators see](console.md): a survey on demand, liveness, and rotating credentials.
 

@@ -25,16 +25,18 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A client whose clock had fallen behind [was refused for ever](client-failover.md#a-mistake) | Not recorded | 18839c0 |
 | The lead moved to a replica that was catching up, and then bounced | The drill, `failover` | a589859 |
 | A leader that was starved by its compiler was deposed | The drill, `smoke` on two cores | a589859 |
-| On a machine with no core to spare, overload lasted as long as the load | The drill, `rewrite-5m` | Open |
-| Each upgrade cost 2.4 times its module in memory, and each snapshot packed every module again | The audit, 300 upgrades | Open |
+| On a machine with no core to spare, [overload lasted as long as the load](overload.md) | The drill, `rewrite-5m` | 3e72fcc |
+| Each upgrade cost 2.4 times its module in memory, and [each snapshot packed every module again](retained-modules.md) | The audit, 300 upgrades | ba6a107 |
+| A halted replica never trimmed its log | Review | 7dd8c00 |
 | An old disk caught up more slowly than an empty one, compiling every module ever staged | The audit | Open |
 | `backup` gave up at the first replica that was catching up | The audit | Open |
 | **Said something untrue or unclear** | | |
 | With four voters halted, the other three said that they served | Review | a589859 |
 | After a split, some said only that they were catching up | The story `wrong-choice` | a589859 |
 | A replica with no state yet showed a digest of zeros | The audit, `placeholder` | 0860221 |
-| A refused upgrade said that it may have run | The audit, `hostile` | Open |
-| The evidence of a fork with no majority could be empty | The audit | Open |
+| A refused upgrade [said that it may have run](client-failover.md#a-refusal-after-a-failover) | The audit, `hostile` | 3a6f17e |
+| The evidence of a fork with no majority could be empty | The audit | 7dd8c00 |
+| A replica with no snapshot to copy said that it was loading | Review | 292aa1b |
 | Logs called the leader by a number | The audit | c405953 |
 | Go rules that ran out of memory [failed as `out_of_fuel`](sandbox.md#fuel) | Hostile rules, in a test | dd4f6b7 |
 | `dev` [said that it was ready too soon](command-line.md) | `TestReadme`, on two busy cores | 0a53a95 |

@@ -41,3 +41,12 @@ up elsewhere. When only the leader was, nobody did.
 Deadlines are in the cluster's time, which the client learns from answers. At first only answers carried it, and refusals
 did not. A client whose clock had fallen a minute behind, as after a laptop's sleep, would get every write refused as too
 late, and so never learn better. Now everything that was ordered tells the time.
+
+## A refusal after a failover
+
+The audit saw refused upgrades end with "the command may have run", on a starved machine with no fault injected. On quiet cores it never happened.
+A starved or compiling replica looks silent, so the client moves, and the activation that it had sent is cut off: unknown. The next attempt is
+refused, but a refusal keeps no receipt, so in general the first could still run. We did not trace the audit's own runs, but a test that loses one answer gives the same message.
+
+Most refusals of an upgrade follow from the module and the version that it replaces, so a stray copy can only meet them too. Those are now certain.
+Votes can change, so when they are against a module the client sends no activation at all.
