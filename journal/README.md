@@ -51,6 +51,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 **Speed**
 
 - [The baseline](baseline.md): what the first working cluster did.
+- [Making it fast on separate machines](separate-machines.md): executing on append, a relay that lost, stalls, and the sweep's pace.
 - [Against PostgreSQL and etcd](against-others.md): lower waits, and where batched PostgreSQL is faster.
 
 **Checking it**
