@@ -14,6 +14,9 @@ const (
 	stagger = 30 * time.Millisecond
 	// or from this the first time, when nothing has gone wrong.
 	firstStagger = 500 * time.Millisecond
+	// Open connections get this long to themselves. An election takes about as
+	// long, and every client dialling every replica meanwhile would drag it out.
+	dialAfter    = 300 * time.Millisecond
 	probeTimeout = 2 * time.Second
 	// A search courts this many replicas at a time, and takes others in their
 	// place every so often. So a fleet's clients do not all dial all of it.
@@ -42,7 +45,11 @@ func (c *Client) startSearch() {
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	c.search, c.lastSearch = &search{cancel: cancel, ended: make(chan struct{})}, time.Now()
-	go c.race(ctx, candidates, gap)
+	open := 0
+	for open+1 < len(candidates) && c.links[candidates[open+1].Name] != nil {
+		open++
+	}
+	go c.race(ctx, candidates, open, gap)
 }
 
 // afterTrouble orders the replicas for a search: the troubled one, then the best
@@ -61,7 +68,8 @@ func afterTrouble(preferred []Replica, troubled Replica) []Replica {
 	return slices.Concat([]Replica{troubled}, best, rest)
 }
 
-func (c *Client) race(ctx context.Context, candidates []Replica, gap time.Duration) {
+// race courts the candidates one after another. So many of them, after the first, have a connection open.
+func (c *Client) race(ctx context.Context, candidates []Replica, open int, gap time.Duration) {
 	for first := range min(len(candidates), mostCourted) {
 		var turns []Replica
 		for i := first; i < len(candidates); i += mostCourted {
@@ -69,8 +77,12 @@ func (c *Client) race(ctx context.Context, candidates []Replica, gap time.Durati
 		}
 		failed := make(chan struct{}, 1)
 		go c.court(ctx, turns, failed)
+		wait := gap
+		if first == open && open > 1 {
+			wait += dialAfter
+		}
 		select {
-		case <-time.After(gap):
+		case <-time.After(wait):
 			gap += gap / 3
 		case <-failed:
 			// Its neighbours are probably about to refuse too, so keep some distance.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/rulebook/api"
@@ -13,6 +14,9 @@ import (
 // So a client keeps a connection to a second replica at the same site. When
 // answers are overdue, it pings that one, and moves if the ping is on time.
 // If the whole cluster is slow, so is the ping, and nothing is sent twice.
+//
+// It keeps a third connection to another site. When a site is lost, all of its
+// clients move at once, and that is the worst time for their TLS handshakes.
 
 // overdueMargin is added to twice the usual wait.
 const overdueMargin = 15 * time.Millisecond
@@ -37,6 +41,17 @@ func (c *Client) standby() *link {
 		}
 	}
 	return nil
+}
+
+// keepStandbys opens the standby connections, or keeps them from being closed as idle.
+func (c *Client) keepStandbys() {
+	if c.current == nil || c.search != nil {
+		return
+	}
+	c.standby()
+	if away := slices.IndexFunc(c.preferred, func(r Replica) bool { return r.Site != c.current.replica.Site }); away >= 0 {
+		c.linkTo(c.preferred[away])
+	}
 }
 
 // glance tries the standby, once for each spell in which answers are overdue.

@@ -84,7 +84,7 @@ func (c *Client) watch() {
 		}
 		if now.After(returnAt) && len(returning) == 0 {
 			c.tryReturn(returning)
-			c.standby()
+			c.keepStandbys()
 			returnAt = now.Add(jitter(returnEvery))
 		}
 		c.unlock()

@@ -11,7 +11,7 @@ We built only the last.
 - **A timeout on each command.** It must be under 300 ms, so every hiccup longer than that multiplies the load.
   Three silent replicas at the client's own site cost 900 ms before another site is tried.
 - **Pings on the stream.** They find a paused replica. But one that is cut off from its peers answers them happily.
-- **A standby connection at another site.** It doubles the connections, and still does not say when to use it.
+- **A standby connection at another site.** It doubles the connections, and still does not say when to use it. We [added it later](#standbys-after-all) all the same.
 - **Suspect quickly, and move only on proof.** After 100 ms without an answer the client asks for a pulse, which carries
   the replica's index. No pulse means paused (275 ms). An index that stands still means cut off, or an election (500 ms).
   A rising one means slow (2 s). Suspicion resends nothing. It starts a race to order a ping: first the current replica,
@@ -50,3 +50,10 @@ refused, but a refusal keeps no receipt, so in general the first could still run
 
 Most refusals of an upgrade follow from the module and the version that it replaces, so a stray copy can only meet them too. Those are now certain.
 Votes can change, so when they are against a module the client sends no activation at all.
+
+## Standbys after all
+
+At full size, the leader was killed while it was the last replica of its site, and the longest wait was 1,128 ms. Much of it came after the election.
+Our reading is that every client had by then dialled every replica, and the handshakes competed with the backlog for the same cores.
+So a client now keeps a connection to another site as well as [one to a neighbour](separate-machines.md#stalls-that-were-not-ours),
+and a search gives open connections 300 ms before it dials any other. It costs three connections a client instead of one.
