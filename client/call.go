@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/api/protocol"
 )
 
 // stage is where a call is on its way.
@@ -126,7 +126,7 @@ func (c *Client) answered(k *call, a *api.Answer, now time.Time) {
 		c.refusedBy(l, err, k.sentAt)
 	}
 	switch {
-	case k.command.Once || !err.unserved() && err.Code != machine.ReceiptsFull:
+	case k.command.Once || !err.unserved() && err.Code != protocol.ReceiptsFull:
 		c.fail(k, err)
 	case err.Code == api.CodeOverloaded, k.refusals == 1 && (c.search != nil || l != c.current):
 		c.dispatch(k)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -101,7 +101,7 @@ func (d *descriptions) encode(k *call) *Error {
 		return failure
 	}
 	message := fmt.Sprintf("the rules have no method %q", k.command.Method)
-	return &Error{Code: machine.UnknownMethod, Message: message}
+	return &Error{Code: protocol.UnknownMethod, Message: message}
 }
 
 func (k *call) encode(method *Method) *Error {
@@ -115,7 +115,7 @@ func (k *call) encode(method *Method) *Error {
 		arguments, err = method.Args.Marshal(make([]byte, 0, 64), args)
 	}
 	if err != nil {
-		return &Error{Code: machine.BadArguments, Message: fmt.Sprintf("the arguments do not fit %s: %v", method.Name, err)}
+		return &Error{Code: protocol.BadArguments, Message: fmt.Sprintf("the arguments do not fit %s: %v", method.Name, err)}
 	}
 	if len(arguments) > maxCommandBytes {
 		return &Error{Code: api.CodeTooLarge, Message: fmt.Sprintf("the arguments take %d bytes: send less at a time", len(arguments))}
@@ -247,7 +247,7 @@ func versionOf(v *api.Version) Version {
 	}
 	if p := v.Probation; p != nil {
 		version.Probation = Probation{
-			Verdict: machine.Verdict(p.Verdict), Terms: Terms{Window: p.Window, Allowed: p.Allowed}, Tally: machine.Tally{Calls: p.Calls, Failures: p.Failures},
+			Verdict: protocol.Verdict(p.Verdict), Terms: Terms{Window: p.Window, Allowed: p.Allowed}, Tally: protocol.Tally{Calls: p.Calls, Failures: p.Failures},
 		}
 	}
 	return version

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/rehearsal"
-	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/api/plan"
+	"example.com/rulebook/api/status"
 )
 
 const (
@@ -32,7 +32,7 @@ const (
 const CodeNotRehearsed = "not_rehearsed"
 
 // Plan is what a rehearsal found that an upgrade would do.
-type Plan = rehearsal.Plan
+type Plan = plan.Plan
 
 // Rehearse stages a module, and has a few replicas try it on the live state at one
 // index. That changes no record and no version. It calls report as Upgrade does.
@@ -138,12 +138,12 @@ func (c *Client) candidates(ctx context.Context) (list []Replica, voters int, er
 	if known, unknown := c.replica(asked); unknown == nil {
 		own.Address = known.Address // which is known to work from here
 	}
-	if own.Role != replica.Observer {
-		peers = append(peers, replica.Peer{Name: own.Name, Site: own.Site, Address: own.Address, State: own.State})
+	if own.Role != status.Observer {
+		peers = append(peers, status.Peer{Name: own.Name, Site: own.Site, Address: own.Address, State: own.State})
 	}
 	rank, atSite := map[string]int{own.Leader: len(peers)}, map[string]int{}
 	for _, p := range peers {
-		if p.State != replica.Serving && own.Role != replica.Observer { // which cannot tell
+		if p.State != status.Serving && own.Role != status.Observer { // which cannot tell
 			continue
 		}
 		r, unknown := c.replica(p.Name)
@@ -224,13 +224,13 @@ func (t *troupe) judge() *Plan {
 	for _, a := range t.actors {
 		accounts = append(accounts, &a.plan)
 	}
-	plan := rehearsal.Judge(accounts)
+	p := plan.Judge(accounts)
 	for _, why := range t.dropped {
-		plan.Warnings = append(plan.Warnings, "the rehearsal went on without "+why)
+		p.Warnings = append(p.Warnings, "the rehearsal went on without "+why)
 	}
-	t.Converted, t.Total = plan.Records.Sampled, plan.Records.Sampled
+	t.Converted, t.Total = p.Records.Sampled, p.Records.Sampled
 	t.enter(Rehearsing)
-	return plan
+	return p
 }
 
 // each takes a step with all the actors at once, and drops those for whom it fails.
@@ -252,7 +252,7 @@ func (t *troupe) each(step func(*actor) error) {
 		if refusal.GetIndex() != 0 || refusal.GetCode() == api.CodeForbidden {
 			t.refusal = refused(refusal)
 		}
-		t.dropped = append(t.dropped, fmt.Sprintf("%s: %s", a.Name, cmp.Or(refusal.GetMessage(), status.Convert(failures[i]).Message())))
+		t.dropped = append(t.dropped, fmt.Sprintf("%s: %s", a.Name, cmp.Or(refusal.GetMessage(), grpcstatus.Convert(failures[i]).Message())))
 	}
 	t.actors = left
 }

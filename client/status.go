@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/api/status"
 )
 
 // Status is one replica's account of itself and of its peers.
-type Status = replica.Status
+type Status = status.Status
 
 // Status asks the named replica, once. It needs no majority, so it works when
 // nothing else does. With no name it asks every replica, and returns the first reply.
@@ -19,7 +19,7 @@ func (c *Client) Status(ctx context.Context, name string) (Status, error) {
 	if name == "" {
 		return c.firstStatus(ctx)
 	}
-	var status Status
+	var own Status
 	replica, err := c.replica(name)
 	if err == nil {
 		_, err = c.ask(ctx, replica, func(ctx context.Context, rpc api.RulebookClient) error {
@@ -27,25 +27,25 @@ func (c *Client) Status(ctx context.Context, name string) (Status, error) {
 			if err != nil {
 				return err
 			}
-			return json.Unmarshal([]byte(reply.Json), &status)
+			return json.Unmarshal([]byte(reply.Json), &own)
 		})
 	}
 	if err != nil {
 		return Status{}, err
 	}
-	return status, nil
+	return own, nil
 }
 
 func (c *Client) firstStatus(ctx context.Context) (Status, error) {
 	type result struct {
-		status Status
-		err    error
+		own Status
+		err error
 	}
 	results := make(chan result, len(c.preferred))
 	for _, r := range c.preferred {
 		go func() {
-			status, err := c.Status(ctx, r.Name)
-			results <- result{status, err}
+			own, err := c.Status(ctx, r.Name)
+			results <- result{own, err}
 		}()
 	}
 	var last result
@@ -54,5 +54,5 @@ func (c *Client) firstStatus(ctx context.Context) (Status, error) {
 			break
 		}
 	}
-	return last.status, last.err
+	return last.own, last.err
 }

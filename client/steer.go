@@ -6,17 +6,17 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 )
 
 type (
 	// Terms are those of a probation: of a version's first Window calls, at most Allowed may fail.
-	Terms = machine.Terms
+	Terms = protocol.Terms
 	// Probation is a version's trial by its first calls.
-	Probation = machine.Probation
+	Probation = protocol.Probation
 	// Schedule is an upgrade that waits for its time.
-	Schedule = replica.Schedule
+	Schedule = status.Schedule
 )
 
 // NoProbation, in [UpgradeOptions], keeps a version active however many of its calls fail.
@@ -34,7 +34,7 @@ type Outlook struct {
 
 // Migration is a change of layout that has records left to convert.
 type Migration struct {
-	replica.Migration
+	status.Migration
 	StuckKeys []string `json:"stuck_keys"` // the first 1,000 that the sweep met
 }
 
@@ -58,7 +58,7 @@ func (c *Client) Outlook(ctx context.Context) (Outlook, error) {
 		}
 	}
 	if m := state.Migration; m != nil {
-		o.Migration = &Migration{StuckKeys: []string{}, Migration: replica.Migration{
+		o.Migration = &Migration{StuckKeys: []string{}, Migration: status.Migration{
 			Version: m.Version, From: m.FromLayout, To: m.ToLayout, Total: m.Total, Converted: m.Total - m.Left, Stuck: m.Stuck, Paused: m.Paused,
 		}}
 		for _, key := range m.StuckKeys {
@@ -125,8 +125,8 @@ func (c *Client) Download(ctx context.Context, version uint32) (module []byte, e
 		if module = append(module, chunk.Data...); len(chunk.Data) > 0 && len(module) < int(chunk.Size) {
 			continue
 		}
-		if machine.HashOf(module).String() != chunk.Module {
-			return nil, &Error{Code: machine.BadChunk, Message: fmt.Sprintf("the module of version %d arrived damaged: try another replica", version), Retryable: true}
+		if protocol.HashOf(module).String() != chunk.Module {
+			return nil, &Error{Code: protocol.BadChunk, Message: fmt.Sprintf("the module of version %d arrived damaged: try another replica", version), Retryable: true}
 		}
 		return module, nil
 	}

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/api/protocol"
 )
 
 const (
@@ -105,7 +105,7 @@ func (c *Client) newUpgrade(module []byte, options UpgradeOptions, report func(P
 	}
 	options.Grace = cmp.Or(options.Grace, 5*time.Second)
 	u := &upgrade{client: c, module: module, options: options, report: report}
-	u.Module, u.Size = machine.HashOf(module).String(), len(module)
+	u.Module, u.Size = protocol.HashOf(module).String(), len(module)
 	return u
 }
 
@@ -148,8 +148,8 @@ func (u *upgrade) run(ctx context.Context) error {
 // One settles an attempt that a failover cut off: had that run, its receipt would have
 // come instead, and if it is still on its way, it can only be refused too.
 var final = []string{
-	machine.WrongPredecessor, machine.WrongRules, machine.WrongLayout,
-	machine.MissingConversion, machine.RecordChanged, machine.ArgumentsChanged,
+	protocol.WrongPredecessor, protocol.WrongRules, protocol.WrongLayout,
+	protocol.MissingConversion, protocol.RecordChanged, protocol.ArgumentsChanged,
 }
 
 // approach goes as far as an attempt to activate, or waits for what is in its way.
@@ -172,9 +172,9 @@ func (u *upgrade) approach(ctx context.Context) error {
 	switch {
 	case !ok || refusal.Index == 0:
 		return err
-	case refusal.Code == machine.MigrationRunning:
+	case refusal.Code == protocol.MigrationRunning:
 		return u.awaitTurn(ctx, func(s *api.ProgressReply) bool { return s.Migration == nil })
-	case refusal.Code == machine.WrongPredecessor || refusal.Code == machine.NotStaged:
+	case refusal.Code == protocol.WrongPredecessor || refusal.Code == protocol.NotStaged:
 		return u.recognise(ctx, refusal)
 	case refusal.Retryable:
 		sleep(ctx, migrationPoll)
@@ -198,7 +198,7 @@ func (u *upgrade) stage(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(chunksInFlight)
 	offset := 0
-	for data := range slices.Chunk(u.module, machine.ChunkSize) {
+	for data := range slices.Chunk(u.module, protocol.ChunkSize) {
 		chunk := &api.Chunk{Module: u.Module, Size: uint32(u.Size), Offset: uint32(offset), Data: data}
 		offset += len(data)
 		group.Go(func() error {
@@ -288,7 +288,7 @@ func votedDown(votes []*api.Vote) *Error {
 	if len(reasons) <= spare {
 		return nil
 	}
-	return &Error{Code: machine.ModuleRefused, Message: fmt.Sprintf("%d of %d voters %s the module: %s", len(reasons), len(votes), verb, reasons[0])}
+	return &Error{Code: protocol.ModuleRefused, Message: fmt.Sprintf("%d of %d voters %s the module: %s", len(reasons), len(votes), verb, reasons[0])}
 }
 
 func notReady(votes []*api.Vote) *Error {
@@ -298,7 +298,7 @@ func notReady(votes []*api.Vote) *Error {
 			message += fmt.Sprintf("; %s: %s", vote.Replica, cmp.Or(vote.Refusal, "no verdict"))
 		}
 	}
-	return &Error{Code: machine.NotReady, Message: message, Retryable: true}
+	return &Error{Code: protocol.NotReady, Message: message, Retryable: true}
 }
 
 func (u *upgrade) activate(ctx context.Context) error {
@@ -350,7 +350,7 @@ func (u *upgrade) awaitTurn(ctx context.Context, turn func(*api.ProgressReply) b
 			return u.stuck("an earlier migration cannot end, so nothing was activated")
 		}
 		if u.Paused && state.Active.GetNumber() >= u.options.Replaces {
-			return &Error{Code: machine.MigrationRunning, Message: "an earlier migration is paused, so nothing was activated: resume it first", Retryable: true}
+			return &Error{Code: protocol.MigrationRunning, Message: "an earlier migration is paused, so nothing was activated: resume it first", Retryable: true}
 		}
 	}
 }
@@ -387,9 +387,9 @@ func (u *upgrade) follow(ctx context.Context) error {
 func (u *upgrade) checkProbation(active *api.Version) error {
 	var outcome string
 	switch {
-	case active.Number == u.Version+1 && active.Why == string(machine.ByProbation):
+	case active.Number == u.Version+1 && active.Why == string(protocol.ByProbation):
 		outcome = fmt.Sprintf("the rules of version %d have returned, as version %d", active.Restores, active.Number)
-	case active.Number == u.Version && active.Probation.GetVerdict() == string(machine.ProbationFailed):
+	case active.Number == u.Version && active.Probation.GetVerdict() == string(protocol.ProbationFailed):
 		outcome = "the previous rules cannot return, so it is still active, and any sweep is paused"
 	default:
 		return nil

@@ -8,11 +8,11 @@ import (
 	"os"
 	"slices"
 
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
-	"example.com/rulebook/internal/replica"
 )
 
 type backupCommand struct {
@@ -29,13 +29,13 @@ The file holds every record, unencrypted.
 }
 
 type backupReport struct {
-	File        string         `json:"file"`
-	Replica     string         `json:"replica"`
-	Size        int64          `json:"size"`
-	Index       uint64         `json:"index"`
-	Version     uint32         `json:"version"`
-	Unconverted uint64         `json:"unconverted"`
-	Digest      machine.Digest `json:"digest"`
+	File        string          `json:"file"`
+	Replica     string          `json:"replica"`
+	Size        int64           `json:"size"`
+	Index       uint64          `json:"index"`
+	Version     uint32          `json:"version"`
+	Unconverted uint64          `json:"unconverted"`
+	Digest      protocol.Digest `json:"digest"`
 }
 
 func (c *backupCommand) Run(ctx context.Context, out *console) error {
@@ -77,7 +77,7 @@ func (c *backupCommand) source(members roster) (member, error) {
 		return member{}, fmt.Errorf("a backup needs a cluster that serves: %s", members.lead().trouble())
 	}
 	named := serving.where(func(m member) bool { return len(c.Addr) > 0 && m.Address == c.Addr[0] })
-	followers := serving.where(func(m member) bool { return m.Status.Role != replica.Leader })
+	followers := serving.where(func(m member) bool { return m.Status.Role != status.Leader })
 	return slices.Concat(named, followers, serving)[0], nil
 }
 

@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/schema"
 )
@@ -38,7 +38,7 @@ func (c *buildCommand) Run(ctx context.Context, out *console) error {
 	if err := writeModule(path, module); err != nil {
 		return err
 	}
-	hash := machine.HashOf(module)
+	hash := protocol.HashOf(module)
 	report := map[string]any{"file": path, "name": d.Name, "label": d.Label, "layout": d.Layout, "module": hash, "size": len(module)}
 	return out.result(report, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %s: %s %s, layout %d, %s bytes.\nIts SHA-256 is %v.\n", path, d.Name, d.Label, d.Layout, count(uint64(len(module))), hash)

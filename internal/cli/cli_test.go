@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/replica"
 )
 
 func TestTimeLeft(t *testing.T) {
@@ -31,13 +31,13 @@ func TestTimeLeft(t *testing.T) {
 }
 
 func TestStatusShowsAgreementOnlyWhereDigestsWereCompared(t *testing.T) {
-	follower := &client.Status{State: replica.Serving}
+	follower := &client.Status{State: status.Serving}
 	members := roster{
 		{Name: "b1", Status: follower}, {Name: "b2", Status: follower}, {Name: "b3", Status: follower},
-		{Name: "a1", Status: &client.Status{Name: "a1", Role: replica.Leader, State: replica.Serving, Peers: []replica.Peer{
-			{Name: "b1", Digests: replica.Agreed, DigestIndex: 20_000},
-			{Name: "b2", Digests: replica.NotCompared},
-			{Name: "b3", Digests: replica.Differs},
+		{Name: "a1", Status: &client.Status{Name: "a1", Role: status.Leader, State: status.Serving, Peers: []status.Peer{
+			{Name: "b1", Digests: status.Agreed, DigestIndex: 20_000},
+			{Name: "b2", Digests: status.NotCompared},
+			{Name: "b3", Digests: status.Differs},
 		}}},
 	}
 	var table strings.Builder

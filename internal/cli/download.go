@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/api/protocol"
 )
 
 type downloadCommand struct {
@@ -31,7 +31,7 @@ func (c *downloadCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	path, hash := cmp.Or(c.Output, fmt.Sprintf("version-%d.wasm", c.Version)), machine.HashOf(module)
+	path, hash := cmp.Or(c.Output, fmt.Sprintf("version-%d.wasm", c.Version)), protocol.HashOf(module)
 	if err := writeModule(path, module); err != nil {
 		return err
 	}

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/replica"
 )
 
 type migrationCommand struct {
@@ -61,7 +61,7 @@ func (c *migrationCommand) show(w io.Writer, out *console, m *client.Migration) 
 	}
 }
 
-func showMigration(w io.Writer, m *replica.Migration) {
+func showMigration(w io.Writer, m *status.Migration) {
 	fmt.Fprintf(w, "Migrating from layout %d to %d: %s, %s stuck\n", m.From, m.To, share(m.Converted, m.Total), count(m.Stuck))
 	if m.Paused {
 		fmt.Fprintln(w, "The sweep is paused, until `rulebook migration resume`.")

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"example.com/rulebook/api/plan"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/rehearsal"
 )
 
 const (
@@ -84,7 +84,7 @@ func showPlan(to io.Writer, p *client.Plan) {
 	fmt.Fprintln(w)
 }
 
-func (w planWriter) rules(heading string, r rehearsal.Rules) {
+func (w planWriter) rules(heading string, r plan.Rules) {
 	w.line(heading, "version %d: %s %s, layout %d, module %.12s", r.Version, r.Name, r.Label, r.Layout, r.Module)
 }
 
@@ -111,7 +111,7 @@ func (w planWriter) records(p *client.Plan) {
 	w.mishaps(r.StuckExamples)
 }
 
-func sample(r *rehearsal.Records) string {
+func sample(r *plan.Records) string {
 	if r.Sampled == r.Total {
 		return "every record"
 	}
@@ -122,13 +122,13 @@ func about(seconds float64) time.Duration {
 	return max(time.Duration(seconds*float64(time.Second)), time.Second).Round(time.Second)
 }
 
-func (w planWriter) mishaps(examples []rehearsal.Mishap) {
+func (w planWriter) mishaps(examples []plan.Mishap) {
 	for _, m := range examples {
 		w.line("", "  %q: %s", m.Key, m.What)
 	}
 }
 
-func (w planWriter) totals(r *rehearsal.Records) {
+func (w planWriter) totals(r *plan.Records) {
 	if r.Sampled == 0 {
 		return
 	}
@@ -151,7 +151,7 @@ func amount(n *big.Int) string {
 	return n.String()
 }
 
-func (w planWriter) commands(c *rehearsal.Commands) {
+func (w planWriter) commands(c *plan.Commands) {
 	if c.Replayed == 0 {
 		w.line("Commands", "none to replay: the replicas remember no recent call under the active rules")
 		return
@@ -175,7 +175,7 @@ func (w planWriter) commands(c *rehearsal.Commands) {
 		c.Old.Microseconds, c.New.Microseconds, count(uint64(c.Old.Fuel)), count(uint64(c.New.Fuel)), 100*c.Load, count(uint64(c.PerSecond)))
 }
 
-func answerText(a rehearsal.Answer) string {
+func answerText(a plan.Answer) string {
 	text := a.Outcome
 	if a.Reason != "" {
 		text += " (" + a.Reason + ")"
@@ -200,7 +200,7 @@ func (w planWriter) replicas(p *client.Plan) {
 	if len(names) == 1 {
 		verdict = "alone"
 	}
-	if slices.ContainsFunc(p.Blocks, func(b rehearsal.Block) bool { return b.Code == rehearsal.Disagreement }) {
+	if slices.ContainsFunc(p.Blocks, func(b plan.Block) bool { return b.Code == plan.Disagreement }) {
 		verdict = "with results that differ"
 	}
 	w.line("Rehearsed", "at index %s by %s, %s, in %.1f s", count(p.Index), strings.Join(names, ", "), verdict, p.Seconds)

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/machine"
 )
 
 // probation is the flags that set a new version's.
@@ -54,9 +54,9 @@ func (c *rollbackCommand) Run(ctx context.Context, out *console) error {
 	case err != nil:
 		return err
 	case c.Replaces != 0 && c.Replaces != o.Active.Number:
-		return &client.Error{Code: machine.WrongPredecessor, Message: fmt.Sprintf("version %d is active, not %d, and nothing was changed", o.Active.Number, c.Replaces)}
+		return &client.Error{Code: protocol.WrongPredecessor, Message: fmt.Sprintf("version %d is active, not %d, and nothing was changed", o.Active.Number, c.Replaces)}
 	case o.Fallback == nil:
-		return &client.Error{Code: machine.CannotRollBack, Message: fmt.Sprintf("cannot roll back: %s.\nNothing was changed. Upgrade to corrected rules instead.", o.Obstacle)}
+		return &client.Error{Code: protocol.CannotRollBack, Message: fmt.Sprintf("cannot roll back: %s.\nNothing was changed. Upgrade to corrected rules instead.", o.Obstacle)}
 	}
 	next, old := o.Active.Number+1, o.Fallback
 	out.say("Active  version %d: %s %s, module %.12s", o.Active.Number, o.Active.Name, o.Active.Label, o.Active.Module)
@@ -75,7 +75,7 @@ func (c *rollbackCommand) Run(ctx context.Context, out *console) error {
 
 // showProbation tells how the active version's is going.
 func showProbation(w io.Writer, p *client.Probation) {
-	if p != nil && p.Verdict == machine.ProbationRunning {
+	if p != nil && p.Verdict == protocol.ProbationRunning {
 		fmt.Fprintf(w, "On probation: %s of %s calls have run, and %s failed, where %s may.\n",
 			count(uint64(p.Calls)), count(uint64(p.Window)), count(uint64(p.Failures)), count(uint64(p.Allowed)))
 	}

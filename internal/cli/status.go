@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/replica"
 )
 
 type statusCommand struct {
@@ -34,12 +34,12 @@ func (c *statusCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	if out.json && (len(c.Addr) == 1 || len(c.Addr) == 0 && c.Credentials == "") {
-		cluster, status, err := c.connect(ctx)
+		cluster, own, err := c.connect(ctx)
 		if err != nil {
 			return err
 		}
 		cluster.Close()
-		return out.result(status, nil)
+		return out.result(own, nil)
 	}
 	config, members, err := c.survey(ctx)
 	if err != nil {
@@ -56,7 +56,7 @@ func (c *statusCommand) await(ctx context.Context) error {
 	for began := time.Now(); c.Wait > 0; {
 		_, members, err := c.survey(ctx)
 		if err == nil {
-			missing := members.where(func(m member) bool { return !m.is(replica.Serving) })
+			missing := members.where(func(m member) bool { return !m.is(status.Serving) })
 			if len(missing) == 0 {
 				break
 			}
@@ -114,12 +114,12 @@ func statusCells(s *client.Status) string {
 
 // agreement is what lead found when it compared its digests with the named replica's.
 func agreement(lead *client.Status, name string) string {
-	i := slices.IndexFunc(lead.Peers, func(p replica.Peer) bool { return p.Name == name })
+	i := slices.IndexFunc(lead.Peers, func(p status.Peer) bool { return p.Name == name })
 	if i < 0 {
 		return "-"
 	}
 	p := lead.Peers[i]
-	if p.Digests == replica.Agreed {
+	if p.Digests == status.Agreed {
 		return fmt.Sprintf("%s at %s", p.Digests, count(p.DigestIndex))
 	}
 	return string(p.Digests)

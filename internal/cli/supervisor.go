@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/replica"
 )
 
 const (
@@ -119,7 +119,7 @@ func (s *supervisor) announce(ctx context.Context) error {
 		if members, err = poll(ctx, config); err != nil {
 			return err
 		}
-		awaited := members.where(func(m member) bool { return !m.is(replica.Serving) && !m.is(replica.Halted) })
+		awaited := members.where(func(m member) bool { return !m.is(status.Serving) && !m.is(status.Halted) })
 		if len(awaited) == 0 && len(members.serving()) > 0 {
 			break
 		}
@@ -135,7 +135,7 @@ func (s *supervisor) announce(ctx context.Context) error {
 	fmt.Printf("ready: %d of %d replicas serve version %d, from http://%s\n", len(members.serving()), len(members), version, first)
 	return s.out.result(members.report(), func(w io.Writer) {
 		for _, m := range members {
-			if m.is(replica.Serving) {
+			if m.is(status.Serving) {
 				fmt.Fprintf(w, "  %s\t%s\tpid %d\t%s\n", m.Name, m.Address, m.Status.PID, s.dir.join(m.Name, logName))
 			} else {
 				fmt.Fprintf(w, "  %s\n", m.trouble())

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/replica"
 )
 
 const (
@@ -61,22 +61,22 @@ func (t *target) connect(ctx context.Context) (*client.Client, client.Status, er
 	if err != nil {
 		return nil, client.Status{}, err
 	}
-	status, err := c.Status(ctx, "")
+	own, err := c.Status(ctx, "")
 	if err == nil {
-		return c, status, nil
+		return c, own, nil
 	}
 	c.Close()
 	hint := "Start a cluster with `rulebook dev`, or name one with --addr. One made by `rulebook init` also needs --credentials."
 	if config.Credentials != nil {
 		hint = "Check that the replicas run, and that the credentials are this cluster's. A dev cluster takes none."
 	}
-	return nil, status, fmt.Errorf("no replica answers: %w\n%s", err, hint)
+	return nil, own, fmt.Errorf("no replica answers: %w\n%s", err, hint)
 }
 
 // everyone returns a configuration that names all the replicas. Unless the
 // credentials list them, it learns of them from the one that was named.
 func (t *target) everyone(ctx context.Context) (client.Config, error) {
-	c, status, err := t.connect(ctx)
+	c, own, err := t.connect(ctx)
 	if err != nil {
 		return client.Config{}, err
 	}
@@ -86,10 +86,10 @@ func (t *target) everyone(ctx context.Context) (client.Config, error) {
 		return config, err
 	}
 	if len(config.Replicas) == 1 {
-		status.Address = config.Replicas[0].Address // which is known to work from here
+		own.Address = config.Replicas[0].Address // which is known to work from here
 	}
-	config.Replicas = []client.Replica{{Name: status.Name, Site: status.Site, Address: status.Address, Observer: status.Role == replica.Observer}}
-	for _, p := range status.Peers {
+	config.Replicas = []client.Replica{{Name: own.Name, Site: own.Site, Address: own.Address, Observer: own.Role == status.Observer}}
+	for _, p := range own.Peers {
 		config.Replicas = append(config.Replicas, client.Replica{Name: p.Name, Site: p.Site, Address: p.Address})
 	}
 	slices.SortFunc(config.Replicas, func(a, b client.Replica) int {
@@ -121,7 +121,7 @@ type member struct {
 	observer bool
 }
 
-func (m member) is(state replica.State) bool { return m.Status != nil && m.Status.State == state }
+func (m member) is(state status.State) bool { return m.Status != nil && m.Status.State == state }
 
 // trouble says why a member does not serve.
 func (m member) trouble() string {
@@ -148,10 +148,10 @@ func poll(ctx context.Context, config client.Config) (roster, error) {
 	for i, r := range config.Replicas {
 		all.Go(func() {
 			members[i] = member{Name: r.Name, Site: r.Site, Address: r.Address, observer: r.Observer}
-			if status, err := c.Status(ctx, r.Name); err != nil {
+			if own, err := c.Status(ctx, r.Name); err != nil {
 				members[i].Error = err.Error()
 			} else {
-				members[i].Status = &status
+				members[i].Status = &own
 			}
 		})
 	}
@@ -166,7 +166,7 @@ func (r roster) where(keep func(member) bool) roster {
 func (r roster) voters() roster { return r.where(func(m member) bool { return !m.observer }) }
 
 func (r roster) serving() roster {
-	return r.where(func(m member) bool { return m.is(replica.Serving) })
+	return r.where(func(m member) bool { return m.is(status.Serving) })
 }
 
 func (r roster) names() []string {
@@ -186,11 +186,11 @@ func (r roster) lead() member {
 		switch {
 		case m.Status == nil:
 			return 0
-		case !m.is(replica.Serving):
+		case !m.is(status.Serving):
 			return 1
 		case m.observer:
 			return 2
-		case m.Status.Role != replica.Leader:
+		case m.Status.Role != status.Leader:
 			return 3
 		}
 		return 4

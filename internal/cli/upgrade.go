@@ -8,9 +8,9 @@ import (
 	"io"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/build"
-	"example.com/rulebook/internal/machine"
 )
 
 type upgradeCommand struct {
@@ -124,13 +124,13 @@ func (c *upgradeCommand) ask(ctx context.Context, out *console, cluster *client.
 	active := versions[len(versions)-1]
 	replaces := cmp.Or(c.Replaces, active.Number)
 	out.say("Active  version %d: %s %s, layout %d, module %.12s", active.Number, active.Name, active.Label, active.Layout, active.Module)
-	out.say("Next    version %d: %s %s, layout %d, module %.12s", replaces+1, d.Name, d.Label, d.Layout, machine.HashOf(module))
+	out.say("Next    version %d: %s %s, layout %d, module %.12s", replaces+1, d.Name, d.Label, d.Layout, protocol.HashOf(module))
 	switch {
 	case c.Repair:
 		out.say("The records that are still in the old layout will get this module's conversion.")
 	case d.Layout > active.Layout:
 		out.say("Every record will be rewritten in layout %d. That cannot be undone, so take a backup first.", d.Layout)
-	case machine.HashOf(module).String() == active.Module:
+	case protocol.HashOf(module).String() == active.Module:
 		out.say("These are the rules that are already active.")
 	}
 	return replaces, c.confirm(ctx, "Upgrade?")

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/machine"
 )
 
 var errIndexZero = errors.New("--at takes a command's index, and the first is 1")
@@ -105,7 +105,7 @@ func notesOn(v client.Version) (notes []string) {
 	}
 	switch p := v.Probation; p.Verdict {
 	case "":
-	case machine.ProbationRunning:
+	case protocol.ProbationRunning:
 		notes = append(notes, "probation: running")
 	default:
 		notes = append(notes, fmt.Sprintf("probation: %s, with %s failures in %s calls", p.Verdict, count(uint64(p.Failures)), count(uint64(p.Calls))))

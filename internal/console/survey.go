@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/traffic"
 )
 
@@ -26,7 +26,7 @@ const (
 
 // Vitals is what one replica tells a survey, at GET /v1/vitals.
 type Vitals struct {
-	Status  replica.Status   `json:"status"`
+	Status  status.Status    `json:"status"`
 	Seconds []traffic.Second `json:"seconds"`
 }
 
@@ -38,12 +38,12 @@ type Survey struct {
 
 // Member is a replica's status, or why there is none.
 type Member struct {
-	Name    string          `json:"name"`
-	Site    string          `json:"site"`
-	Address string          `json:"address"`
-	Voter   bool            `json:"voter"`
-	Status  *replica.Status `json:"status"`
-	Error   string          `json:"error,omitempty"`
+	Name    string         `json:"name"`
+	Site    string         `json:"site"`
+	Address string         `json:"address"`
+	Voter   bool           `json:"voter"`
+	Status  *status.Status `json:"status"`
+	Error   string         `json:"error,omitempty"`
 }
 
 // Second sums up one second's calls, at all the replicas that answered.
@@ -87,7 +87,7 @@ func (s *Surveyor) Survey(ctx context.Context, own *Vitals, last int64) Survey {
 		err    error
 	}
 	self := &own.Status
-	members := []Member{{Name: self.Name, Site: self.Site, Address: self.Address, Voter: self.Role != replica.Observer}}
+	members := []Member{{Name: self.Name, Site: self.Site, Address: self.Address, Voter: self.Role != status.Observer}}
 	seconds := map[int64]*traffic.Second{}
 	replies := make(chan reply, 1)
 	replies <- reply{vitals: own}
@@ -113,7 +113,7 @@ func (s *Surveyor) Survey(ctx context.Context, own *Vitals, last int64) Survey {
 	return Survey{members, summarise(seconds)}
 }
 
-func neighbours(s *replica.Status) (members []Member) {
+func neighbours(s *status.Status) (members []Member) {
 	for _, p := range s.Peers {
 		members = append(members, Member{Name: p.Name, Site: p.Site, Address: p.Address, Voter: true})
 	}

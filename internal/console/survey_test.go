@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/traffic"
 )
 
@@ -18,17 +18,17 @@ func TestSurveyGoesDownTheTreeAndPastTrouble(t *testing.T) {
 		t.Cleanup(server.Close)
 		return server.Listener.Addr().String()
 	}
-	vitals := func(status replica.Status) *Vitals {
+	vitals := func(s status.Status) *Vitals {
 		var meter traffic.Meter
 		meter.Count(time.Unix(7, 0), traffic.Call{Wait: 20 * time.Millisecond})
-		return &Vitals{status, meter.Since(0)}
+		return &Vitals{s, meter.Since(0)}
 	}
-	telling := func(status replica.Status) string {
-		return serve(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(vitals(status)) })
+	telling := func(s status.Status) string {
+		return serve(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(vitals(s)) })
 	}
-	grandchild := telling(replica.Status{Name: "o2", Peers: []replica.Peer{{Name: "a1"}}})
-	child := telling(replica.Status{Name: "o1", Feeds: []replica.Child{{Name: "o2", Address: grandchild}}})
-	own := vitals(replica.Status{Name: "a1", Feeds: []replica.Child{{Name: "o1", Address: child}}, Peers: []replica.Peer{
+	grandchild := telling(status.Status{Name: "o2", Peers: []status.Peer{{Name: "a1"}}})
+	child := telling(status.Status{Name: "o1", Feeds: []status.Child{{Name: "o2", Address: grandchild}}})
+	own := vitals(status.Status{Name: "a1", Feeds: []status.Child{{Name: "o1", Address: child}}, Peers: []status.Peer{
 		{Name: "silent", Address: serve(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })},
 		{Name: "older", Address: serve(http.NotFound)},
 		{Name: "misplaced", Address: grandchild},

@@ -11,7 +11,7 @@ import (
 // layers lists the packages from the bottom up. Each may import only those
 // before it. A package that is not listed belongs to the folder above it.
 var layers = []string{
-	"sdk",
+	"sdk", "api/protocol", "api/status", "api/plan",
 	"internal/schema", "internal/meter", "internal/sandbox",
 	"internal/crew", "internal/pages", "internal/table", "internal/kept", "internal/machine",
 	"internal/past", "internal/rehearsal",
@@ -29,7 +29,7 @@ var layers = []string{
 var (
 	// The state machine gives the same results on every host.
 	deterministic = []string{
-		"internal/schema", "internal/meter", "internal/sandbox",
+		"api/protocol", "internal/schema", "internal/meter", "internal/sandbox",
 		"internal/crew", "internal/pages", "internal/table", "internal/kept", "internal/machine",
 	}
 	// It starts goroutines only for its crew, whose order the tests in replay vary, and to have memory backed.
@@ -56,6 +56,7 @@ var rules = map[string]rule{
 	"imports point down":             importsPointDown,
 	"the core has no world":          coreHasNoWorld,
 	"rulebook knows no rules":        rulebookKnowsNoRules,
+	"the client is light":            clientIsLight,
 	"the model stands alone":         standsAlone("examples/lanterna/model"),
 	"the sdk stands alone":           standsAlone("sdk"),
 	"the rules do not use the model": rulesIgnoreModel,
@@ -63,7 +64,7 @@ var rules = map[string]rule{
 
 func TestRules(t *testing.T) {
 	files := repository(t)
-	for _, pkg := range slices.Concat(deterministic, simulated, []string{"cmd/rulebook", "examples/lanterna/model", "sdk"}) {
+	for _, pkg := range slices.Concat(deterministic, simulated, []string{"client", "cmd/rulebook", "examples/lanterna/model", "sdk"}) {
 		if !slices.ContainsFunc(files, func(f file) bool { return f.pkg == pkg }) {
 			t.Errorf("a rule names %s, which has no sources", pkg)
 		}
@@ -88,6 +89,8 @@ func TestRulesCatchPlantedFaults(t *testing.T) {
 		{"the core has no world", "internal/consensus", `func f() { go f() }`},
 		{"the core has no world", "internal/pages", `import "golang.org/x/sys/unix"; var _ = unix.Open`},
 		{"rulebook knows no rules", "cmd/rulebook", `import "example.com/rulebook/examples/lanterna/model"`},
+		{"the client is light", "client", `import "example.com/rulebook/internal/machine"`},
+		{"the client is light", "client", `import "go.etcd.io/raft/v3"`},
 		{"the model stands alone", "examples/lanterna/model", `import "example.com/rulebook/examples/lanterna/tariff"`},
 		{"the sdk stands alone", "sdk", `import "github.com/zeebo/xxh3"`},
 		{"the rules do not use the model", "examples/lanterna/tariff", `import "example.com/rulebook/examples/lanterna/model"`},
@@ -177,6 +180,20 @@ func rulebookKnowsNoRules(files []file) (faults []string) {
 	for _, pkg := range reach(files, "cmd/rulebook") {
 		if within(pkg, "examples", "internal/drill") {
 			faults = append(faults, "cmd/rulebook depends on "+pkg)
+		}
+	}
+	return faults
+}
+
+// clientIsLight keeps the replica, and all that it needs, out of a caller's binary.
+func clientIsLight(files []file) (faults []string) {
+	allowed := []string{"api", "internal/schema", "internal/cluster", "google.golang.org", "golang.org/x/sync"}
+	reached := reach(files, "client")
+	for _, f := range files {
+		for _, pkg := range f.imports {
+			if slices.Contains(reached, f.pkg) && !standard(f, pkg) && !within(pkg, allowed...) {
+				faults = append(faults, fmt.Sprintf("%s imports %s, and so would every caller", f.path, pkg))
+			}
 		}
 	}
 	return faults

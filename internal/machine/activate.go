@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -16,9 +17,9 @@ func (m *Machine) activate(c *Command) error {
 		m.schedule(c, d)
 	case !m.turnHasCome(d):
 	case c.Repair:
-		m.addVersion(c, d, ByRepair, m.index+1)
+		m.addVersion(c, d, protocol.ByRepair, m.index+1)
 	default:
-		m.addVersion(c, d, ByUpgrade, m.index+1)
+		m.addVersion(c, d, protocol.ByUpgrade, m.index+1)
 	}
 	return err
 }
@@ -50,7 +51,7 @@ func (m *Machine) judge(c *Command) (*schema.Description, error) {
 func (m *Machine) replacesActive(c *Command) bool {
 	active := m.upgrades.active().Number
 	if c.Replaces != active {
-		m.refuse(WrongPredecessor, "the upgrade expects to replace version %d, but version %d is active; check that it is still wanted", c.Replaces, active)
+		m.refuse(protocol.WrongPredecessor, "the upgrade expects to replace version %d, but version %d is active; check that it is still wanted", c.Replaces, active)
 	}
 	return c.Replaces == active
 }
@@ -73,11 +74,11 @@ func (m *Machine) majorityReady(votes []Vote) bool {
 	case ready >= majority:
 		return true
 	case m.voters-refusing < majority:
-		m.refuse(ModuleRefused, "%d of %d voters refuse the module: %s", refusing, m.voters, refusal)
+		m.refuse(protocol.ModuleRefused, "%d of %d voters refuse the module: %s", refusing, m.voters, refusal)
 	case m.voters-refusing-incapable < majority:
-		m.refuse(ModuleRefused, "%d of %d voters cannot run the module: %s", refusing+incapable, m.voters, inability)
+		m.refuse(protocol.ModuleRefused, "%d of %d voters cannot run the module: %s", refusing+incapable, m.voters, inability)
 	default:
-		m.refuseForNow(NotReady, "%d of %d voters are ready for the module, and it needs %d", ready, m.voters, majority)
+		m.refuseForNow(protocol.NotReady, "%d of %d voters are ready for the module, and it needs %d", ready, m.voters, majority)
 	}
 	return false
 }
@@ -85,7 +86,7 @@ func (m *Machine) majorityReady(votes []Vote) bool {
 func (m *Machine) nameFits(d *schema.Description) bool {
 	name := m.upgrades.active().Description.Name
 	if d.Name != name {
-		m.refuse(WrongRules, "the cluster runs the rules %q, and the module holds %q; check the folder and the address", name, d.Name)
+		m.refuse(protocol.WrongRules, "the cluster runs the rules %q, and the module holds %q; check the folder and the address", name, d.Name)
 	}
 	return d.Name == name
 }
@@ -94,19 +95,19 @@ func (m *Machine) layoutFits(d *schema.Description, repair bool) bool {
 	active, g := m.upgrades.active().Description, m.upgrades.migration
 	switch {
 	case repair && g == nil:
-		m.refuse(NothingToRepair, "no migration is running, so there is no conversion to repair; upgrade without a repair")
+		m.refuse(protocol.NothingToRepair, "no migration is running, so there is no conversion to repair; upgrade without a repair")
 		return false
 	case repair && d.Layout != active.Layout:
-		m.refuse(WrongLayout, "a repair keeps layout %d, and the module has layout %d", active.Layout, d.Layout)
+		m.refuse(protocol.WrongLayout, "a repair keeps layout %d, and the module has layout %d", active.Layout, d.Layout)
 		return false
 	case d.Layout > active.Layout && d.Layout-1 == active.Layout:
 		return m.converts(d, active.Record)
 	case d.Layout != active.Layout:
-		m.refuse(WrongLayout, "the records have layout %d and the module has layout %d; an upgrade keeps the layout or raises it by one", active.Layout, d.Layout)
+		m.refuse(protocol.WrongLayout, "the records have layout %d and the module has layout %d; an upgrade keeps the layout or raises it by one", active.Layout, d.Layout)
 		return false
 	}
 	if err := schema.SameRecord(active.Record, d.Record); err != nil {
-		m.refuse(RecordChanged, "the record type changes within layout %d: %v; raise the layout and add a conversion", d.Layout, err)
+		m.refuse(protocol.RecordChanged, "the record type changes within layout %d: %v; raise the layout and add a conversion", d.Layout, err)
 		return false
 	}
 	return !repair || m.converts(d, m.upgrades.versions[g.Version-1].Description.Previous)
@@ -114,11 +115,11 @@ func (m *Machine) layoutFits(d *schema.Description, repair bool) bool {
 
 func (m *Machine) converts(d *schema.Description, old *schema.Type) bool {
 	if d.Previous == nil {
-		m.refuse(MissingConversion, "the module has layout %d, and no conversion from layout %d", d.Layout, d.Layout-1)
+		m.refuse(protocol.MissingConversion, "the module has layout %d, and no conversion from layout %d", d.Layout, d.Layout-1)
 		return false
 	}
 	if err := schema.SameRecord(old, d.Previous); err != nil {
-		m.refuse(MissingConversion, "the module's conversion does not take the records of layout %d: %v", d.Layout-1, err)
+		m.refuse(protocol.MissingConversion, "the module's conversion does not take the records of layout %d: %v", d.Layout-1, err)
 		return false
 	}
 	return true
@@ -126,14 +127,14 @@ func (m *Machine) converts(d *schema.Description, old *schema.Type) bool {
 
 // argumentsFit looks at every earlier version, since a method may have been away for a while.
 func (m *Machine) argumentsFit(d *schema.Description) bool {
-	checked := map[Hash]bool{}
+	checked := map[protocol.Hash]bool{}
 	for _, v := range slices.Backward(m.upgrades.versions) {
 		if checked[v.Module] {
 			continue
 		}
 		checked[v.Module] = true
 		if err := schema.KeepsArguments(v.Description, d); err != nil {
-			m.refuse(ArgumentsChanged, "a command written for version %d would change its meaning: %v", v.Number, err)
+			m.refuse(protocol.ArgumentsChanged, "a command written for version %d would change its meaning: %v", v.Number, err)
 			return false
 		}
 	}
@@ -147,17 +148,17 @@ func (m *Machine) turnHasCome(d *schema.Description) bool {
 	case g == nil || d.Layout == g.To:
 		return true
 	case g.Paused:
-		m.refuseForNow(MigrationRunning, "the migration to layout %d is paused; resume it first", g.To)
+		m.refuseForNow(protocol.MigrationRunning, "the migration to layout %d is paused; resume it first", g.To)
 	case g.Swept:
-		m.refuseForNow(MigrationRunning, "%d records are stuck on their way to layout %d; repair that conversion first", g.Stuck, g.To)
+		m.refuseForNow(protocol.MigrationRunning, "%d records are stuck on their way to layout %d; repair that conversion first", g.Stuck, g.To)
 	default:
-		m.refuseForNow(MigrationRunning, "the migration to layout %d is still running; try again when it has ended", g.To)
+		m.refuseForNow(protocol.MigrationRunning, "the migration to layout %d is still running; try again when it has ended", g.To)
 	}
 	return false
 }
 
 // addVersion makes a staged module the version of every index after last.
-func (m *Machine) addVersion(c *Command, d *schema.Description, why Why, last uint64) {
+func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why, last uint64) {
 	u := *m.upgrades
 	position := u.findStaged(c.Module)
 	s := u.staged[position]
@@ -166,7 +167,7 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why Why, last ui
 		By: clip(c.By, byBytes), Rehearsal: clip(c.Rehearsal, rehearsalBytes),
 	}
 	if c.Probation.Window > 0 {
-		next.Probation = Probation{Verdict: ProbationRunning, Terms: c.Probation}
+		next.Probation = protocol.Probation{Verdict: protocol.ProbationRunning, Terms: c.Probation}
 	}
 	left := m.unconverted()
 	switch {
@@ -198,8 +199,8 @@ func (m *Machine) succeed(u *upgrades, next Version, mod module, last uint64) {
 	next.Number, next.First, next.ActivatedAt = u.active().Number+1, last+1, m.time
 	versions := append(slices.Clip(u.versions), next)
 	old := &versions[len(versions)-2]
-	if old.Last = last; old.Probation.Verdict == ProbationRunning {
-		old.Probation.Verdict, old.Probation.Tally, m.tally = ProbationCutShort, m.tally, Tally{}
+	if old.Last = last; old.Probation.Verdict == protocol.ProbationRunning {
+		old.Probation.Verdict, old.Probation.Tally, m.tally = protocol.ProbationCutShort, m.tally, protocol.Tally{}
 	}
 	u.setVersions(versions, append(slices.Clip(u.modules), mod))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/table"
 )
@@ -59,11 +60,11 @@ func (w *worker) call(method, args []byte) error {
 	}
 	position, ok := w.rules.methods[string(method)]
 	if !ok {
-		answer.refuse(UnknownMethod, "version %d has no method %.64q", version, method)
+		answer.refuse(protocol.UnknownMethod, "version %d has no method %.64q", version, method)
 		return nil
 	}
 	if int64(len(args)) > w.limits.ArgsBytes {
-		answer.refuse(TooLarge, "the arguments have %d bytes, and the limit is %d", len(args), w.limits.ArgsBytes)
+		answer.refuse(protocol.TooLarge, "the arguments have %d bytes, and the limit is %d", len(args), w.limits.ArgsBytes)
 		return nil
 	}
 	w.tx.reset(w)
@@ -83,11 +84,11 @@ func (w *worker) conclude(result *sandbox.Result) {
 	case result.Outcome == sandbox.Failed:
 		w.fail(result.Reason, result.Printed)
 	case int64(len(result.Reply)) > limits.ReplyBytes:
-		w.fail(ReplyTooLarge, fmt.Appendf(nil, "the reply has %d bytes, and the limit is %d", len(result.Reply), limits.ReplyBytes))
+		w.fail(protocol.ReplyTooLarge, fmt.Appendf(nil, "the reply has %d bytes, and the limit is %d", len(result.Reply), limits.ReplyBytes))
 	case result.Outcome == sandbox.Declined:
 		r.Outcome, r.Reason, r.Reply = Declined, result.Reason, result.Reply
 	case w.tx.growth > 0 && stateBytes(w.records)+w.tx.growth > limits.StateBytes:
-		r.refuseForNow(StateFull, "the records have reached their limit of %d bytes; delete some first", limits.StateBytes)
+		r.refuseForNow(protocol.StateFull, "the records have reached their limit of %d bytes; delete some first", limits.StateBytes)
 	default:
 		r.Reply, w.task.grew = result.Reply, w.tx.growth > 0
 		w.tx.commit()
@@ -99,9 +100,9 @@ func (w *worker) interrupted(err error) error {
 	if limit, ok := errors.AsType[*limitError](err); ok {
 		w.fail(limit.reason, []byte(limit.detail))
 	} else if stuck, ok := errors.AsType[*stuckError](err); ok {
-		w.task.answer.refuseForNow(RecordStuck, "%v", stuck)
+		w.task.answer.refuseForNow(protocol.RecordStuck, "%v", stuck)
 	} else if errors.Is(err, sandbox.ErrBadArguments) {
-		w.task.answer.refuse(BadArguments, "%s, in version %d: %v", w.task.method, w.upgrades.active().Number, err)
+		w.task.answer.refuse(protocol.BadArguments, "%s, in version %d: %v", w.task.method, w.upgrades.active().Number, err)
 	} else {
 		return err
 	}

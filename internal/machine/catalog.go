@@ -1,8 +1,7 @@
 package machine
 
 import (
-	"encoding/hex"
-
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -29,7 +28,7 @@ func (c *Catalog) Sweeping() bool {
 }
 
 // Find returns the staged module with the given hash, or nil.
-func (c *Catalog) Find(module Hash) *Staged {
+func (c *Catalog) Find(module protocol.Hash) *Staged {
 	for i := range c.Staged {
 		if c.Staged[i].Module == module {
 			return &c.Staged[i]
@@ -38,32 +37,19 @@ func (c *Catalog) Find(module Hash) *Staged {
 	return nil
 }
 
-// Why says what brought a version about.
-type Why string
-
-// The causes.
-const (
-	ByGenesis   Why = "genesis"
-	ByUpgrade   Why = "upgrade"
-	ByRepair    Why = "repair"
-	BySchedule  Why = "schedule"
-	ByRollback  Why = "rollback"
-	ByProbation Why = "probation" // the version before failed its own
-)
-
 // Version is a module and the range of indexes that it ruled.
 type Version struct {
 	Number      uint32 // from 1
-	Module      Hash
+	Module      protocol.Hash
 	Size        uint32
 	First, Last uint64 // Last is 0 while it is active
 	ActivatedAt int64
 	By          string
 	Rehearsal   string // its verdict, as the operator's client gave it; empty if there was none
 	Repair      bool
-	Why         Why
+	Why         protocol.Why
 	Restores    uint32 // the version whose rules it brought back, or 0
-	Probation   Probation
+	Probation   protocol.Probation
 	// MigratedAt is the index at which the migration that this version started
 	// or repaired ended. It is 0 until then, and for a version that did neither.
 	MigratedAt  uint64
@@ -72,7 +58,7 @@ type Version struct {
 
 // Staged is a module on its way to becoming a version.
 type Staged struct {
-	Module         Hash
+	Module         protocol.Hash
 	Size, Received uint32 // in bytes
 	Complete       bool
 	Votes          []Vote // one for each voter; voter 1 comes first
@@ -104,21 +90,10 @@ type Migration struct {
 	Paused    bool // sweep steps do nothing, until it is resumed
 }
 
-// Digest sums up the whole replicated state.
-type Digest [16]byte
-
-func (d Digest) String() string { return hex.EncodeToString(d[:]) }
-
-// MarshalText writes the digest in hexadecimal.
-func (d Digest) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, d[:]), nil }
-
-// UnmarshalText reads what MarshalText wrote.
-func (d *Digest) UnmarshalText(text []byte) error { return unhex(d[:], text) }
-
 // Checkpoint is the digest as it was after the command at Index.
 type Checkpoint struct {
 	Index  uint64
-	Digest Digest
+	Digest protocol.Digest
 }
 
 // Usage says how much the state holds.
@@ -130,7 +105,7 @@ type Usage struct {
 	Bytes        uint64 // of keys and records
 	Receipts     uint64
 	ReceiptBytes uint64
-	Probation    Tally // so far, if the active version is on probation
+	Probation    protocol.Tally // so far, if the active version is on probation
 }
 
 // Layouts counts the records by layout.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/table"
 )
 
@@ -73,7 +74,7 @@ func (d *decoder) flag() bool {
 	return b == 1
 }
 
-func (d *decoder) hash() (h Hash) {
+func (d *decoder) hash() (h protocol.Hash) {
 	copy(h[:], d.take(len(h)))
 	return h
 }
@@ -99,14 +100,14 @@ func (d *decoder) sum() table.Sum {
 // encoder writes the fields that a decoder reads.
 type encoder []byte
 
-func (e *encoder) uint64(v uint64) { *e = binary.AppendUvarint(*e, v) }
-func (e *encoder) uint32(v uint32) { e.uint64(uint64(v)) }
-func (e *encoder) int64(v int64)   { e.uint64(uint64(v)) }
-func (e *encoder) count(n int)     { e.uint64(uint64(n)) }
-func (e *encoder) flag(b bool)     { *e = append(*e, flag(b)) }
-func (e *encoder) hash(h Hash)     { *e = append(*e, h[:]...) }
-func (e *encoder) sum(s table.Sum) { *e = s.Append(*e) }
-func (e *encoder) string(s string) { e.count(len(s)); *e = append(*e, s...) }
+func (e *encoder) uint64(v uint64)      { *e = binary.AppendUvarint(*e, v) }
+func (e *encoder) uint32(v uint32)      { e.uint64(uint64(v)) }
+func (e *encoder) int64(v int64)        { e.uint64(uint64(v)) }
+func (e *encoder) count(n int)          { e.uint64(uint64(n)) }
+func (e *encoder) flag(b bool)          { *e = append(*e, flag(b)) }
+func (e *encoder) hash(h protocol.Hash) { *e = append(*e, h[:]...) }
+func (e *encoder) sum(s table.Sum)      { *e = s.Append(*e) }
+func (e *encoder) string(s string)      { e.count(len(s)); *e = append(*e, s...) }
 
 func bytesOf(s table.Sum) (b [table.SumBytes]byte) {
 	s.Append(b[:0])

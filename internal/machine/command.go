@@ -1,11 +1,11 @@
 package machine
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
+
+	"example.com/rulebook/api/protocol"
 )
 
 // Kind says what a command does.
@@ -40,34 +40,9 @@ func (k Kind) String() string {
 	return kindNames[k]
 }
 
-// ChunkSize is the length of every chunk of a module but the last.
-const ChunkSize = 64 << 10
-
 // ID names a command, so that a resend of it does not run again. A command
 // with the zero ID keeps no receipt.
 type ID [16]byte
-
-// Hash is the SHA-256 of a module.
-type Hash [32]byte
-
-// HashOf returns the hash of a module.
-func HashOf(module []byte) Hash { return sha256.Sum256(module) }
-
-func (h Hash) String() string { return hex.EncodeToString(h[:]) }
-
-// MarshalText writes the hash in hexadecimal.
-func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
-
-// UnmarshalText reads what MarshalText wrote.
-func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
-
-func unhex(dst, text []byte) error {
-	if len(text) != 2*len(dst) {
-		return fmt.Errorf("%q is not %d hexadecimal digits", text, 2*len(dst))
-	}
-	_, err := hex.Decode(dst, text)
-	return err
-}
 
 // Command is one entry of the ordered history. Only the fields of its Kind count.
 type Command struct {
@@ -82,7 +57,7 @@ type Command struct {
 	Args   []byte
 
 	// Stage, Ready and Activate.
-	Module Hash
+	Module protocol.Hash
 
 	// Stage. Chunks may come in any order, and more than once. An empty chunk only
 	// announces the module, which is all it takes if some version has used it.
@@ -99,7 +74,7 @@ type Command struct {
 	Repair    bool   // replace the running migration's conversion, and retry its stuck records
 	By        string
 	Rehearsal string // what came of a rehearsal, in a line; empty if there was none
-	Probation Terms
+	Probation protocol.Terms
 	At        int64 // if not 0, the logged time for which it is scheduled
 
 	// Sweep.
@@ -150,7 +125,7 @@ func (c *Command) Append(dst []byte) []byte {
 		e.uint32(c.Replaces)
 		e.flag(c.Repair)
 		e.int64(c.At)
-		c.Probation.encode(&e)
+		e.terms(c.Probation)
 		e.string(c.Rehearsal)
 		dst = append(e, c.By...)
 	case Rollback:
@@ -192,7 +167,7 @@ func (c *Command) parse(b []byte) (method []byte, err error) {
 		c.Module, c.Voter, c.Incapable, c.Refusal = d.hash(), d.byte(), d.flag(), string(d.all())
 	case Activate:
 		c.Module, c.Replaces, c.Repair, c.At = d.hash(), d.uint32(), d.flag(), d.int64()
-		c.Probation, c.Rehearsal, c.By = decodeTerms(&d), d.string(), string(d.all())
+		c.Probation, c.Rehearsal, c.By = d.terms(), d.string(), string(d.all())
 	case Rollback:
 		c.Replaces, c.By = d.uint32(), string(d.all())
 	case Sweep:

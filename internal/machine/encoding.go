@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/schema"
 	"example.com/rulebook/internal/table"
 )
@@ -41,23 +42,28 @@ func (u *upgrades) encodeVersions(e *encoder) {
 		e.string(string(v.Why))
 		e.uint32(v.Restores)
 		e.string(string(v.Probation.Verdict))
-		v.Probation.Terms.encode(e)
-		v.Probation.Tally.encode(e)
+		e.terms(v.Probation.Terms)
+		e.tally(v.Probation.Tally)
 	}
 }
 
-func (t Terms) encode(e *encoder) {
+func (e *encoder) terms(t protocol.Terms) {
 	e.uint32(t.Window)
 	e.uint32(t.Allowed)
 }
 
-func (t Tally) encode(e *encoder) {
+func (e *encoder) tally(t protocol.Tally) {
 	e.uint32(t.Calls)
 	e.uint32(t.Failures)
 }
 
-func decodeTerms(d *decoder) Terms { return Terms{d.uint32(), d.uint32()} }
-func decodeTally(d *decoder) Tally { return Tally{d.uint32(), d.uint32()} }
+func (d *decoder) terms() protocol.Terms {
+	return protocol.Terms{Window: d.uint32(), Allowed: d.uint32()}
+}
+
+func (d *decoder) tally() protocol.Tally {
+	return protocol.Tally{Calls: d.uint32(), Failures: d.uint32()}
+}
 
 // blobs are the ones that a snapshot carried, by their hashes.
 type blobs struct {
@@ -92,7 +98,8 @@ func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
 		v := Version{
 			Number: uint32(i + 1), Module: hash, Size: mod.code.size, First: d.uint64(), Last: d.uint64(),
 			ActivatedAt: d.int64(), By: d.string(), Rehearsal: d.string(), Repair: d.flag(), MigratedAt: d.uint64(),
-			Why: Why(d.string()), Restores: d.uint32(), Probation: Probation{Verdict(d.string()), decodeTerms(d), decodeTally(d)},
+			Why: protocol.Why(d.string()), Restores: d.uint32(),
+			Probation:   protocol.Probation{Verdict: protocol.Verdict(d.string()), Terms: d.terms(), Tally: d.tally()},
 			Description: descriptions[mod.description.sum],
 		}
 		d.require(v.Restores < v.Number)
@@ -147,14 +154,14 @@ func (s *Schedule) encode(e *encoder) {
 	e.flag(s.Repair)
 	e.string(s.By)
 	e.string(s.Rehearsal)
-	s.Probation.encode(e)
+	e.terms(s.Probation)
 	e.string(s.Lapsed)
 }
 
 func decodeSchedule(d *decoder) *Schedule {
 	return &Schedule{
 		At: d.int64(), Module: d.hash(), Name: d.string(), Label: d.string(), Layout: d.uint32(), Replaces: d.uint32(), Repair: d.flag(),
-		By: d.string(), Rehearsal: d.string(), Probation: decodeTerms(d), Lapsed: d.string(),
+		By: d.string(), Rehearsal: d.string(), Probation: d.terms(), Lapsed: d.string(),
 	}
 }
 

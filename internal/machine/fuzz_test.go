@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/table"
 )
@@ -14,11 +15,11 @@ import (
 // anyLoader runs the same program for every module, so that modules can be a few bytes long.
 type anyLoader struct{ program *sandbox.Program }
 
-func (l anyLoader) Load(Hash, []byte) (*sandbox.Program, error) { return l.program, nil }
+func (l anyLoader) Load(protocol.Hash, []byte) (*sandbox.Program, error) { return l.program, nil }
 
 func loadAny(t testing.TB, name string) anyLoader {
 	wasm := variant(t, name)
-	program, err := new(loader).Load(HashOf(wasm), wasm)
+	program, err := new(loader).Load(protocol.HashOf(wasm), wasm)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,7 +62,7 @@ func smallSnapshot(t testing.TB) ([]byte, Options) {
 	apply(t, m, stuck, call(t, m, "spread", `{"key": "k", "amount": 5}`))
 	l = loadAny(t, "tenths")
 	upgrade(t, m, []byte("two"))
-	apply(t, m, Command{Kind: Sweep, Records: 4}, chunksOf([]byte("three"))[0], chunksOf(make([]byte, ChunkSize+1))[1])
+	apply(t, m, Command{Kind: Sweep, Records: 4}, chunksOf([]byte("three"))[0], chunksOf(make([]byte, protocol.ChunkSize+1))[1])
 	return save(t, m.Snapshot()), Options{Loader: l}
 }
 

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"example.com/rulebook/api/protocol"
 )
 
 // moment is one command of a history, and what came of it.
@@ -146,7 +148,7 @@ func compose(t *testing.T, seed uint64) []moment {
 	if c := a.m.Catalog(); len(c.Versions) != 5 || !c.Versions[3].Repair || c.Migration != nil {
 		t.Fatalf("the history did not go as planned:\n%s", describe(c))
 	}
-	for _, reason := range []string{RecordStuck, IDReused, ReceiptsFull, DeadlinePassed, MigrationRunning, RecordTooLarge} {
+	for _, reason := range []string{protocol.RecordStuck, protocol.IDReused, protocol.ReceiptsFull, protocol.DeadlinePassed, protocol.MigrationRunning, protocol.RecordTooLarge} {
 		if !slices.ContainsFunc(a.history, func(m moment) bool { return strings.Contains(m.receipt, reason) }) {
 			t.Fatalf("the history never met %s", reason)
 		}

@@ -26,6 +26,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/crew"
 	"example.com/rulebook/internal/kept"
 	"example.com/rulebook/internal/sandbox"
@@ -36,7 +37,7 @@ import (
 // any that is not staged, active or the running migration's converter: the machine
 // has closed its instances by then, and asks again if it needs the program again.
 type Loader interface {
-	Load(h Hash, wasm []byte) (*sandbox.Program, error)
+	Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 }
 
 // Genesis is what all replicas of a cluster start from.
@@ -84,7 +85,7 @@ type head struct {
 	chain      table.Sum
 	checkpoint Checkpoint
 	upgrades   *upgrades
-	tally      Tally // of a running probation; it changes too often to be in upgrades
+	tally      protocol.Tally // of a running probation; it changes too often to be in upgrades
 }
 
 // Machine is one replica's copy of the state.
@@ -130,13 +131,13 @@ func New(g Genesis, o Options) (*Machine, error) {
 	if int64(len(g.Module)) > c.limits.ModuleBytes {
 		return nil, fmt.Errorf("the module has %d bytes, and the limit is %d", len(g.Module), c.limits.ModuleBytes)
 	}
-	hash := HashOf(g.Module)
+	hash := protocol.HashOf(g.Module)
 	program, err := o.Loader.Load(hash, g.Module)
 	if err != nil {
 		return nil, fmt.Errorf("loading the first module: %w", err)
 	}
 	m := newMachine(c, head{time: g.Time}, o)
-	first := Version{Number: 1, Module: hash, Size: uint32(len(g.Module)), First: 1, Why: ByGenesis, ActivatedAt: g.Time, Description: program.Description()}
+	first := Version{Number: 1, Module: hash, Size: uint32(len(g.Module)), First: 1, Why: protocol.ByGenesis, ActivatedAt: g.Time, Description: program.Description()}
 	var u upgrades
 	u.setVersions([]Version{first}, []module{{newCode(g.Module), newBlob(first.Description.Bytes())}})
 	m.publish(u)
@@ -195,7 +196,7 @@ func (m *Machine) Checkpoint() Checkpoint { return m.checkpoint }
 func (m *Machine) Catalog() *Catalog { return m.upgrades.catalog }
 
 // Digest returns the digest of the state as it is now.
-func (m *Machine) Digest() Digest {
+func (m *Machine) Digest() protocol.Digest {
 	var e encoder
 	m.constants.encode(&e)
 	e.uint64(m.index)
@@ -203,7 +204,7 @@ func (m *Machine) Digest() Digest {
 	e.sum(m.records.Sum())
 	e.sum(m.receipts.Sum())
 	e.sum(m.upgrades.sum)
-	m.tally.encode(&e)
+	e.tally(m.tally)
 	return bytesOf(table.Hash(e, m.seed))
 }
 

@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"example.com/rulebook/api/protocol"
 )
 
 func apply(t testing.TB, m *Machine, commands ...Command) {
@@ -85,7 +87,7 @@ func TestRestoreHaltsOnRulesThatThisHostCannotRun(t *testing.T) {
 	upgrade(t, m, variant(t, "fixed"))
 	saved := save(t, m.Snapshot())
 	for i, v := range m.Catalog().Versions {
-		restored, err := Restore(bytes.NewReader(saved), Options{Loader: &loader{map[Hash]bool{v.Module: true}}})
+		restored, err := Restore(bytes.NewReader(saved), Options{Loader: &loader{map[protocol.Hash]bool{v.Module: true}}})
 		if i == 0 && err == nil {
 			restored.Close() // it is neither the converter nor active
 		} else if halt, ok := errors.AsType[*Halt](err); !ok || halt.Index != v.First-1 {
@@ -222,9 +224,9 @@ func TestCallsDoNotAllocate(t *testing.T) {
 var everyKind = []Command{
 	{Kind: Call, ID: ID{1}, Deadline: 1_800_000_000_123e6, Method: "add", Args: []byte{1, 2}},
 	{Kind: Ping},
-	{Kind: Stage, Module: Hash{2}, Size: 1 << 20, Offset: ChunkSize, Chunk: []byte("chunk")},
-	{Kind: Ready, Module: Hash{3}, Voter: 7, Refusal: "too old", Incapable: true},
-	{Kind: Activate, ID: ID{4}, Module: Hash{5}, Replaces: 300, Repair: true, By: "dana", Rehearsal: "passed", Probation: UsualTerms, At: 1_900_000_000e9},
+	{Kind: Stage, Module: protocol.Hash{2}, Size: 1 << 20, Offset: protocol.ChunkSize, Chunk: []byte("chunk")},
+	{Kind: Ready, Module: protocol.Hash{3}, Voter: 7, Refusal: "too old", Incapable: true},
+	{Kind: Activate, ID: ID{4}, Module: protocol.Hash{5}, Replaces: 300, Repair: true, By: "dana", Rehearsal: "passed", Probation: protocol.UsualTerms, At: 1_900_000_000e9},
 	{Kind: Rollback, Replaces: 300, By: "dana"},
 	{Kind: Cancel},
 	{Kind: Pause},

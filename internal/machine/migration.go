@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/table"
 )
@@ -82,7 +83,7 @@ func (w *worker) convert(r table.Record) (sandbox.Result, error) {
 		return result, fmt.Errorf("converting record %q: %v", r.Key, err)
 	}
 	if int64(len(result.Reply)) > w.limits.RecordBytes {
-		result.Outcome, result.Reason = sandbox.Failed, RecordTooLarge
+		result.Outcome, result.Reason = sandbox.Failed, protocol.RecordTooLarge
 	}
 	if result.Outcome == sandbox.OK {
 		w.records.Put(table.Record{Key: r.Key, Value: result.Reply, Layout: g.To})

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -30,9 +31,9 @@ func variant(t testing.TB, name string) []byte {
 var programs sync.Map
 
 // loader is a host that can run every module but those it is told that it cannot.
-type loader struct{ cannot map[Hash]bool }
+type loader struct{ cannot map[protocol.Hash]bool }
 
-func (l *loader) Load(h Hash, wasm []byte) (*sandbox.Program, error) {
+func (l *loader) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 	if l.cannot[h] {
 		return nil, errors.New("it needs a newer host")
 	}
@@ -45,9 +46,9 @@ func (l *loader) Load(h Hash, wasm []byte) (*sandbox.Program, error) {
 
 func chunksOf(module []byte) []Command {
 	var chunks []Command
-	hash := HashOf(module)
-	for at := 0; at < len(module); at += ChunkSize {
-		chunk := module[at:min(at+ChunkSize, len(module))]
+	hash := protocol.HashOf(module)
+	for at := 0; at < len(module); at += protocol.ChunkSize {
+		chunk := module[at:min(at+protocol.ChunkSize, len(module))]
 		chunks = append(chunks, Command{Kind: Stage, Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: chunk})
 	}
 	return chunks
@@ -76,7 +77,7 @@ func restore(t testing.TB, saved []byte, o Options) *Machine {
 type outside struct {
 	Index      uint64
 	Time       int64
-	Digest     Digest
+	Digest     protocol.Digest
 	Chain      [16]byte
 	Checkpoint Checkpoint
 	Usage      Usage

@@ -1,6 +1,9 @@
 package machine
 
-import "example.com/rulebook/internal/table"
+import (
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/table"
+)
 
 // A Pin is the records and the rules as they were at one index, to try other
 // rules on. Like a Snapshot, it outlives a Rewind and the machine itself, and may
@@ -30,7 +33,7 @@ func (p *Pin) Time() int64 { return p.time }
 func (p *Pin) Catalog() *Catalog { return p.upgrades.catalog }
 
 // Module is like the machine's.
-func (p *Pin) Module(h Hash) []byte { return (&Machine{head: p.head}).Module(h) }
+func (p *Pin) Module(h protocol.Hash) []byte { return (&Machine{head: p.head}).Module(h) }
 
 // Try returns the receipt that an activation would have got, and changes nothing.
 func (p *Pin) Try(l Loader, activate Command) (receipt Receipt, err error) {

@@ -5,43 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/schema"
 )
-
-// Terms are those of a probation: of a version's first Window calls, at most Allowed
-// may fail. Only calls that ran count, so resends and refusals do not. Zero means no probation.
-type Terms struct {
-	Window  uint32 `json:"window"`
-	Allowed uint32 `json:"allowed"`
-}
-
-// UsualTerms allow 1% of 10,000 calls to fail. The machine never assumes them: a command names its own.
-var UsualTerms = Terms{Window: 10_000, Allowed: 100}
-
-// Tally counts the calls that have run in a probation, and those of them that failed.
-type Tally struct {
-	Calls    uint32 `json:"calls"`
-	Failures uint32 `json:"failures"`
-}
-
-// Verdict says what came of a probation. It is empty if there was none.
-type Verdict string
-
-// The verdicts.
-const (
-	ProbationRunning   Verdict = "running"
-	ProbationPassed    Verdict = "passed"
-	ProbationFailed    Verdict = "failed"
-	ProbationOverruled Verdict = "overruled" // it failed, and an operator chose to go on
-	ProbationCutShort  Verdict = "cut short" // another version came first
-)
-
-// Probation is a version's trial by its first calls.
-type Probation struct {
-	Verdict Verdict `json:"verdict"`
-	Terms
-	Tally // at the verdict; until then Usage has it
-}
 
 // Fallback returns the version whose rules a rollback would bring back, or says why there is none.
 // It passes over rules that have been rolled back before, so two rollbacks go two steps back.
@@ -73,18 +39,18 @@ func (m *Machine) rollBack(c *Command) error {
 	}
 	v, obstacle := m.Catalog().Fallback()
 	if obstacle != nil {
-		m.refuse(CannotRollBack, "cannot roll back: %v", obstacle)
+		m.refuse(protocol.CannotRollBack, "cannot roll back: %v", obstacle)
 		return nil
 	}
 	if _, err := m.load(m.upgrades, v.Number); err != nil {
 		return err
 	}
-	m.bringBack(v, ByRollback, c.By)
+	m.bringBack(v, protocol.ByRollback, c.By)
 	return nil
 }
 
 // bringBack makes an earlier version's rules the next version. That one has no probation, so nothing bounces.
-func (m *Machine) bringBack(v *Version, why Why, by string) {
+func (m *Machine) bringBack(v *Version, why protocol.Why, by string) {
 	u := *m.upgrades
 	next := Version{Module: v.Module, Size: v.Size, Why: why, By: clip(by, byBytes), Restores: v.Number, Description: v.Description}
 	m.succeed(&u, next, u.modules[v.Number-1], m.index+1)
@@ -95,7 +61,7 @@ func (m *Machine) bringBack(v *Version, why Why, by string) {
 // is one failure too many is the last under that version, just as an activating command is.
 func (m *Machine) watch() error {
 	p := &m.upgrades.active().Probation
-	if p.Verdict != ProbationRunning || m.receipt.Outcome == Refused {
+	if p.Verdict != protocol.ProbationRunning || m.receipt.Outcome == Refused {
 		return nil
 	}
 	tally := m.tally
@@ -106,17 +72,17 @@ func (m *Machine) watch() error {
 	case tally.Failures > p.Allowed:
 		return m.failProbation(tally)
 	case tally.Calls == p.Window:
-		m.publish(m.judged(ProbationPassed, tally))
+		m.publish(m.judged(protocol.ProbationPassed, tally))
 	default:
 		m.tally = tally
 	}
 	return nil
 }
 
-func (m *Machine) failProbation(tally Tally) error {
+func (m *Machine) failProbation(tally protocol.Tally) error {
 	v, obstacle := m.Catalog().Fallback()
 	if obstacle != nil {
-		u := m.judged(ProbationFailed, tally)
+		u := m.judged(protocol.ProbationFailed, tally)
 		u.pause(true)
 		m.publish(u)
 		return nil
@@ -124,17 +90,17 @@ func (m *Machine) failProbation(tally Tally) error {
 	if _, err := m.load(m.upgrades, v.Number); err != nil {
 		return err // nothing has changed yet
 	}
-	m.publish(m.judged(ProbationFailed, tally))
-	m.bringBack(v, ByProbation, "")
+	m.publish(m.judged(protocol.ProbationFailed, tally))
+	m.bringBack(v, protocol.ByProbation, "")
 	return nil
 }
 
 // judged ends the count, and returns the upgrades with a verdict on the active version.
-func (m *Machine) judged(verdict Verdict, tally Tally) upgrades {
+func (m *Machine) judged(verdict protocol.Verdict, tally protocol.Tally) upgrades {
 	u := *m.upgrades
 	versions := slices.Clone(u.versions)
 	p := &versions[len(versions)-1].Probation
-	p.Verdict, p.Tally, m.tally = verdict, tally, Tally{}
+	p.Verdict, p.Tally, m.tally = verdict, tally, protocol.Tally{}
 	u.setVersions(versions, u.modules)
 	return u
 }
@@ -150,10 +116,10 @@ func (u *upgrades) pause(paused bool) {
 // steerSweep carries out Pause and Resume. To resume is also to overrule a failed probation.
 func (m *Machine) steerSweep(paused bool) {
 	u := *m.upgrades
-	if p := u.active().Probation; !paused && p.Verdict == ProbationFailed {
-		u = m.judged(ProbationOverruled, p.Tally)
+	if p := u.active().Probation; !paused && p.Verdict == protocol.ProbationFailed {
+		u = m.judged(protocol.ProbationOverruled, p.Tally)
 	} else if u.migration == nil {
-		m.refuse(NoMigration, "no migration is running")
+		m.refuse(protocol.NoMigration, "no migration is running")
 		return
 	}
 	u.pause(paused)

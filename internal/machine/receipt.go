@@ -46,54 +46,6 @@ func (r *Receipt) refuseForNow(reason, format string, args ...any) {
 	r.Retryable = true
 }
 
-// Reasons for refusing any command with an id.
-const (
-	IDReused       = "id_reused"        // the id was used for another command
-	DeadlineTooFar = "deadline_too_far" // beyond Limits.LongLife
-	ReceiptsFull   = "receipts_full"    // retryable
-)
-
-// DeadlinePassed is the reason of every Expired receipt.
-const DeadlinePassed = "deadline_passed"
-
-// Reasons for refusing a Call.
-const (
-	UnknownMethod = "unknown_method"
-	BadArguments  = "bad_arguments"
-	TooLarge      = "too_large"    // the arguments, or a staged module
-	RecordStuck   = "record_stuck" // retryable, after a repair
-	StateFull     = "state_full"   // retryable, after deletes
-)
-
-// Reasons for which the machine fails a Call. The sandbox has others.
-const (
-	BadKey         = "bad_key" // empty, or beyond Limits.KeyBytes
-	RecordTooLarge = "record_too_large"
-	ReplyTooLarge  = "reply_too_large"
-	TooManyRecords = "too_many_records"
-)
-
-// Reasons for refusing a step of an upgrade.
-const (
-	BadChunk          = "bad_chunk" // it does not fit the module; or, Failed, the whole does not match its hash
-	NotStaged         = "not_staged"
-	UnknownVoter      = "unknown_voter"
-	NotReady          = "not_ready"      // retryable: no majority has compiled it yet
-	ModuleRefused     = "module_refused" // a majority refuses it, or is unable to run it
-	WrongPredecessor  = "wrong_predecessor"
-	WrongRules        = "wrong_rules"        // the module has another name
-	WrongLayout       = "wrong_layout"       // it skips or lowers a layout
-	RecordChanged     = "record_changed"     // the same layout with another record type
-	MissingConversion = "missing_conversion" // none, or from another record type
-	ArgumentsChanged  = "arguments_changed"
-	MigrationRunning  = "migration_running" // retryable
-	NothingToRepair   = "nothing_to_repair"
-	CannotRollBack    = "cannot_roll_back"
-	AlreadyScheduled  = "already_scheduled"
-	NothingScheduled  = "nothing_scheduled"
-	NoMigration       = "no_migration"
-)
-
 // Halt says that this host cannot apply a command. The commands before Index
 // are applied, and nothing from Index on.
 type Halt struct {

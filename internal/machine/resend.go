@@ -3,6 +3,7 @@ package machine
 import (
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/kept"
 )
 
@@ -13,7 +14,7 @@ func (m *Machine) resent(c *Command, fingerprint uint32) bool {
 	switch {
 	case !found:
 	case first.Fingerprint != fingerprint:
-		m.refuse(IDReused, "this id was used for another command, at index %d; give each command an id of its own", first.Index)
+		m.refuse(protocol.IDReused, "this id was used for another command, at index %d; give each command an id of its own", first.Index)
 	default:
 		m.receipt = Receipt{
 			Index: first.Index, Version: first.Version, Time: first.Time,
@@ -28,13 +29,13 @@ func (m *Machine) admit(c *Command) bool {
 	class, quota := m.class(c)
 	switch {
 	case c.Deadline < m.time:
-		m.receipt.Outcome, m.receipt.Reason = Expired, DeadlinePassed
+		m.receipt.Outcome, m.receipt.Reason = Expired, protocol.DeadlinePassed
 		m.receipt.Detail = "the command was ordered after its deadline and did not run now, but an earlier copy may have run"
 	case c.Deadline-m.time > m.limits.LongLife:
-		m.refuse(DeadlineTooFar, "the deadline is more than %v past the cluster's time; choose an earlier one", time.Duration(m.limits.LongLife))
+		m.refuse(protocol.DeadlineTooFar, "the deadline is more than %v past the cluster's time; choose an earlier one", time.Duration(m.limits.LongLife))
 	case !c.Kind.steers() && m.receipts.Bytes(class) >= uint64(quota):
 		// An operator is let through, so that no flood of calls can keep it out.
-		m.refuseForNow(ReceiptsFull, "receipts with such deadlines fill their %d bytes; try again once some have expired", quota)
+		m.refuseForNow(protocol.ReceiptsFull, "receipts with such deadlines fill their %d bytes; try again once some have expired", quota)
 	default:
 		return true
 	}

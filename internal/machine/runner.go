@@ -3,13 +3,14 @@ package machine
 import (
 	"fmt"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/sandbox"
 )
 
 // runner is a worker's instance of one module, made when it is first needed. The rules
 // and the converter have one each, since a conversion runs in the middle of a call.
 type runner struct {
-	module   Hash
+	module   protocol.Hash
 	instance *sandbox.Instance // nil while closed
 	methods  map[string]int
 }

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/rulebook/api/protocol"
 )
 
 var rewrite = goflag.Bool("rewrite", false, "replace the scenarios' expected output with the actual output")
@@ -31,7 +33,7 @@ func TestScenarios(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			s := &story{t: t, loader: loader{cannot: map[Hash]bool{}}, names: map[Hash]string{}}
+			s := &story{t: t, loader: loader{cannot: map[protocol.Hash]bool{}}, names: map[protocol.Hash]string{}}
 			defer func() { s.m.Close() }()
 			paragraphs := strings.Split(strings.TrimSpace(string(text)), "\n\n")
 			for i, paragraph := range paragraphs {
@@ -58,7 +60,7 @@ type story struct {
 	m      *Machine
 	loader loader
 	now    int64
-	names  map[Hash]string
+	names  map[protocol.Hash]string
 	out    strings.Builder
 	quiet  bool // say nothing of commands that succeed
 }
@@ -196,7 +198,7 @@ func (s *story) do(l line) {
 	case "activate": // activate VARIANT [replaces=N] [repair] [by=NAME] [window=N allowed=N] [at=TIME]
 		c.Kind, c.Module, c.Replaces = Activate, s.hash(l.subject), l.number("replaces", s.m.Catalog().Active().Number)
 		c.Repair, c.By = l.take("repair", "") != "", l.take("by", "")
-		c.Probation, c.At = Terms{l.number("window", 0), l.number("allowed", 0)}, s.duration(l.take("at", "0s"))
+		c.Probation, c.At = protocol.Terms{Window: l.number("window", 0), Allowed: l.number("allowed", 0)}, s.duration(l.take("at", "0s"))
 		s.apply(c.Append(nil))
 	case "rollback": // rollback [replaces=N] [by=NAME]
 		c.Kind, c.Replaces, c.By = Rollback, l.number("replaces", s.m.Catalog().Active().Number), l.take("by", "")
@@ -221,7 +223,7 @@ func (s *story) duration(text string) int64 {
 // module returns a variant, padded with a custom section to a fixed number of
 // chunks, so that the stories' indexes do not depend on the version of Go.
 func (s *story) module(name string) []byte {
-	const size = 60*ChunkSize + 1000
+	const size = 60*protocol.ChunkSize + 1000
 	wasm := variant(s.t, name)
 	n := size - len(wasm) - 5
 	if n < 2 {
@@ -229,17 +231,17 @@ func (s *story) module(name string) []byte {
 	}
 	wasm = append(wasm, 0, byte(n)|0x80, byte(n>>7)|0x80, byte(n>>14)|0x80, byte(n>>21), 1, 'x')
 	wasm = append(wasm, make([]byte, n-2)...)
-	s.names[HashOf(wasm)] = name
+	s.names[protocol.HashOf(wasm)] = name
 	return wasm
 }
 
-func (s *story) hash(name string) Hash {
+func (s *story) hash(name string) protocol.Hash {
 	for hash, known := range s.names {
 		if known == name {
 			return hash
 		}
 	}
-	return HashOf(s.module(name))
+	return protocol.HashOf(s.module(name))
 }
 
 // arguments encodes a call for the latest version that has its method.
@@ -269,7 +271,7 @@ func (s *story) stage(l line) {
 	case "none":
 		chunks, chunks[0].Chunk = chunks[:1], nil
 	case "spoiled":
-		chunks[0].Chunk = make([]byte, ChunkSize)
+		chunks[0].Chunk = make([]byte, protocol.ChunkSize)
 	}
 	chunks[0].Size, chunks[0].Offset = l.number("size", chunks[0].Size), l.number("offset", chunks[0].Offset)
 	var batch [][]byte
@@ -340,7 +342,7 @@ func (s *story) show(what string) {
 	switch what {
 	case "versions":
 		for _, v := range c.Versions {
-			if HashOf(s.m.Module(v.Module)) != v.Module {
+			if protocol.HashOf(s.m.Module(v.Module)) != v.Module {
 				s.t.Fatalf("the module of version %d is not retained", v.Number)
 			}
 			s.say("version %d: %s layout=%d indexes=%d-%d by=%q repair=%v migrated_at=%d",
@@ -353,7 +355,7 @@ func (s *story) show(what string) {
 				text += fmt.Sprintf(" restores=%d", v.Restores)
 			}
 			if p := v.Probation; p.Verdict != "" {
-				if p.Verdict == ProbationRunning {
+				if p.Verdict == protocol.ProbationRunning {
 					p.Tally = s.m.Usage().Probation
 				}
 				text += fmt.Sprintf(", probation %s: %d of %d failed", p.Verdict, p.Failures, p.Calls)

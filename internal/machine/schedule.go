@@ -3,13 +3,14 @@ package machine
 import (
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/schema"
 )
 
 // Schedule is an activation that waits for its time. There is at most one, and its module stays staged.
 type Schedule struct {
 	At          int64
-	Module      Hash
+	Module      protocol.Hash
 	Name, Label string
 	Layout      uint32
 
@@ -17,7 +18,7 @@ type Schedule struct {
 	Replaces      uint32
 	Repair        bool
 	By, Rehearsal string
-	Probation     Terms
+	Probation     protocol.Terms
 
 	// Lapsed is the reason for which it was refused when due. It then stays only to be seen.
 	Lapsed string
@@ -40,7 +41,7 @@ func (c *Catalog) Due(time int64) bool {
 func (m *Machine) schedule(c *Command, d *schema.Description) {
 	u := *m.upgrades
 	if s := u.schedule; s.Pending() {
-		m.refuse(AlreadyScheduled, "%s %s is already scheduled, for %s; cancel that first", s.Name, s.Label, time.Unix(0, s.At).UTC().Format(time.RFC3339))
+		m.refuse(protocol.AlreadyScheduled, "%s %s is already scheduled, for %s; cancel that first", s.Name, s.Label, time.Unix(0, s.At).UTC().Format(time.RFC3339))
 		return
 	}
 	u.schedule = &Schedule{
@@ -53,7 +54,7 @@ func (m *Machine) schedule(c *Command, d *schema.Description) {
 func (m *Machine) cancel() {
 	u := *m.upgrades
 	if u.schedule == nil {
-		m.refuse(NothingScheduled, "no upgrade is scheduled")
+		m.refuse(protocol.NothingScheduled, "no upgrade is scheduled")
 		return
 	}
 	u.schedule = nil
@@ -87,7 +88,7 @@ func (m *Machine) keepSchedule() error {
 	d, err := m.judge(c)
 	switch {
 	case d != nil:
-		m.addVersion(c, d, BySchedule, m.index)
+		m.addVersion(c, d, protocol.BySchedule, m.index)
 	case err == nil:
 		u := *m.upgrades
 		s.Lapsed, u.schedule = m.receipt.Reason, &s

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/kept"
 	"example.com/rulebook/internal/table"
 )
@@ -46,7 +47,7 @@ func (d *Damage) Unwrap() error { return d.Cause }
 type Snapshot struct {
 	constants
 	head
-	digest Digest
+	digest protocol.Digest
 
 	mu       sync.Mutex // keeps Close from freeing what WriteTo reads
 	receipts *kept.View
@@ -124,7 +125,7 @@ func (s *Snapshot) header() []byte {
 	e.uint64(s.checkpoint.Index)
 	e.sum(table.ParseSum(s.checkpoint.Digest[:]))
 	e.sum(table.ParseSum(s.digest[:]))
-	s.tally.encode(&e)
+	e.tally(s.tally)
 	s.upgrades.encodeVersions(&e)
 	s.upgrades.encodeWork(&e)
 	e.sum(table.Hash(e, 0))
@@ -250,7 +251,7 @@ func parseHeader(header []byte, b blobs) (*Snapshot, error) {
 	d, s := &decoder{rest: header[:end]}, new(Snapshot)
 	s.constants.decode(d)
 	s.head = head{index: d.uint64(), time: d.int64(), chain: d.sum(), checkpoint: Checkpoint{d.uint64(), bytesOf(d.sum())}, upgrades: new(upgrades)}
-	s.digest, s.tally = bytesOf(d.sum()), decodeTally(d)
+	s.digest, s.tally = bytesOf(d.sum()), d.tally()
 	if err := s.upgrades.decodeVersions(d, b); d.bad {
 		return nil, malformed
 	} else if err != nil {
@@ -263,7 +264,7 @@ func parseHeader(header []byte, b blobs) (*Snapshot, error) {
 }
 
 // fill reads the receipts and the records.
-func (m *Machine) fill(r *bufio.Reader, want Digest) error {
+func (m *Machine) fill(r *bufio.Reader, want protocol.Digest) error {
 	if err := m.receipts.Load(r); err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"hash"
 	"slices"
 	"strings"
+
+	"example.com/rulebook/api/protocol"
 )
 
 // staged is a module that is being uploaded or voted on.
@@ -20,16 +22,18 @@ type staged struct {
 	hashed int
 }
 
-func chunksIn(size uint32) int { return int((uint64(size) + ChunkSize - 1) / ChunkSize) }
+func chunksIn(size uint32) int {
+	return int((uint64(size) + protocol.ChunkSize - 1) / protocol.ChunkSize)
+}
 
 // stage stores one chunk of a module.
 func (m *Machine) stage(c *Command) {
 	if int64(c.Size) > m.limits.ModuleBytes {
-		m.refuse(TooLarge, "the module has %d bytes, and the limit is %d", c.Size, m.limits.ModuleBytes)
+		m.refuse(protocol.TooLarge, "the module has %d bytes, and the limit is %d", c.Size, m.limits.ModuleBytes)
 		return
 	}
-	if c.Offset >= c.Size || c.Offset%ChunkSize != 0 || len(c.Chunk) > 0 && len(c.Chunk) != int(min(c.Size-c.Offset, ChunkSize)) {
-		m.refuse(BadChunk, "%d bytes at offset %d are no chunk of a module of %d bytes; cut it every %d bytes", len(c.Chunk), c.Offset, c.Size, ChunkSize)
+	if c.Offset >= c.Size || c.Offset%protocol.ChunkSize != 0 || len(c.Chunk) > 0 && len(c.Chunk) != int(min(c.Size-c.Offset, protocol.ChunkSize)) {
+		m.refuse(protocol.BadChunk, "%d bytes at offset %d are no chunk of a module of %d bytes; cut it every %d bytes", len(c.Chunk), c.Offset, c.Size, protocol.ChunkSize)
 		return
 	}
 	u := *m.upgrades
@@ -43,7 +47,7 @@ func (m *Machine) stage(c *Command) {
 		s = u.staged[i]
 	}
 	if s.Size != c.Size {
-		m.refuse(BadChunk, "module %v has %d bytes, not %d", c.Module, s.Size, c.Size)
+		m.refuse(protocol.BadChunk, "module %v has %d bytes, not %d", c.Module, s.Size, c.Size)
 		return
 	}
 	if added := s.add(c.Offset, c.Chunk); !added && !fresh {
@@ -52,7 +56,7 @@ func (m *Machine) stage(c *Command) {
 	switch {
 	case s.Received == s.Size && !s.Complete:
 		// The chunks do not match the hash. Dropping them lets the upload start again.
-		m.receipt.Outcome, m.receipt.Reason = Failed, BadChunk
+		m.receipt.Outcome, m.receipt.Reason = Failed, protocol.BadChunk
 		u.staged = without(u.staged, i)
 	case fresh:
 		u.staged = m.evict(append(without(u.staged, i), s))
@@ -76,7 +80,7 @@ func (m *Machine) newStaged(c *Command) staged {
 
 // add takes a chunk, and reports whether it was new.
 func (s *staged) add(offset uint32, chunk []byte) bool {
-	n := offset / ChunkSize
+	n := offset / protocol.ChunkSize
 	if s.Complete || len(chunk) == 0 || s.chunks[n].bytes != nil {
 		return false
 	}
@@ -84,7 +88,7 @@ func (s *staged) add(offset uint32, chunk []byte) bool {
 	s.chunks[n] = newBlob(bytes.Clone(chunk))
 	s.Received += uint32(len(chunk))
 	s.hashAhead()
-	if s.Received == s.Size && Hash(s.hasher.Sum(nil)) == s.Module {
+	if s.Received == s.Size && protocol.Hash(s.hasher.Sum(nil)) == s.Module {
 		plain := make([]byte, 0, s.Size)
 		for _, chunk := range s.chunks {
 			plain = append(plain, chunk.bytes...)
@@ -131,10 +135,10 @@ func (m *Machine) evict(list []staged) []staged {
 }
 
 // findComplete returns the position of a completely staged module. If there is none, it refuses the command.
-func (m *Machine) findComplete(h Hash) (int, bool) {
+func (m *Machine) findComplete(h protocol.Hash) (int, bool) {
 	i := m.upgrades.findStaged(h)
 	if i < 0 || !m.upgrades.staged[i].Complete {
-		m.refuse(NotStaged, "module %v is not completely staged; upload it first", h)
+		m.refuse(protocol.NotStaged, "module %v is not completely staged; upload it first", h)
 		return 0, false
 	}
 	return i, true
@@ -157,7 +161,7 @@ func clip(text string, n int) string {
 // vote records a voter's verdict on a staged module, in place of any earlier one.
 func (m *Machine) vote(c *Command) {
 	if c.Voter == 0 || int(c.Voter) > m.voters {
-		m.refuse(UnknownVoter, "the voters are 1 to %d, and %d is none of them", m.voters, c.Voter)
+		m.refuse(protocol.UnknownVoter, "the voters are 1 to %d, and %d is none of them", m.voters, c.Voter)
 		return
 	}
 	i, ok := m.findComplete(c.Module)

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"example.com/rulebook/api/protocol"
 )
 
 // until orders calls and sweep steps until something holds.
@@ -20,16 +22,16 @@ func composeSteering(t *testing.T, seed uint64) []moment {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 3)), t: t, m: start(t, genesis(t, seed), Options{})}
 	defer a.m.Close()
 	a.history = []moment{{after: observe(a.m)}}
-	judged := func(c *Catalog) bool { return c.Active().Probation.Verdict != ProbationRunning }
+	judged := func(c *Catalog) bool { return c.Active().Probation.Verdict != protocol.ProbationRunning }
 	unscheduled := func(c *Catalog) bool { return !c.Schedule.Pending() }
 	const distant = 30 * 24 * 3600e9
-	strict := Terms{Window: 1000, Allowed: 2}
+	strict := protocol.Terms{Window: 1000, Allowed: 2}
 
 	a.busy(100)
 	a.activate("dearer", Command{Probation: strict})
 	a.until(judged)
 	a.busy(40)
-	a.activate("dearer", Command{Probation: Terms{Window: 30, Allowed: 30}, At: a.now + 10e9})
+	a.activate("dearer", Command{Probation: protocol.Terms{Window: 30, Allowed: 30}, At: a.now + 10e9})
 	a.until(unscheduled)
 	a.until(judged)
 	a.activate("whole", Command{At: a.now + distant})
@@ -46,11 +48,11 @@ func composeSteering(t *testing.T, seed uint64) []moment {
 	a.until(unscheduled)
 	a.until(func(c *Catalog) bool { return !c.Sweeping() })
 
-	var whys []Why
+	var whys []protocol.Why
 	for _, v := range a.m.Catalog().Versions {
 		whys = append(whys, v.Why)
 	}
-	if !slices.Equal(whys, []Why{ByGenesis, ByUpgrade, ByProbation, BySchedule, ByRollback, ByUpgrade, BySchedule}) {
+	if !slices.Equal(whys, []protocol.Why{protocol.ByGenesis, protocol.ByUpgrade, protocol.ByProbation, protocol.BySchedule, protocol.ByRollback, protocol.ByUpgrade, protocol.BySchedule}) {
 		t.Fatalf("the history did not go as planned:\n%s", describe(a.m.Catalog()))
 	}
 	return a.history

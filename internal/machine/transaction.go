@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/table"
 )
 
@@ -53,7 +54,7 @@ func (tx *transaction) touch(key []byte) (int, error) {
 	}
 	i := len(tx.touched)
 	if most := tx.worker.limits.Touches; int64(i) == most {
-		return 0, beyond(TooManyRecords, "one command may touch at most %d records", most)
+		return 0, beyond(protocol.TooManyRecords, "one command may touch at most %d records", most)
 	}
 	value, found, err := tx.worker.touch(key)
 	if err != nil {
@@ -82,10 +83,10 @@ func (tx *transaction) Get(key []byte) ([]byte, bool, error) {
 func (tx *transaction) Put(key, value []byte) error {
 	limits := &tx.worker.limits
 	if len(key) == 0 || int64(len(key)) > limits.KeyBytes {
-		return beyond(BadKey, "a key has %d bytes, and must have 1 to %d", len(key), limits.KeyBytes)
+		return beyond(protocol.BadKey, "a key has %d bytes, and must have 1 to %d", len(key), limits.KeyBytes)
 	}
 	if int64(len(value)) > limits.RecordBytes {
-		return beyond(RecordTooLarge, "record %q has %d bytes, and the limit is %d", key, len(value), limits.RecordBytes)
+		return beyond(protocol.RecordTooLarge, "record %q has %d bytes, and the limit is %d", key, len(value), limits.RecordBytes)
 	}
 	return tx.write(key, value, true)
 }

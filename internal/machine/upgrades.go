@@ -3,6 +3,7 @@ package machine
 import (
 	"slices"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/table"
 )
 
@@ -47,7 +48,7 @@ func (u *upgrades) setVersions(versions []Version, modules []module) {
 }
 
 // retained returns the module with a hash, if some version has used it.
-func (u *upgrades) retained(h Hash) (module, bool) {
+func (u *upgrades) retained(h protocol.Hash) (module, bool) {
 	for i := len(u.versions) - 1; i >= 0; i-- {
 		if u.versions[i].Module == h {
 			return u.modules[i], true
@@ -57,7 +58,7 @@ func (u *upgrades) retained(h Hash) (module, bool) {
 }
 
 // findStaged returns the position of a staged module, or -1.
-func (u *upgrades) findStaged(h Hash) int {
+func (u *upgrades) findStaged(h protocol.Hash) int {
 	return slices.IndexFunc(u.staged, func(s staged) bool { return s.Module == h })
 }
 
@@ -79,7 +80,7 @@ func (m *Machine) publish(u upgrades) {
 
 // Module returns a module that is completely staged or that some version has used,
 // or nil. The bytes never change, and the caller must not change them.
-func (m *Machine) Module(h Hash) []byte {
+func (m *Machine) Module(h protocol.Hash) []byte {
 	if i := m.upgrades.findStaged(h); i >= 0 {
 		return m.upgrades.staged[i].code.bytes()
 	}

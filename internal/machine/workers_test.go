@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+
+	"example.com/rulebook/api/protocol"
 )
 
 // A whole history goes in at once, so runs are as long as they can be, and cross batches and sweep steps.
@@ -75,7 +77,7 @@ func TestAHaltAmongAttempts(t *testing.T) {
 		apply(t, m, call(t, m, "add", `{"key": "old0", "amount": 1}`))
 		upgrade(t, m, variant(t, "tenths"))
 		upgrade(t, m, variant(t, "fixed"))
-		m.options.Loader = &loader{map[Hash]bool{HashOf(variant(t, "tenths")): true}} // the converter
+		m.options.Loader = &loader{map[protocol.Hash]bool{protocol.HashOf(variant(t, "tenths")): true}} // the converter
 		before := m.Index()
 		err := m.ApplyAll([]Batch{{Commands: adds(t, m, "a", 50)}, {Time: 1e9, Commands: append(adds(t, m, "old", 1), adds(t, m, "b", 50)...)}})
 		if halt, ok := errors.AsType[*Halt](err); !ok || halt.Index != before+51 || m.Usage().Records != 51 {

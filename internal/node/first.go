@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
@@ -72,7 +73,7 @@ func RestoreDisks(dir string, f cluster.File, backup string) error {
 
 // VerifyBackup loads a backup as a replica would, and so checks its checksums
 // and its digest.
-func VerifyBackup(r io.Reader) (meta consensus.SnapshotMeta, digest machine.Digest, err error) {
+func VerifyBackup(r io.Reader) (meta consensus.SnapshotMeta, digest protocol.Digest, err error) {
 	meta, err = inspectBackup(r, func(m *machine.Machine) { digest = m.Digest() })
 	return meta, digest, err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/sandbox"
@@ -80,7 +81,7 @@ type agedPrograms struct {
 	old   bool
 }
 
-func (p agedPrograms) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error) {
+func (p agedPrograms) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 	name := "ran-" + h.String()
 	if !p.hooks.on(name) {
 		if p.old {
@@ -99,6 +100,6 @@ type wrongPrograms struct {
 	wasm []byte
 }
 
-func (p wrongPrograms) Load(h machine.Hash, _ []byte) (*sandbox.Program, error) {
+func (p wrongPrograms) Load(h protocol.Hash, _ []byte) (*sandbox.Program, error) {
 	return p.Programs.Load(h, p.wasm)
 }

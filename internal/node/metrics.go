@@ -6,37 +6,36 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/replica"
 )
 
 const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
-
-type status = replica.Status
 
 // readings are taken from the replica's status at each scrape.
 var readings = []struct {
 	name  string
 	kind  prometheus.ValueType
 	help  string
-	value func(*status) uint64
+	value func(*status.Status) uint64
 }{
-	{"serving", gauge, "1 if the replica answers commands.", func(s *status) uint64 { return flag(s.State == replica.Serving) }},
-	{"halted", gauge, "1 if the replica has halted.", func(s *status) uint64 { return flag(s.State == replica.Halted) }},
-	{"leader", gauge, "1 if the replica leads.", func(s *status) uint64 { return flag(s.Role == replica.Leader) }},
-	{"alarms", gauge, "The alarms in the replica's status.", func(s *status) uint64 { return uint64(len(s.Alarms)) }},
-	{"term", gauge, "The Raft term, which rises with each election.", func(s *status) uint64 { return s.Term }},
-	{"forks_total", counter, "The times that its results or its memory went wrong.", func(s *status) uint64 { return s.Forks }},
-	{"index", gauge, "The last command that a majority has attested.", func(s *status) uint64 { return s.Index }},
+	{"serving", gauge, "1 if the replica answers commands.", func(s *status.Status) uint64 { return flag(s.State == status.Serving) }},
+	{"halted", gauge, "1 if the replica has halted.", func(s *status.Status) uint64 { return flag(s.State == status.Halted) }},
+	{"leader", gauge, "1 if the replica leads.", func(s *status.Status) uint64 { return flag(s.Role == status.Leader) }},
+	{"alarms", gauge, "The alarms in the replica's status.", func(s *status.Status) uint64 { return uint64(len(s.Alarms)) }},
+	{"term", gauge, "The Raft term, which rises with each election.", func(s *status.Status) uint64 { return s.Term }},
+	{"forks_total", counter, "The times that its results or its memory went wrong.", func(s *status.Status) uint64 { return s.Forks }},
+	{"index", gauge, "The last command that a majority has attested.", func(s *status.Status) uint64 { return s.Index }},
 	{"lag_commands", gauge, "How far the furthest voter that it hears is ahead of it.", lag},
-	{"version", gauge, "The active version of the rules.", func(s *status) uint64 { return uint64(s.Version) }},
-	{"digest_index", gauge, "The index of the last attested digest.", func(s *status) uint64 { return s.Digest.Index }},
+	{"version", gauge, "The active version of the rules.", func(s *status.Status) uint64 { return uint64(s.Version) }},
+	{"digest_index", gauge, "The index of the last attested digest.", func(s *status.Status) uint64 { return s.Digest.Index }},
 	{"records", gauge, "The records, in all layouts.", records},
-	{"state_bytes", gauge, "The size of all keys and records.", func(s *status) uint64 { return s.Bytes }},
-	{"receipts", gauge, "The receipts kept for resends.", func(s *status) uint64 { return s.Receipts }},
+	{"state_bytes", gauge, "The size of all keys and records.", func(s *status.Status) uint64 { return s.Bytes }},
+	{"receipts", gauge, "The receipts kept for resends.", func(s *status.Status) uint64 { return s.Receipts }},
 	{"unconverted_records", gauge, "The records that a migration has yet to convert, the stuck ones included.",
-		func(s *status) uint64 { return orZero(s.Migration).Total - orZero(s.Migration).Converted }},
-	{"stuck_records", gauge, "The records whose conversion failed.", func(s *status) uint64 { return orZero(s.Migration).Stuck }},
-	{"snapshot_index", gauge, "The last command in its snapshot.", func(s *status) uint64 { return orZero(s.Snapshot).Index }},
+		func(s *status.Status) uint64 { return orZero(s.Migration).Total - orZero(s.Migration).Converted }},
+	{"stuck_records", gauge, "The records whose conversion failed.", func(s *status.Status) uint64 { return orZero(s.Migration).Stuck }},
+	{"snapshot_index", gauge, "The last command in its snapshot.", func(s *status.Status) uint64 { return orZero(s.Snapshot).Index }},
 }
 
 func flag(b bool) uint64 {
@@ -53,7 +52,7 @@ func orZero[T any](p *T) *T {
 	return p
 }
 
-func lag(s *status) uint64 {
+func lag(s *status.Status) uint64 {
 	furthest := s.Index
 	for _, p := range s.Peers {
 		furthest = max(furthest, p.Index)
@@ -61,7 +60,7 @@ func lag(s *status) uint64 {
 	return furthest - s.Index
 }
 
-func records(s *status) (sum uint64) {
+func records(s *status.Status) (sum uint64) {
 	for _, n := range s.Layouts {
 		sum += n
 	}
@@ -144,7 +143,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(m.descs[i], r.kind, float64(r.value(&s)))
 	}
 	out <- prometheus.MustNewConstMetric(infoMetric, gauge, 1, s.Name, s.Site, s.Binary)
-	if s.Role == replica.Observer {
+	if s.Role == status.Observer {
 		return
 	}
 	for _, p := range s.Peers {

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
@@ -234,9 +235,9 @@ func (n *Node) Catalog() *machine.Catalog { return n.replica.Catalog() }
 func (n *Node) Index() uint64 { return n.replica.Index() }
 
 // Status describes the replica and its peers.
-func (n *Node) Status() (s replica.Status) {
+func (n *Node) Status() (s status.Status) {
 	if err := n.ask(func() { s = n.replica.Status() }); err != nil {
-		s = replica.Status{Role: replica.Follower, State: replica.Halted, Reason: err.Error()}
+		s = status.Status{Role: status.Follower, State: status.Halted, Reason: err.Error()}
 	}
 	s.PID, s.Binary = os.Getpid(), n.binary
 	if n.credentials != nil {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/size"
 )
@@ -15,8 +15,8 @@ import (
 // programs compiles each module once, whichever lane asks first.
 type programs struct {
 	mu        sync.Mutex
-	byHash    map[machine.Hash]*program
-	rehearsed []machine.Hash // Keep spares these
+	byHash    map[protocol.Hash]*program
+	rehearsed []protocol.Hash // Keep spares these
 }
 
 type program struct {
@@ -25,9 +25,9 @@ type program struct {
 	done chan struct{}
 }
 
-func newPrograms() *programs { return &programs{byHash: map[machine.Hash]*program{}} }
+func newPrograms() *programs { return &programs{byHash: map[protocol.Hash]*program{}} }
 
-func (ps *programs) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error) {
+func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 	ps.mu.Lock()
 	p, started := ps.byHash[h]
 	if !started {
@@ -50,7 +50,7 @@ func (ps *programs) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error) 
 	return p.Program, p.err
 }
 
-func (ps *programs) Keep(modules []machine.Hash) {
+func (ps *programs) Keep(modules []protocol.Hash) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for h, p := range ps.byHash {

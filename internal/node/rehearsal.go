@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/rehearsal"
 	"example.com/rulebook/internal/replica"
@@ -46,7 +47,7 @@ type rehearsalLoader struct {
 	programs *programs
 }
 
-func (l rehearsalLoader) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error) {
+func (l rehearsalLoader) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 	l.programs.mu.Lock()
 	l.programs.rehearsed = append(l.programs.rehearsed, h)
 	l.programs.mu.Unlock()

@@ -8,6 +8,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/rulebook/api/plan"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/schema"
@@ -24,9 +26,9 @@ type cast struct {
 	before       *sandbox.Program // whose totals are the ones to keep
 	interpreted  *sandbox.Program // next in the other engine, or nil
 
-	plan    Plan
+	plan    plan.Plan
 	digest  *xxh3.Hasher
-	checked Interpreted
+	checked plan.Interpreted
 }
 
 func newCast(s *Seat, r Request) (*cast, error) {
@@ -36,10 +38,10 @@ func newCast(s *Seat, r Request) (*cast, error) {
 		return nil, err
 	}
 	g := c.catalog.Migration
-	if c.plan.Waits = verdict.Reason == machine.MigrationRunning && !g.Swept; verdict.Outcome != machine.OK && !c.plan.Waits {
+	if c.plan.Waits = verdict.Reason == protocol.MigrationRunning && !g.Swept; verdict.Outcome != machine.OK && !c.plan.Waits {
 		return nil, &Refused{verdict}
 	}
-	load := func(h machine.Hash) *sandbox.Program {
+	load := func(h protocol.Hash) *sandbox.Program {
 		program, failure := s.host.Loader.Load(h, s.scene.Module(h))
 		err = errors.Join(err, failure)
 		return program
@@ -65,7 +67,7 @@ func (c *cast) close() {
 }
 
 // perform replays first, since scanning the records lets go of them.
-func (c *cast) perform() (*Plan, error) {
+func (c *cast) perform() (*plan.Plan, error) {
 	p, active := &c.plan, c.catalog.Active()
 	p.Active = rulesOf(active.Number, active.Module, active.Description)
 	p.Next = rulesOf(active.Number+1, c.request.Module, c.next.Description())
@@ -77,7 +79,7 @@ func (c *cast) perform() (*Plan, error) {
 	if err := c.scan(); err != nil {
 		return nil, err
 	}
-	p.Replicas = []Replica{{Name: c.host.Name, Digest: c.digest.Sum128().Bytes()}}
+	p.Replicas = []plan.Replica{{Name: c.host.Name, Digest: c.digest.Sum128().Bytes()}}
 	if c.interpreted != nil {
 		p.Replicas[0].Interpreted = &c.checked
 	}
@@ -91,8 +93,8 @@ func (c *cast) busyFor(seconds float64) float64 {
 	return seconds/float64(c.host.Workers) + storing
 }
 
-func rulesOf(version uint32, module machine.Hash, d *schema.Description) Rules {
-	return Rules{version, d.Name, d.Label, d.Layout, module}
+func rulesOf(version uint32, module protocol.Hash, d *schema.Description) plan.Rules {
+	return plan.Rules{Version: version, Name: d.Name, Label: d.Label, Layout: d.Layout, Module: module}
 }
 
 // conversions returns those that rules would run, as if they were activated at the given time.

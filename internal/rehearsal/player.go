@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/table"
@@ -91,7 +92,7 @@ func (p *player) convert(c *conversion, r *table.Record) (result sandbox.Result,
 	}
 	result, err = c.instance.Convert(r.Key, r.Value, c.activated)
 	if p.fuel += result.Fuel; int64(len(result.Reply)) > p.limits.RecordBytes {
-		result.Outcome, result.Reason = sandbox.Failed, machine.RecordTooLarge
+		result.Outcome, result.Reason = sandbox.Failed, protocol.RecordTooLarge
 	}
 	if err == nil && result.Outcome == sandbox.OK {
 		r.Value, r.Layout = result.Reply, c.from+1

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/rulebook/api/plan"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/past"
@@ -41,7 +43,7 @@ func lanterna(version string) []byte {
 
 type loader struct{}
 
-func (loader) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error) {
+func (loader) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 	return once(&programs, h, func() (*sandbox.Program, error) { return sandbox.Load(wasm, sandbox.Options{}) })
 }
 
@@ -87,11 +89,11 @@ func (l *ledger) apply(commands ...machine.Command) {
 	l.memory.Note(l.Machine, encoded)
 }
 
-func (l *ledger) stage(version string) machine.Hash {
+func (l *ledger) stage(version string) protocol.Hash {
 	module := lanterna(version)
-	hash := machine.HashOf(module)
-	for at := 0; at < len(module); at += machine.ChunkSize {
-		l.apply(machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: module[at:min(at+machine.ChunkSize, len(module))]})
+	hash := protocol.HashOf(module)
+	for at := 0; at < len(module); at += protocol.ChunkSize {
+		l.apply(machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: module[at:min(at+protocol.ChunkSize, len(module))]})
 	}
 	l.apply(machine.Command{Kind: machine.Ready, Module: hash, Voter: 1})
 	return hash
@@ -175,12 +177,12 @@ func TestReplicasAgreeAndChangeNothing(t *testing.T) {
 			first := must(seats[0].Run(request))
 			trading.Wait()
 			request.Interpret = true
-			plan := Judge([]*Plan{first, must(seats[1].Run(request))})
+			judged := plan.Judge([]*plan.Plan{first, must(seats[1].Run(request))})
 
-			r, checked := plan.Records, plan.Replicas[1].Interpreted
-			if len(plan.Blocks)+len(plan.Warnings) > 0 || plan.Waits != (next == "v5") || r.Sampled != records || r.BytesAfter <= r.BytesBefore ||
-				r.Totals[0].Before.Sign() <= 0 || plan.Commands.Replayed == 0 || checked.Commands == 0 || checked.Records == 0 {
-				t.Errorf("got %+v", plan)
+			r, checked := judged.Records, judged.Replicas[1].Interpreted
+			if len(judged.Blocks)+len(judged.Warnings) > 0 || judged.Waits != (next == "v5") || r.Sampled != records || r.BytesAfter <= r.BytesBefore ||
+				r.Totals[0].Before.Sign() <= 0 || judged.Commands.Replayed == 0 || checked.Commands == 0 || checked.Records == 0 {
+				t.Errorf("got %+v", judged)
 			}
 			if ledgers[1].Digest() != digest {
 				t.Error("the state changed")
@@ -213,8 +215,8 @@ func TestEnginesThatDisagreeBlock(t *testing.T) {
 	request.Since = since
 	c := must(newCast(seat, request))
 	c.interpreted = c.active // as an engine that runs the module wrongly
-	plan := Judge([]*Plan{must(c.perform())})
-	if !slices.ContainsFunc(plan.Blocks, func(b Block) bool { return b.Code == Disagreement }) {
-		t.Errorf("got %+v", plan)
+	judged := plan.Judge([]*plan.Plan{must(c.perform())})
+	if !slices.ContainsFunc(judged.Blocks, func(b plan.Block) bool { return b.Code == plan.Disagreement }) {
+		t.Errorf("got %+v", judged)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/past"
 	"example.com/rulebook/internal/sandbox"
@@ -42,7 +43,7 @@ type take struct {
 func (c *cast) replay() error {
 	stretch := c.scene.After(c.request.Since)
 	calls, found := stretch.Calls[:min(len(stretch.Calls), mostCalls)], &c.plan.Commands
-	if found.Methods = []Method{}; len(calls) == 0 {
+	if found.Methods = []plan.Method{}; len(calls) == 0 {
 		return nil
 	}
 	old, err := c.take(c.active, false, stretch, calls, replayFuel)
@@ -103,12 +104,12 @@ func (c *cast) take(rules *sandbox.Program, next bool, stretch *past.Stretch, ca
 }
 
 // cost is that of the first n calls.
-func (t *take) cost(n int) Cost {
+func (t *take) cost(n int) plan.Cost {
 	var fuel int64
 	for _, a := range t.answers[:n] {
 		fuel += a.fuel
 	}
-	return Cost{fuel / int64(n), t.took.Seconds() * 1e6 / float64(len(t.answers))}
+	return plan.Cost{Fuel: fuel / int64(n), Microseconds: t.took.Seconds() * 1e6 / float64(len(t.answers))}
 }
 
 func (c *cast) compare(calls []past.Call, old, next []answer) error {
@@ -126,7 +127,7 @@ func (c *cast) compare(calls []past.Call, old, next []answer) error {
 			methods[call.Method] = m
 		}
 		if like := m.count(a, b); like > 0 && like <= examplesEach && examples < mostExamples {
-			m.Examples = append(m.Examples, Example{call.Index, asJSON(m.old.Args, call.Args), a.show(m.old), b.show(m.next)})
+			m.Examples = append(m.Examples, plan.Example{Index: call.Index, Arguments: asJSON(m.old.Args, call.Args), Old: a.show(m.old), New: b.show(m.next)})
 			examples++
 		}
 	}
@@ -138,13 +139,13 @@ func (c *cast) compare(calls []past.Call, old, next []answer) error {
 
 // A comparison is of the answers to one method.
 type comparison struct {
-	Method
+	plan.Method
 	old, next schema.Method // zero if that version lacks it
 	sameReply bool
 }
 
 func (c *cast) newComparison(name string) *comparison {
-	m := &comparison{Method: Method{Name: name, Examples: []Example{}}, old: methodOf(c.active, name), next: methodOf(c.next, name)}
+	m := &comparison{Method: plan.Method{Name: name, Examples: []plan.Example{}}, old: methodOf(c.active, name), next: methodOf(c.next, name)}
 	m.sameReply = m.old.Reply != nil && m.next.Reply != nil && schema.SameRecord(m.old.Reply, m.next.Reply) == nil
 	return m
 }
@@ -199,8 +200,8 @@ func sameFields(oldType, nextType *schema.Type, old, next []byte) bool {
 
 func (a *answer) answered() bool { return a.outcome == machine.OK || a.outcome == machine.Declined }
 
-func (a *answer) show(m schema.Method) Answer {
-	shown := Answer{Outcome: a.outcome.String(), Reason: a.reason, Printed: a.printed}
+func (a *answer) show(m schema.Method) plan.Answer {
+	shown := plan.Answer{Outcome: a.outcome.String(), Reason: a.reason, Printed: a.printed}
 	if a.answered() {
 		shown.Reply = asJSON(m.Reply, a.reply)
 	}

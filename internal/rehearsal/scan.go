@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/table"
 )
 
@@ -181,7 +182,7 @@ func (c *cast) report(sum *tally) {
 	})
 	if found.Converts && sum.sampled > 0 {
 		each := c.busyFor(sum.took.Seconds() * float64(sum.conversionFuel) / float64(max(sum.fuel, 1)) / float64(sum.sampled))
-		spare := max(mostLoad-c.plan.Commands.Load, 0)
+		spare := max(plan.MostLoad-c.plan.Commands.Load, 0)
 		found.MigrationSeconds = float64(found.Total) / max(spare/each, slowestSweep)
 	}
 }

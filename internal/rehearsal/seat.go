@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/rulebook/api/plan"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/past"
 )
@@ -29,7 +31,7 @@ type Host struct {
 
 // Request says what to rehearse.
 type Request struct {
-	Module   machine.Hash
+	Module   protocol.Hash
 	Replaces uint32
 	Repair   bool
 	Since    uint64 // the latest of the replicas' answers to Await
@@ -91,12 +93,12 @@ func (s *Seat) Await() (index, since uint64, err error) {
 func (s *Seat) Progress() (tried, of uint64) { return s.tried.Load(), s.sample.Load() }
 
 // Run rehearses, once, and returns this replica's account for Judge. The error may be *Refused.
-func (s *Seat) Run(r Request) (plan *Plan, err error) {
-	s.host.Aside(func() { plan, err = s.run(r) })
-	return plan, err
+func (s *Seat) Run(r Request) (account *plan.Plan, err error) {
+	s.host.Aside(func() { account, err = s.run(r) })
+	return account, err
 }
 
-func (s *Seat) run(r Request) (*Plan, error) {
+func (s *Seat) run(r Request) (*plan.Plan, error) {
 	defer s.scene.Close()
 	if r.Since < s.scene.Since {
 		return nil, errors.New("it does not remember the calls that far back")

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/table"
 )
@@ -16,9 +17,9 @@ import (
 type tally struct {
 	sampled, stuck, uncounted uint64
 	failures                  uint64 // of the next rules, to convert or to count
-	stuckExamples             []Mishap
+	stuckExamples             []plan.Mishap
 	bytesBefore, bytesAfter   uint64
-	totals                    []Total
+	totals                    []plan.Total
 
 	sum                  table.Sum // of every outcome
 	fuel, conversionFuel int64
@@ -26,10 +27,10 @@ type tally struct {
 }
 
 func (c *cast) newTally() tally {
-	t := tally{stuckExamples: []Mishap{}, totals: []Total{}}
+	t := tally{stuckExamples: []plan.Mishap{}, totals: []plan.Total{}}
 	for _, name := range c.before.Description().Totals {
 		if slices.Contains(c.next.Description().Totals, name) {
-			t.totals = append(t.totals, Total{Name: name, Before: new(big.Int), After: new(big.Int), Examples: []Mishap{}})
+			t.totals = append(t.totals, plan.Total{Name: name, Before: new(big.Int), After: new(big.Int), Examples: []plan.Mishap{}})
 		}
 	}
 	return t
@@ -49,7 +50,7 @@ func (t *tally) add(u *tally) {
 	}
 }
 
-func addMishaps(list []Mishap, more ...Mishap) []Mishap {
+func addMishaps(list []plan.Mishap, more ...plan.Mishap) []plan.Mishap {
 	return append(list, more[:min(len(more), mostMishaps-len(list))]...)
 }
 
@@ -108,7 +109,7 @@ func (t *trial) follow(r table.Record, into *tally) error {
 	t.scratch = append(append(t.scratch, result.Reason...), r.Value...)
 	if into.conversionFuel += result.Fuel; result.Outcome != sandbox.OK {
 		into.stuck, into.failures = into.stuck+1, into.failures+1
-		into.stuckExamples = addMishaps(into.stuckExamples, Mishap{string(r.Key), trouble(result)})
+		into.stuckExamples = addMishaps(into.stuckExamples, plan.Mishap{Key: string(r.Key), What: trouble(result)})
 		return nil
 	}
 	into.bytesBefore, into.bytesAfter = into.bytesBefore+uint64(len(r.Key)+len(old)), into.bytesAfter+uint64(len(r.Key)+len(r.Value))
@@ -142,7 +143,7 @@ func (t *trial) compareShares(key, old, converted []byte, into *tally) error {
 		if result.Outcome != sandbox.OK {
 			what = fmt.Sprintf("%d can no longer be counted: %s", before, trouble(result))
 		}
-		total.Changed, total.Examples = total.Changed+1, addMishaps(total.Examples, Mishap{string(key), what})
+		total.Changed, total.Examples = total.Changed+1, addMishaps(total.Examples, plan.Mishap{Key: string(key), What: what})
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/past"
 	"example.com/rulebook/internal/sandbox"
@@ -56,7 +57,7 @@ func (w *world) call(c *past.Call) (answer, error) {
 		const forfeit = 1_000_000 // what it had burnt is unknown
 		a, err = answer{outcome: stop.outcome, reason: stop.reason, fuel: forfeit}, nil
 	} else if errors.Is(err, sandbox.ErrBadArguments) {
-		a, err = answer{outcome: machine.Refused, reason: machine.BadArguments}, nil
+		a, err = answer{outcome: machine.Refused, reason: protocol.BadArguments}, nil
 	}
 	if err != nil {
 		return a, err
@@ -75,7 +76,7 @@ func (w *world) call(c *past.Call) (answer, error) {
 func (w *world) run(c *past.Call) (answer, error) {
 	method, ok := w.description.Method(c.Method)
 	if !ok {
-		return answer{outcome: machine.Refused, reason: machine.UnknownMethod}, nil
+		return answer{outcome: machine.Refused, reason: protocol.UnknownMethod}, nil
 	}
 	result, err := w.rules.Call(method, c.Args, c.Time, w)
 	a := answer{reason: result.Reason, fuel: result.Fuel}
@@ -83,7 +84,7 @@ func (w *world) run(c *past.Call) (answer, error) {
 	case result.Outcome == sandbox.Failed:
 		a.outcome, a.printed = machine.Failed, firstLine(result.Printed)
 	case int64(len(result.Reply)) > w.limits.ReplyBytes:
-		a.outcome, a.reason = machine.Failed, machine.ReplyTooLarge
+		a.outcome, a.reason = machine.Failed, protocol.ReplyTooLarge
 	case result.Outcome == sandbox.Declined:
 		a.outcome, a.reply = machine.Declined, bytes.Clone(result.Reply)
 	default:
@@ -107,7 +108,7 @@ func (w *world) Get(key []byte) ([]byte, bool, error) {
 		return value, value != nil, nil
 	}
 	if int64(len(w.touched)) == w.limits.Touches {
-		return nil, false, &interruption{machine.Failed, machine.TooManyRecords}
+		return nil, false, &interruption{machine.Failed, protocol.TooManyRecords}
 	}
 	value, ok = w.records[string(key)]
 	if !ok {
@@ -130,7 +131,7 @@ func (w *world) load(key []byte) ([]byte, error) {
 		if result, err := w.convert(&w.conversions[i], &r); err != nil {
 			return nil, err
 		} else if result.Outcome != sandbox.OK {
-			return nil, &interruption{machine.Refused, machine.RecordStuck}
+			return nil, &interruption{machine.Refused, protocol.RecordStuck}
 		}
 	}
 	value := append([]byte{}, r.Value...)
@@ -142,9 +143,9 @@ func (w *world) load(key []byte) ([]byte, error) {
 func (w *world) Put(key, value []byte) error {
 	switch {
 	case len(key) == 0 || int64(len(key)) > w.limits.KeyBytes:
-		return &interruption{machine.Failed, machine.BadKey}
+		return &interruption{machine.Failed, protocol.BadKey}
 	case int64(len(value)) > w.limits.RecordBytes:
-		return &interruption{machine.Failed, machine.RecordTooLarge}
+		return &interruption{machine.Failed, protocol.RecordTooLarge}
 	}
 	return w.write(key, append([]byte{}, value...))
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/sandbox"
@@ -49,7 +50,7 @@ func rulesOf(label string) string {
 func program(t testing.TB, label string) *sandbox.Program {
 	t.Helper()
 	wasm := module(t, label)
-	return must(compiler.Load(machine.HashOf(wasm), wasm))(t)
+	return must(compiler.Load(protocol.HashOf(wasm), wasm))(t)
 }
 
 func method(d *schema.Description, name string) *schema.Method {
@@ -61,12 +62,12 @@ func method(d *schema.Description, name string) *schema.Method {
 
 type loader struct {
 	options  sandbox.Options
-	programs map[machine.Hash]*sandbox.Program
+	programs map[protocol.Hash]*sandbox.Program
 }
 
-func (l *loader) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error) {
+func (l *loader) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 	if l.programs == nil {
-		l.programs = map[machine.Hash]*sandbox.Program{}
+		l.programs = map[protocol.Hash]*sandbox.Program{}
 	}
 	if p := l.programs[h]; p != nil {
 		return p, nil
@@ -81,9 +82,9 @@ const voters = 3
 // upgradeCommands stage a module, have a majority vote for it, and activate it.
 func upgradeCommands(wasm []byte, replaces uint32) []machine.Command {
 	var commands []machine.Command
-	hash := machine.HashOf(wasm)
-	for at := 0; at < len(wasm); at += machine.ChunkSize {
-		chunk := wasm[at:min(at+machine.ChunkSize, len(wasm))]
+	hash := protocol.HashOf(wasm)
+	for at := 0; at < len(wasm); at += protocol.ChunkSize {
+		chunk := wasm[at:min(at+protocol.ChunkSize, len(wasm))]
 		commands = append(commands, machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(wasm)), Offset: uint32(at), Chunk: chunk})
 	}
 	return append(commands,

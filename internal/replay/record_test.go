@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/schema"
@@ -47,7 +48,7 @@ type step struct {
 // state is all that can be seen of a machine without asking the rules.
 type state struct {
 	index      uint64
-	digest     machine.Digest
+	digest     protocol.Digest
 	chain      [16]byte
 	checkpoint machine.Checkpoint
 	usage      machine.Usage
@@ -136,7 +137,7 @@ func (r *recorder) trade() {
 		case n < 10:
 			r.resend()
 		case n < 11:
-			r.expect(machine.Command{Kind: machine.Call, Method: "topup", Args: []byte{0xff}}, machine.Refused, machine.BadArguments)
+			r.expect(machine.Command{Kind: machine.Call, Method: "topup", Args: []byte{0xff}}, machine.Refused, protocol.BadArguments)
 		default:
 			r.call(r.customers.call())
 		}
@@ -202,7 +203,7 @@ func (r *recorder) resend() {
 	late := s.Deadline < r.now
 	if r.customers.IntN(5) == 0 && !late {
 		s.Method, s.Args = "refund", nil
-		r.expect(s.Command, machine.Refused, machine.IDReused)
+		r.expect(s.Command, machine.Refused, protocol.IDReused)
 		return
 	}
 	switch got := r.apply(s.Command); {
@@ -221,7 +222,7 @@ func (r *recorder) upgrade(label string) {
 		r.expect(c, machine.OK, "")
 	}
 	if r.sweeping() && version.Layout() != r.ledger.Version().Layout() {
-		r.expect(activate, machine.Refused, machine.MigrationRunning)
+		r.expect(activate, machine.Refused, protocol.MigrationRunning)
 		r.finishSweep()
 	}
 	r.expect(activate, machine.OK, "")

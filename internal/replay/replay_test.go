@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -30,7 +31,7 @@ func TestOneHistoryGivesOneResult(t *testing.T) {
 		"bad_account", "unknown_account", "account_exists", "same_account", "bad_amount", "bad_units", "unknown_service",
 		"unknown_zone", "unknown_offer", "insufficient_funds", "refund_exceeds_spent", "limit_reached",
 		"a full pool", "an overrun", "a fraction", "a rollover", "a resend", sandbox.Trapped, sandbox.OutOfFuel,
-		machine.UnknownMethod, machine.BadArguments, machine.IDReused, machine.DeadlinePassed,
+		protocol.UnknownMethod, protocol.BadArguments, protocol.IDReused, protocol.DeadlinePassed,
 	} {
 		if h.seen[want] == 0 {
 			t.Errorf("the history never met %s", want)

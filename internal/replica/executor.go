@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/attest"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
@@ -24,7 +25,7 @@ type executor struct {
 // job is one turn of the machine lane. Its parts happen in this order.
 type job struct {
 	settle, rewind uint64 // commands
-	keep           []machine.Hash
+	keep           []protocol.Hash
 	view           bool
 	cue            machine.ID // of the ping that a rehearsal waits for, or zero
 	batches        []consensus.Batch
@@ -34,7 +35,7 @@ type job struct {
 type yield struct {
 	view   *machine.Snapshot
 	stops  []stop
-	staged map[machine.Hash][]byte // the complete modules, if the catalog changed
+	staged map[protocol.Hash][]byte // the complete modules, if the catalog changed
 	took   time.Duration
 	halt   error
 }
@@ -163,8 +164,8 @@ func (e *executor) stopAt(p consensus.Position) stop {
 	}
 }
 
-func (e *executor) staged() map[machine.Hash][]byte {
-	modules := map[machine.Hash][]byte{}
+func (e *executor) staged() map[protocol.Hash][]byte {
+	modules := map[protocol.Hash][]byte{}
 	for _, s := range e.machine.Catalog().Staged {
 		if s.Complete {
 			modules[s.Module] = e.machine.Module(s.Module)

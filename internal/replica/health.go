@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
 )
@@ -181,7 +183,7 @@ func (r *Replica) roster() (standings []consensus.Standing, silent []string) {
 // whether a fork is the reason for any.
 func (r *Replica) outOfAction() (names []string, split bool) {
 	for voter, p := range r.peers {
-		if r.reachable(voter) && (p.report.Split || p.report.State == Halted) {
+		if r.reachable(voter) && (p.report.Split || p.report.State == status.Halted) {
 			names, split = append(names, r.name(voter)), split || p.report.Split
 		}
 	}
@@ -190,21 +192,21 @@ func (r *Replica) outOfAction() (names []string, split bool) {
 
 func (r *Replica) anyServing() bool {
 	for voter, p := range r.peers {
-		if r.reachable(voter) && p.report.State == Serving {
+		if r.reachable(voter) && p.report.State == status.Serving {
 			return true
 		}
 	}
 	return false
 }
 
-func (r *Replica) state() State {
+func (r *Replica) state() status.State {
 	switch {
 	case r.halt != "":
-		return Halted
+		return status.Halted
 	case r.refusal != nil:
-		return Joining
+		return status.Joining
 	}
-	return Serving
+	return status.Serving
 }
 
 func (r *Replica) fit() bool { return r.refusal == nil && !r.diskIsSlow() }
@@ -227,55 +229,57 @@ func (r *Replica) diskIsSlow() bool {
 }
 
 // Status describes the replica and its peers.
-func (r *Replica) Status() Status {
+func (r *Replica) Status() status.Status {
 	self, s := r.who, &r.shown
-	status := Status{
+	own := status.Status{
 		Name: self.Name, Site: self.Site, Address: self.Client, State: r.state(), Term: r.ordered.Term(),
 		Index: s.command, Time: r.Now().UTC(),
 		Layouts: map[uint32]uint64{}, Bytes: s.usage.Bytes, Receipts: s.usage.Receipts, Busy: r.own.Busy,
-		Peers: []Peer{}, Alarms: r.alarms(), Forks: r.forksSeen,
+		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.forksSeen,
 	}
-	r.role.describe(&status)
+	r.role.describe(&own)
 	if r.refusal != nil {
-		status.Reason = r.refusal.Message
+		own.Reason = r.refusal.Message
 	}
 	if s.catalog != nil {
-		status.Version, status.Layouts = s.catalog.Active().Number, s.usage.Layouts()
-		status.Digest = Digest{s.checkpoint.Index, s.checkpoint.Digest.String()}
+		own.Version, own.Layouts = s.catalog.Active().Number, s.usage.Layouts()
+		own.Digest = status.Digest{Index: s.checkpoint.Index, Value: s.checkpoint.Digest.String()}
 		if m := s.catalog.Migration; m != nil {
-			status.Migration = &Migration{m.Version, m.From, m.To, m.Total, m.Total - s.usage.Unconverted, m.Stuck, m.Paused}
+			own.Migration = &status.Migration{
+				Version: m.Version, From: m.From, To: m.To, Total: m.Total, Converted: m.Total - s.usage.Unconverted, Stuck: m.Stuck, Paused: m.Paused,
+			}
 		}
-		status.Probation, status.Schedule = s.probation(), s.schedule()
+		own.Probation, own.Schedule = s.probation(), s.schedule()
 	}
 	if r.snapshot.Index != 0 {
-		status.Snapshot = &Snapshot{r.snapshot.Command, r.snapshot.Version, r.snapshot.Unconverted}
+		own.Snapshot = &status.Snapshot{Index: r.snapshot.Command, Version: r.snapshot.Version, Unconverted: r.snapshot.Unconverted}
 	}
 	for _, child := range r.feeder.Children() {
-		status.Feeds = append(status.Feeds, Child{child.Name, child.Site, child.Client})
+		own.Feeds = append(own.Feeds, status.Child{Name: child.Name, Site: child.Site, Address: child.Client})
 	}
-	return status
+	return own
 }
 
-func (r *Replica) peerStatus(voter int) Peer {
+func (r *Replica) peerStatus(voter int) status.Peer {
 	who, p := r.File.Voter(voter), &r.peers[voter]
-	status := Peer{Voter: voter, Name: who.Name, Site: who.Site, Address: who.Client, Reachable: r.reachable(voter), Digests: NotCompared}
-	if !status.Reachable {
-		return status
+	seen := status.Peer{Voter: voter, Name: who.Name, Site: who.Site, Address: who.Client, Reachable: r.reachable(voter), Digests: status.NotCompared}
+	if !seen.Reachable {
+		return seen
 	}
-	status.State, status.Index = p.report.State, p.report.Index
-	status.RoundTripMS = float64(p.roundTrip().Microseconds()) / 1000
+	seen.State, seen.Index = p.report.State, p.report.Index
+	seen.RoundTripMS = float64(p.roundTrip().Microseconds()) / 1000
 	for _, theirs := range p.checkpoints {
 		at := slices.IndexFunc(r.checkpoints, func(c machine.Checkpoint) bool { return c.Index == theirs.Index })
-		if at >= 0 && theirs.Digest != (machine.Digest{}) {
-			if status.Digests, status.DigestIndex = Agreed, theirs.Index; r.checkpoints[at] != theirs {
-				status.Digests = Differs
+		if at >= 0 && theirs.Digest != (protocol.Digest{}) {
+			if seen.Digests, seen.DigestIndex = status.Agreed, theirs.Index; r.checkpoints[at] != theirs {
+				seen.Digests = status.Differs
 			}
 		}
 	}
 	if r.tally != nil && r.tally.Disputes(voter) {
-		status.Digests = Differs
+		seen.Digests = status.Differs
 	}
-	return status
+	return seen
 }
 
 func (r *Replica) alarms() []string {

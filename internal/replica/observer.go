@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/tree"
@@ -121,13 +122,13 @@ func (r *observing) obstacle() *Unserved {
 	return r.unserved("no_majority", "hears from no voter that serves; try another replica")
 }
 
-func (r *observing) describe(s *Status) {
-	s.Role, s.Blank = Observer, r.follower.Last() == 0
+func (r *observing) describe(s *status.Status) {
+	s.Role, s.Blank = status.Observer, r.follower.Last() == 0
 	if _, offered, ok := r.climber.Parent(); ok {
 		s.FedBy = offered.Path
 	}
 	for i, v := range r.File.Replicas {
-		s.Peers = append(s.Peers, Peer{Voter: i + 1, Name: v.Name, Site: v.Site, Address: v.Client, Digests: NotCompared})
+		s.Peers = append(s.Peers, status.Peer{Voter: i + 1, Name: v.Name, Site: v.Site, Address: v.Client, Digests: status.NotCompared})
 	}
 }
 

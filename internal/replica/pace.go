@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"example.com/rulebook/api/status"
+)
 
 // pace holds the settings that follow from the machine's size. None changes a
 // result, so replicas of one cluster need not agree on them.
@@ -29,7 +33,7 @@ func paceOf(small bool) pace {
 func (r *Replica) pressure() (busiest float64, backlog uint64) {
 	busiest, backlog = r.own.Busy, r.own.Backlog
 	for voter, p := range r.peers {
-		if r.reachable(voter) && p.report.State == Serving {
+		if r.reachable(voter) && p.report.State == status.Serving {
 			busiest, backlog = max(busiest, p.report.Busy), max(backlog, p.report.Backlog)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
 )
@@ -21,7 +22,7 @@ const (
 // Report is what each replica keeps telling the others about itself. Reports
 // steer and inform. No promise rests on one.
 type Report struct {
-	State         State
+	State         status.State
 	Fit           bool    // to lead
 	Split, Chosen bool    // a fork holds it up; an operator chose its results
 	Busy          float64 // the share of its time spent executing
@@ -206,7 +207,7 @@ func (r *Replica) logWantedFrom() uint64 {
 		if !r.reachable(voter) {
 			continue
 		}
-		if wanted = min(wanted, p.report.Last); p.report.State != Halted {
+		if wanted = min(wanted, p.report.Last); p.report.State != status.Halted {
 			wanted = min(wanted, p.report.Snapshot)
 		}
 	}

@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"example.com/rulebook/api/status"
 )
 
 const (
@@ -72,7 +74,7 @@ func (r *Replica) rank() (rank int) {
 	}
 	ours, current := r.longestWait(r.Self), r.current && !r.leaving
 	for voter, p := range r.peers {
-		if !r.present(voter) || p.report.State == Halted {
+		if !r.present(voter) || p.report.State == status.Halted {
 			continue
 		}
 		theirs := r.longestWait(voter)

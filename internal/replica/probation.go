@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 )
 
@@ -15,7 +17,7 @@ const (
 
 // prospects prepares for the changes of version that no client starts.
 type prospects struct {
-	warmed    machine.Hash // the fallback, once it has been sent to the compiler
+	warmed    protocol.Hash // the fallback, once it has been sent to the compiler
 	nextNudge time.Duration
 }
 
@@ -25,7 +27,7 @@ func (r *Replica) warmFallback() {
 	c := r.head().catalog
 	v, obstacle := c.Fallback()
 	if obstacle != nil {
-		r.warmed = machine.Hash{}
+		r.warmed = protocol.Hash{}
 		return
 	}
 	if r.warmed == v.Module {
@@ -52,23 +54,23 @@ func (r *Replica) nudge() {
 }
 
 // probation returns the active version's, while it runs or if it has failed.
-func (s *stop) probation() *machine.Probation {
+func (s *stop) probation() *protocol.Probation {
 	switch p := s.catalog.Active().Probation; p.Verdict {
-	case machine.ProbationRunning:
+	case protocol.ProbationRunning:
 		p.Tally = s.usage.Probation
 		return &p
-	case machine.ProbationFailed:
+	case protocol.ProbationFailed:
 		return &p
 	}
 	return nil
 }
 
-func (s *stop) schedule() *Schedule {
+func (s *stop) schedule() *status.Schedule {
 	next := s.catalog.Schedule
 	if next == nil {
 		return nil
 	}
-	return &Schedule{
+	return &status.Schedule{
 		At: time.Unix(0, next.At).UTC(), Module: next.Module.String(), Name: next.Name, Label: next.Label, Layout: next.Layout,
 		Replaces: next.Replaces, By: next.By, Lapsed: next.Lapsed,
 	}
@@ -79,9 +81,9 @@ func probationAlarm(c *machine.Catalog, now time.Time) string {
 		return fmt.Sprintf("version %d failed %d of its first %d calls", v.Number, v.Probation.Failures, v.Probation.Calls)
 	}
 	switch v := c.Active(); {
-	case v.Why == machine.ByProbation && now.Sub(time.Unix(0, v.ActivatedAt)) < returnAlarmFor:
+	case v.Why == protocol.ByProbation && now.Sub(time.Unix(0, v.ActivatedAt)) < returnAlarmFor:
 		return fmt.Sprintf("%s, so the rules of version %d have returned, as version %d", failed(&c.Versions[v.Number-2]), v.Restores, v.Number)
-	case v.Probation.Verdict == machine.ProbationFailed:
+	case v.Probation.Verdict == protocol.ProbationFailed:
 		_, obstacle := c.Fallback()
 		return fmt.Sprintf("%s, and is still active, because %v. Upgrade to corrected rules, or accept these with `rulebook migration resume`", failed(v), obstacle)
 	}

@@ -19,6 +19,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
@@ -75,7 +76,7 @@ type Disk interface {
 type Programs interface {
 	machine.Loader
 	// Keep lets go of all but the given modules.
-	Keep([]machine.Hash)
+	Keep([]protocol.Hash)
 }
 
 // Config is what a replica starts from.

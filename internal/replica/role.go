@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/tree"
@@ -43,7 +44,7 @@ type role interface {
 	furthest() (index uint64, ok bool)
 	// obstacle says what keeps the cluster from serving through this replica, or returns nil.
 	obstacle() *Unserved
-	describe(*Status)
+	describe(*status.Status)
 	// needed reports whether others would wait if this replica stopped now.
 	needed() bool
 
@@ -114,10 +115,10 @@ func (r *voting) furthest() (index uint64, ok bool) {
 	return index, r.raft.Standing() == consensus.Proven
 }
 
-func (r *voting) describe(s *Status) {
-	s.Role, s.Blank = Follower, r.raft.Standing() == consensus.Blank
+func (r *voting) describe(s *status.Status) {
+	s.Role, s.Blank = status.Follower, r.raft.Standing() == consensus.Blank
 	if r.raft.Leads() && r.halt == "" {
-		s.Role = Leader
+		s.Role = status.Leader
 	}
 	if leader := r.raft.Leader(); leader != 0 {
 		s.Leader = r.name(leader)
@@ -164,7 +165,7 @@ func (r *voting) stock() tree.Stock {
 	s := tree.Stock{Path: []string{r.who.Name}, Age: r.World.Elapsed() - r.servedAt, Base: r.raft.Base()}
 	s.Last, _ = r.supply()
 	for voter, p := range r.peers {
-		if r.reachable(voter) && p.report.State == Serving && r.File.Voter(voter).Site == r.who.Site {
+		if r.reachable(voter) && p.report.State == status.Serving && r.File.Voter(voter).Site == r.who.Site {
 			s.Reluctant, s.Vacancy = r.raft.Leads(), sooner(s.Vacancy, p.report.Vacancy)
 		}
 	}

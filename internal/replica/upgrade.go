@@ -6,6 +6,7 @@ import (
 	"maps"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -35,7 +36,7 @@ const (
 
 // upgrades compiles staged modules, says so in the log, and paces the sweep.
 type upgrades struct {
-	verdicts map[machine.Hash]*verdict
+	verdicts map[protocol.Hash]*verdict
 	inUse    [2]catalogShape // of the released and the executed catalog
 
 	sweepRate  float64
@@ -53,19 +54,19 @@ type verdict struct {
 // catalogShape changes whenever the set of modules in use may have.
 type catalogShape struct {
 	versions, staged int
-	newest           machine.Hash
+	newest           protocol.Hash
 	migrating        bool
 }
 
 // compile starts on the staged modules that are new, off the command path.
-func (r *Replica) compile(staged map[machine.Hash][]byte) {
+func (r *Replica) compile(staged map[protocol.Hash][]byte) {
 	if staged == nil {
 		return
 	}
 	if r.verdicts == nil {
-		r.verdicts = map[machine.Hash]*verdict{}
+		r.verdicts = map[protocol.Hash]*verdict{}
 	}
-	maps.DeleteFunc(r.verdicts, func(h machine.Hash, _ *verdict) bool { return staged[h] == nil })
+	maps.DeleteFunc(r.verdicts, func(h protocol.Hash, _ *verdict) bool { return staged[h] == nil })
 	for _, s := range r.head().catalog.Staged {
 		module := staged[s.Module]
 		if module == nil || r.hasRefused(s.Votes) || r.verdicts[s.Module] != nil {
@@ -133,14 +134,14 @@ func (r *Replica) vote() {
 
 // modulesInUse lists the modules that the machine may still run, a rewind
 // included, or returns nil if they are the same as last time.
-func (r *Replica) modulesInUse() []machine.Hash {
+func (r *Replica) modulesInUse() []protocol.Hash {
 	released, head := r.released().catalog, r.head().catalog
 	shapes := [2]catalogShape{shapeOf(released), shapeOf(head)}
 	if shapes == r.inUse {
 		return nil
 	}
 	r.inUse = shapes
-	var modules []machine.Hash
+	var modules []protocol.Hash
 	for _, v := range head.Versions[max(0, len(released.Versions)-2):] {
 		modules = append(modules, v.Module)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/schema"
 )
@@ -145,7 +146,7 @@ func (s *Server) fromJSON(c *api.Command, catalog *machine.Catalog) ([]byte, *ap
 				return args, nil
 			}
 			if refusal == nil {
-				refusal = refuse(machine.BadArguments, "%s takes %v: %v", c.Method, method.Args, err)
+				refusal = refuse(protocol.BadArguments, "%s takes %v: %v", c.Method, method.Args, err)
 			}
 		}
 		if len(c.Id) == 0 || v.ActivatedAt < s.backend.Now().UnixNano()-catalog.Limits.LongLife {
@@ -163,7 +164,7 @@ func unknownMethod(v *machine.Version, name string) *api.Refusal {
 	for _, method := range v.Description.Methods {
 		names = append(names, method.Name)
 	}
-	return refuse(machine.UnknownMethod, "version %d has no method %q; it has %s", v.Number, name, strings.Join(names, ", "))
+	return refuse(protocol.UnknownMethod, "version %d has no method %q; it has %s", v.Number, name, strings.Join(names, ", "))
 }
 
 func methodOf(d *schema.Description, name string) *schema.Method {

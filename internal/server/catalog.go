@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/replica"
 )
 
 // version finds a version by its number. What a number stands for never changes,
@@ -90,12 +90,12 @@ func (s *Server) stagedOf(staged *machine.Staged) *api.Staged {
 		return nil
 	}
 	reply := &api.Staged{Size: staged.Size, Received: staged.Received, Complete: staged.Complete}
-	status := s.backend.Status()
+	own := s.backend.Status()
 	for i, vote := range staged.Votes {
-		v := &api.Vote{Replica: status.Name, Ready: vote.Ready, Refusal: text(vote.Refusal), Incapable: vote.Incapable}
-		if at := slices.IndexFunc(status.Peers, func(p replica.Peer) bool { return p.Voter == i+1 }); at >= 0 {
-			v.Replica = status.Peers[at].Name
-			v.Away = status.Peers[at].State != replica.Serving && status.Role != replica.Observer // which cannot tell
+		v := &api.Vote{Replica: own.Name, Ready: vote.Ready, Refusal: text(vote.Refusal), Incapable: vote.Incapable}
+		if at := slices.IndexFunc(own.Peers, func(p status.Peer) bool { return p.Voter == i+1 }); at >= 0 {
+			v.Replica = own.Peers[at].Name
+			v.Away = own.Peers[at].State != status.Serving && own.Role != status.Observer // which cannot tell
 		}
 		reply.Votes = append(reply.Votes, v)
 	}

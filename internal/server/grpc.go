@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 )
 
@@ -102,8 +103,8 @@ func (s *service) Stage(ctx context.Context, chunk *api.Chunk) (*api.StageReply,
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	if len(chunk.Data) > machine.ChunkSize {
-		return nil, grpcError(refuse(api.CodeTooLarge, "a chunk takes at most %d bytes", machine.ChunkSize))
+	if len(chunk.Data) > protocol.ChunkSize {
+		return nil, grpcError(refuse(api.CodeTooLarge, "a chunk takes at most %d bytes", protocol.ChunkSize))
 	}
 	command := machine.Command{Kind: machine.Stage, Module: module, Size: chunk.Size, Offset: chunk.Offset, Chunk: chunk.Data}
 	receipt, refusal := s.order(ctx, command.Append(nil))
@@ -115,7 +116,7 @@ func (s *service) Stage(ctx context.Context, chunk *api.Chunk) (*api.StageReply,
 }
 
 func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*api.ProgressReply, error) {
-	var module machine.Hash
+	var module protocol.Hash
 	if request.Module != "" {
 		var refusal *api.Refusal
 		if module, refusal = parseModule(request.Module); refusal != nil {
@@ -140,7 +141,7 @@ func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*
 	return reply, nil
 }
 
-func parseModule(hexadecimal string) (module machine.Hash, refusal *api.Refusal) {
+func parseModule(hexadecimal string) (module protocol.Hash, refusal *api.Refusal) {
 	if module.UnmarshalText([]byte(hexadecimal)) != nil {
 		refusal = refuse(api.CodeBadRequest, "name the module by its SHA-256, in 64 hexadecimal digits")
 	}

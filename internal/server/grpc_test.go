@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -84,7 +84,7 @@ func TestGRPC(t *testing.T) {
 		}
 	})
 	t.Run("roles", func(t *testing.T) {
-		chunk := &api.Chunk{Module: machine.Hash{}.String(), Size: 1, Data: []byte{1}}
+		chunk := &api.Chunk{Module: protocol.Hash{}.String(), Size: 1, Data: []byte{1}}
 		_, err := rpc.Stage(ctx, chunk)
 		wantRefusal(t, err, codes.PermissionDenied, "forbidden")
 		_, err = rpc.Activate(ctx, &api.Activation{Module: chunk.Module, Replaces: 1})

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/console"
-	"example.com/rulebook/internal/machine"
 )
 
 const requestWithin = 10 * time.Second
@@ -44,22 +44,22 @@ type errorBody struct {
 }
 
 type versionBody struct {
-	Version     uint32             `json:"version"`
-	Name        string             `json:"name"`
-	Label       string             `json:"label"`
-	Layout      uint32             `json:"layout"`
-	Module      string             `json:"module"`
-	Size        uint32             `json:"size"`
-	First       uint64             `json:"first_index"`
-	Last        uint64             `json:"last_index"`
-	ActivatedAt time.Time          `json:"activated_at,omitzero"`
-	By          string             `json:"by"`
-	Repair      bool               `json:"repair"`
-	Migrated    uint64             `json:"migrated_index"`
-	Rehearsal   string             `json:"rehearsal"`
-	Why         string             `json:"why"`
-	Restores    uint32             `json:"restores,omitempty"`
-	Probation   *machine.Probation `json:"probation,omitempty"`
+	Version     uint32              `json:"version"`
+	Name        string              `json:"name"`
+	Label       string              `json:"label"`
+	Layout      uint32              `json:"layout"`
+	Module      string              `json:"module"`
+	Size        uint32              `json:"size"`
+	First       uint64              `json:"first_index"`
+	Last        uint64              `json:"last_index"`
+	ActivatedAt time.Time           `json:"activated_at,omitzero"`
+	By          string              `json:"by"`
+	Repair      bool                `json:"repair"`
+	Migrated    uint64              `json:"migrated_index"`
+	Rehearsal   string              `json:"rehearsal"`
+	Why         string              `json:"why"`
+	Restores    uint32              `json:"restores,omitempty"`
+	Probation   *protocol.Probation `json:"probation,omitempty"`
 }
 
 type connKey struct{}

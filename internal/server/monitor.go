@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/console"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/traffic"
 )
 
@@ -52,11 +52,11 @@ func (s *Server) getReadiness(r *http.Request) (any, *api.Refusal) {
 	if _, stuck := s.getLiveness(r); stuck != nil {
 		return nil, stuck
 	}
-	status := s.backend.Status()
-	if status.State != replica.Serving {
-		return nil, &api.Refusal{Code: string(status.State), Message: status.Reason, Retryable: true}
+	own := s.backend.Status()
+	if own.State != status.Serving {
+		return nil, &api.Refusal{Code: string(own.State), Message: own.Reason, Retryable: true}
 	}
-	return map[string]replica.State{"state": status.State}, nil
+	return map[string]status.State{"state": own.State}, nil
 }
 
 // vitals returns the replica's status, and its calls in the last so many seconds.
@@ -65,9 +65,9 @@ func (s *Server) vitals(r *http.Request) (vitals *console.Vitals, seconds int64,
 	if err != nil {
 		return nil, 0, refuse(api.CodeBadRequest, "seconds is a whole number; %d are kept", traffic.Remembered)
 	}
-	status := s.backend.Status()
-	since := status.Time.Unix() - min(seconds, traffic.Remembered)
-	return &console.Vitals{Status: status, Seconds: s.traffic.Since(since)}, seconds, nil
+	own := s.backend.Status()
+	since := own.Time.Unix() - min(seconds, traffic.Remembered)
+	return &console.Vitals{Status: own, Seconds: s.traffic.Since(since)}, seconds, nil
 }
 
 func (s *Server) getVitals(r *http.Request) (any, *api.Refusal) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
@@ -66,11 +67,11 @@ func statusOf(r *api.Refusal) (int, codes.Code) {
 		return http.StatusServiceUnavailable, codes.Unavailable
 	}
 	switch r.Code {
-	case api.CodeBadRequest, machine.BadArguments, machine.BadChunk, machine.DeadlineTooFar:
+	case api.CodeBadRequest, protocol.BadArguments, protocol.BadChunk, protocol.DeadlineTooFar:
 		return http.StatusBadRequest, codes.InvalidArgument
 	case api.CodeForbidden:
 		return http.StatusForbidden, codes.PermissionDenied
-	case api.CodeNotFound, api.CodeUnknownVersion, machine.UnknownMethod:
+	case api.CodeNotFound, api.CodeUnknownVersion, protocol.UnknownMethod:
 		return http.StatusNotFound, codes.NotFound
 	case api.CodeTooLarge:
 		return http.StatusRequestEntityTooLarge, codes.InvalidArgument

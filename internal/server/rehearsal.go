@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/plan"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/rehearsal"
 )
@@ -83,11 +85,11 @@ func attend(seat *rehearsal.Seat, stream rehearsalStream) error {
 	if refusal != nil {
 		return refusal
 	}
-	plan, err := run(seat, stream, rehearsal.Request{Module: module, Replaces: d.Replaces, Repair: d.Repair, Since: d.Since, Interpret: d.Interpret})
+	account, err := run(seat, stream, rehearsal.Request{Module: module, Replaces: d.Replaces, Repair: d.Repair, Since: d.Since, Interpret: d.Interpret})
 	if err != nil {
 		return err
 	}
-	text, err := json.Marshal(plan)
+	text, err := json.Marshal(account)
 	if err != nil {
 		return err
 	}
@@ -112,18 +114,18 @@ func receive(ctx context.Context, stream rehearsalStream) (*api.Direction, error
 }
 
 // run reports progress meanwhile, which also tells the caller that the replica is alive.
-func run(seat *rehearsal.Seat, stream rehearsalStream, request rehearsal.Request) (*rehearsal.Plan, error) {
-	var plan *rehearsal.Plan
+func run(seat *rehearsal.Seat, stream rehearsalStream, request rehearsal.Request) (*plan.Plan, error) {
+	var account *plan.Plan
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		plan, err = seat.Run(request)
+		account, err = seat.Run(request)
 		done <- err
 	}()
 	for tick := time.Tick(reportEvery); ; {
 		select {
 		case err := <-done:
-			return plan, err
+			return account, err
 		case <-tick:
 			tried, sample := seat.Progress()
 			if err := stream.Send(&api.RehearsalReport{Tried: tried, Sample: sample}); err != nil {
@@ -137,7 +139,7 @@ func (s *service) Cue(ctx context.Context, request *api.CueRequest) (*api.CueRep
 	cue, refusal := parseCue(request.Cue)
 	if refusal = cmp.Or(mayUpgrade(connOf(ctx).member), refusal); refusal == nil {
 		// Its deadline has passed, so it keeps no receipt and no quota can refuse it. Being in the log is all that it is for.
-		if _, refusal = s.order(ctx, (&machine.Command{Kind: machine.Ping, ID: cue}).Append(nil)); refusal.GetCode() == machine.DeadlinePassed {
+		if _, refusal = s.order(ctx, (&machine.Command{Kind: machine.Ping, ID: cue}).Append(nil)); refusal.GetCode() == protocol.DeadlinePassed {
 			refusal = nil
 		}
 	}
@@ -148,11 +150,11 @@ func (s *service) PostPlan(ctx context.Context, posted *api.Plan) (*api.PostPlan
 	if refusal := mayUpgrade(connOf(ctx).member); refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	plan := new(rehearsal.Plan)
-	if err := json.Unmarshal([]byte(posted.Json), plan); err != nil {
+	p := new(plan.Plan)
+	if err := json.Unmarshal([]byte(posted.Json), p); err != nil {
 		return nil, grpcError(refuse(api.CodeBadRequest, "that is not a plan: %v", err))
 	}
-	s.lastPlan.Store(plan)
+	s.lastPlan.Store(p)
 	return &api.PostPlanReply{}, nil
 }
 

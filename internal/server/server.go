@@ -25,11 +25,11 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/plan"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/console"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/rehearsal"
-	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/traffic"
 )
 
@@ -47,7 +47,7 @@ type Backend interface {
 	Now() time.Time
 	// Catalog is at least as new as any receipt given out, or nil while there is none.
 	Catalog() *machine.Catalog
-	Status() replica.Status
+	Status() status.Status
 	// Index is the last released index. Unlike Status, it never waits.
 	Index() uint64
 }
@@ -88,7 +88,7 @@ type Server struct {
 	stop     context.CancelFunc
 	unread   atomic.Int64 // bytes of replies in all streams' outboxes
 
-	lastPlan atomic.Pointer[rehearsal.Plan]
+	lastPlan atomic.Pointer[plan.Plan]
 }
 
 // New returns a server that is not yet listening.
@@ -158,7 +158,7 @@ func (s *Server) watchHealth() {
 
 func (s *Server) reportHealth() {
 	state := healthpb.HealthCheckResponse_NOT_SERVING
-	if s.backend.Status().State == replica.Serving {
+	if s.backend.Status().State == status.Serving {
 		state = healthpb.HealthCheckResponse_SERVING
 	}
 	s.heardAt.Store(int64(time.Since(s.began)))

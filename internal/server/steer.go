@@ -4,11 +4,12 @@ import (
 	"context"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 )
 
 // downloadBytes of a module go in one reply.
-const downloadBytes = 8 * machine.ChunkSize
+const downloadBytes = 8 * protocol.ChunkSize
 
 // decide orders an operator's command, under that operator's name.
 func (s *service) decide(ctx context.Context, command machine.Command, id []byte, deadline int64) (*machine.Receipt, *api.Refusal) {
@@ -30,10 +31,10 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 	}
 	command := machine.Command{
 		Kind: machine.Activate, Module: module, Replaces: a.Replaces, Repair: a.Repair, Rehearsal: a.Rehearsal,
-		Probation: machine.UsualTerms, At: a.At,
+		Probation: protocol.UsualTerms, At: a.At,
 	}
 	if p := a.Probation; p != nil {
-		command.Probation = machine.Terms{Window: p.Window, Allowed: p.Allowed}
+		command.Probation = protocol.Terms{Window: p.Window, Allowed: p.Allowed}
 	}
 	receipt, refusal := s.decide(ctx, command, a.Id, a.Deadline)
 	if refusal != nil {
@@ -86,7 +87,7 @@ func (s *service) Download(ctx context.Context, r *api.DownloadRequest) (*api.Ch
 	return &api.Chunk{Module: v.Module.String(), Size: v.Size, Offset: r.Offset, Data: rest[:min(len(rest), downloadBytes)]}, nil
 }
 
-func probationOf(p machine.Probation) *api.Probation {
+func probationOf(p protocol.Probation) *api.Probation {
 	if p.Verdict == "" {
 		return nil
 	}
@@ -103,11 +104,11 @@ func scheduleOf(s *machine.Schedule) *api.Schedule {
 	}
 }
 
-func bodyOfProbation(p *api.Probation) *machine.Probation {
+func bodyOfProbation(p *api.Probation) *protocol.Probation {
 	if p == nil {
 		return nil
 	}
-	return &machine.Probation{
-		Verdict: machine.Verdict(p.Verdict), Terms: machine.Terms{Window: p.Window, Allowed: p.Allowed}, Tally: machine.Tally{Calls: p.Calls, Failures: p.Failures},
+	return &protocol.Probation{
+		Verdict: protocol.Verdict(p.Verdict), Terms: protocol.Terms{Window: p.Window, Allowed: p.Allowed}, Tally: protocol.Tally{Calls: p.Calls, Failures: p.Failures},
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 )
@@ -140,11 +142,11 @@ func (w *world) keepUpgrading(version int) {
 
 func (w *world) upgrade(version int, then func()) {
 	code := module(version)
-	hash := machine.HashOf(code)
-	left := (len(code) + machine.ChunkSize - 1) / machine.ChunkSize
+	hash := protocol.HashOf(code)
+	left := (len(code) + protocol.ChunkSize - 1) / protocol.ChunkSize
 	activate := &request{Command: machine.Command{Kind: machine.Activate, Module: hash, Replaces: uint32(version - 1)}}
-	for offset := 0; offset < len(code); offset += machine.ChunkSize {
-		chunk := code[offset:min(len(code), offset+machine.ChunkSize)]
+	for offset := 0; offset < len(code); offset += protocol.ChunkSize {
+		chunk := code[offset:min(len(code), offset+protocol.ChunkSize)]
 		stage := machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk}
 		w.issue(&request{Command: stage}, false, func() {
 			if left--; left > 0 {
@@ -226,7 +228,7 @@ func (w *world) settle(what string) {
 			if h.boot == nil {
 				return
 			}
-			if s := h.boot.replica.Status(); s.State != replica.Serving {
+			if s := h.boot.replica.Status(); s.State != status.Serving {
 				waiting = s.Reason
 			} else if s.Migration != nil || int(s.Version) != len(w.activations)+1 {
 				waiting = s.Name + " has not finished an upgrade"

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/replica"
 )
 
@@ -285,7 +286,7 @@ func (w *world) calm() {
 	})
 	w.runFor(250 * time.Millisecond) // those that were leaving have left
 	w.each(func(h *host) {
-		if h.boot != nil && w.checkStatus(h).State == replica.Halted {
+		if h.boot != nil && w.checkStatus(h).State == status.Halted {
 			h.crash()
 		}
 		h.start()

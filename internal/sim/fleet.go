@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/tree"
@@ -195,7 +196,7 @@ func (w *world) flawInTree() string {
 	depth := 0
 	for _, h := range w.observers {
 		s := w.checkStatus(h)
-		if s.State != replica.Serving || s.Index != index || len(s.FedBy) == 0 {
+		if s.State != status.Serving || s.Index != index || len(s.FedBy) == 0 {
 			return fmt.Sprintf("%s is %s at index %d of %d, fed by %v. %s", s.Name, s.State, s.Index, index, s.FedBy, s.Reason)
 		}
 		if w.byName[s.FedBy[len(s.FedBy)-1]].who.Site != s.Site {

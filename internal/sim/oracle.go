@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/replica"
 )
@@ -88,9 +89,9 @@ func (w *world) pollStatus() {
 	}
 }
 
-func (w *world) checkStatus(h *host) replica.Status {
+func (w *world) checkStatus(h *host) status.Status {
 	s := h.boot.replica.Status()
-	if s.State == replica.Halted && !h.mayHalt {
+	if s.State == status.Halted && !h.mayHalt {
 		w.fail("false halt", "%s", s.Reason)
 	}
 	if s.Version == 0 {

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -42,7 +42,7 @@ func BuildRules(testdata string) (*Rules, error) {
 func module(version int) []byte {
 	size := 100
 	if version == 3 {
-		size += machine.ChunkSize
+		size += protocol.ChunkSize
 	}
 	return bytes.Repeat([]byte{byte(version)}, size)
 }
@@ -59,9 +59,9 @@ type programs struct {
 	instead int
 }
 
-func (p *programs) Keep([]machine.Hash) {}
+func (p *programs) Keep([]protocol.Hash) {}
 
-func (p *programs) Load(_ machine.Hash, wasm []byte) (*sandbox.Program, error) {
+func (p *programs) Load(_ protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 	version := int(wasm[0])
 	if p.newest != 0 && version > p.newest {
 		return nil, &sandbox.LevelError{Needs: sandbox.HostLevel + 1, Has: sandbox.HostLevel}

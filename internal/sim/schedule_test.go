@@ -3,13 +3,14 @@ package sim
 import (
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 )
 
 // schedule has a version activated after a delay. Its module must fit in one chunk.
 func (s *story) schedule(l line) {
 	code := module(l.number(0))
-	hash := machine.HashOf(code)
+	hash := protocol.HashOf(code)
 	s.scheduledFor = epoch.Add(s.now + l.duration(1)).UnixNano()
 	activate := &request{Command: machine.Command{Kind: machine.Activate, Module: hash, Replaces: uint32(l.number(0) - 1), At: s.scheduledFor}}
 	s.issue(&request{Command: machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(code)), Chunk: code}}, false, func() {
@@ -24,7 +25,7 @@ func (s *story) schedule(l line) {
 // and requires that it began exactly at its time.
 func (s *story) checkSchedule(h *host, _ line) {
 	v := h.boot.replica.Catalog().Active()
-	if v.Why != machine.BySchedule {
+	if v.Why != protocol.BySchedule {
 		s.fail("story", "version %d came by %s", v.Number, v.Why)
 	}
 	s.activations = append(s.activations, v.First-1)

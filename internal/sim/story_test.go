@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 )
@@ -286,7 +287,7 @@ func (s *story) checkLog(h *host, l line) {
 }
 
 // describe puts a status in the words that stories look for.
-func describe(s replica.Status) string {
+func describe(s status.Status) string {
 	text := fmt.Sprintf("%s, %s, term %d, version %d, led by %s; %s; ", s.Role, s.State, s.Term, s.Version, s.Leader, s.Reason)
 	if s.Snapshot != nil && s.Snapshot.Unconverted > 0 {
 		text += "its snapshot is mid-migration; "

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 )
 
@@ -22,7 +23,7 @@ func (m *Meter) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCol
 func (m *Meter) Collect(out chan<- prometheus.Metric) {
 	// Prometheus sees no rise in a series that starts above zero.
 	refusals := map[string]uint64{
-		api.CodeOverloaded: 0, api.CodeNoMajority: 0, machine.ReceiptsFull: 0, machine.StateFull: 0, machine.RecordStuck: 0,
+		api.CodeOverloaded: 0, api.CodeNoMajority: 0, protocol.ReceiptsFull: 0, protocol.StateFull: 0, protocol.RecordStuck: 0,
 	}
 	m.mu.Lock()
 	waits, waited, outcomes := m.waits, m.waited, m.outcomes

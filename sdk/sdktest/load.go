@@ -8,8 +8,8 @@ import (
 	"strings"
 	"sync"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -46,6 +46,6 @@ func watchSources(folder string) {
 
 type loader struct{}
 
-func (loader) Load(h machine.Hash, wasm []byte) (*sandbox.Program, error) {
+func (loader) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
 	return once(&programs, h, func() (*sandbox.Program, error) { return sandbox.Load(wasm, sandbox.Options{}) })
 }

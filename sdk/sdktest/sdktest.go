@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 )
 
@@ -138,13 +139,13 @@ func (b *Book) activate(rules string, repair bool) error {
 	b.t.Helper()
 	module, err := buildOnce(rules)
 	b.must(err)
-	hash := machine.HashOf(module)
+	hash := protocol.HashOf(module)
 	if _, err := (loader{}).Load(hash, module); err != nil {
 		return err
 	}
 	var commands []machine.Command
-	for chunk := range slices.Chunk(module, machine.ChunkSize) {
-		offset := uint32(len(commands) * machine.ChunkSize)
+	for chunk := range slices.Chunk(module, protocol.ChunkSize) {
+		offset := uint32(len(commands) * protocol.ChunkSize)
 		commands = append(commands, machine.Command{Kind: machine.Stage, Size: uint32(len(module)), Offset: offset, Chunk: chunk})
 	}
 	commands = append(commands,

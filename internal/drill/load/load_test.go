@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/cluster"
@@ -18,7 +20,6 @@ import (
 	"example.com/rulebook/internal/drill/history"
 	"example.com/rulebook/internal/drill/workload"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/server"
 )
@@ -34,7 +35,7 @@ func TestACommandSentTwiceBecomesOneRecord(t *testing.T) {
 	answered := func(index uint64) result { return result{answer: client.Answer{Outcome: client.OK, Index: index}} }
 	unknown := result{err: &client.Error{Code: api.CodeTimeout, Retryable: true, Unknown: true}}
 	refused := result{err: &client.Error{Code: api.CodeOverloaded, Retryable: true}}
-	reused := result{err: &client.Error{Code: machine.IDReused}}
+	reused := result{err: &client.Error{Code: protocol.IDReused}}
 	for name, c := range map[string]struct {
 		first, second result
 		fate          history.Fate
@@ -76,7 +77,7 @@ func (b *instant) Submit(_ []byte, done func(machine.Receipt, error)) {
 func (b *instant) Index() uint64             { return b.index.Load() }
 func (b *instant) Now() time.Time            { return time.Now() }
 func (b *instant) Catalog() *machine.Catalog { return b.catalog }
-func (b *instant) Status() replica.Status    { return replica.Status{State: replica.Serving} }
+func (b *instant) Status() status.Status     { return status.Status{State: status.Serving} }
 
 func serveInstantly(b *testing.B) client.Config {
 	module, err := build.Module(b.Context(), "../../../examples/lanterna/v1")

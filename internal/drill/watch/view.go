@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/api/status"
 )
 
 // View is the latest sighting of each replica.
@@ -15,7 +15,7 @@ type View []Sighting
 // Leader returns the replica that was seen to lead after since, and that no later term has replaced.
 func (v View) Leader(since time.Time) (i int, ok bool) {
 	i = slices.IndexFunc(v, func(s Sighting) bool {
-		return s.Role == replica.Leader && s.At.After(since) && !slices.ContainsFunc(v, func(o Sighting) bool { return o.Term > s.Term })
+		return s.Role == status.Leader && s.At.After(since) && !slices.ContainsFunc(v, func(o Sighting) bool { return o.Term > s.Term })
 	})
 	return i, i >= 0
 }
@@ -61,7 +61,7 @@ func (s Sighting) OldestLayout() (oldest uint32) {
 func (v View) String() string {
 	var parts []string
 	for i, s := range v {
-		if s.Role == replica.Observer && s.State == replica.Serving {
+		if s.Role == status.Observer && s.State == status.Serving {
 			continue // there may be hundreds
 		}
 		if s.At.IsZero() {

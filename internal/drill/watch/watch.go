@@ -14,10 +14,10 @@ import (
 	"sync"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/drill/check"
 	"example.com/rulebook/internal/drill/clock"
-	"example.com/rulebook/internal/replica"
 )
 
 const (
@@ -38,7 +38,7 @@ type Sighting struct {
 
 // Serving reports whether the replica was seen to serve at some time after since.
 func (s Sighting) Serving(since time.Time) bool {
-	return s.State == replica.Serving && s.At.After(since)
+	return s.State == status.Serving && s.At.After(since)
 }
 
 // Watch follows one cluster. Replicas are numbered as in the client's configuration.
@@ -105,11 +105,11 @@ func (w *Watch) Stop() { w.stop() }
 func poll(ctx context.Context, c *client.Client, name string, asked time.Time) Sighting {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	status, err := c.Status(ctx, name)
+	own, err := c.Status(ctx, name)
 	if err != nil {
 		return Sighting{}
 	}
-	return Sighting{status, asked}
+	return Sighting{own, asked}
 }
 
 func (w *Watch) note(i int, s Sighting) {
@@ -118,10 +118,10 @@ func (w *Watch) note(i int, s Sighting) {
 	if w.sightings[i] = s; s.At.IsZero() {
 		return
 	}
-	if s.State != replica.Serving || len(s.Alarms) > 0 {
+	if s.State != status.Serving || len(s.Alarms) > 0 {
 		w.troubled[i] = s.At
 	}
-	if s.Role == replica.Leader {
+	if s.Role == status.Leader {
 		w.terms[s.Term] = true
 	}
 	if n := len(w.frontier); n == 0 || s.Index > w.frontier[n-1].index {
@@ -139,7 +139,7 @@ func (w *Watch) note(i int, s Sighting) {
 	}
 }
 
-func (w *Watch) compare(name string, d replica.Digest) {
+func (w *Watch) compare(name string, d status.Digest) {
 	first := w.digests[d.Index]
 	switch {
 	case d.Index%DigestEvery != 0:

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
-	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/server"
 )
 
@@ -94,7 +94,7 @@ func Start(t testing.TB, secure bool, sites ...string) *Cluster {
 		t.Cleanup(r.Stop)
 	}
 	for _, r := range c.Replicas {
-		Eventually(t, r.Name+" serves", func() bool { return r.Node.Status().State == replica.Serving })
+		Eventually(t, r.Name+" serves", func() bool { return r.Node.Status().State == status.Serving })
 	}
 	return c
 }

@@ -1,4 +1,4 @@
-package rehearsal
+package plan
 
 import (
 	"fmt"
@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// mostLoad is the share of its time that a replica can spend on commands, and still absorb bursts.
-	mostLoad = 0.7
+	// MostLoad is the share of its time that a replica can spend on commands, and still absorb bursts.
+	MostLoad = 0.7
 	// Rules that burn no more than this much of the active ones' fuel are never too slow, whatever the clock says.
 	heavier = 1.25
 )
@@ -78,9 +78,9 @@ func (p *Plan) judgeRecords() {
 
 func (p *Plan) judgeCommands() {
 	c := &p.Commands
-	if c.Load > mostLoad && float64(c.New.Fuel) > heavier*float64(c.Old.Fuel) {
+	if c.Load > MostLoad && float64(c.New.Fuel) > heavier*float64(c.Old.Fuel) {
 		p.block(TooSlow, "at %.0f µs a command, the present %.0f commands a second would take %.0f%% of a replica's time, and the limit is %.0f%%",
-			c.New.Microseconds, c.PerSecond, 100*c.Load, 100*mostLoad)
+			c.New.Microseconds, c.PerSecond, 100*c.Load, 100*MostLoad)
 	}
 	if _, failures := c.Differences(); failures > 0 {
 		p.warn("%d of %d commands would newly fail. A command that fails changes nothing", failures, c.Replayed)

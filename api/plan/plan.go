@@ -1,21 +1,15 @@
-// Package rehearsal tries the next rules on the live state, and changes nothing.
+// Package plan holds what a rehearsal found that an upgrade would do.
 //
-// Several replicas take a [Seat] at the same scene: the state at one attested
-// index, and the calls that led up to it. Each replays those calls under the active
-// rules and under the next, converts the records, and compares their totals. All of
-// that is a pure function of the scene, budgets included, so the replicas must agree.
-// [Judge] makes one [Plan] of their accounts, and says what blocks the upgrade.
-//
-// A rehearsal has sandboxes of its own, and only reads the scene. Fuel bounds its
-// time and its memory whatever a module does, and it takes a small share of the cores.
-package rehearsal
+// Each replica that rehearsed gives a [Plan] of its own. [Judge] makes one of
+// them, and says what blocks the upgrade.
+package plan
 
 import (
 	"encoding/json"
 	"math/big"
 	"time"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/api/protocol"
 )
 
 // Plan is what an upgrade would do.
@@ -42,11 +36,11 @@ type Plan struct {
 
 // Rules name one version.
 type Rules struct {
-	Version uint32       `json:"version"`
-	Name    string       `json:"name"`
-	Label   string       `json:"label"`
-	Layout  uint32       `json:"layout"`
-	Module  machine.Hash `json:"module"`
+	Version uint32        `json:"version"`
+	Name    string        `json:"name"`
+	Label   string        `json:"label"`
+	Layout  uint32        `json:"layout"`
+	Module  protocol.Hash `json:"module"`
 }
 
 // Records is what the next rules make of the records.
@@ -134,8 +128,8 @@ type Answer struct {
 type Replica struct {
 	Name string `json:"name"`
 	// Digest sums up every answer, write, conversion and share.
-	Digest      machine.Digest `json:"digest"`
-	Interpreted *Interpreted   `json:"interpreted,omitempty"`
+	Digest      protocol.Digest `json:"digest"`
+	Interpreted *Interpreted    `json:"interpreted,omitempty"`
 }
 
 // Interpreted is the sample that a replica also ran in the interpreter.

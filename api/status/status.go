@@ -1,9 +1,11 @@
-package replica
+// Package status holds what a replica says of itself and of its peers.
+// GET /v1/status answers with a [Status] as JSON, and so the names are fixed.
+package status
 
 import (
 	"time"
 
-	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/api/protocol"
 )
 
 // Role is a replica's part in ordering commands.
@@ -54,8 +56,8 @@ type Status struct {
 	Snapshot *Snapshot         `json:"snapshot"`
 
 	// Probation is the active version's, while it runs or if it has failed.
-	Probation *machine.Probation `json:"probation"`
-	Schedule  *Schedule          `json:"schedule"`
+	Probation *protocol.Probation `json:"probation"`
+	Schedule  *Schedule           `json:"schedule"`
 
 	// FedBy is an observer's line, from the voter at the root to its parent.
 	FedBy []string `json:"fed_by,omitempty"`
@@ -136,14 +138,3 @@ type Child struct {
 	Site    string `json:"site"`
 	Address string `json:"address"` // for clients
 }
-
-// Unserved says why a command got no receipt here. It is always safe to send
-// the command again under the same id, to this replica or another.
-type Unserved struct {
-	Code    string // "no_majority", "joining", "halted", "overloaded" or "stopping"
-	Message string
-	// Unknown is set if the command may have run, or may yet.
-	Unknown bool
-}
-
-func (u *Unserved) Error() string { return u.Message }

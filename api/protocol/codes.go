@@ -1,0 +1,54 @@
+// Package protocol holds what the state machine and its callers must agree on:
+// why a command that was ordered is refused, how modules and states are hashed,
+// and how versions come and go. All of it is replicated, so no value may change.
+//
+// The codes of refusals that come before a command is ordered are in package api.
+package protocol
+
+// Reasons for refusing any command with an id.
+const (
+	IDReused       = "id_reused"        // the id was used for another command
+	DeadlineTooFar = "deadline_too_far" // further ahead than any receipt is kept
+	ReceiptsFull   = "receipts_full"    // retryable
+)
+
+// DeadlinePassed is the reason of every expired receipt.
+const DeadlinePassed = "deadline_passed"
+
+// Reasons for refusing a call.
+const (
+	UnknownMethod = "unknown_method"
+	BadArguments  = "bad_arguments"
+	TooLarge      = "too_large"    // the arguments, or a staged module
+	RecordStuck   = "record_stuck" // retryable, after a repair
+	StateFull     = "state_full"   // retryable, after deletes
+)
+
+// Reasons for which the machine fails a call. The sandbox has others.
+const (
+	BadKey         = "bad_key" // empty, or too long
+	RecordTooLarge = "record_too_large"
+	ReplyTooLarge  = "reply_too_large"
+	TooManyRecords = "too_many_records"
+)
+
+// Reasons for refusing a step of an upgrade.
+const (
+	BadChunk          = "bad_chunk" // it does not fit the module; or the whole does not match its hash
+	NotStaged         = "not_staged"
+	UnknownVoter      = "unknown_voter"
+	NotReady          = "not_ready"      // retryable: no majority has compiled it yet
+	ModuleRefused     = "module_refused" // a majority refuses it, or is unable to run it
+	WrongPredecessor  = "wrong_predecessor"
+	WrongRules        = "wrong_rules"        // the module has another name
+	WrongLayout       = "wrong_layout"       // it skips or lowers a layout
+	RecordChanged     = "record_changed"     // the same layout with another record type
+	MissingConversion = "missing_conversion" // none, or from another record type
+	ArgumentsChanged  = "arguments_changed"
+	MigrationRunning  = "migration_running" // retryable
+	NothingToRepair   = "nothing_to_repair"
+	CannotRollBack    = "cannot_roll_back"
+	AlreadyScheduled  = "already_scheduled"
+	NothingScheduled  = "nothing_scheduled"
+	NoMigration       = "no_migration"
+)

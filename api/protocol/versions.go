@@ -1,0 +1,49 @@
+package protocol
+
+// Why says what brought a version about.
+type Why string
+
+// The causes.
+const (
+	ByGenesis   Why = "genesis"
+	ByUpgrade   Why = "upgrade"
+	ByRepair    Why = "repair"
+	BySchedule  Why = "schedule"
+	ByRollback  Why = "rollback"
+	ByProbation Why = "probation" // the version before failed its own
+)
+
+// Terms are those of a probation: of a version's first Window calls, at most Allowed
+// may fail. Only calls that ran count, so resends and refusals do not. Zero means no probation.
+type Terms struct {
+	Window  uint32 `json:"window"`
+	Allowed uint32 `json:"allowed"`
+}
+
+// UsualTerms allow 1% of 10,000 calls to fail. The machine never assumes them: a command names its own.
+var UsualTerms = Terms{Window: 10_000, Allowed: 100}
+
+// Tally counts the calls that have run in a probation, and those of them that failed.
+type Tally struct {
+	Calls    uint32 `json:"calls"`
+	Failures uint32 `json:"failures"`
+}
+
+// Verdict says what came of a probation. It is empty if there was none.
+type Verdict string
+
+// The verdicts.
+const (
+	ProbationRunning   Verdict = "running"
+	ProbationPassed    Verdict = "passed"
+	ProbationFailed    Verdict = "failed"
+	ProbationOverruled Verdict = "overruled" // it failed, and an operator chose to go on
+	ProbationCutShort  Verdict = "cut short" // another version came first
+)
+
+// Probation is a version's trial by its first calls.
+type Probation struct {
+	Verdict Verdict `json:"verdict"`
+	Terms
+	Tally // in a list of versions, zero until the verdict
+}

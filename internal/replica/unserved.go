@@ -1,0 +1,12 @@
+package replica
+
+// Unserved says why a command got no receipt here. It is always safe to send
+// the command again under the same id, to this replica or another.
+type Unserved struct {
+	Code    string // "no_majority", "joining", "halted", "overloaded" or "stopping"
+	Message string
+	// Unknown is set if the command may have run, or may yet.
+	Unknown bool
+}
+
+func (u *Unserved) Error() string { return u.Message }
