@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -21,7 +22,7 @@ type backupCommand struct {
 }
 
 func (*backupCommand) Help() string {
-	return `A replica takes a fresh snapshot, which holds every command answered so far, and streams it here. The cluster keeps serving, and a migration may be under way. The file gets its name only after it has been loaded and its digest recomputed, which takes as much memory here as the records take in a replica.
+	return `A replica takes a fresh snapshot, which holds every command answered so far, and streams it here. If it cannot, another does. The cluster keeps serving, and a migration may be under way. The file gets its name only after it has been loaded and its digest recomputed, which takes as much memory here as the records take in a replica.
 
 The file holds every record, unencrypted.
 
@@ -46,23 +47,22 @@ func (c *backupCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	source, err := c.source(members)
-	if err != nil {
-		return err
-	}
 	cluster, err := client.New(config)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	report := backupReport{File: c.File, Replica: source.Name}
-	err = writeWhole(c.File, func(f *os.File) error {
-		out.say("copying a fresh snapshot from replica %s", source.Name)
-		if err := cluster.Backup(ctx, source.Name, f); err != nil {
-			return err
-		}
-		out.say("verifying it")
-		return report.verify(f)
+	report := backupReport{File: c.File}
+	err = c.fromAny(members, out, func(name string) error {
+		report.Replica = name
+		return writeWhole(c.File, func(f *os.File) error {
+			out.say("copying a fresh snapshot from replica %s", name)
+			if err := cluster.Backup(ctx, name, f); err != nil {
+				return err
+			}
+			out.say("verifying it")
+			return report.verify(f)
+		})
 	})
 	if err != nil {
 		return fmt.Errorf("no backup was written: %w", err)
@@ -70,15 +70,31 @@ func (c *backupCommand) Run(ctx context.Context, out *console) error {
 	return out.result(report, report.show)
 }
 
-// source chooses the replica that was named, or else spares the leader.
-func (c *backupCommand) source(members roster) (member, error) {
-	serving := members.serving()
-	if len(serving) == 0 {
-		return member{}, fmt.Errorf("a backup needs a cluster that serves: %s", members.lead().trouble())
+// fromAny tries the replicas that serve, since any may have ceased to by the time that it is asked.
+// It begins with the one that was named, and spares the leader if it can.
+func (c *backupCommand) fromAny(members roster, out *console, copyFrom func(name string) error) (err error) {
+	sources := members.serving()
+	if len(sources) == 0 {
+		return fmt.Errorf("a backup needs a cluster that serves: %s", members.lead().trouble())
 	}
-	named := serving.where(func(m member) bool { return len(c.Addr) > 0 && m.Address == c.Addr[0] })
-	followers := serving.where(func(m member) bool { return m.Status.Role != status.Leader })
-	return slices.Concat(named, followers, serving)[0], nil
+	rank := func(m member) int {
+		switch {
+		case len(c.Addr) > 0 && m.Address == c.Addr[0]:
+			return 0
+		case m.Status.Role != status.Leader:
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(sources, func(a, b member) int { return rank(a) - rank(b) })
+	for _, source := range sources {
+		err = copyFrom(source.Name)
+		if failure, ok := errors.AsType[*client.Error](err); !ok || !failure.Retryable || failure.Code == client.CodeCanceled {
+			break
+		}
+		out.say("%v", err)
+	}
+	return err
 }
 
 // verify reads back what was written.

@@ -3,10 +3,12 @@
 package cli
 
 import (
+	"io"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 )
@@ -45,6 +47,38 @@ func TestStatusShowsAgreementOnlyWhereDigestsWereCompared(t *testing.T) {
 	for _, want := range []string{"AGAINST a1\nb1", "\tagreed at 20,000\nb2", "\tnot compared\nb3", "\tdiffers\na1"} {
 		if !strings.Contains(table.String(), want) {
 			t.Errorf("%q is missing from:\n%s", want, &table)
+		}
+	}
+}
+
+func TestBackupMovesOnFromAReplicaThatCannotServe(t *testing.T) {
+	follower := &client.Status{State: status.Serving}
+	members := roster{
+		{Name: "leader", Status: &client.Status{State: status.Serving, Role: status.Leader}},
+		{Name: "joining", Status: &client.Status{State: status.Joining}},
+		{Name: "follower", Status: follower},
+		{Name: "named", Address: "named:7100", Status: follower},
+	}
+	backup := backupCommand{target: target{Addr: []string{"named:7100"}}}
+	catchingUp := &client.Error{Code: api.CodeJoining, Retryable: true}
+	for _, c := range []struct {
+		second error // what the second replica says; the others are catching up
+		asked  string
+	}{
+		{nil, "named follower"},
+		{catchingUp, "named follower leader"},
+		{&client.Error{Code: api.CodeForbidden}, "named follower"},
+		{io.ErrShortWrite, "named follower"},
+	} {
+		var asked []string
+		err := backup.fromAny(members, &console{}, func(name string) error {
+			if asked = append(asked, name); len(asked) == 2 {
+				return c.second
+			}
+			return catchingUp
+		})
+		if got := strings.Join(asked, " "); got != c.asked || err != c.second {
+			t.Errorf("asked %q and got %v, want %q and %v", got, err, c.asked, c.second)
 		}
 	}
 }
