@@ -39,7 +39,7 @@ type backupReport struct {
 	Digest      protocol.Digest `json:"digest"`
 }
 
-func (c *backupCommand) Run(ctx context.Context, out *console) error {
+func (c *backupCommand) Run(ctx context.Context, out *output) error {
 	if exists(c.File) {
 		return fmt.Errorf("%s exists, and a backup replaces nothing: choose another name", c.File)
 	}
@@ -72,7 +72,7 @@ func (c *backupCommand) Run(ctx context.Context, out *console) error {
 
 // fromAny tries the replicas that serve, since any may have ceased to by the time that it is asked.
 // It begins with the one that was named, and spares the leader if it can.
-func (c *backupCommand) fromAny(members roster, out *console, copyFrom func(name string) error) (err error) {
+func (c *backupCommand) fromAny(members roster, out *output, copyFrom func(name string) error) (err error) {
 	sources := members.serving()
 	if len(sources) == 0 {
 		return fmt.Errorf("a backup needs a cluster that serves: %s", members.lead().trouble())
@@ -130,6 +130,6 @@ The new cluster has its own id and authority, so the old replicas cannot join it
 	  --replica c1@C=10.0.3.1:7100:7200`
 }
 
-func (c *restoreCommand) Run(ctx context.Context, out *console) error {
+func (c *restoreCommand) Run(ctx context.Context, out *output) error {
 	return c.found(ctx, out, func(dir string, f cluster.File) error { return node.RestoreDisks(dir, f, c.Backup) })
 }

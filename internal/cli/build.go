@@ -25,7 +25,7 @@ func (*buildCommand) Help() string {
 	rulebook build examples/lanterna/v2 -o v2.wasm`
 }
 
-func (c *buildCommand) Run(ctx context.Context, out *console) error {
+func (c *buildCommand) Run(ctx context.Context, out *output) error {
 	module, err := build.Module(ctx, c.Rules)
 	if err != nil {
 		return err

@@ -37,7 +37,7 @@ type answerReport struct {
 	Reply   json.RawMessage `json:"reply"`
 }
 
-func (c *callCommand) Run(ctx context.Context, out *console) error {
+func (c *callCommand) Run(ctx context.Context, out *output) error {
 	arguments, err := c.arguments()
 	if err != nil {
 		return err

@@ -73,7 +73,7 @@ func Main(args []string) int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	command.BindTo(ctx, (*context.Context)(nil))
-	out := &console{json: all.JSON}
+	out := &output{json: all.JSON}
 	if err := command.Run(out); err != nil {
 		out.fail(err)
 		return 1

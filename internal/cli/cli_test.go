@@ -71,7 +71,7 @@ func TestBackupMovesOnFromAReplicaThatCannotServe(t *testing.T) {
 		{io.ErrShortWrite, "named follower"},
 	} {
 		var asked []string
-		err := backup.fromAny(members, &console{}, func(name string) error {
+		err := backup.fromAny(members, &output{}, func(name string) error {
 			if asked = append(asked, name); len(asked) == 2 {
 				return c.second
 			}

@@ -1,96 +1,90 @@
 package cli
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"strconv"
-	"strings"
-	"text/tabwriter"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"sync/atomic"
+	"time"
 
 	"example.com/rulebook/client"
 )
 
-// console is how a command speaks, to a person or to a script.
-type console struct {
-	json    bool
-	printed bool // a result has gone out, and a script expects no second object
+type consoleCommand struct {
+	target
+	Port uint16 `default:"7099" placeholder:"PORT" help:"The loopback port to serve it on (default ${default})."`
 }
 
-// result prints value as JSON, or lets show write it for people. Tabs line up.
-func (c *console) result(value any, show func(w io.Writer)) error {
-	c.printed = true
-	if c.json {
-		encoder := json.NewEncoder(os.Stdout)
-		encoder.SetEscapeHTML(false)
-		return encoder.Encode(value)
-	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	show(table)
-	return table.Flush()
+func (*consoleCommand) Help() string {
+	return `Every replica serves the console at /, but admits only those with credentials. This lends yours to a browser on this machine, for reading only, and moves to another replica when one fails. Anyone on this machine can then read the cluster's status.
+
+	rulebook console --credentials prod/operator`
 }
 
-// say writes a line that is not part of the result.
-func (c *console) say(format string, args ...any) {
-	fmt.Fprintf(os.Stderr, format+"\n", args...)
-}
-
-func (c *console) fail(err error) {
-	c.say("rulebook: %v", err)
-	if !c.json || c.printed {
-		return
+func (c *consoleCommand) Run(ctx context.Context, out *output) error {
+	config, err := c.everyone(ctx)
+	if err != nil {
+		return err
 	}
-	failure := client.Error{Code: "error"}
-	if known, ok := errors.AsType[*client.Error](err); ok {
-		failure = *known
+	listener, err := net.Listen("tcp", loopbackPort(int(c.Port)))
+	if err != nil {
+		return fmt.Errorf("%w: choose another --port", err)
 	}
-	failure.Message = err.Error()
-	c.result(failure, nil)
-}
-
-// consent is the flag of a command that asks before it acts.
-type consent struct {
-	Yes bool `short:"y" help:"Go ahead without asking."`
-}
-
-func (c consent) confirm(ctx context.Context, question string) error {
-	if c.Yes {
-		return nil
-	}
-	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
-	answers := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
-		answers <- line
-	}()
-	var answer string
-	select {
-	case answer = <-answers:
-	case <-ctx.Done():
-	}
-	if answer == "" || !isTerminal(os.Stdin) {
-		fmt.Fprintln(os.Stderr)
-	}
-	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
-		return errors.New("nothing was changed. Answer y, or pass --yes, to go ahead")
+	server := &http.Server{Handler: newRelay(config), ReadHeaderTimeout: 10 * time.Second}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	url := "http://" + listener.Addr().String()
+	out.result(map[string]string{"url": url}, func(w io.Writer) { fmt.Fprintf(w, "The console is at %s. Ctrl-C stops it.\n", url) })
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
 	}
 	return nil
 }
 
-func isTerminal(f *os.File) bool {
-	info, err := f.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
+// relay passes a browser's requests to a replica that answers.
+type relay struct {
+	replicas  []client.Replica
+	scheme    string
+	transport *http.Transport
+	current   atomic.Int64
 }
 
-// count writes a number with its thousands apart.
-func count(n uint64) string {
-	digits := strconv.FormatUint(n, 10)
-	for at := len(digits) - 3; at > 0; at -= 3 {
-		digits = digits[:at] + "," + digits[at:]
+func newRelay(config client.Config) http.Handler {
+	const within = 4 * time.Second
+	r := &relay{replicas: config.Replicas, scheme: "http", transport: &http.Transport{
+		DialContext: (&net.Dialer{Timeout: within}).DialContext, TLSHandshakeTimeout: within, ResponseHeaderTimeout: within,
+	}}
+	if config.Credentials != nil {
+		r.scheme, r.transport.TLSClientConfig = "https", config.Credentials.ClientTLS("")
 	}
-	return digits
+	proxy := &httputil.ReverseProxy{
+		Rewrite: func(*httputil.ProxyRequest) {}, Transport: r,
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			http.Error(w, "no replica answers: "+err.Error(), http.StatusBadGateway)
+		},
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		// Any other name for loopback may belong to a page from elsewhere.
+		if host, _, _ := net.SplitHostPort(request.Host); request.Method != http.MethodGet || host != loopback && host != "localhost" {
+			http.Error(w, "this only reads, and only for "+loopback, http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(w, request)
+	})
+}
+
+func (r *relay) RoundTrip(request *http.Request) (response *http.Response, err error) {
+	for range r.replicas {
+		at, attempt := r.current.Load(), request.Clone(request.Context())
+		attempt.URL.Scheme, attempt.URL.Host, attempt.Body = r.scheme, r.replicas[at].Address, nil
+		if response, err = r.transport.RoundTrip(attempt); err == nil || request.Context().Err() != nil {
+			break
+		}
+		// The next request starts from there too, in case the browser gives up on this one.
+		r.current.CompareAndSwap(at, (at+1)%int64(len(r.replicas)))
+	}
+	return response, err
 }

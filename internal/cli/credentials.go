@@ -25,7 +25,7 @@ func (*credentialsCommand) Help() string {
 	rulebook credentials o1@A=10.0.1.9:7100:7200 --role observer --dir prod`
 }
 
-func (c *credentialsCommand) Run(ctx context.Context, out *console) error {
+func (c *credentialsCommand) Run(ctx context.Context, out *output) error {
 	file, err := cluster.Load(filepath.Join(c.Dir, cluster.FileName))
 	if err != nil {
 		return err

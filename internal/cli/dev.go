@@ -38,7 +38,7 @@ func (*devCommand) Help() string {
 	rulebook dev --rules ./rules --replicas 7 --dir /tmp/trial --port 8100`
 }
 
-func (c *devCommand) Run(ctx context.Context, out *console) error {
+func (c *devCommand) Run(ctx context.Context, out *output) error {
 	dir, err := openFolder(c.Dir)
 	if err != nil {
 		return err
@@ -56,7 +56,7 @@ func (c *devCommand) Run(ctx context.Context, out *console) error {
 	return s.run(ctx)
 }
 
-func (c *devCommand) create(ctx context.Context, out *console, dir *folder) (cluster.File, error) {
+func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (cluster.File, error) {
 	if c.Rules == "" {
 		return cluster.File{}, fmt.Errorf("there is no cluster in %s to resume: pass --rules to make one", c.Dir)
 	}
@@ -77,7 +77,7 @@ func (c *devCommand) create(ctx context.Context, out *console, dir *folder) (clu
 	})
 }
 
-func (c *devCommand) resume(_ context.Context, out *console, dir *folder) (cluster.File, error) {
+func (c *devCommand) resume(_ context.Context, out *output, dir *folder) (cluster.File, error) {
 	file, err := loadDevCluster(c.Dir)
 	if err != nil {
 		return file, err
@@ -150,7 +150,7 @@ type devReplicaCommand struct {
 	Name string `arg:""`
 }
 
-func (c *devReplicaCommand) Run(ctx context.Context, out *console) error {
+func (c *devReplicaCommand) Run(ctx context.Context, out *output) error {
 	if info, err := os.Stdin.Stat(); err != nil || info.Mode()&os.ModeNamedPipe == 0 {
 		return errors.New("only `rulebook dev` may run a replica without credentials")
 	}

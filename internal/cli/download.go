@@ -21,7 +21,7 @@ func (*downloadCommand) Help() string {
 	rulebook download 2 -o v2.wasm`
 }
 
-func (c *downloadCommand) Run(ctx context.Context, out *console) error {
+func (c *downloadCommand) Run(ctx context.Context, out *output) error {
 	cluster, _, err := c.connect(ctx)
 	if err != nil {
 		return err

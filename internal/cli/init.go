@@ -18,7 +18,7 @@ type founding struct {
 }
 
 // found makes a cluster with a new id and authority, whose disks writeDisks writes.
-func (c *founding) found(ctx context.Context, out *console, writeDisks func(dir string, f cluster.File) error) error {
+func (c *founding) found(ctx context.Context, out *output, writeDisks func(dir string, f cluster.File) error) error {
 	replicas := make([]cluster.Replica, len(c.Replicas))
 	for i, text := range c.Replicas {
 		var err error
@@ -67,7 +67,7 @@ func (*initCommand) Help() string {
 	  --replica c1@C=10.0.3.1:7100:7200`
 }
 
-func (c *initCommand) Run(ctx context.Context, out *console) error {
+func (c *initCommand) Run(ctx context.Context, out *output) error {
 	return c.found(ctx, out, func(dir string, f cluster.File) error { return createDisks(ctx, dir, f, c.Rules) })
 }
 

@@ -23,7 +23,7 @@ A version that changed the layout and then failed its probation has paused the s
 	rulebook migration stuck --json`
 }
 
-func (c *migrationCommand) Run(ctx context.Context, out *console) error {
+func (c *migrationCommand) Run(ctx context.Context, out *output) error {
 	cluster, _, err := c.connect(ctx)
 	if err != nil {
 		return err
@@ -45,7 +45,7 @@ func (c *migrationCommand) Run(ctx context.Context, out *console) error {
 	return out.result(map[string]any{"migration": o.Migration}, func(w io.Writer) { c.show(w, out, o.Migration) })
 }
 
-func (c *migrationCommand) show(w io.Writer, out *console, m *client.Migration) {
+func (c *migrationCommand) show(w io.Writer, out *output, m *client.Migration) {
 	switch {
 	case m == nil && c.Action == "stuck":
 		out.say("No migration is running.")

@@ -19,7 +19,7 @@ func (*newCommand) Help() string {
 	rulebook new cafe`
 }
 
-func (c *newCommand) Run(ctx context.Context, out *console) error {
+func (c *newCommand) Run(ctx context.Context, out *output) error {
 	dir, err := filepath.Abs(c.Dir)
 	if err != nil {
 		return err

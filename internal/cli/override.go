@@ -27,7 +27,7 @@ If they cannot be started, vouch gives your word for the disks of all the reacha
 	rulebook vouch --credentials prod/operator`
 }
 
-func (c *vouchCommand) Run(ctx context.Context, out *console) error {
+func (c *vouchCommand) Run(ctx context.Context, out *output) error {
 	config, members, err := c.survey(ctx)
 	if err != nil {
 		return err
@@ -102,7 +102,7 @@ resolve makes that replica's results the cluster's. The others copy its snapshot
 	rulebook resolve a1 --credentials prod/operator`
 }
 
-func (c *resolveCommand) Run(ctx context.Context, out *console) error {
+func (c *resolveCommand) Run(ctx context.Context, out *output) error {
 	config, members, err := c.survey(ctx)
 	if err != nil {
 		return err
@@ -133,7 +133,7 @@ func (c *resolveCommand) Run(ctx context.Context, out *console) error {
 }
 
 // awaitService waits until a majority serves, and then shows them all.
-func awaitService(ctx context.Context, out *console, config client.Config) error {
+func awaitService(ctx context.Context, out *output, config client.Config) error {
 	for deadline := time.Now().Add(config.Timeout); ; {
 		members, err := poll(ctx, config)
 		if err != nil {

@@ -27,7 +27,7 @@ type rehearsing struct {
 }
 
 // rehearse shows a plan and asks. If all is well, it binds the options to that plan.
-func (c *upgradeCommand) rehearse(ctx context.Context, out *console, cluster *client.Client, module []byte, options *client.UpgradeOptions, report *upgradeReport) error {
+func (c *upgradeCommand) rehearse(ctx context.Context, out *output, cluster *client.Client, module []byte, options *client.UpgradeOptions, report *upgradeReport) error {
 	progress := newProgress()
 	plan, err := cluster.Rehearse(ctx, module, *options, func(p client.Progress) {
 		report.Progress = p

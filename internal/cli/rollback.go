@@ -43,7 +43,7 @@ Rules cannot return across a change of layout, since they could not read the rec
 	rulebook rollback --replaces 7 --yes`
 }
 
-func (c *rollbackCommand) Run(ctx context.Context, out *console) error {
+func (c *rollbackCommand) Run(ctx context.Context, out *output) error {
 	cluster, _, err := c.connect(ctx)
 	if err != nil {
 		return err

@@ -29,7 +29,7 @@ var afterRotating = map[cluster.Step]string{
 	cluster.Retire: "Once the replicas have theirs, nothing that the old authority signed is admitted.",
 }
 
-func (c *rotateCommand) Run(out *console) error {
+func (c *rotateCommand) Run(out *output) error {
 	if !exists(c.Dir) {
 		return fmt.Errorf("there is no folder %s: --dir must hold the authority that `rulebook init` made", c.Dir)
 	}

@@ -50,7 +50,7 @@ func (*cancelCommand) Help() string {
 	rulebook cancel`
 }
 
-func (c *cancelCommand) Run(ctx context.Context, out *console) error {
+func (c *cancelCommand) Run(ctx context.Context, out *output) error {
 	cluster, _, err := c.connect(ctx)
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ func (*serveCommand) Help() string {
 	rulebook serve --dir prod/a1`
 }
 
-func (c *serveCommand) Run(ctx context.Context, out *console) error {
+func (c *serveCommand) Run(ctx context.Context, out *output) error {
 	credentials, err := cluster.LoadCredentials(c.Dir)
 	if err != nil {
 		return fmt.Errorf("%w\nA replica needs credentials: --dir must be one replica's folder, such as prod/a1. Only `rulebook dev` runs without", err)
@@ -56,8 +56,8 @@ func (c *serveCommand) Run(ctx context.Context, out *console) error {
 	})
 }
 
-func (c *console) logger() *slog.Logger {
-	if c.json {
+func (o *output) logger() *slog.Logger {
+	if o.json {
 		return slog.New(slog.NewJSONHandler(os.Stderr, nil))
 	}
 	return slog.New(slog.NewTextHandler(os.Stderr, nil))

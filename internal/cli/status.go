@@ -29,7 +29,7 @@ With --json it prints one replica's status object, the same as GET /v1/status. I
 	rulebook status --addr 127.0.0.1:7101 --json`
 }
 
-func (c *statusCommand) Run(ctx context.Context, out *console) error {
+func (c *statusCommand) Run(ctx context.Context, out *output) error {
 	if err := c.await(ctx); err != nil {
 		return err
 	}

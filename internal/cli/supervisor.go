@@ -29,7 +29,7 @@ const (
 type supervisor struct {
 	dir          *folder
 	file         cluster.File
-	out          *console
+	out          *output
 	restartAfter time.Duration
 	ready        atomic.Bool
 }

@@ -52,7 +52,7 @@ type upgradeReport struct {
 	Retryable bool         `json:"retryable,omitempty"`
 }
 
-func (c *upgradeCommand) Run(ctx context.Context, out *console) error {
+func (c *upgradeCommand) Run(ctx context.Context, out *output) error {
 	cluster, _, err := c.connect(ctx)
 	if err != nil {
 		return err
@@ -112,7 +112,7 @@ func (r *upgradeReport) upgrade(ctx context.Context, cluster *client.Client, mod
 }
 
 // ask shows what would change, and returns the version that the operator agreed to replace.
-func (c *upgradeCommand) ask(ctx context.Context, out *console, cluster *client.Client, module []byte) (uint32, error) {
+func (c *upgradeCommand) ask(ctx context.Context, out *output, cluster *client.Client, module []byte) (uint32, error) {
 	d, err := describeModule(module)
 	if err != nil {
 		return 0, err

@@ -27,7 +27,7 @@ func (*versionsCommand) Help() string {
 	rulebook versions --at 81`
 }
 
-func (c *versionsCommand) Run(ctx context.Context, out *console) error {
+func (c *versionsCommand) Run(ctx context.Context, out *output) error {
 	cluster, _, err := c.connect(ctx)
 	if err != nil {
 		return err
@@ -126,7 +126,7 @@ func (*describeCommand) Help() string {
 	rulebook describe --version 1 --json`
 }
 
-func (c *describeCommand) Run(ctx context.Context, out *console) error {
+func (c *describeCommand) Run(ctx context.Context, out *output) error {
 	cluster, _, err := c.connect(ctx)
 	if err != nil {
 		return err
