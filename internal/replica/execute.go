@@ -103,7 +103,7 @@ func (r *Replica) onExecuted(y yield) {
 		r.holdView(y.view, r.head())
 	}
 	if y.halt != nil {
-		r.stop(haltReason(y.halt))
+		r.haltBecause(haltReason(y.halt))
 		return
 	}
 	r.busy += y.took

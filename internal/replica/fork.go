@@ -216,7 +216,7 @@ func (r *Replica) strike(what string) {
 		r.abandonState()
 		return
 	}
-	r.stop(fmt.Sprintf("it has gone wrong %d times, and last %s. No client saw a wrong result. "+
+	r.haltBecause(fmt.Sprintf("it has gone wrong %d times, and last %s. No client saw a wrong result. "+
 		"Check this machine and its binary, then start it again", r.strikes, what))
 }
 

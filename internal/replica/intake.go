@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -26,6 +25,8 @@ const (
 	// While execution lags, no more may wait than were lately answered in this time.
 	// Age alone tells too late: three times the capacity leaves three times as much to do.
 	backlogTicks = 40
+	// keepingUp is how many batches may wait on a replica that is not behind.
+	keepingUp = 16
 )
 
 // intake holds this replica's commands from Submit until they are answered.
@@ -182,9 +183,6 @@ func (r *Replica) reviewParcels() {
 	}
 }
 
-// keepingUp is how many batches may wait on a replica that is not behind.
-const keepingUp = 16
-
 func (r *Replica) resend(p *parcel) {
 	if p.done != nil && p.receipts == nil {
 		p.due, r.unsent = true, true
@@ -232,8 +230,4 @@ func (r *Replica) finish(p *parcel) []func(machine.Receipt, error) {
 		r.parcels[0], r.parcels = nil, r.parcels[1:]
 	}
 	return done
-}
-
-func (r *Replica) unserved(code, what string) *Unserved {
-	return &Unserved{Code: code, Message: fmt.Sprintf("replica %s %s", r.who.Name, what)}
 }

@@ -133,6 +133,7 @@ type Replica struct {
 	snapshots
 	forks
 	upgrades
+	sweeper
 	prospects
 	neighbours
 	health
@@ -290,8 +291,8 @@ func (r *Replica) send(to int, p Packet) {
 	r.World.Send(p)
 }
 
-// stop halts the replica. It goes on saving the log and voting.
-func (r *Replica) stop(reason string) {
+// haltBecause ends execution for good. The replica goes on saving the log and voting.
+func (r *Replica) haltBecause(reason string) {
 	r.halt = reason
 	r.Log.Error("halted", "reason", reason)
 	r.abandonState()
@@ -336,7 +337,7 @@ func (r *Replica) catchLogFailure() {
 	case nil:
 	case logFailure:
 		r.broken = true
-		r.stop(fmt.Sprintf("its log failed: %v. Nothing that it had not saved was acknowledged. "+
+		r.haltBecause(fmt.Sprintf("its log failed: %v. Nothing that it had not saved was acknowledged. "+
 			"Mend or replace the disk and start it again; it will catch up from the others", failure.error))
 	default:
 		panic(failure)

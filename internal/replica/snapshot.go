@@ -230,12 +230,12 @@ func (r *Replica) load() {
 		r.loading = false
 		switch _, unable := errors.AsType[*machine.Halt](y.halt); {
 		case unable:
-			r.stop(haltReason(y.halt))
+			r.haltBecause(haltReason(y.halt))
 		case y.halt != nil:
 			r.Log.Error("the snapshot is damaged; setting it aside to fetch another", "error", y.halt)
 			r.copy(r.Disk.DiscardSnapshot, func(err error) {
 				if err != nil {
-					r.stop(haltReason(errors.Join(y.halt, err)))
+					r.haltBecause(haltReason(errors.Join(y.halt, err)))
 				}
 			})
 		default:

@@ -1,5 +1,7 @@
 package replica
 
+import "fmt"
+
 // Unserved says why a command got no receipt here. It is always safe to send
 // the command again under the same id, to this replica or another.
 type Unserved struct {
@@ -10,3 +12,7 @@ type Unserved struct {
 }
 
 func (u *Unserved) Error() string { return u.Message }
+
+func (r *Replica) unserved(code, what string) *Unserved {
+	return &Unserved{Code: code, Message: fmt.Sprintf("replica %s %s", r.who.Name, what)}
+}
