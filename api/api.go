@@ -11,6 +11,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"example.com/rulebook/api/protocol"
 )
 
 const (
@@ -28,6 +30,7 @@ const (
 )
 
 // The codes of refusals that a replica makes before a command is ordered.
+// The state machine's own are in package protocol.
 const (
 	CodeBadRequest     = "bad_request"
 	CodeCannot         = "cannot" // an operator asked for what the replica's state rules out
@@ -57,6 +60,18 @@ func Time(nanoseconds int64) time.Time {
 func KeyID(key string) [16]byte {
 	sum := sha256.Sum256([]byte(key))
 	return [16]byte(sum[:])
+}
+
+// Plain returns the probation as it appears in JSON, or nil if there is none.
+func (p *Probation) Plain() *protocol.Probation {
+	if p == nil {
+		return nil
+	}
+	return &protocol.Probation{
+		Verdict: protocol.Verdict(p.Verdict),
+		Terms:   protocol.Terms{Window: p.Window, Allowed: p.Allowed},
+		Tally:   protocol.Tally{Calls: p.Calls, Failures: p.Failures},
+	}
 }
 
 func (r *Refusal) Error() string { return r.GetMessage() }

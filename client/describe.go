@@ -245,10 +245,8 @@ func versionOf(v *api.Version) Version {
 		First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: api.Time(v.ActivatedAt), By: v.By,
 		Repair: v.Repair, Migrated: v.MigratedIndex, Rehearsal: v.Rehearsal, Why: v.Why, Restores: v.Restores,
 	}
-	if p := v.Probation; p != nil {
-		version.Probation = Probation{
-			Verdict: protocol.Verdict(p.Verdict), Terms: Terms{Window: p.Window, Allowed: p.Allowed}, Tally: protocol.Tally{Calls: p.Calls, Failures: p.Failures},
-		}
+	if p := v.Probation.Plain(); p != nil {
+		version.Probation = *p
 	}
 	return version
 }

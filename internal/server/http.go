@@ -172,7 +172,7 @@ func (s *Server) getVersions(r *http.Request) (any, *api.Refusal) {
 			Version: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
 			First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: api.Time(v.ActivatedAt),
 			By: v.By, Repair: v.Repair, Migrated: v.MigratedIndex, Rehearsal: v.Rehearsal,
-			Why: v.Why, Restores: v.Restores, Probation: bodyOfProbation(v.Probation),
+			Why: v.Why, Restores: v.Restores, Probation: v.Probation.Plain(),
 		})
 	}
 	return body, nil

@@ -103,12 +103,3 @@ func scheduleOf(s *machine.Schedule) *api.Schedule {
 		Replaces: s.Replaces, By: text(s.By), Lapsed: s.Lapsed,
 	}
 }
-
-func bodyOfProbation(p *api.Probation) *protocol.Probation {
-	if p == nil {
-		return nil
-	}
-	return &protocol.Probation{
-		Verdict: protocol.Verdict(p.Verdict), Terms: protocol.Terms{Window: p.Window, Allowed: p.Allowed}, Tally: protocol.Tally{Calls: p.Calls, Failures: p.Failures},
-	}
-}
