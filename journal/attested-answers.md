@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief asks for digests every 10,000 commands. At 60,000 commands a second that finds a fork after 167 ms of wrong answers.
+Our customer asks that digests be compared every 10,000 commands. At 60,000 commands a second that finds a fork after 167 ms of wrong answers.
 And with every client talking to the leader, the spike on separate machines (spikes/log at 7852344) used the whole budget before any rules ran:
 
 | Commands/s, all at the leader | p99 from A / B / C, ms |

@@ -29,7 +29,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | Each upgrade cost 2.4 times its module in memory, and [each snapshot packed every module again](retained-modules.md) | The audit, 300 upgrades | ba6a107 |
 | A halted replica never trimmed its log | Review | 7dd8c00 |
 | An old disk caught up more slowly than an empty one, compiling every module ever staged | The audit | Open |
-| `backup` gave up at the first replica that was catching up | The audit | Open |
+| `backup` gave up at the first replica that was catching up | The audit | 3f2d0c8 |
 | **Said something untrue or unclear** | | |
 | With four voters halted, the other three said that they served | Review | a589859 |
 | After a split, some said only that they were catching up | The story `wrong-choice` | a589859 |
