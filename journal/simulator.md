@@ -7,7 +7,7 @@ stages one case by hand on the same machinery, since random search missed two re
 spikes/protocol at 7852344.
 
     go test ./internal/sim -run Seeds -seeds 10000
-    go test ./internal/sim -run Stories/figure-8 -trace
+    go test ./internal/sim -run Stories/figure-8 -logs
     go test ./internal/sim -tags mutants -run Mutants -v
 
 It does not run the real storage, transport or server, and flips no bits in memory. Those have their

@@ -35,7 +35,7 @@ func TestFleet(t *testing.T) {
 			stats, err := RunFleet(rules(t), seed, *observers, tracer())
 			if err != nil {
 				failures.Add(1)
-				t.Fatalf("seed %d: %v\nreplay: go test ./internal/sim -run 'Fleet$' -observers %d -fleets 1 -trace -first %d", seed, err, *observers, seed)
+				t.Fatalf("seed %d: %v\nreplay: go test ./internal/sim -run 'Fleet$' -observers %d -fleets 1 -logs -first %d", seed, err, *observers, seed)
 			}
 			t.Log(stats)
 		})

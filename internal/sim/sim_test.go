@@ -15,7 +15,7 @@ var (
 	seeds = flag.Uint64("seeds", 300, "how many seeds to simulate")
 	first = flag.Uint64("first", 1, "the first seed")
 	most  = flag.Uint64("failures", 10, "stop after this many seeds have failed")
-	trace = flag.Bool("trace", false, "print the replicas' logs and the faults; use with -seeds 1")
+	logs  = flag.Bool("logs", false, "print the replicas' logs and the faults; use with -seeds 1")
 )
 
 var buildRules = sync.OnceValues(func() (*Rules, error) { return BuildRules("testdata") })
@@ -44,7 +44,7 @@ func TestSeeds(t *testing.T) {
 				stats, err := Run(r, *first+i, tracer())
 				if err != nil {
 					failures.Add(1)
-					t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run Seeds -seeds 1 -trace -first %d", *first+i, err, *first+i)
+					t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run Seeds -seeds 1 -logs -first %d", *first+i, err, *first+i)
 				}
 				mu.Lock()
 				for what, n := range stats {
@@ -59,7 +59,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func tracer() io.Writer {
-	if *trace {
+	if *logs {
 		return os.Stdout
 	}
 	return nil
