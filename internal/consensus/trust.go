@@ -246,12 +246,16 @@ func (n *Node) match(of int) (match uint64) {
 
 // limitHeartbeat is rule 8.
 func (n *Node) limitHeartbeat(m *raftpb.Message) *raftpb.Message {
-	var acknowledged uint64
-	if a := n.office.acks[m.GetTo()]; a.boot == n.peers[m.GetTo()].boot {
-		acknowledged = a.index
-	}
-	m.Commit = new(min(m.GetCommit(), acknowledged))
+	m.Commit = new(min(m.GetCommit(), n.acknowledged(int(m.GetTo()))))
 	return m
+}
+
+// acknowledged returns how far a voter's present boot is on record as holding the log.
+func (n *Node) acknowledged(by int) uint64 {
+	if a := n.office.acks[by]; a.boot == n.peers[by].boot {
+		return a.index
+	}
+	return 0
 }
 
 // watchCommits is the second half of rule 9.
@@ -276,13 +280,11 @@ func (n *Node) reelect(why string) {
 // A roll is a zero byte, then each voter's boot.
 func isRoll(data []byte) bool { return len(data) > 0 && data[0] == 0 }
 
-// callRoll is the first half of rule 6. A boot that skipped its roll by way of
-// a snapshot gets another.
+// callRoll is the first half of rule 6.
 func (n *Node) callRoll() {
 	needed := false
 	for id, p := range n.peers {
-		missed := p.boot != n.office.roll[id] || p.base >= n.office.rollIndex
-		needed = needed || p.standing != Absent && p.standing != Proven && missed
+		needed = needed || p.standing != Absent && p.standing != Proven && n.missedRoll(id)
 	}
 	if !needed {
 		return
@@ -299,6 +301,16 @@ func (n *Node) callRoll() {
 	}
 	n.office.rollIndex = n.log.last + 1
 	n.drain()
+}
+
+// missedRoll reports whether the latest roll can never prove a voter's boot.
+func (n *Node) missedRoll(id int) bool {
+	p, roll := n.peers[id], n.office.rollIndex
+	skipped := p.base >= roll // by way of a snapshot
+	// A late packet from an earlier boot has displaced this one's acknowledgement. The
+	// library will not ask for it again, and rule 8 keeps the commit from the boot.
+	displaced := n.match(id) >= roll && n.acknowledged(id) < roll
+	return p.boot != n.office.roll[id] || skipped || displaced
 }
 
 // findRoll watches new entries for a roll that names this boot.

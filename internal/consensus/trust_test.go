@@ -100,3 +100,22 @@ func TestCappedAcknowledgementsResendTheTailOnceATick(t *testing.T) {
 		t.Errorf("a tail of %d entries cost %d within one tick", tail, l.entriesSent)
 	}
 }
+
+func TestALatePacketFromAnEarlierBootCostsOneMoreRoll(t *testing.T) {
+	l := newLeader(t)
+	l.Tick()
+	roll := l.Last()
+	for range 2 {
+		l.ack(2, roll)
+		l.ack(3, roll)
+	}
+	l.Receive(Packet{From: 2, FromBoot: 99, To: 1, ToBoot: 1, Standing: Proven, Raft: &raftpb.Message{
+		Type: raftpb.MsgAppResp.Enum(), From: new(uint64(2)), Term: new(uint64(2)), Index: new(uint64(1)),
+	}})
+	l.hear(2, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum()})
+	l.Tick()
+	l.Tick()
+	if l.Last() != roll+1 {
+		t.Errorf("the log grew by %d entries", l.Last()-roll)
+	}
+}

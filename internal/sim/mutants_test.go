@@ -42,7 +42,7 @@ var mutants = []mutant{
 	{"no-repeat", "lost-attestations", []edit{{"replica/peers.go", "Attestation: r.attested, ", ""}}},
 
 	{"no-barrier", "forgotten-vote", []edit{{nodeFile, "standing: Unproven}", "standing: Proven}"},
-		{trustFile, "p.standing != Proven && missed", "missed"}}}, // rolls still tell the simulator when a disk is good again
+		{trustFile, "p.standing != Proven && n.missedRoll(id)", "n.missedRoll(id)"}}}, // rolls still tell the simulator when a disk is good again
 	{"uncommitted-roll", "forgotten-vote", []edit{{trustFile, "n.named != 0 && n.named <= n.hard.Commit", "n.named != 0"}}},
 	{"bare-majority", "forgotten-vote", []edit{{trustFile, "count[Absent] == 0 && ", ""}}},
 	{"count-blank", "four-empty-disks", []edit{{trustFile, "count[Proven]+count[Unproven]", "count[Proven]+count[Unproven]+count[Blank]"}}},
