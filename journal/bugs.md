@@ -27,7 +27,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A leader that was starved by its compiler was deposed | The drill, `smoke` on two cores | a589859 |
 | On a machine with no core to spare, [overload lasted as long as the load](overload.md) | The drill, `rewrite-5m` | 3e72fcc |
 | Each upgrade cost 2.4 times its module in memory, and [each snapshot packed every module again](retained-modules.md) | The audit, 300 upgrades | ba6a107 |
-| In an idle cluster, a late packet from a voter's earlier boot could keep the new one from being trusted | Seed 130189 | `missedRoll` |
+| In an idle cluster, a late packet from a voter's earlier boot could keep the new one from being trusted | Seed 130189 | 526c4d9 |
 | A halted replica never trimmed its log | Review | 7dd8c00 |
 | An old disk caught up more slowly than an empty one, compiling every module ever staged | The audit | Open |
 | `backup` gave up at the first replica that was catching up | The audit | 3f2d0c8 |
@@ -46,7 +46,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | Logs [gave the wrong cause for a handover](console.md) | Reading them after real faults | 48fa33d |
 | **In the checks themselves** | | |
 | [Three mistakes in the simulator's weather, and a judge that was too kind](simulator.md#corrections-to-the-simulator) | Failed seeds, and review | See there |
-| The command that the simulator gave for replaying a seed ran seed 1, since `go test` took `-trace` for its own | A replay that passed | Now `-logs` |
+| The command that the simulator gave for replaying a seed ran seed 1, since `go test` took `-trace` for its own | A replay that passed | e6e0b8b |
 | [Planted bugs seemed caught](simulator.md#planted-bugs) by stories that failed anyway | A control run | 0e1d3e5 |
 | [Two guards of probation](probation.md#with-workers) had no test | Taking each out | d46ee78 |
 | The audit took any alarm for a fork's, and expected a halted replica to exit | Its own runs | f122aab |
