@@ -268,13 +268,16 @@ func (n *Node) watchCommits() {
 	}
 }
 
-// reelect steps down into the next term, and campaigns at once.
+// reelect steps down into the next term, and campaigns at once. But a leader that has lost
+// its snapshot lets others go first: its log may start after every snapshot that is left.
 func (n *Node) reelect(why string) {
 	n.vacancy = why
 	n.cfg.Log.Info("calling an election", "why", why, "term", n.hard.Term)
 	self := uint64(n.cfg.Self)
 	n.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &self, Term: new(n.hard.Term + 1)})
-	n.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &self, Term: new(n.hard.Term)})
+	if n.snapshot.Index >= n.Base() {
+		n.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &self, Term: new(n.hard.Term)})
+	}
 }
 
 // A roll is a zero byte, then each voter's boot.

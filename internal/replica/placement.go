@@ -66,10 +66,10 @@ func (r *Replica) successor() (best int) {
 	return best
 }
 
-// rank counts the voters that should campaign before this one. A halted
-// replica still does in the end, since its log may be the only whole one.
+// rank counts the voters that should campaign before this one. A replica that is halted, or
+// can get no snapshot, still does in the end, since its log may be the only whole one.
 func (r *Replica) rank() (rank int) {
-	if r.halt != "" {
+	if r.halt != "" || r.sourceless {
 		return 8 * r.voters()
 	}
 	ours, current := r.longestWait(r.Self), r.current && !r.leaving
