@@ -28,6 +28,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | On a machine with no core to spare, [overload lasted as long as the load](overload.md) | The drill, `rewrite-5m` | 3e72fcc |
 | Each upgrade cost 2.4 times its module in memory, and [each snapshot packed every module again](retained-modules.md) | The audit, 300 upgrades | ba6a107 |
 | In an idle cluster, a late packet from a voter's earlier boot could keep the new one from being trusted | Seed 130189 | 526c4d9 |
+| After a power loss, a leader whose snapshot was damaged kept the lead, though a voter could not catch up from its log | Seed 176925 | 9ac2bc2 |
 | A halted replica never trimmed its log | Review | 7dd8c00 |
 | An old disk caught up more slowly than an empty one, compiling every module ever staged | The audit | Open |
 | `backup` gave up at the first replica that was catching up | The audit | 3f2d0c8 |
