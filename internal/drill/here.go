@@ -118,6 +118,7 @@ func (d *drill) ownLoad(ctx context.Context) (func(context.Context) error, error
 	l, err := load.Connect(ctx, d.File, configs)
 	return func(ctx context.Context) error {
 		defer l.Close()
+		defer local.ShareCores()()
 		return l.Run(ctx, d.start, 0, d.history.Append)
 	}, err
 }

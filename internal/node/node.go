@@ -79,6 +79,10 @@ type call struct {
 // mostCalls bounds the commands that wait for the loop to notice them.
 const mostCalls = 1 << 17
 
+// hushWithin is how soon the loop must be due for commands not to wake it. It is
+// then waiting to send a parcel or a batch, and they could leave no sooner.
+const hushWithin = 2 * time.Millisecond
+
 // Start opens the disk and joins the cluster. The state loads in the background.
 func Start(cfg Config) (*Node, error) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -192,9 +196,11 @@ func (n *Node) loop(wake <-chan struct{}) {
 		if tick {
 			n.replica.Tick()
 		}
-		if wait := n.replica.Flush(); wait > 0 {
+		wait := n.replica.Flush()
+		if wait > 0 {
 			alarm.Reset(wait)
 		}
+		n.calls.hush(wait > 0 && wait <= hushWithin)
 	}
 }
 

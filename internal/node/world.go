@@ -69,6 +69,7 @@ type queue[T any] struct {
 	mu     sync.Mutex
 	items  []T
 	closed bool
+	hushed bool // new items wake nobody
 }
 
 var errFull = errors.New("the queue is full")
@@ -89,12 +90,28 @@ func (q *queue[T]) offer(item T, limit int) error {
 		return errFull
 	}
 	if q.items = append(q.items, item); len(q.items) == 1 {
-		select {
-		case q.wake <- struct{}{}:
-		default:
-		}
+		q.ring()
 	}
 	return nil
+}
+
+// hush says whether the taker will soon look again unasked.
+func (q *queue[T]) hush(on bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.hushed = on; len(q.items) > 0 {
+		q.ring()
+	}
+}
+
+func (q *queue[T]) ring() {
+	if q.hushed {
+		return
+	}
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
 }
 
 // take returns what is waiting, in exchange for the run that was taken before.

@@ -26,6 +26,8 @@ import (
 const (
 	// A lane is one goroutine that paces some of the clients. It is given this many commands a second.
 	laneRate = 15_000
+	// A lane wakes on a beat, and not for each command. Waits include what that adds.
+	beat = time.Millisecond
 	// garbagePerCommand is roughly what a command allocates, in bytes, mostly inside gRPC.
 	garbagePerCommand = 2 << 10
 	connectingAtOnce  = 64
@@ -116,7 +118,8 @@ func (l *Load) pace(ctx context.Context, r *recorder, numbers []int) error {
 	defer sleeper.Close()
 	for command := range l.file.Commands(numbers...) {
 		for wait := command.Due - r.now(); wait > 0 && ctx.Err() == nil; wait = command.Due - r.now() {
-			sleeper.Sleep(min(wait, 100*time.Millisecond))
+			untilBeat := (beat - command.Due%beat) % beat
+			sleeper.Sleep(min(wait+untilBeat, 100*time.Millisecond))
 		}
 		if ctx.Err() != nil {
 			break

@@ -3,7 +3,7 @@
 //
 // Every replica has its own copy of the cluster file, in which replicas at other
 // sites have the addresses of delaying links. So does each site's clients' copy.
-// Nothing else about a replica differs from one in production.
+// Besides that and its share of the cores, nothing about a replica differs from one in production.
 package local
 
 import (

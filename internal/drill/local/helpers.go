@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"syscall"
@@ -26,6 +27,7 @@ func RunHelper() {
 	switch os.Getenv(helperVariable) {
 	case "network":
 		debug.SetGCPercent(1000)
+		runtime.GOMAXPROCS(share(networkParts))
 		err = wan.Serve(os.Stdin, os.Stdout)
 	case "builder":
 		err = buildModule(os.Args[1], os.Args[2])

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -59,6 +60,9 @@ func (r *Replica) start() error {
 	line := append(slices.Clip(r.prefix), r.shop.binary(), "serve", "--dir", r.dir)
 	cmd := r.shop.command(context.Background(), line[0], line[1:]...)
 	cmd.Env = append(cmd.Env, faultsVariable+"="+r.switches())
+	if r.prefix == nil {
+		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(share(replicaParts)))
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {
 		return err
