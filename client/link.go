@@ -2,9 +2,7 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
 	"time"
 
@@ -25,7 +23,7 @@ const (
 	maxAnswersBytes = 64 << 20
 )
 
-// link is the way to one replica: gRPC for requests, and a pipe for commands. A link that fails is
+// link is one connection to one replica, with its stream. A link that fails is
 // dropped, never repaired. The fields from queue on are guarded by the client's lock.
 type link struct {
 	replica Replica
@@ -59,8 +57,12 @@ func (c *Client) linkTo(replica Replica) *link {
 
 func (c *Client) newConn(replica Replica) *grpc.ClientConn {
 	security := insecure.NewCredentials()
-	if c.config.Credentials != nil {
-		security = credentials.NewTLS(c.tlsFor(replica))
+	if own := c.config.Credentials; own != nil {
+		name := replica.Name
+		if _, listed := own.File.Find(name); !listed {
+			name = ""
+		}
+		security = credentials.NewTLS(own.ClientTLS(name))
 	}
 	dial := func(ctx context.Context, _ string) (net.Conn, error) { return c.config.Dial(ctx, replica) }
 	conn, err := grpc.NewClient("passthrough:///rulebook",
@@ -76,45 +78,15 @@ func (c *Client) newConn(replica Replica) *grpc.ClientConn {
 	return conn
 }
 
-func (c *Client) tlsFor(replica Replica) *tls.Config {
-	own, name := c.config.Credentials, replica.Name
-	if _, listed := own.File.Find(name); !listed {
-		name = ""
-	}
-	return own.ClientTLS(name)
-}
-
-// openPipe opens a link's pipe, which closes with the link.
-func (c *Client) openPipe(l *link) (*api.Pipe, error) {
-	raw, err := c.config.Dial(l.ctx, l.replica)
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(l.ctx, func() { raw.Close() })
-	conn := raw
-	if c.config.Credentials != nil {
-		conn = tls.Client(raw, c.tlsFor(l.replica))
-	}
-	_, err = io.WriteString(conn, api.PipeStart)
-	return api.NewPipe(conn, maxAnswersBytes), err
-}
-
-// run reads a link's pipe until it fails. Most links only ever ping, so the pipe waits until it is wanted.
+// run reads a link's stream until it fails.
 func (c *Client) run(l *link, conn *grpc.ClientConn) {
-	context.AfterFunc(l.ctx, func() { conn.Close() })
-	conn.Connect()
-	select {
-	case <-l.wake:
-		l.signal()
-	case <-l.ctx.Done():
-		return
-	}
-	pipe, err := c.openPipe(l)
+	defer conn.Close()
+	stream, err := l.rpc.Stream(l.ctx)
 	if err == nil {
-		go c.write(l, pipe)
+		go c.write(l, stream)
 	}
 	for message := new(api.Answers); err == nil; {
-		if err = pipe.Receive(message); err == nil {
+		if err = stream.RecvMsg(message); err == nil {
 			err = c.receive(l, message)
 		}
 	}
@@ -174,9 +146,9 @@ func (l *link) signal() {
 	}
 }
 
-// write sends whatever is queued whenever the pipe can take it. Under load
+// write sends whatever is queued whenever the stream can take it. Under load
 // commands share messages, and when idle none waits for a timer.
-func (c *Client) write(l *link, pipe *api.Pipe) {
+func (c *Client) write(l *link, stream api.Rulebook_StreamClient) {
 	message := new(api.Commands)
 	for {
 		select {
@@ -190,7 +162,7 @@ func (c *Client) write(l *link, pipe *api.Pipe) {
 		if len(message.Commands) == 0 && !message.WantPulse {
 			continue
 		}
-		if pipe.Send(message) != nil {
+		if stream.Send(message) != nil {
 			return // The reader learns why.
 		}
 		clear(message.Commands)

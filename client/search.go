@@ -145,7 +145,6 @@ func (c *Client) moveTo(l *link) {
 	}
 	left, troubled := c.current, c.search != nil
 	c.current, l.health = l, health{answeredAt: time.Now()}
-	l.signal() // opens its pipe
 	c.serves(l)
 	if troubled && left != nil && left != l && left.waiting > 0 {
 		c.drop(left, &Error{Code: CodeStalled, Message: "replica " + l.replica.Name + " served first", Retryable: true})

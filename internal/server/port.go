@@ -26,8 +26,8 @@ const (
 // developer is everyone who reaches a server that has no credentials.
 var developer = cluster.Member{Name: "dev", Role: cluster.Operator}
 
-// port shares one listener by a connection's first bytes. HTTP/2 goes to gRPC's own
-// transport, a pipe to its stream, and HTTP/1 to net/http. Under TLS the server picks HTTP/1.1
+// port shares one listener between two servers. HTTP/2 goes to gRPC's own
+// transport, and HTTP/1 to net/http. Under TLS the server picks HTTP/1.1
 // whenever it is offered: curl and browsers offer both, and gRPC only HTTP/2.
 type port struct {
 	server     *Server
@@ -82,12 +82,7 @@ func (p *port) admit(c *conn) {
 	}
 	c.raw.SetDeadline(time.Time{})
 	to := p.http
-	switch string(c.peeked) {
-	case api.PipeStart:
-		c.peeked = nil
-		p.server.servePipe(c)
-		return
-	case http2Start:
+	if string(c.peeked) == http2Start {
 		to = p.grpc
 	}
 	select {

@@ -86,9 +86,6 @@ type Server struct {
 
 	stopping context.Context // ends when Stop begins
 	stop     context.CancelFunc
-	stopped  context.Context // ends when it waits no longer
-	cutOff   context.CancelFunc
-	piping   sync.RWMutex // each pipe holds it for reading
 	unread   atomic.Int64 // bytes of replies in all streams' outboxes
 
 	lastPlan atomic.Pointer[plan.Plan]
@@ -107,7 +104,6 @@ func New(config Config) *Server {
 		surveyor:    console.NewSurveyor(config.Credentials),
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
-	s.stopped, s.cutOff = context.WithCancel(context.Background())
 	s.grpc = s.newGRPC()
 	s.monitor = s.newMonitor(cmp.Or(config.Metrics, prometheus.DefaultGatherer))
 	s.http = s.newHTTP()
@@ -140,7 +136,6 @@ func (s *Server) Stop() {
 	ctx, cancel := context.WithTimeout(context.Background(), stopWithin)
 	defer cancel()
 	defer context.AfterFunc(ctx, s.grpc.Stop)()
-	context.AfterFunc(ctx, s.cutOff)
 
 	var both sync.WaitGroup
 	both.Go(s.grpc.GracefulStop)
@@ -148,8 +143,6 @@ func (s *Server) Stop() {
 		s.http.Close()
 	}
 	both.Wait()
-	s.piping.Lock()
-	defer s.piping.Unlock()
 }
 
 func (s *Server) watchHealth() {

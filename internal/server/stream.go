@@ -7,9 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/proto"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/machine"
@@ -44,7 +42,7 @@ var unread = &api.Refusal{
 // gathered there: many at once under load, and none waits for a timer.
 type stream struct {
 	*Server
-	wire      wire
+	rpc       api.Rulebook_StreamServer
 	ctx       context.Context
 	conn      *conn
 	forbidden *api.Refusal
@@ -67,17 +65,6 @@ type stream struct {
 	ended     []traffic.Call
 }
 
-// wire carries a stream's messages: an *api.Pipe, or a call to Stream.
-type wire interface {
-	Send(proto.Message) error
-	Receive(proto.Message) error
-}
-
-type grpcWire struct{ grpc.ServerStream }
-
-func (w grpcWire) Send(m proto.Message) error    { return w.SendMsg(m) }
-func (w grpcWire) Receive(m proto.Message) error { return w.RecvMsg(m) }
-
 // ticket is what a stream remembers of a command.
 type ticket struct {
 	tag        uint64
@@ -99,26 +86,8 @@ func (s *service) Stream(rpc api.Rulebook_StreamServer) error {
 		refusal := refuse(api.CodeOverloaded, "a connection carries at most %d streams, and one is enough", maxStreamsPerConnection)
 		return refusal.Status(codes.ResourceExhausted)
 	}
-	return s.serveStream(rpc.Context(), conn, grpcWire{rpc})
-}
-
-// servePipe serves a connection that is one stream. Stop waits for it.
-func (s *Server) servePipe(c *conn) {
-	defer c.Close()
-	s.piping.RLock()
-	defer s.piping.RUnlock()
-	if s.stopping.Err() != nil {
-		return
-	}
-	ctx, cancel := context.WithCancel(s.stopped)
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { c.raw.Close() })()
-	s.serveStream(ctx, c, api.NewPipe(c, api.MaxMessageBytes))
-}
-
-func (s *Server) serveStream(ctx context.Context, conn *conn, w wire) error {
 	st := &stream{
-		Server: s, wire: w, ctx: ctx, conn: conn, forbidden: mayCall(conn.member),
+		Server: s.Server, rpc: rpc, ctx: rpc.Context(), conn: conn, forbidden: mayCall(conn.member),
 		wake: make(chan struct{}, 1), room: make(chan struct{}, 1), described: map[uint32]bool{},
 	}
 	defer context.AfterFunc(s.stopping, func() { st.end(grpcError(stopping)) })()
@@ -146,7 +115,7 @@ func (st *stream) end(cause error) {
 
 func (st *stream) read() error {
 	for message := new(api.Commands); ; {
-		if err := st.wire.Receive(message); errors.Is(err, io.EOF) {
+		if err := st.rpc.RecvMsg(message); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
@@ -280,7 +249,7 @@ func (st *stream) write() error {
 		for rest := results; len(rest) > 0 || pulse; pulse = false {
 			n := st.compose(rest, pulse)
 			unresponsive.Reset(readWithin)
-			if err := st.wire.Send(&st.message); err != nil {
+			if err := st.rpc.Send(&st.message); err != nil {
 				return err
 			}
 			st.release(rest[:n])
