@@ -12,9 +12,6 @@ import (
 	"example.com/rulebook/internal/size"
 )
 
-// mostCompilers is the number of goroutines beyond which compiling hardly gets quicker.
-const mostCompilers = 4
-
 // programs compiles each module once, whichever lane asks first.
 type programs struct {
 	mu        sync.Mutex
@@ -39,8 +36,9 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 	}
 	ps.mu.Unlock()
 	if !started {
-		options := sandbox.Options{Spares: workers(), Workers: min(size.Cores(), mostCompilers)}
-		size.Beside(options.Workers, func() { p.Program, p.err = sandbox.Load(wasm, options) })
+		// Half of the cores stay free for commands.
+		options := sandbox.Options{Spares: workers(), Workers: min(max(size.Cores()/2, 1), 4)}
+		size.Yielding(func() { p.Program, p.err = sandbox.Load(wasm, options) })
 		if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
 			ps.mu.Lock()
 			delete(ps.byHash, h) // the host's trouble may pass

@@ -56,17 +56,6 @@ func Yielding(work func()) {
 	<-done
 }
 
-// Beside runs work that keeps some goroutines busy for a second or so. If they
-// would take more than half of the cores, they get threads of their own, since
-// the kernel lets a command in sooner than Go does.
-func Beside(goroutines int, work func()) {
-	if !Small() && goroutines > cores/2 {
-		lendThreads(goroutines)
-		defer lendThreads(-goroutines)
-	}
-	Yielding(work)
-}
-
 func lendThreads(n int) {
 	yielding.Lock()
 	defer yielding.Unlock()
