@@ -38,7 +38,7 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 	if !started {
 		// Half of the cores stay free for commands.
 		options := sandbox.Options{Spares: workers(), Workers: min(max(size.Cores()/2, 1), 4)}
-		size.Yielding(func() { p.Program, p.err = sandbox.Load(wasm, options) })
+		size.Beside(options.Workers, func() { p.Program, p.err = sandbox.Load(wasm, options) })
 		if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
 			ps.mu.Lock()
 			delete(ps.byHash, h) // the host's trouble may pass

@@ -1,10 +1,12 @@
-// Package size knows how large this machine is, and lets slow work yield on a small one.
+// Package size knows how large this machine is, and keeps slow work out of the way of commands.
 package size
 
 import (
 	"math"
 	"runtime"
+	"runtime/debug"
 	"sync"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
@@ -54,6 +56,36 @@ func Yielding(work func()) {
 		work()
 	}()
 	<-done
+}
+
+// Beside runs work that keeps some goroutines busy for a second or so, and makes
+// much garbage. They get threads of their own, since the kernel lets a command in
+// sooner than Go does, and the collector waits until they have finished.
+func Beside(goroutines int, work func()) {
+	if !Small() {
+		lendThreads(goroutines)
+		defer lendThreads(-goroutines)
+		defer postponeCollection()()
+	}
+	Yielding(work)
+}
+
+// longestPostponement bounds the garbage. The memory limit still holds meanwhile.
+const longestPostponement = 2 * time.Second
+
+var postponed sync.Mutex
+
+func postponeCollection() (resume func()) {
+	if !postponed.TryLock() {
+		return func() {}
+	}
+	percent := debug.SetGCPercent(-1)
+	resume = sync.OnceFunc(func() {
+		debug.SetGCPercent(percent)
+		postponed.Unlock()
+	})
+	time.AfterFunc(longestPostponement, resume)
+	return resume
 }
 
 func lendThreads(n int) {
