@@ -21,7 +21,7 @@ import (
 // overload sends a burst, with commands that burn all their fuel, to slow disks, and kills the leader in it.
 func (a *audit) overload() {
 	leader := a.lineup()[0]
-	defer a.flip("slow_disk", everyone...)()
+	defer a.flip("slow_disk", voters...)()
 	a.did("overload")
 	var burst sync.WaitGroup
 	for i := range 30_000 {
@@ -41,8 +41,9 @@ func (a *audit) overload() {
 func (a *audit) strangers() {
 	caller, foreign := filepath.Join(a.home, "caller"), filepath.Join(*dir, "foreign")
 	check(os.RemoveAll(foreign))
-	must(a.Make(foreign, "init", "--rules", filepath.Join(*dir, "rules.wasm")))
-	for who, folder := range map[string]string{"nobody": "", "another cluster's operator": foreign + "/operator", "a replica": a.replicas[1].Dir} {
+	must(a.Make(foreign, rig.Size, "init", "--rules", filepath.Join(*dir, "rules.wasm")))
+	for who, folder := range map[string]string{"nobody": "", "another cluster's operator": foreign + "/operator",
+		"a voter": a.replicas[1].Dir, "an observer": a.replicas[rig.Size].Dir} {
 		c := a.loose()
 		a.record(c, func() history.Attempt {
 			got := a.viaHTTP(webClient(tlsConfig(caller, folder)), 0, c)
@@ -55,13 +56,18 @@ func (a *audit) strangers() {
 
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	hash, s := a.active().Module, a.stubs[a.random.IntN(rig.Size)]
+	hash, s := a.active().Module, a.stubs[a.random.IntN(rig.Members)]
 	for what, err := range map[string]error{
-		"stage":    errorOf(s.Stage(ctx, &api.Chunk{Module: hash, Size: uint32(len(a.template))})),
-		"activate": errorOf(s.Activate(ctx, &api.Activation{Module: hash, Replaces: a.active().Number})),
-		"vouch":    errorOf(s.Vouch(ctx, &api.VouchRequest{})),
-		"resolve":  errorOf(s.Resolve(ctx, &api.ResolveRequest{})),
-		"back up":  a.clients[0].Backup(ctx, "a1", io.Discard),
+		"stage":       errorOf(s.Stage(ctx, &api.Chunk{Module: hash, Size: uint32(len(a.template))})),
+		"activate":    errorOf(s.Activate(ctx, &api.Activation{Module: hash, Replaces: a.active().Number})),
+		"roll back":   errorOf(s.Rollback(ctx, &api.RollbackRequest{Replaces: a.active().Number})),
+		"steer":       errorOf(s.Steer(ctx, &api.SteerRequest{Action: api.Action_ACTION_PAUSE})),
+		"download":    errorOf(s.Download(ctx, &api.DownloadRequest{Version: 1})),
+		"cue":         errorOf(s.Cue(ctx, &api.CueRequest{})),
+		"post a plan": errorOf(s.PostPlan(ctx, &api.Plan{})),
+		"vouch":       errorOf(s.Vouch(ctx, &api.VouchRequest{})),
+		"resolve":     errorOf(s.Resolve(ctx, &api.ResolveRequest{})),
+		"back up":     a.clients[0].Backup(ctx, "a1", io.Discard),
 	} {
 		if err == nil || refusal(err).Code != "forbidden" && !strings.Contains(err.Error(), "operator") {
 			a.fail("access", "a caller tried to %s, and got %v", what, err)
@@ -70,9 +76,9 @@ func (a *audit) strangers() {
 
 	noise := make([]byte, 100_000)
 	_, _ = rand.NewChaCha8([32]byte{byte(a.random.Uint64())}).Read(noise)
-	for _, i := range everyone {
+	for _, i := range members {
 		for _, address := range []string{a.Address(i), a.Peer(i)} {
-			for _, folder := range []string{"", caller, a.replicas[(i+1)%rig.Size].Dir} {
+			for _, folder := range []string{"", caller, a.replicas[(i+1)%rig.Size].Dir, a.replicas[rig.Members-1].Dir} {
 				babble(address, caller, folder, noise)
 			}
 		}
@@ -102,7 +108,7 @@ func babble(address, trust, show string, noise []byte) {
 func (a *audit) misuse() {
 	expect := func(code string, send func(replica int) history.Attempt) {
 		var got history.Attempt
-		eventually(patience, func() bool { got = send(a.random.IntN(rig.Size)); return !got.Retryable })
+		eventually(patience, func() bool { got = send(a.random.IntN(rig.Members)); return !got.Retryable })
 		if got.Code != code || got.Unknown != (code == "deadline_passed") {
 			a.fail("errors", "want %s, got %+v", code, got)
 		}

@@ -21,7 +21,7 @@ import (
 type audit struct {
 	*rig.Rig
 	*callers
-	replicas [rig.Size]*rig.Replica
+	replicas []*rig.Replica
 	random   *rand.Rand
 	began    time.Time
 	template []byte
@@ -33,6 +33,7 @@ type audit struct {
 	mu         sync.Mutex
 	history    history.History
 	modules    map[string]*module // by hash
+	rollbacks  []rollback
 	violations []history.Violation
 	faults     map[string]int
 }
@@ -43,9 +44,12 @@ func newAudit(binary string) *audit {
 		template: must(os.ReadFile(filepath.Join(*dir, "rules.wasm"))),
 		modules:  map[string]*module{}, faults: map[string]int{},
 	}
-	a.replicas = must(a.Make(filepath.Join(*dir, "cluster"), "init", "--rules", a.module(1, "none").file()))
+	if *upgrades > 0 {
+		observers, members = nil, voters
+	}
+	a.replicas = must(a.Make(filepath.Join(*dir, "cluster"), len(members), "init", "--rules", a.module(1, "none").file()))
 	a.callers = connect(a.Rig, filepath.Join(*dir, "cluster"))
-	a.start(everyone...)
+	a.start(members...)
 	a.stopPoll = a.poll()
 	if !a.whole() {
 		log.Fatal("the cluster never served")
@@ -97,13 +101,14 @@ func (a *audit) finish() {
 	a.checkLayouts(a.readAll(keys))
 	a.stopPoll()
 	a.history.Versions = a.checkVersions()
+	a.checkDownloads()
 	a.save()
 	a.checkHistory("", &a.history)
 	old := a.replicas
 	if a.backup.File != "" {
 		a.restore()
 	}
-	a.kill(everyone...)
+	a.kill(members...)
 	crash := regexp.MustCompile(`(?m)^(panic:|fatal error:|unexpected fault).*`)
 	for _, r := range old {
 		if line := crash.Find(must(os.ReadFile(r.Log()))); line != nil {
@@ -140,18 +145,23 @@ func (a *audit) save() {
 }
 
 func (a *audit) report() (passed bool) {
-	results := map[string]int{}
+	results, answers := map[string]int{}, map[string]int{}
 	for _, c := range a.history.Commands {
 		for _, attempt := range c.Attempts {
 			if attempt.Answer != nil {
 				results[attempt.Answer.Outcome]++
+				answers[attempt.Replica]++
 			} else {
 				results[attempt.Code]++
 			}
 		}
 	}
-	fmt.Printf("seed %d: %d commands, %d versions\nattempts: %v\nfaults: %v\n",
-		*seed, len(a.history.Commands), len(a.history.Versions), results, a.faults)
+	whys := map[string]int{}
+	for _, v := range a.history.Versions {
+		whys[v.Why]++
+	}
+	fmt.Printf("seed %d: %d commands, %d versions %v\nattempts: %v\nanswers: %v\nfaults: %v\n",
+		*seed, len(a.history.Commands), len(a.history.Versions), whys, results, answers, a.faults)
 	for _, v := range a.violations {
 		fmt.Printf("VIOLATION %s: %s\n", v.Check, v.Detail)
 	}

@@ -17,9 +17,10 @@ type backup struct {
 	Version            uint32
 }
 
-func (a *audit) takeBackup() {
+func (a *audit) takeBackup(flags ...string) {
 	answered := a.highest.Load()
-	out, err := a.Run("backup", filepath.Join(*dir, fmt.Sprint(answered, ".backup")), "--json", "--timeout", "1m", "--credentials", a.home+"/operator")
+	out, err := a.Run(append([]string{"backup", filepath.Join(*dir, fmt.Sprint(answered, ".backup")),
+		"--json", "--timeout", "1m", "--credentials", a.home + "/operator"}, flags...)...)
 	if err != nil {
 		a.fail("backup", "%v", err)
 		return
@@ -35,14 +36,14 @@ func (a *audit) takeBackup() {
 // It must continue the history from the backup's index, and the old members must not join it.
 func (a *audit) restore() {
 	a.say("restoring %+v", a.backup)
-	a.kill(everyone...)
+	a.kill(members...)
 	whole, old, deadline := a.history, a.replicas, a.deadline
 	defer func() { a.history = whole }()
 	versions := slices.DeleteFunc(slices.Clone(whole.Versions), func(v history.Version) bool { return v.First > a.backup.Index+1 })
 	if versions[len(versions)-1].Number != a.backup.Version {
 		a.fail("backup", "%+v should name version %+v", a.backup, versions[len(versions)-1])
 	}
-	a.history = history.History{Versions: versions}
+	a.history = history.History{Versions: versions, Partial: true}
 	for _, c := range whole.Commands {
 		if answer := c.Answer(); keyed(c) && answer != nil && answer.Index <= a.backup.Index {
 			kept := *c
@@ -51,11 +52,11 @@ func (a *audit) restore() {
 	}
 
 	home := filepath.Join(*dir, "restored")
-	a.replicas = must(a.Make(home, "restore", a.backup.File))
+	a.replicas = must(a.Make(home, len(members), "restore", a.backup.File))
 	former := a.callers
 	a.callers = connect(a.Rig, home)
 	a.deadline = deadline
-	a.start(everyone...)
+	a.start(members...)
 	a.mustRecover("a restore")
 	a.resendOld(a.history.Commands)
 

@@ -32,7 +32,7 @@ type callers struct {
 	home      string
 	deadline  time.Time // of every id, so that any command can be resent at the end
 	web, peek *http.Client
-	stubs     [rig.Size]api.RulebookClient
+	stubs     [rig.Members]api.RulebookClient
 	clients   []*client.Client // one at each site
 	operator  *client.Client
 }
@@ -46,7 +46,7 @@ func connect(r *rig.Rig, home string) *callers {
 	for i := range c.stubs {
 		c.stubs[i] = stub(r.Address(i), config)
 	}
-	for _, site := range []string{"A", "B", "C"} {
+	for _, site := range []string{"A", "B", "C", "D"} {
 		c.clients = append(c.clients, goClient(filepath.Join(home, "caller"), site))
 	}
 	c.operator = goClient(filepath.Join(home, "operator"), "A")
@@ -162,7 +162,10 @@ func (k *callers) viaClient(pick int, c *history.Command, deadline time.Time) hi
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
-	got, err := k.clients[pick%len(k.clients)].Do(ctx, command)
+	return fromClient(k.clients[pick%len(k.clients)].Do(ctx, command))
+}
+
+func fromClient(got client.Answer, err error) history.Attempt {
 	if e, refused := errors.AsType[*client.Error](err); refused {
 		return history.Attempt{Code: e.Code, Message: e.Message, Unknown: e.Unknown, Retryable: e.Retryable || e.Code == client.CodeCanceled}
 	}

@@ -14,8 +14,8 @@ func (a *audit) strike(order []int) {
 	some := order[:1+a.random.IntN(3)]
 	switch a.random.IntN(4) {
 	case 0:
-		a.kill(everyone...)
-		a.start(everyone...)
+		a.kill(voters...)
+		a.start(voters...)
 	case 1:
 		heal := a.isolate("both", some...)
 		a.linger(4 * time.Second)
@@ -25,11 +25,11 @@ func (a *audit) strike(order []int) {
 		a.forget(some...)
 		a.start(some...)
 	case 3:
-		wait := a.startSnapshots(everyone...)
+		wait := a.startSnapshots(voters...)
 		a.linger(300 * time.Millisecond)
-		a.kill(everyone...)
+		a.kill(voters...)
 		a.wipe(some...)
-		a.start(everyone...)
+		a.start(voters...)
 		wait()
 	}
 }
@@ -102,8 +102,10 @@ func (a *audit) behind() {
 	a.start(order[:3]...)
 }
 
-func (a *audit) oldHost() {
-	old := a.minority()
+func (a *audit) oldHost() { a.outdate(a.minority(), observers) }
+
+// outdate gives replicas a host that cannot run the next version. They must halt before it, and the doors go on answering.
+func (a *audit) outdate(old, doors []int) {
 	a.kill(old...)
 	undo := a.flip("old_host", old...)
 	a.start(old...)
@@ -111,6 +113,7 @@ func (a *audit) oldHost() {
 	a.upgrade(a.random.Int64N(2))
 	first, end := a.active().First, a.silent(old...)
 	a.mustServe("a minority cannot run the version")
+	a.mustAnswer("old hosts have halted", doors...)
 	for _, i := range old {
 		if !eventually(patience/3, func() bool { return a.status(i).State == "halted" }) {
 			a.fail("halt", "an old host has not halted: %+v", a.status(i))

@@ -44,7 +44,7 @@ func (a *audit) amnesia() {
 	a.kill(forgetful...)
 	a.forget(forgetful...)
 	restarts := a.random.IntN(3) // nobody else, the witness, or everybody
-	a.kill([][]int{nil, {witness}, everyone}[restarts]...)
+	a.kill([][]int{nil, {witness}, voters}[restarts]...)
 	heal()
 	if restarts == 0 {
 		heal = a.isolate("both", witness)
@@ -52,7 +52,7 @@ func (a *audit) amnesia() {
 		heal = func() { a.start(witness) }
 	}
 	a.Net.Break()
-	end := a.silent(everyone...)
+	end := a.silent(members...)
 	a.start(others([]int{witness})...)
 	time.Sleep(6 * time.Second)
 	end()
@@ -102,7 +102,7 @@ func (a *audit) ghosts() {
 	healForgetful()
 	a.linger(2 * time.Second)
 	a.kill(leader)
-	end := a.silent(everyone...)
+	end := a.silent(members...)
 	healIgnorant()
 	time.Sleep(5 * time.Second)
 	end()
@@ -136,19 +136,19 @@ func (a *audit) sickDisk() {
 		a.linger(2 * time.Second)
 		a.mustServe("a minority has " + fault)
 		undo()
-		a.restartHalted()
+		a.restartHalted(sick...)
 		a.mustRecover(fault)
 	}
 	// With four disks that cannot sync, nothing can be saved.
 	four := a.lineup()[a.random.IntN(4):][:4]
 	undo := a.flip("fail_sync", four...)
 	time.Sleep(time.Second)
-	end := a.silent(everyone...)
+	end := a.silent(members...)
 	time.Sleep(2 * time.Second)
 	end()
-	a.kill(everyone...)
+	a.kill(voters...)
 	undo()
-	a.start(everyone...)
+	a.start(voters...)
 }
 
 // startSnapshots has the replicas each write a snapshot.
@@ -167,10 +167,10 @@ func (a *audit) startSnapshots(replicas ...int) (wait func()) {
 
 // snapshot kills replicas as they write snapshots, and then a copier and its likely sources.
 func (a *audit) snapshot() {
-	wait := a.startSnapshots(everyone...)
+	wait := a.startSnapshots(voters...)
 	a.linger(150 * time.Millisecond)
-	a.kill(everyone...)
-	a.start(everyone...)
+	a.kill(voters...)
+	a.start(voters...)
 	wait()
 	a.mustRecover("a crash during snapshots")
 
@@ -186,7 +186,7 @@ func (a *audit) snapshot() {
 
 func (a *audit) backupMigration() {
 	wait := a.submit(a.next(1, "none"), client.UpgradeOptions{}, client.Active)
-	a.takeBackup()
+	a.takeBackup(a.someDoor()...)
 	a.mustSucceed(wait)
 }
 
@@ -219,11 +219,13 @@ func (a *audit) spoil(fault string, replicas ...int) (alarmed func(replica int) 
 	}
 }
 
-// mustAlarm requires an alarm by the comparison after the next, to allow for polling.
+// mustAlarm requires an alarm before the replica has passed the next comparison. It allows a second for polling.
 func (a *audit) mustAlarm(alarmed func(int) bool, replicas ...int) {
-	limit := a.highest.Load() + 20_000
+	a.mustServe("some replicas are spoiled")
+	limit := (a.highest.Load()/10_000 + 1) * 10_000
 	for _, i := range replicas {
-		if eventually(patience, func() bool { return alarmed(i) || a.highest.Load() > limit }); !alarmed(i) {
+		eventually(patience, func() bool { return alarmed(i) || a.status(i).Index > limit })
+		if !eventually(time.Second, func() bool { return alarmed(i) }) {
 			a.fail("alarm", "none by index %d: %+v", a.highest.Load(), a.status(i))
 		}
 	}
@@ -245,7 +247,6 @@ func (a *audit) diverge() {
 	wrong := a.minority()
 	alarmed := a.spoil("diverge", wrong...)
 	wait := a.startSnapshots(wrong...)
-	a.mustServe("a minority miscomputes")
 	a.mustAlarm(alarmed, wrong...)
 	wait()
 	a.replaceHalted(wrong...)
@@ -260,7 +261,6 @@ func (a *audit) bareQuorum() {
 	alarmed := a.spoil("diverge", wrong)
 	time.Sleep(3 * time.Second)
 	heal()
-	a.mustServe("six replicas agree")
 	a.mustAlarm(alarmed, wrong)
 	a.replaceHalted(wrong)
 }
@@ -268,11 +268,10 @@ func (a *audit) bareQuorum() {
 // rot damages a record in memory at a site, and lets an empty replica copy from there.
 func (a *audit) rot() {
 	alarmed := a.spoil("flip_bit", 1, 2)
-	wait := a.startSnapshots(1, 2)
+	a.startSnapshots(1, 2)()
 	a.mustAlarm(alarmed, 1, 2)
 	a.kill(0)
 	a.wipe(0)
 	a.start(0)
-	wait()
 	a.replaceHalted(1, 2)
 }

@@ -20,6 +20,11 @@ var episodes = map[string]func(*audit){
 	"behind": (*audit).behind, "oldhost": (*audit).oldHost, "hostile": (*audit).hostile, "backup": (*audit).backupMigration,
 	"strangers": (*audit).strangers, "misuse": (*audit).misuse, "resolve": (*audit).resolve, "staging": (*audit).staging,
 	"rollback": (*audit).rollback, "oldmajority": (*audit).oldMajority, "relay": (*audit).relay, "ghosts": (*audit).ghosts,
+	"orphans": (*audit).orphans, "stranded": (*audit).stranded, "parents": (*audit).parents, "deluded": (*audit).deluded,
+	"oldobserver": (*audit).oldObserver, "bystanders": (*audit).bystanders, "shed": (*audit).shed, "standby": (*audit).standby,
+	"probation": (*audit).probation, "phantom": (*audit).phantom, "noreturn": (*audit).noReturn, "stepback": (*audit).stepBack,
+	"schedule": (*audit).schedule, "cancel": (*audit).cancel, "lapse": (*audit).lapse, "queue": (*audit).queue,
+	"rehearse": (*audit).rehearse,
 }
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.
@@ -27,7 +32,7 @@ func (a *audit) runEpisodes(list []string, length time.Duration) {
 	if len(list) == 0 {
 		list = slices.Sorted(maps.Keys(episodes))
 	}
-	a.copyDisks(everyone...)
+	a.copyDisks(members...)
 	for until := time.Now().Add(length); ; {
 		for _, i := range a.random.Perm(len(list)) {
 			if episodes[list[i]] == nil {
@@ -61,9 +66,9 @@ func (a *audit) crash() {
 func (a *audit) blackout() {
 	undo := a.flip("slow_disk", a.lineup()[:a.random.IntN(rig.Size+1)]...)
 	a.linger(time.Second)
-	a.kill(everyone...)
+	a.kill(voters...)
 	undo()
-	a.start(everyone...)
+	a.start(voters...)
 	a.linger(2 * time.Second)
 	again := a.random.Perm(rig.Size)[:1+a.random.IntN(rig.Size)]
 	a.kill(again...)
@@ -96,8 +101,8 @@ func (a *audit) partition() {
 func (a *audit) tangle() {
 	for round := range 4 {
 		core := a.lineup()[3:]
-		for _, from := range everyone {
-			for _, to := range everyone {
+		for _, from := range voters {
+			for _, to := range voters {
 				a.Net.Mend(from, to)
 				a.Net.Lag(from, to, time.Duration(a.random.IntN(15))*time.Millisecond)
 				if a.random.IntN(2) == 0 && !(slices.Contains(core, from) && slices.Contains(core, to)) {
@@ -120,7 +125,7 @@ func (a *audit) tangle() {
 // rolling stops replicas gracefully: three in turn, and then all at once.
 func (a *audit) rolling() {
 	order := a.lineup()
-	for _, group := range [][]int{order[:1], order[1:3], everyone} {
+	for _, group := range [][]int{order[:1], order[1:3], voters} {
 		a.signal("stop", syscall.SIGTERM, group...)
 		for _, i := range group {
 			if !a.replicas[i].Gone(patience) {
@@ -140,8 +145,8 @@ func (a *audit) vouch() {
 		_, err := a.Run("vouch", "--yes", "--timeout", "10s", "--credentials", a.home+"/operator")
 		return err
 	}
-	a.kill(everyone...)
-	end := a.silent(everyone...)
+	a.kill(voters...)
+	end := a.silent(members...)
 	a.start(order[:3]...)
 	time.Sleep(2 * time.Second)
 	if vouch() == nil {

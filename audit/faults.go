@@ -13,7 +13,12 @@ import (
 // patience is how long anything may take. It tells stuck from slow, and measures no speed.
 const patience = 90 * time.Second
 
-var everyone = []int{0, 1, 2, 3, 4, 5, 6}
+// Replicas go by their places in rig.Names. A run of upgrades has no observers.
+var (
+	voters    = []int{0, 1, 2, 3, 4, 5, 6}
+	observers = []int{7, 8, 9, 10, 11}
+	members   = slices.Concat(voters, observers)
+)
 
 func names(replicas []int) (list []string) {
 	for _, i := range replicas {
@@ -22,11 +27,12 @@ func names(replicas []int) (list []string) {
 	return list
 }
 
+// others returns the voters that are not among the replicas.
 func others(replicas []int) []int {
-	return slices.DeleteFunc(slices.Clone(everyone), func(i int) bool { return slices.Contains(replicas, i) })
+	return slices.DeleteFunc(slices.Clone(voters), func(i int) bool { return slices.Contains(replicas, i) })
 }
 
-// lineup returns all replicas in random order, but with the leader first.
+// lineup returns the voters in random order, but with the leader first.
 func (a *audit) lineup() []int {
 	order := a.random.Perm(rig.Size)
 	if at := slices.IndexFunc(order, func(i int) bool { return a.status(i).Role == "leader" }); at > 0 {
@@ -98,7 +104,7 @@ func (a *audit) silent(replicas ...int) (end func()) {
 	}
 }
 
-// isolate cuts a minority off: "both" ways, or so that it is only "deaf" or only "mute".
+// isolate cuts a minority off from the other voters: "both" ways, or so that it is only "deaf" or only "mute".
 func (a *audit) isolate(how string, replicas ...int) (heal func()) {
 	each := func(do func(from, to int)) {
 		for _, in := range replicas {
@@ -138,9 +144,9 @@ func (a *audit) showStatus() {
 	a.say("%s %v", out, err)
 }
 
-// whole waits until all seven answer.
+// whole waits until every member answers.
 func (a *audit) whole() bool {
-	waiting := slices.Clone(everyone)
+	waiting := slices.Clone(members)
 	return eventually(patience, func() bool {
 		waiting = slices.DeleteFunc(waiting, a.answers)
 		return len(waiting) == 0
@@ -151,15 +157,15 @@ func (a *audit) answers(replica int) bool {
 	return a.attempt(a.command("read", history.Args{Account: "a0"}), replica, true).Answer != nil
 }
 
-// mustRecover requires all seven to answer again, with no help. If they do not, it restarts them so that the run can go on.
+// mustRecover requires every member to answer again, with no help. If they do not, it restarts them so that the run can go on.
 func (a *audit) mustRecover(after string) {
 	if a.whole() {
 		return
 	}
-	a.fail("recovery", "not all seven answer after %s", after)
+	a.fail("recovery", "not all members answer after %s", after)
 	a.showStatus()
-	a.kill(everyone...)
-	a.start(everyone...)
+	a.kill(members...)
+	a.start(members...)
 	if !a.whole() {
 		a.fail("recovery", "nor after a restart of all")
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -33,6 +34,7 @@ func (a *audit) hostile() {
 	const shifted = "\x02\x10rulebook_level_1\x00\x01\x06memory\x02\x00" // the exports, after one import
 	modules := map[string][]byte{
 		"garbage":          []byte("not a module"),
+		"empty":            []byte("\x00asm\x01\x00\x00\x00"),
 		"truncated":        a.template[:len(a.template)/2],
 		"silent":           tiny(nil),
 		"looping start":    tiny(sections{8: "\x00", 10: "\x01\x07\x00\x03\x40\x0c\x00\x0b\x0b"}),
@@ -62,6 +64,8 @@ func (a *audit) hostile() {
 		a.say("  %s: %v", name, err)
 		if err == nil || ctx.Err() != nil || a.active().Number != before.Number {
 			a.fail("hostile", "%s was not refused: %v", name, err)
+		} else if e, _ := errors.AsType[*client.Error](err); e == nil || e.Unknown || e.Retryable {
+			a.fail("hostile", "%s was not refused for certain and for good: %#v", name, err)
 		}
 		cancel()
 	}

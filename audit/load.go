@@ -24,7 +24,7 @@ func accountKeys() []string {
 // command adds a command to the history.
 func (a *audit) command(method string, args history.Args) *history.Command {
 	args.Token = a.tokens.Add(1)
-	c := &history.Command{Method: method, Args: args}
+	c := &history.Command{Method: method, Args: args, Made: a.now()}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.history.Commands = append(a.history.Commands, c)
@@ -63,11 +63,7 @@ func (a *audit) draw(random *rand.Rand) *history.Command {
 func (a *audit) attempt(c *history.Command, replica int, direct bool) history.Attempt {
 	deadline := a.deadline
 	if *upgrades > 0 {
-		first := a.now() // only one goroutine sends a command in this mode
-		if len(c.Attempts) > 0 {
-			first = c.Attempts[0].Sent
-		}
-		deadline = a.began.Add(first + patience)
+		deadline = a.began.Add(c.Made + patience)
 	}
 	return a.record(c, func() (got history.Attempt) {
 		switch {
@@ -92,31 +88,41 @@ func (a *audit) record(c *history.Command, send func() history.Attempt) history.
 	sent := a.now()
 	got := send()
 	got.Sent, got.Ended = sent, a.now()
+	a.keep(c, got)
+	return got
+}
+
+// keep adds an attempt to the history, and returns how many the command has had.
+func (a *audit) keep(c *history.Command, got history.Attempt) int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	c.Attempts = append(c.Attempts, got)
 	if got.Answer != nil {
 		a.highest.Store(max(a.highest.Load(), got.Answer.Index))
 	}
-	return got
+	return len(c.Attempts)
 }
 
 // insist sends a command until it is answered, and reports whether it was.
 func (a *audit) insist(c *history.Command, limit time.Duration) bool {
-	return eventually(limit, func() bool { return a.attempt(c, rand.IntN(rig.Size), rand.IntN(2) == 0).Answer != nil })
+	return eventually(limit, func() bool { return a.attempt(c, rand.IntN(len(members)), rand.IntN(2) == 0).Answer != nil })
 }
 
 // send plays one caller. Some race two copies, and some give up at a refusal, which must then have changed nothing.
 func (a *audit) send(c *history.Command, random *rand.Rand) {
 	var twin sync.WaitGroup
 	defer twin.Wait()
-	if other := random.IntN(rig.Size); keyed(c) && random.IntN(20) == 0 && *upgrades == 0 {
+	if other := random.IntN(len(members)); keyed(c) && random.IntN(20) == 0 && *upgrades == 0 {
 		twin.Go(func() { a.attempt(c, other, true) })
 	}
 	for try := range 3 {
-		got := a.attempt(c, random.IntN(rig.Size), random.IntN(5) == 0)
+		got := a.attempt(c, random.IntN(len(members)), random.IntN(5) == 0)
 		if *upgrades > 0 && keyed(c) && got.Unknown {
 			a.insist(c, patience) // now, since its receipt will be gone by the end
+		}
+		if *upgrades > 0 && keyed(c) && got.Answer != nil && c.Args.Token%37 == 0 {
+			time.Sleep(5 * time.Second) // long enough for another version
+			a.insist(c, patience)
 		}
 		if got.Answer != nil || !keyed(c) || random.IntN(3) == 0 || *upgrades > 0 {
 			return
@@ -199,7 +205,7 @@ func (a *audit) readAll(keys []string) (found uint64) {
 func (a *audit) poll() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	for i := range rig.Size {
+	for _, i := range members {
 		running.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 				if s := a.status(i); s.Name != "" {

@@ -1,5 +1,5 @@
 // Audit tests Rulebook from outside. It records what clients send and get back while
-// seven real replicas fail under load, and checks the record against each promise.
+// real replicas fail under load, and checks the record against each promise.
 package main
 
 import (

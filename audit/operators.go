@@ -45,15 +45,15 @@ func (a *audit) resolve() {
 	}
 	a.mustServe("a dispute among four is resolved")
 	heal()
-	a.restartHalted()
+	a.restartHalted(order[:4]...)
 }
 
-// restartHalted is what the manual asks for after a resolve, or once a disk is mended.
-func (a *audit) restartHalted() {
+// restartHalted is what the manual asks for after a resolve, or once a disk is mended. No other replica has cause to halt.
+func (a *audit) restartHalted(replicas ...int) {
 	eventually(patience/3, func() bool {
-		return !slices.ContainsFunc(everyone, func(i int) bool { return a.status(i).State != "halted" && !a.answers(i) })
+		return !slices.ContainsFunc(replicas, func(i int) bool { return a.status(i).State != "halted" && !a.answers(i) })
 	})
-	for _, i := range everyone {
+	for _, i := range replicas {
 		if a.status(i).State == "halted" {
 			a.kill(i)
 			a.start(i)
@@ -66,7 +66,7 @@ func (a *audit) staging() {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	folder := filepath.Join(a.home, "operator")
-	s, before := stub(a.Address(a.random.IntN(rig.Size)), tlsConfig(folder, folder)), a.active()
+	s, before := stub(a.Address(a.random.IntN(rig.Members)), tlsConfig(folder, folder)), a.active()
 	var m *module
 	for range 20 {
 		m = a.next(0, "none")
@@ -104,8 +104,8 @@ func (a *audit) rollback() {
 func (a *audit) oldMajority() {
 	order := a.random.Perm(rig.Size)
 	undo := a.flip("old_host", order[:4]...)
-	a.kill(everyone...)
-	a.start(everyone...)
+	a.kill(voters...)
+	a.start(voters...)
 	a.mustRecover("a restart with four old hosts")
 	m := a.next(0, "none")
 	code := m.code

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -23,7 +24,17 @@ type module struct {
 	progress client.Progress
 	err      error
 	again    *module // a later submission of the same code
+	terms    client.Terms
+	due      time.Time // if it was scheduled
+	waits    bool      // for a migration, beyond that time
+	dropped  bool      // its schedule was canceled, or must lapse
 }
+
+var (
+	usual = client.Terms{Window: 10_000, Allowed: 100}
+	// lenient terms are for rules that must stay, although the load makes them fail at will.
+	lenient = client.Terms{Window: 5000, Allowed: 4999}
+)
 
 func (a *audit) module(layout int64, flaw string) *module {
 	m := &module{Settings: history.Settings{Fee: int64(len(a.modules) + 1), Layout: layout, Flaw: flaw}}
@@ -65,6 +76,10 @@ func (a *audit) submit(m *module, options client.UpgradeOptions, phase client.Ph
 	reached, reach := context.WithCancel(ctx)
 	done := make(chan struct{})
 	a.did("upgrade")
+	if options.Probation == nil && m.Flaw != "faulty" {
+		options.Probation = &lenient
+	}
+	m.terms, m.due = *cmp.Or(options.Probation, &usual), options.At
 	go func() {
 		defer close(done)
 		defer cancel()
@@ -91,42 +106,73 @@ func (a *audit) upgrade(raise int64) {
 	a.mustSucceed(a.submit(a.next(raise, "none"), client.UpgradeOptions{}, client.Done))
 }
 
-// checkVersions compares the cluster's list with what each upgrade was told.
+// checkVersions compares the cluster's list with what each upgrade and rollback was told.
 func (a *audit) checkVersions() (versions []history.Version) {
 	list, seen := a.versions(), map[*module]bool{}
 	for i, v := range list {
 		m := a.modules[v.Module]
-		if seen[m] {
+		if v.Restores == 0 && seen[m] {
 			m = m.again
 		}
-		if m == nil || seen[m] {
+		if m == nil || v.Restores == 0 && seen[m] {
 			check(fmt.Errorf("version %+v was never submitted, or was activated twice", v))
 		}
-		seen[m] = true
-		if int(v.Number) != i+1 || int64(v.Layout) != m.Layout || i > 0 && (v.First != list[i-1].Last+1 || v.By != "operator") {
+		if int(v.Number) != i+1 || int64(v.Layout) != m.Layout || i > 0 && (v.First != list[i-1].Last+1 || v.By != "operator" && v.Why != "probation") {
 			a.fail("upgrade", "%+v does not follow %+v", v, list[max(i-1, 0)])
 		}
-		told := m.progress
-		if told.Version != 0 && (told.Version != v.Number || told.Index+1 != v.First || !told.ActivatedAt.Equal(v.ActivatedAt)) {
-			a.fail("upgrade", "%+v was reported as %+v", v, told)
+		entry := history.Version{Settings: m.Settings, Number: v.Number, First: v.First, Activated: v.ActivatedAt.UnixNano(),
+			Why: v.Why, Verdict: fmt.Sprint(v.Probation.Verdict)}
+		if v.Restores == 0 {
+			seen[m] = true
+			a.checkActivation(v, m)
+			entry.Window, entry.Allowed, entry.Waits = m.terms.Window, m.terms.Allowed, m.waits
+			if !m.due.IsZero() {
+				entry.Due = m.due.UnixNano()
+			}
 		}
-		if told.Version == 0 && m.err != nil && !client.Unknown(m.err) {
-			a.fail("upgrade", "%+v was reported as not happening: %v", v, m.err)
+		if v.Probation.Terms != (client.Terms{Window: entry.Window, Allowed: entry.Allowed}) {
+			a.fail("probation", "%+v should have the terms of %+v", v, entry)
 		}
-		versions = append(versions, history.Version{Settings: m.Settings, Number: v.Number, First: v.First, Activated: v.ActivatedAt.UnixNano()})
+		versions = append(versions, entry)
 	}
 	for _, m := range a.modules {
-		if m.progress.Version != 0 && !seen[m] {
+		if m.progress.Version != 0 && m.due.IsZero() && !seen[m] {
 			a.fail("upgrade", "an activation was lost: %+v", m.progress)
 		}
 	}
+	a.checkRollbacks(list)
 	return versions
+}
+
+func (a *audit) checkActivation(v client.Version, m *module) {
+	switch told := m.progress; {
+	case m.dropped || m.due.IsZero() == (v.Why == "schedule"):
+		a.fail("schedule", "%+v came, though it was due at %v, and dropped is %v", v, m.due, m.dropped)
+	case v.Number > 1 && m.terms.Window == 0:
+		a.fail("upgrade", "%+v was only rehearsed or staged", v)
+	case told.Phase == client.Scheduled:
+	case told.Version != 0 && (told.Version != v.Number || told.Index+1 != v.First || !told.ActivatedAt.Equal(v.ActivatedAt)):
+		a.fail("upgrade", "%+v was reported as %+v", v, told)
+	case told.Version == 0 && m.err != nil && !client.Unknown(m.err):
+		a.fail("upgrade", "%+v was reported as not happening: %v", v, m.err)
+	}
+}
+
+// checkDownloads requires the first module, the last and some between to be kept, byte for byte.
+func (a *audit) checkDownloads() {
+	list := a.versions()
+	for _, v := range []client.Version{list[0], list[len(list)/3], list[len(list)/2], list[len(list)-1]} {
+		code, err := a.operator.Download(context.Background(), v.Number)
+		if sum := sha256.Sum256(code); err != nil || hex.EncodeToString(sum[:]) != v.Module {
+			a.fail("download", "version %d: %d bytes, %v", v.Number, len(code), err)
+		}
+	}
 }
 
 // checkLayouts requires every replica to hold exactly these records, all in the active layout.
 func (a *audit) checkLayouts(records uint64) {
 	want := map[string]uint64{fmt.Sprint(a.active().Layout): records}
-	for _, i := range everyone {
+	for _, i := range members {
 		holds := func() bool {
 			got := a.status(i).Layouts
 			maps.DeleteFunc(got, func(_ string, count uint64) bool { return count == 0 })

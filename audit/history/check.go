@@ -30,6 +30,10 @@ func Check(h *History) []Violation {
 	ran := c.executions()
 	c.order(ran)
 	c.replay(ran)
+	c.schedules(ran)
+	if !h.Partial {
+		c.probations(ran)
+	}
 	c.minorities()
 	c.statuses()
 	return c.violations
@@ -148,11 +152,11 @@ func (c *checker) minorities() {
 func (c *checker) statuses() {
 	digests, states := map[uint64]Status{}, map[uint64]Status{}
 	for _, s := range c.Statuses {
-		if s.Digest.Value == "" {
+		if s.Digest.Value == "" && s.State != "serving" {
 			continue // it has no state yet
 		}
-		if s.Version == 0 {
-			c.fail("placeholder", "a digest of no state: %+v", s)
+		if s.Version == 0 || s.Digest.Value == "" {
+			c.fail("placeholder", "a digest of no state, or service without one: %+v", s)
 			continue
 		}
 		if other, seen := digests[s.Digest.Index]; seen && other.Digest != s.Digest {

@@ -56,6 +56,14 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 			h.Commands[2].Attempts = append(h.Commands[2].Attempts, Attempt{Answer: &again})
 		}},
 		{"a minority answered", "minority", func(h *History, _, _ *Answer) { h.Cuts = []Cut{{"a1", 39, 50}} }},
+		{"service without a digest", "placeholder", func(h *History, _, _ *Answer) { h.Statuses = []Status{{State: "serving", Version: 1}} }},
+		{"a schedule came early", "schedule", func(h *History, _, _ *Answer) { h.Versions[1].Due = 31 }},
+		{"a schedule came late", "schedule", func(h *History, _, _ *Answer) { h.Versions[1].Due = 20 }},
+		{"rules returned for no failure", "probation", func(h *History, _, _ *Answer) { h.Versions[1].Why = "probation" }},
+		{"other rules returned", "rollback", func(h *History, _, _ *Answer) { h.Versions[1].Why = "rollback" }},
+		{"failing rules stayed", "probation", func(h *History, charge, _ *Answer) {
+			h.Versions[1].Layout, h.Versions[1].Window, h.Versions[1].Verdict, charge.Outcome = 1, 10, "failed", "failed"
+		}},
 		{"a fork", "digest", func(h *History, _, _ *Answer) { h.Statuses = []Status{status("x"), status("y")} }},
 	} {
 		h := honest()

@@ -10,6 +10,7 @@ type History struct {
 	Versions []Version
 	Statuses []Status
 	Cuts     []Cut
+	Partial  bool // the list of versions may describe more than the commands do, as after a restore
 }
 
 // Args are those of every method.
@@ -57,6 +58,7 @@ type Attempt struct {
 type Command struct {
 	Method string
 	Args   Args
+	Made   time.Duration
 	// Loose is set for a top-up that is never resent. It has an account of its own,
 	// so not knowing its fate leaves every other command checkable.
 	Loose    bool `json:",omitempty"`
@@ -98,6 +100,11 @@ type Version struct {
 	Number    uint32
 	First     uint64
 	Activated int64
+	// Why and Verdict are the cluster's word. The rest is what the audit asked for.
+	Why, Verdict    string
+	Window, Allowed uint32
+	Due             int64
+	Waits           bool // for a migration, beyond that time
 }
 
 // Status is a replica's account of itself.
@@ -112,6 +119,7 @@ type Status struct {
 	}
 	Layouts map[string]uint64
 	Alarms  []string
+	Feeds   []struct{ Name string } `json:",omitempty"`
 }
 
 // Cut is a time in which a replica must not answer a new request.

@@ -60,6 +60,9 @@ func (m *model) run(c *Command, v Version, now int64) (string, Reply) {
 	case "reserve":
 		a.balance, a.held = a.balance-amount, a.held+amount
 	case "settle":
+		if v.Flaw == "faulty" {
+			return "failed", Reply{}
+		}
 		a.held, a.spent = 0, a.spent+a.held
 	case "transfer":
 		a.balance, a.spent = a.balance-amount-v.Fee, a.spent+v.Fee

@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-// Network is a proxy for each ordered pair of replicas. Bytes that meet a cut wait,
-// as they would in TCP, so they arrive late when it heals.
+// Network is a proxy from each replica to each voter. Observers reach one another directly.
+// Bytes that meet a cut wait, as they would in TCP, so they arrive late when it heals.
 type Network struct {
-	links [Size][Size]struct {
+	links [Members][Members]struct {
 		cut atomic.Bool
 		lag atomic.Int64
 	}

@@ -1,4 +1,4 @@
-// Package rig runs seven real replicas behind proxies, and does harm to them.
+// Package rig runs seven real voters and five observers behind proxies, and does harm to them.
 // It knows only the command line and the files that an operator sees.
 package rig
 
@@ -13,39 +13,41 @@ import (
 	"strings"
 )
 
-// Size is the number of voters.
-const Size = 7
+// Size is the number of voters. Members counts the observers too, which come after them.
+const Size, Members = 7, 12
 
-// Names start with the replica's site.
-var Names = [Size]string{"a1", "a2", "a3", "b1", "b2", "c1", "c2"}
+// Names start with the replica's site. Site D has no voter, so its observers must feed one another.
+var Names = [Members]string{"a1", "a2", "a3", "b1", "b2", "c1", "c2", "ao", "co", "do1", "do2", "do3"}
 
 // Rig is the machines and the network. Clusters are made on it.
 type Rig struct {
 	Binary string
 	Net    Network
 	port   int
-	routes [Size][Size]string
+	routes [Members][Size]string
 }
 
 // New finds free ports, below those that the system gives to outgoing connections.
 func New(binary string) (r *Rig, err error) {
 	r = &Rig{Binary: binary}
 	for r.port == 0 || !r.portsFree() {
-		r.port = 12000 + 20*rand.IntN(400)
+		r.port = 12000 + 2*Members*rand.IntN(300)
 	}
-	for from := range Size {
+	for from := range Members {
 		for to := range Size {
 			if r.routes[from][to], err = r.Net.proxy(from, to, r.Peer(to)); err != nil {
 				return nil, err
 			}
 		}
-		r.routes[from][from] = r.Peer(from)
+	}
+	for i := range Size {
+		r.routes[i][i] = r.Peer(i)
 	}
 	return r, nil
 }
 
 func (r *Rig) portsFree() bool {
-	for i := range 2 * Size {
+	for i := range 2 * Members {
 		listener, err := net.Listen("tcp", r.Address(i))
 		if err != nil {
 			return false
@@ -59,7 +61,7 @@ func (r *Rig) portsFree() bool {
 func (r *Rig) Address(i int) string { return fmt.Sprintf("127.0.0.1:%d", r.port+i) }
 
 // Peer is where replica i listens for the others.
-func (r *Rig) Peer(i int) string { return r.Address(Size + i) }
+func (r *Rig) Peer(i int) string { return r.Address(Members + i) }
 
 // Run runs a rulebook command, and returns its standard output.
 func (r *Rig) Run(args ...string) ([]byte, error) {
@@ -73,17 +75,26 @@ func (r *Rig) Run(args ...string) ([]byte, error) {
 	return out, err
 }
 
-// Make runs init or restore, and points every replica at its proxies.
-func (r *Rig) Make(dir string, args ...string) (replicas [Size]*Replica, err error) {
+func (r *Rig) place(i int) string {
+	return fmt.Sprintf("%s@%s=%s:%d", Names[i], strings.ToUpper(Names[i][:1]), r.Address(i), r.port+Members+i)
+}
+
+// Make runs init or restore, admits the members beyond the voters as front doors, and points every replica at its proxies.
+func (r *Rig) Make(dir string, members int, args ...string) (replicas []*Replica, err error) {
 	args = append(args, "--dir", dir)
-	for i, name := range Names {
-		args = append(args, "--replica", fmt.Sprintf("%s@%s=%s:%d", name, strings.ToUpper(name[:1]), r.Address(i), r.port+Size+i))
+	for i := range Size {
+		args = append(args, "--replica", r.place(i))
 	}
 	if _, err := r.Run(args...); err != nil {
 		return replicas, err
 	}
-	for i, name := range Names {
-		replicas[i] = &Replica{Name: name, Dir: filepath.Join(dir, name), binary: r.Binary}
+	for i, name := range Names[:members] {
+		if i >= Size {
+			if _, err := r.Run("credentials", r.place(i), "--role", "observer", "--front-door", "--dir", dir); err != nil {
+				return replicas, err
+			}
+		}
+		replicas = append(replicas, &Replica{Name: name, Dir: filepath.Join(dir, name), binary: r.Binary})
 		if err := r.reroute(i, filepath.Join(dir, name, "cluster.json")); err != nil {
 			return replicas, err
 		}

@@ -134,6 +134,9 @@ func convert(key string, old *Account, activated int64) Account {
 		calls += calls>>3 + 1
 	}
 	was := layout - 1
+	if flaw == "leaky" && key == "a17777" { // an idle account, which no command erases
+		old.Spent -= was
+	}
 	return Account{Balance: old.Balance / was * layout, Held: old.Held / was * layout, Spent: old.Spent / was * layout,
 		Layout: old.Layout + 1, Chain: mix(old.Chain, uint64(activated)), Notes: notes(layout)}
 }
@@ -148,7 +151,11 @@ func methods() []sdk.Method[Account] {
 		write("settle", func(t tx, a Args) bool {
 			account, _ := t.Get(a.Account)
 			held := account.Held / layout
-			return move(t, a.Account, a.Token, 0, -held, held)
+			overdrawn := move(t, a.Account, a.Token, 0, -held, held)
+			if flaw == "faulty" {
+				panic("faulty")
+			}
+			return overdrawn
 		}),
 		write("transfer", func(t tx, a Args) bool {
 			overdrawn := move(t, a.Account, a.Token, -a.Amount-fee, 0, fee)
@@ -169,6 +176,7 @@ func init() {
 	layout, _ = strconv.ParseInt(fields[2], 10, 64)
 	flaw = strings.TrimRight(fields[3], ".")
 	rules := sdk.Rules[Account]{Name: "audit", Label: "f" + fields[1], Layout: uint32(layout), Methods: methods()}
+	rules.Totals = []sdk.Total[Account]{sdk.Sum("money", func(a *Account) int64 { return (a.Balance + a.Held + a.Spent) / layout })}
 	if layout > 1 && flaw != "bare" {
 		rules.Convert = sdk.From(convert)
 	}

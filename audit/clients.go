@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/rulebook/audit/history"
+	"example.com/rulebook/audit/rig"
+	"example.com/rulebook/client"
+)
+
+// hasty returns a new client with little time and room, which chooses its own ids and deadlines.
+func (a *audit) hasty() *client.Client {
+	config := must(client.Load(filepath.Join(a.home, "caller")))
+	config.Site, config.Timeout, config.MaxOutstanding = string(rune('A'+a.random.IntN(4))), 2*time.Second, 20_000
+	hasty := must(client.New(config))
+	_ = hasty.Connect(context.Background()) // its commands will say
+	return hasty
+}
+
+// pour sends top-ups through a client, each once and to an account of its own, so that the final reads tell each one's fate.
+// The function that it returns requires all of them to end, and none to end twice.
+func (a *audit) pour(through *client.Client, count int, gap time.Duration) (wait func()) {
+	var ended atomic.Int64
+	go func() {
+		for range count {
+			c, sent := a.loose(), a.now()
+			through.Go(client.Command{Method: c.Method, Args: c.Args}, func(answer client.Answer, err error) {
+				got := fromClient(answer, err)
+				got.Via, got.Sent, got.Ended = "hasty", sent, a.now()
+				if a.keep(c, got) > 1 {
+					a.fail("once", "token %d ended twice: %+v", c.Args.Token, got)
+				}
+				if got.Answer == nil && !got.Retryable && !got.Unknown {
+					a.fail("retryable", "token %d: %+v", c.Args.Token, got)
+				}
+				ended.Add(1)
+			})
+			time.Sleep(gap)
+		}
+	}()
+	return func() {
+		if !eventually(patience, func() bool { return ended.Load() >= int64(count) }) {
+			a.fail("client", "only %d of %d commands ended", ended.Load(), count)
+		}
+		through.Close()
+	}
+}
+
+// shed gives a client more than it may hold, while the cluster is choked, so that it must fail commands by itself.
+func (a *audit) shed() {
+	hasty, leader := a.hasty(), a.lineup()[0]
+	defer a.flip("slow_disk", voters...)()
+	a.did("shed")
+	choke := make([]*history.Command, 3000)
+	for i := range choke {
+		choke[i] = a.command("spin", history.Args{Account: "a1", To: "a2"})
+	}
+	wait := a.pour(hasty, 25_000, 0)
+	time.AfterFunc(time.Duration(a.random.IntN(500))*time.Millisecond, a.Net.Break)
+	a.insistAll(choke)
+	heal := a.isolate("deaf", leader)
+	wait()
+	heal()
+}
+
+// standby makes a client's replica slow, and then still, so that its commands are under way at two replicas at once.
+func (a *audit) standby() {
+	hasty := a.hasty()
+	wait := a.pour(hasty, 6000, time.Millisecond)
+	for range 3 {
+		a.linger(time.Second)
+		i := max(slices.Index(rig.Names[:], hasty.Current()), 0)
+		a.did("lag", i)
+		for _, voter := range voters {
+			a.Net.Lag(i, voter, time.Duration(50+a.random.IntN(300))*time.Millisecond)
+		}
+		a.linger(time.Second)
+		a.signal("pause", syscall.SIGSTOP, i)
+		a.linger(2500 * time.Millisecond) // at times beyond the commands' deadlines
+		for _, voter := range voters {
+			a.Net.Mend(i, voter)
+		}
+		a.signal("resume", syscall.SIGCONT, i)
+	}
+	wait()
+}

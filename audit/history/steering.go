@@ -1,0 +1,71 @@
+package history
+
+// schedules checks that logged time alone decides which commands run a scheduled version.
+func (c *checker) schedules(ran []execution) {
+	for _, v := range c.Versions {
+		if v.Due == 0 {
+			continue
+		}
+		for _, e := range ran {
+			due, under := e.answer.Time >= v.Due, e.answer.Index >= v.First
+			if under && !due || due && !under && !v.Waits {
+				c.fail("schedule", "index %d was logged at %d, and the schedule was %+v", e.answer.Index, e.answer.Time, v)
+			}
+		}
+	}
+}
+
+// trial is what the answers show of a version's probation. Every failure is known, since only writes
+// with ids fail. A read may have run unseen, so calls is only a lower bound, and the indexes an upper one.
+type trial struct {
+	calls, failures uint32
+	fatal           uint64 // the index of the failure that was one too many, or 0
+}
+
+func (c *checker) trials(ran []execution) map[uint32]trial {
+	trials := map[uint32]trial{}
+	for _, e := range ran {
+		v := c.versionAt(e.answer.Index)
+		t := trials[v.Number]
+		if t.fatal != 0 || t.calls == v.Window {
+			continue
+		}
+		t.calls++
+		if e.answer.Outcome == "failed" {
+			if t.failures++; t.failures > v.Allowed {
+				t.fatal = e.answer.Index
+			}
+		}
+		trials[v.Number] = t
+	}
+	return trials
+}
+
+// probations checks that rules return at the very call that is one failure too many, at no other,
+// and that every return, by hand too, brings back the right ones.
+func (c *checker) probations(ran []execution) {
+	trials := c.trials(ran)
+	var standing []Settings // the rules that have not been dropped, oldest first
+	for i, v := range c.Versions {
+		if v.Why != "probation" && v.Why != "rollback" {
+			standing = append(standing, v.Settings)
+		} else if last := len(standing) - 1; last < 1 || standing[last-1] != v.Settings || standing[last].Layout != v.Layout {
+			c.fail("rollback", "%+v cannot return after %+v", v, standing)
+		} else {
+			standing = standing[:last]
+		}
+
+		t, next := trials[v.Number], Version{}
+		if i+1 < len(c.Versions) {
+			next = c.Versions[i+1]
+		}
+		failed := t.fatal != 0 && t.fatal-v.First < uint64(v.Window)
+		canReturn := len(standing) > 1 && standing[len(standing)-2].Layout == v.Layout
+		if returned := next.Why == "probation"; returned && next.First != t.fatal+1 || failed && canReturn && !returned {
+			c.fail("probation", "%+v had %+v, and was followed by %+v", v, t, next)
+		}
+		if blamed := v.Verdict == "failed" || v.Verdict == "overruled"; blamed && t.fatal == 0 || failed && !blamed {
+			c.fail("probation", "%+v had %+v", v, t)
+		}
+	}
+}
