@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"example.com/rulebook/audit/history"
@@ -12,7 +13,7 @@ import (
 // strike does one random harm to replicas that were chosen beforehand, so that it lands at once.
 func (a *audit) strike(order []int) {
 	some := order[:1+a.random.IntN(3)]
-	switch a.random.IntN(4) {
+	switch a.random.IntN(6) {
 	case 0:
 		a.kill(voters...)
 		a.start(voters...)
@@ -31,6 +32,14 @@ func (a *audit) strike(order []int) {
 		a.wipe(some...)
 		a.start(voters...)
 		wait()
+	case 4:
+		a.signal("pause", syscall.SIGSTOP, some...)
+		a.linger(3 * time.Second)
+		a.signal("resume", syscall.SIGCONT, some...)
+	case 5:
+		wrong := []int{order[0], observers[a.random.IntN(len(observers))]}
+		a.mustAlarm(a.spoil("diverge", wrong...), wrong...)
+		a.replaceHalted(wrong...)
 	}
 }
 

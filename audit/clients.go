@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -61,11 +62,13 @@ func (a *audit) shed() {
 		choke[i] = a.command("spin", history.Args{Account: "a1", To: "a2"})
 	}
 	wait := a.pour(hasty, 25_000, 0)
-	time.AfterFunc(time.Duration(a.random.IntN(500))*time.Millisecond, a.Net.Break)
-	a.insistAll(choke)
+	var choking sync.WaitGroup
+	choking.Go(func() { a.insistAll(choke) })
+	a.linger(time.Second)
 	heal := a.isolate("deaf", leader)
 	wait()
 	heal()
+	choking.Wait()
 }
 
 // standby makes a client's replica slow, and then still, so that its commands are under way at two replicas at once.

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"log"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 	"time"
@@ -24,13 +26,20 @@ var episodes = map[string]func(*audit){
 	"oldobserver": (*audit).oldObserver, "bystanders": (*audit).bystanders, "shed": (*audit).shed, "standby": (*audit).standby,
 	"probation": (*audit).probation, "phantom": (*audit).phantom, "noreturn": (*audit).noReturn, "stepback": (*audit).stepBack,
 	"schedule": (*audit).schedule, "cancel": (*audit).cancel, "lapse": (*audit).lapse, "queue": (*audit).queue,
-	"rehearse": (*audit).rehearse,
+	"rehearse": (*audit).rehearse, "crowd": (*audit).crowd, "downgrade": (*audit).downgrade,
 }
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.
 func (a *audit) runEpisodes(list []string, length time.Duration) {
 	if len(list) == 0 {
-		list = slices.Sorted(maps.Keys(episodes))
+		var this, parts int
+		must(fmt.Sscanf(*part, "%d/%d", &this, &parts))
+		all := slices.Sorted(maps.Keys(episodes))
+		for place, i := range rand.New(rand.NewPCG(*seed, 4)).Perm(len(all)) {
+			if place%parts+1 == this {
+				list = append(list, all[i])
+			}
+		}
 	}
 	a.copyDisks(members...)
 	for until := time.Now().Add(length); ; {

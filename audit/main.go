@@ -17,6 +17,7 @@ var (
 	seed     = flag.Uint64("seed", 1, "chooses the commands and the faults")
 	minutes  = flag.Float64("minutes", 0, "go on with faults for this long; 0 runs each episode once")
 	only     = flag.String("only", "", "run only these episodes, separated by commas")
+	part     = flag.String("part", "1/1", "run only this part of the episodes, so that several runs can share them")
 	upgrades = flag.Int("upgrades", 0, "in place of faults, run this many upgrades in a row")
 	rate     = flag.Int("rate", 1500, "commands a second")
 	accounts = flag.Int("accounts", 20_000, "accounts to open")

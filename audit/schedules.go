@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/rulebook/audit/history"
+	"example.com/rulebook/client"
+)
+
+// plan schedules a module for a little while after it has been compiled. If that took too long, it is due at once.
+func (a *audit) plan(m *module, delay time.Duration) (due time.Time) {
+	_, _ = a.operator.Rehearse(context.Background(), m.code, client.UpgradeOptions{}, nil) // only to stage it
+	due = time.Now().Add(delay)
+	a.mustSucceed(a.submit(m, client.UpgradeOptions{At: due}, client.Scheduled))
+	m.waits = m.waits || time.Now().After(due)
+	return due
+}
+
+// schedule lets the time of an upgrade come in the middle of a fault, and then with every member down.
+func (a *audit) schedule() {
+	order, version := a.lineup(), a.active().Number
+	time.Sleep(time.Until(a.plan(a.next(1, "none"), 4*time.Second)) - 300*time.Millisecond)
+	a.linger(400 * time.Millisecond)
+	a.strike(order)
+	a.mustFollow("schedule", version)
+	a.mustSettle()
+	a.mustRecover("a fault at a scheduled time")
+
+	due := a.plan(a.next(a.random.Int64N(2), "none"), 4*time.Second)
+	a.startSnapshots(order[2:5]...)()
+	a.kill(members...)
+	a.forget(order[:3]...)
+	time.Sleep(time.Until(due))
+	a.start(members...)
+	a.mustFollow("schedule", version+1)
+	a.mustSettle()
+}
+
+// cancel races a schedule's time. Whichever the operator is told must be true.
+func (a *audit) cancel() {
+	for range 2 {
+		m, version := a.next(0, "none"), a.active().Number
+		time.Sleep(time.Until(a.plan(m, 2*time.Second)) - 40*time.Millisecond)
+		a.linger(50 * time.Millisecond)
+		a.did("cancel")
+		err := a.operator.CancelSchedule(context.Background())
+		a.say("  %v", err)
+		if m.dropped = err == nil; !m.dropped {
+			a.mustFollow("schedule", version)
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+// lapse schedules an upgrade over rules that then fail their probation. It must be refused when due, with an alarm.
+func (a *audit) lapse() {
+	terms := client.Terms{Window: 1_000_000, Allowed: 1500}
+	a.mustSucceed(a.submit(a.next(0, "none"), client.UpgradeOptions{Probation: &terms}, client.Done))
+	m, version := a.next(0, "none"), a.active().Number
+	due := a.plan(m, 8*time.Second)
+	traps := make([]*history.Command, terms.Allowed+1)
+	for i := range traps {
+		traps[i] = a.command("trap", history.Args{Account: "a1", To: "a2", Amount: 1})
+	}
+	a.insistAll(traps)
+	if m.dropped = a.versions()[version].Why == "probation"; !m.dropped {
+		return // the machine was so slow that the schedule came first, which the history's checks judge
+	}
+	a.strike(a.lineup())
+	time.Sleep(time.Until(due) + time.Second)
+	a.mustRecover("a fault before a lapse")
+	if s := a.outlook().Schedule; s == nil || s.Lapsed == "" || len(a.status(0).Alarms) == 0 {
+		a.fail("schedule", "%+v should have lapsed, with an alarm: %+v", s, a.status(0))
+	}
+	if err := a.operator.CancelSchedule(context.Background()); err != nil {
+		a.fail("schedule", "a lapsed schedule cannot be canceled: %v", err)
+	}
+}
+
+// queue schedules a new layout behind a paused migration. It must wait, through a fault, and come when that ends.
+func (a *audit) queue() {
+	wait := a.submit(a.next(1, "none"), client.UpgradeOptions{}, client.Active)
+	a.did("pause the sweep")
+	paused := a.operator.PauseSweep(context.Background()) == nil // unless it has already ended
+	m, version := a.next(1, "none"), a.active().Number
+	m.waits = paused
+	time.Sleep(time.Until(a.plan(m, 2*time.Second)))
+	a.strike(a.lineup())
+	a.mustRecover("a fault with the sweep paused")
+	if o := a.outlook(); paused && (o.Active.Number != version || o.Migration == nil || !o.Migration.Paused) {
+		a.fail("schedule", "a paused migration should hold it up: %+v, %+v", o.Active, o.Migration)
+	}
+	a.say("  resume: %v", a.operator.ResumeSweep(context.Background()))
+	a.say("  %v", wait()) // the client may have given up at the pause
+	a.mustFollow("schedule", version)
+	a.mustSettle()
+}
+
+// crowd uploads many other modules while one is scheduled. It must be kept, for an empty replica too.
+func (a *audit) crowd() {
+	version, blank := a.active().Number, a.minority()
+	a.plan(a.next(0, "none"), 10*time.Second)
+	for i := range 40 {
+		a.did("hostile module")
+		if _, err := a.operator.Upgrade(context.Background(), tiny(sections{0: sized(fmt.Sprint(version, i))}), client.UpgradeOptions{}, nil); err == nil {
+			a.fail("hostile", "a module without rules was not refused")
+		}
+	}
+	a.startSnapshots(voters...)()
+	a.kill(blank...)
+	a.wipe(blank...)
+	a.start(blank...)
+	a.mustFollow("schedule", version)
+}
+
+// downgrade turns four voters into old hosts after they have approved a schedule. When it is due,
+// they must not go on as if there were none: it lapses, or they halt until they are mended.
+func (a *audit) downgrade() {
+	version, old := a.active().Number, a.random.Perm(len(voters))[:4]
+	due := a.plan(a.next(0, "none"), 12*time.Second)
+	a.kill(voters...)
+	undo := a.flip("old_host", old...)
+	a.start(voters...)
+	time.Sleep(time.Until(due) + 3*time.Second)
+	a.showStatus()
+	a.kill(old...)
+	undo()
+	a.start(old...)
+	a.mustRecover("a schedule met four old hosts")
+	if o := a.outlook(); o.Active.Number == version && (o.Schedule == nil || o.Schedule.Lapsed == "") {
+		a.fail("schedule", "it neither came nor lapsed: %+v", o)
+	}
+	_ = a.operator.CancelSchedule(context.Background()) // in case it lapsed
+}
