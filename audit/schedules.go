@@ -115,22 +115,25 @@ func (a *audit) crowd() {
 	a.mustFollow("schedule", version)
 }
 
-// downgrade turns four voters into old hosts after they have approved a schedule. When it is due,
-// they must not go on as if there were none: it lapses, or they halt until they are mended.
+// downgrade schedules a version that three voters cannot run, and loses a fourth before it is due.
+// The three must halt at that time, and not make up a majority under the old rules.
 func (a *audit) downgrade() {
-	version, old := a.active().Number, a.random.Perm(len(voters))[:4]
-	due := a.plan(a.next(0, "none"), 12*time.Second)
-	a.kill(voters...)
+	version, order := a.active().Number, a.random.Perm(len(voters))
+	old, lost := order[:3], order[3]
+	a.kill(old...)
 	undo := a.flip("old_host", old...)
-	a.start(voters...)
-	time.Sleep(time.Until(due) + 3*time.Second)
-	a.showStatus()
+	a.start(old...)
+	a.mustRecover("a restart as an old host")
+	due := a.plan(a.next(0, "none"), 4*time.Second)
+	a.kill(lost)
+	time.Sleep(time.Until(due) + time.Second) // logged time trails ours a little
+	end := a.silent(members...)
+	time.Sleep(3 * time.Second)
+	end()
+	a.start(lost)
+	a.mustServe("four voters can run the scheduled version")
+	a.mustFollow("schedule", version)
 	a.kill(old...)
 	undo()
 	a.start(old...)
-	a.mustRecover("a schedule met four old hosts")
-	if o := a.outlook(); o.Active.Number == version && (o.Schedule == nil || o.Schedule.Lapsed == "") {
-		a.fail("schedule", "it neither came nor lapsed: %+v", o)
-	}
-	_ = a.operator.CancelSchedule(context.Background()) // in case it lapsed
 }
