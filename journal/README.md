@@ -57,6 +57,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 **Checking it**
 
 - [Bugs](bugs.md): each one, and what found it.
+- [The audit's runs](audit.md): every one, and a review of its own corrections.
 - [The simulator](simulator.md): seeds, stories and planted bugs.
 - [One history, replayed every way](replay-and-its-figures.md): and what a command costs.
 - [An independent model](independent-model.md): Lanterna again, from its specification alone.

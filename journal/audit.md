@@ -1,0 +1,49 @@
+# The audit's runs
+
+[The audit](../audit/README.md) was written by one person who had not read the system's code, and then reviewed and extended by a second, who had not either.
+This is every run, with the failed and the void. All were on a shared machine, at load averages up to 180 on 32 cores, so no wait here is a benchmark.
+No run has shown a wrong, lost or repeated answer, leaving aside the void one.
+
+## The first auditor's runs
+
+| Seed | Commit | What | Commands | Verdict |
+|--:|---|---|--:|---|
+| 1 | e76175c | All episodes | | Stopped in the ninth. It failed `recovery`: the audit waited for an exit where a replica halts |
+| 2 | d34fe87 | 6 episodes | 97,043 | Failed: a replica with no state showed a digest of zeros |
+| 1 | f122aab | All 32 episodes | 581,353 | Failed: the zeros, and rules of another name were accepted. Five more lines were the audit's own mistakes |
+| 3 | 9310851 | 3 episodes | 27,757 | Failed: the zeros, and the other name |
+| 4 | f3f1f27 | 68 episodes of faults | 238,359 | Failed: the zeros |
+| 5 | Not kept | Overload | 50,461 | Its output was not kept. Its history, checked again, fails on the zeros alone |
+| 300 | e76175c | 300 upgrades | 1,008,529 | Failed `level` (528 MiB grew to 1,732), `backup` and the zeros. Its replay is **void** |
+
+[bugs.md](bugs.md) says what became of each finding.
+
+## The review of its corrections
+
+The first auditor changed five checks after runs had failed. The second judged each against its promise.
+
+| Correction | As strict as the promise? | Now |
+|---|---|---|
+| A replica whose disk failed may halt, and is restarted | **No.** The manual does allow the halt, but the audit restarted any halted replica, so a healthy one could have halted unnoticed | It restarts only those that were harmed |
+| The digest of zeros has a check of its own | **Yes,** it still fails the run. But a status with no digest escaped every check, even from a replica that served | That fails too |
+| Only an alarm that says "differed" or "memory was damaged" counts | **Yes,** and stricter than before. But it had always allowed 20,000 commands, and the promise is the next comparison | The replica must not pass the next multiple of 10,000 without it |
+| One accepted hostile module no longer fails those after it | **Yes.** But the same commit dropped the empty module, and any error had always passed for a refusal, even "it may have run" | The module is back. A refusal must be certain and final |
+| In a run of upgrades, a write in doubt is resent before its receipt expires | **Nearly.** One that stays in doubt still fails the run. But the first resend had a slightly different deadline, which the API forbids, and no answered write was ever resent | The deadline is repeated exactly. One answered write in 37 is resent 5 s later |
+
+The run of seed 300 was rightly called void. It resent 8,530 writes in doubt after their receipts had expired. Its first mismatch is exactly the record
+that results if one of them, token 78285, had also run at its first try.
+
+## The second auditor's runs
+
+It listed the promises afresh, which added numbers 41 to 56, five observers as front doors in every episode, and 19 episodes.
+
+| Seed | Commit | What | Commands | Verdict |
+|--:|---|---|--:|---|
+| 301 | 212e3fd | 300 upgrades, before the review | 385,747 | Passed |
+| 11 | 3aab870 | 11 episodes: observers and the client | 412,177 | Passed |
+| 12 | 3aab870 | 9 episodes: probation, rollback, schedules, rehearsal | 560,983 | Passed |
+| 13 | C13 | 15 episodes, old and new | 330,166 | Passed, but `downgrade` tested nothing |
+| 14 | C14 | R14 |
+
+In seed 13, four voters became old hosts after a schedule was made, and ran it all the same. It seems that the fault build's switch spares modules that a replica
+already holds. So `downgrade` now makes old hosts first, and loses one of the four voters that approved.
