@@ -1,6 +1,6 @@
 # The audit's runs
 
-[The audit](../audit/README.md) was written by one person who had not read the system's code, and then reviewed and extended by a second, who had not either.
+[The audit](../audit/README.md) was written by one auditor, and then reviewed and extended by a second. Neither had read the system's code.
 This is every run, with the failed and the void. All were on a shared machine, at load averages up to 180 on 32 cores, so no wait here is a benchmark.
 No run has shown a wrong, lost or repeated answer, leaving aside the void one.
 
@@ -42,8 +42,9 @@ It listed the promises afresh, which added numbers 41 to 56, five observers as f
 | 301 | 212e3fd | 300 upgrades, before the review | 385,747 | Passed |
 | 11 | 3aab870 | 11 episodes: observers and the client | 412,177 | Passed |
 | 12 | 3aab870 | 9 episodes: probation, rollback, schedules, rehearsal | 560,983 | Passed |
-| 13 | C13 | 15 episodes, old and new | 330,166 | Passed, but `downgrade` tested nothing |
-| 14 | C14 | R14 |
+| 13 | 6b8edeb | 15 episodes, old and new | 330,166 | Passed, but `downgrade` tested nothing |
+| 14 | 8d886c5 | 30 episodes, drawn from 16 | 1,092,078 | Passed |
+| 15 | 8d886c5 | 17 of the old episodes, now with observers | 265,752 | Passed |
 
 In seed 13, four voters became old hosts after a schedule was made, and ran it all the same. It seems that the fault build's switch spares modules that a replica
 already holds. So `downgrade` now makes old hosts first, and loses one of the four voters that approved.
