@@ -19,6 +19,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// inflightBytes is how much a leader sends to one voter ahead of its acknowledgements.
+// Voters that are catching up keep this much each queued on the leader's link,
+// in front of the batches that clients are waiting for.
+const inflightBytes = 1 << 20
+
 // Packet is the envelope of all that one voter sends to another. It binds its
 // contents to a boot at each end.
 type Packet struct {
@@ -86,7 +91,7 @@ func New(cfg Config) *Node {
 		ID: uint64(cfg.Self), Storage: n.log, Applied: n.hard.Commit, Logger: quietLogger{},
 		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: 256 << 10, MaxInflightMsgs: 2048, MaxInflightBytes: 4 << 20,
+		MaxSizePerMsg: 256 << 10, MaxInflightMsgs: 2048, MaxInflightBytes: inflightBytes,
 		MaxCommittedSizePerReady: 4 << 20, MaxUncommittedEntriesSize: 64 << 20,
 	})
 	if err != nil {
