@@ -48,3 +48,40 @@ It listed the promises afresh, which added numbers 41 to 56, five observers as f
 
 In seed 13, four voters became old hosts after a schedule was made, and ran it all the same. It seems that the fault build's switch spares modules that a replica
 already holds. So `downgrade` now makes old hosts first, and loses one of the four voters that approved.
+One small finding is open: the loser of two racing rollbacks was refused, and told all the same that it "may have run" (seed 12).
+
+### Three hundred upgrades
+
+    go run ./audit -seed 301 -upgrades 300 -rate 500 -accounts 5000
+
+Modules are 2.23 MiB each, and one upgrade in ten rewrites the records. Memory and disk are a replica's mean over the last 30 upgrades.
+From about the 200th, two other runs shared its 11 cores.
+
+| After | Memory | Disk | p50 | p99 |
+|--:|--:|--:|--:|--:|
+| 60 | 587 MiB | 107 MiB | 4.2 ms | 60 ms |
+| 180 | 772 MiB | 324 MiB | 4.3 ms | 69 ms |
+| 300 | 921 MiB | 550 MiB | 9.4 ms | 121 ms |
+
+So an upgrade now keeps 1.4 MiB of memory, where it kept 5.0. Afterwards a backup, a restart and a wipe took 13 s together, and the backup was restored and checked.
+
+## After the last changes: commit 38982de
+
+    go run ./audit -seed 21 -part 1/2
+    go run ./audit -seed 21 -part 2/2
+
+Together these are all 51 episodes: 1,863,934 commands, 41 changes of version (4 by probation, 2 by rollback, 5 by schedule), and a restore.
+Observers gave 787,482 of the answers. The faults, counted by the replica: 231 kills, 28 wipes, 25 old disks, 3 damaged disks, 17 pauses, 10 graceful stops,
+53 isolations, 12 tangles, 26 slow, failing or full disks, 13 miscomputations, 4 rotten records and 11 old hosts. There were also 63 hostile modules and two overloads.
+
+| Part | Commands | Verdict |
+|--:|--:|---|
+| 1 | 940,188 | Passed |
+| 2 | 923,746 | **Failed** `recovery` once, by our own mistake. Every other check passed |
+
+Two voters died during a pause in the first episode of part 2. The shell that had started the run exited at that moment, and processes that are stopped then get a SIGHUP.
+Their connections closed before they were resumed, a stopped `sleep` died the same way while a running one lived, and that episode passed with the same seed from a live shell.
+We let the run go on, and did not repeat it for a pass. A replica's log now says how its process ended.
+
+A second run of 300 upgrades (seed 302) began on this commit. We stopped it unjudged after 58, since it starved the others and could not end in time.
+So promise 29 was last checked on 212e3fd. Nobody has reviewed the second auditor's own checks.

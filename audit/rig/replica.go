@@ -38,18 +38,18 @@ func (r *Replica) Start(threads int) error {
 	if err := errors.Join(err, os.MkdirAll(r.Switch(""), 0o755)); err != nil {
 		return err
 	}
-	defer log.Close()
 	command := exec.Command(r.binary, "serve", "--dir", r.Dir)
 	command.Env = append(os.Environ(), "RULEBOOK_FAULTS="+r.Switch(""), fmt.Sprint("GOMAXPROCS=", threads))
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
-		return err
+		return errors.Join(err, log.Close())
 	}
 	exited := make(chan struct{})
 	r.process, r.exited = command.Process, exited
 	go func() {
-		_ = command.Wait() // the log says why
+		fmt.Fprintln(log, "the process ended:", command.Wait())
+		log.Close()
 		close(exited)
 	}()
 	return nil
