@@ -60,13 +60,26 @@ answers in time. It cannot help when the stalled machine is the leader, or the c
 We also wanted a replica to hold its commands for longer before it calls itself a minority, since one stall had it refuse 3,277.
 A story requires the refusal within 400 ms, and we left that as it is.
 
+## A site's return cost more than its loss
+
+At full size and 120,000 a second, cutting off the leader's site cost 1.0 s, and letting it back in cost 2.1 s. Part of that was a second cut, between two of the four
+that were left, which lasted a second and which we cannot explain. But the leader's output also rose from 7 to 54 MB/s, and a neighbour stopped hearing it.
+Each of three returning voters had 4 MiB in flight, which is 100 ms of the leader's link in all, queued before the batches that a bare majority was waiting for.
+
+| In flight to each voter | The window of the return: p99, and longest | Whole-run p99 |
+|---|--:|--:|
+| 4 MiB | 215 ms, 257 ms | 178 ms |
+| **1 MiB** | 74 ms, 105 ms | 82 ms |
+
+Those are on machines of 4 cores, at 60,000 a second, after a cut of 35 s. The price is a ceiling of about 30 MB/s to the farthest voter, three times what 250,000 commands a second need.
+
 ## The sweep's pace
 
 | Rule | Result |
 |---|---|
 | The busiest replica executes 70% of the time | At 180,000 a second, windows of 75 to 111 ms: the average hid bursts |
 | Up to 85%, but give way when more than 3 batches wait anywhere | 38 ms at 180,000. But 30 million records at 120,000 a second took 338 s |
-| The same, tolerating 12 ms of backlog while under 125,000 records a second, with batches that stretch to 4 ms under pressure | See the final figures |
+| The same, tolerating 12 ms of backlog while under 125,000 records a second, with batches that stretch to 4 ms under pressure | 121 s for those, and a worst window of 63 ms |
 
 The slowest of seven sets the pace, and that is nearly always the one writing a snapshot, or one on a slow host. It was 75% busy while the others were at 42%.
 

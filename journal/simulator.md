@@ -32,12 +32,22 @@ own tests, and the drill.
 | A deposed leader that copied a later snapshot could seal a batch that its log lacks. | review; no test of its own |
 | A halted replica saved the log without trimming it. It now copies a snapshot whenever its log has grown by the most that others keep. | review; `halted-and-trimming` |
 | Where no majority agreed, the evidence was empty: witnesses spoke only of what they had released. | the audit; `evidence-without-a-majority` |
+| A late packet from a voter's earlier boot displaced the new boot's acknowledgement. With no write to follow, the new boot never learned that its roll was committed. | seeds 130189 and 163812; a test in package consensus |
+| A leader whose only snapshot was damaged re-elected itself for ever, though a voter could not catch up from its log. | seed 176925; `leader-without-a-snapshot` |
 
 Seed numbers are as they were then: any change to the replica or the weather deals them anew.
 
 One limit remains. Resolve knows an answer from the log's seals, from its own boot, and from the voters
 that it has heard. If all who released an answer restart or are lost before it is sealed, about 20 ms
 later, a replica that miscomputed it could be chosen.
+
+## A hundred thousand seeds
+
+Some 7,000 seeds had passed, and then the long run found the last two bugs above. Both cost service, and neither an answer.
+With them mended, **seeds 100,000 to 200,799 passed at b96d6a3:** 14.8 million answers, 1.4 million crashes and 240,000 disks rolled back, in five minutes on 72 cores.
+
+Twice a failure seemed to be gone when it was not. The replay command that we printed ran seed 1, since `go test` took our `-trace` for its own.
+And the second mend changed its seed's storm before the bug was reached, so its pass proved nothing. The story fails without the mend, and passes with it.
 
 ## Corrections to the simulator
 
