@@ -9,13 +9,13 @@ import (
 const (
 	// busyTarget is the share of its time that the busiest replica may spend
 	// executing while a sweep runs. The rest absorbs bursts.
-	busyTarget = 0.85
+	busyTarget = 0.6
 	// mostBacklog is how long batches may wait at any replica before the sweep
 	// gives way. It is what commands feel, and it shows before the share does.
 	mostBacklog = 8 * time.Millisecond
 	// Below steadySweep, in records a second, a large state would take too long,
 	// so the sweep accepts longer waits at the most pressed replica.
-	steadySweep, pressingBacklog = 125_000, 12 * time.Millisecond
+	steadySweep, pressingBusy, pressingBacklog = 125_000, 0.925, 12 * time.Millisecond
 	// The sweep's pace, in records a second. The floor sees it to its end even
 	// under overload.
 	slowestSweep, fastestSweep = 10_000, 4_000_000
@@ -49,7 +49,7 @@ func (r *Replica) paceSweep() {
 	backlog := time.Duration(batches) * stretched(r.pace.batchGap, busiest)
 	target, allowed := r.pace.busyTarget, max(mostBacklog, 3*r.pace.batchGap)
 	if r.sweepRate < r.pace.steadySweep {
-		target, allowed = (1+target)/2, pressingBacklog
+		target, allowed = pressingBusy, pressingBacklog
 	}
 	change := 1 + (target-busiest)/4
 	if backlog > allowed || r.sweepSteps >= mostSweepSteps {
