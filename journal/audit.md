@@ -46,8 +46,8 @@ It listed the promises afresh, which added numbers 41 to 56, five observers as f
 | 14 | 8d886c5 | 30 episodes, drawn from 16 | 1,092,078 | Passed |
 | 15 | 8d886c5 | 17 of the old episodes, now with observers | 265,752 | Passed |
 
-In seed 13, four voters became old hosts after a schedule was made, and ran it all the same. It seems that the fault build's switch spares modules that a replica
-already holds. So `downgrade` now makes old hosts first, and loses one of the four voters that approved.
+In seed 13, four voters became old hosts after a schedule was made, and ran it all the same. The fault build's switch spares modules that the replica
+has compiled before, and `schedule.txt` shows that a host that truly cannot run one halts. So `downgrade` now makes old hosts first, and loses one of the four voters that approved.
 One small finding is open: the loser of two racing rollbacks was refused, and told all the same that it "may have run" (seed 12).
 
 ### Three hundred upgrades

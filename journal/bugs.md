@@ -31,6 +31,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | After a power loss, a leader whose snapshot was damaged kept the lead, though a voter could not catch up from its log | Seed 176925 | 9ac2bc2 |
 | A halted replica never trimmed its log | Review | 7dd8c00 |
 | An old disk caught up more slowly than an empty one, compiling every module ever staged | The audit | Open |
+| On [one overloaded machine](one-machine.md), almost nothing was answered while the leader was paused | The drill, `failover` at its full rate | Open |
 | `backup` gave up at the first replica that was catching up | The audit | 3f2d0c8 |
 | **Said something untrue or unclear** | | |
 | With four voters halted, the other three said that they served | Review | a589859 |
@@ -39,6 +40,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A refused upgrade [said that it may have run](client-failover.md#a-refusal-after-a-failover) | The audit, `hostile` | 3a6f17e |
 | The evidence of a fork with no majority could be empty | The audit | 7dd8c00 |
 | A replica with no snapshot to copy said that it was loading | Review | 292aa1b |
+| The loser of two racing rollbacks was refused, and told that it may have run | The audit | Open |
 | Logs called the leader by a number | The audit | c405953 |
 | Go rules that ran out of memory [failed as `out_of_fuel`](sandbox.md#fuel) | Hostile rules, in a test | dd4f6b7 |
 | `dev` [said that it was ready too soon](command-line.md) | `TestReadme`, on two busy cores | 0a53a95 |

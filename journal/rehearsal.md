@@ -67,7 +67,10 @@ that was the rehearsal's three threads on each of three replicas.
 So we alternated: 1 million accounts at 15,000/s, five spells of rehearsing the rewrite with pauses between, at a load average of 150 to 210.
 A window's write p99 had a median of 83 ms (45 to 198) in the eleven windows with a rehearsal, and 59 ms (46 to 152) in the eight without.
 The slowest command took 313 ms, and none was refused. With no core to spare, a rehearsal does cost clients something.
-**That they stay within their limits is not shown.** That needs a machine that meets them without one.
+
+**On seven machines of 8 cores they stay within their limits.** With 5 million accounts at 60,000/s (98473b7, one run), a price change was rehearsed in 1.6 s and the rewrite
+of every record in 15 s. The windows of those 25 s had a p99 of 29 to 35 ms, the slowest command took 110 ms, and none was refused.
+That run's worst windows, 84 ms in its first and 55 ms later on, had no rehearsal in them.
 
 Over the rewrite's rehearsal, peak memory grew by 500 to 640 MiB on the three replicas that took part, and by 320 to 470 MiB on the rest.
 The first run peaked at 4.2 GiB, with its queues full.
