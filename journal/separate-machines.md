@@ -80,6 +80,17 @@ Those are on machines of 4 cores, at 60,000 a second, after a cut of 35 s. The p
 | The busiest replica executes 70% of the time | At 180,000 a second, windows of 75 to 111 ms: the average hid bursts |
 | Up to 85%, but give way when more than 3 batches wait anywhere | 38 ms at 180,000. But 30 million records at 120,000 a second took 338 s |
 | The same, tolerating 12 ms of backlog while under 125,000 records a second, with batches that stretch to 4 ms under pressure | 121 s for those, and a worst window of 63 ms |
+| The same, but only up to 60% once it is above those 125,000 | Kept: see below |
+
+The last change came from the full-size runs at 60,000 a second, three of each. The rewrite was using a quarter of its five minutes, while the number that matters most was missed.
+A replica that is 85% busy takes six times as long as a stall to recover from it.
+
+| Busy at most | Worst window, ms | p99 of the whole rewrite, ms | Rewrite, s |
+|---|--:|--:|--:|
+| 85% (38982de) | 54, 193, 74 | 41, 36, 36 | 78, 88, 81 |
+| **60%** (ab9a6c9) | 36, 73 | 31, 35 | 119, 183 |
+
+The two sets ran one after the other, the first beside three controls, and not alternately. So some of the gain may be quieter hosts. We did not measure 120,000 a second again.
 
 The slowest of seven sets the pace, and that is nearly always the one writing a snapshot, or one on a slow host. It was 75% busy while the others were at 42%.
 
