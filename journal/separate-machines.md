@@ -88,9 +88,11 @@ A replica that is 85% busy takes six times as long as a stall to recover from it
 | Busy at most | Worst window, ms | p99 of the whole rewrite, ms | Rewrite, s |
 |---|--:|--:|--:|
 | 85% (38982de) | 54, 193, 74 | 41, 36, 36 | 78, 88, 81 |
-| **60%** (ab9a6c9) | 36, 73 | 31, 35 | 119, 183 |
+| **60%** (ab9a6c9) | 36, 73, 76 | 31, 35, 51 | 119, 183, 268 |
 
-The two sets ran one after the other, the first beside three controls, and not alternately. So some of the gain may be quieter hosts. We did not measure 120,000 a second again.
+**The median worst window did not move, and still misses 50 ms.** The sets did not alternate, and only their first runs shared machines, so the machines differ by more than the rules do.
+We kept 60% on weaker evidence: in two runs of three, an ordinary window of the rewrite fell from about 35 ms to 31. In the third, the sweep averaged under
+125,000 records a second, where both rules are the same. The price is a rewrite twice as long. We did not measure 120,000 commands a second again.
 
 The slowest of seven sets the pace, and that is nearly always the one writing a snapshot, or one on a slow host. It was 75% busy while the others were at 42%.
 
