@@ -36,7 +36,7 @@ type Replica struct {
 	Name    string // defaults to the address
 	Site    string
 	Address string // host:port
-	// Observer marks a replica without a vote. It serves as any other does.
+	// Observer marks a replica without a vote. It serves as any other does, but cannot change the rules.
 	Observer bool
 }
 
@@ -117,6 +117,7 @@ type Client struct {
 	descriptions descriptions
 	ctx          context.Context // ends with Close
 	stop         context.CancelFunc
+	voters       func() *Client // for changing the rules
 
 	mu                 sync.Mutex
 	calls              map[uint64]*call // the unfinished ones, by tag
@@ -165,8 +166,20 @@ func New(config Config) (*Client, error) {
 		window:    window{size: float64(config.MaxOutstanding)},
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.voters = sync.OnceValue(c.withoutObservers)
 	go c.watch()
 	return c, nil
+}
+
+// withoutObservers returns a client that uses only voters, if there are any, and ends with this one.
+func (c *Client) withoutObservers() *Client {
+	config, observers := c.config.Split()
+	if len(observers) == 0 || len(config.Replicas) == 0 {
+		return c
+	}
+	voters, _ := New(config) // which has passed once
+	context.AfterFunc(c.ctx, voters.Close)
+	return voters
 }
 
 // preference puts the given site first. Each site's replicas are shuffled, so

@@ -31,7 +31,7 @@ func (u *upgrade) stage(ctx context.Context) error {
 		chunk := &api.Chunk{Module: u.Module, Size: uint32(u.Size), Offset: uint32(offset), Data: data}
 		offset += len(data)
 		group.Go(func() error {
-			err := u.client.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
+			err := u.client.voters().invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
 				_, err := rpc.Stage(ctx, chunk)
 				return err
 			})

@@ -108,7 +108,7 @@ func (c *Client) decide(ctx context.Context, id *[]byte, deadline *int64, send r
 	}
 	fresh := NewID()
 	*id, *deadline = fresh[:], c.Now().Add(c.config.Timeout).UnixNano()
-	return c.invoke(ctx, true, send)
+	return c.voters().invoke(ctx, true, send)
 }
 
 // Download returns the module of any version, checked against its hash.

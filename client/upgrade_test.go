@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -129,4 +131,29 @@ func TestUpgradeRefusedStuckAndRepaired(t *testing.T) {
 		t.Errorf("got %+v", progress)
 	}
 	wantBalance(t, c, "poison", 6)
+}
+
+func TestTheRulesAreChangedOnlyThroughVoters(t *testing.T) {
+	cluster := servertest.Start(t, true, "a", "b", "c")
+	c := connect(t, cluster, "a", func(config *client.Config) { config.Replicas[0].Observer = true })
+	voters := cluster.Replicas[1:]
+	for _, r := range voters {
+		r.Clients.Shut()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if progress, _ := c.Upgrade(ctx, []byte("a module"), client.UpgradeOptions{}, nil); progress.Staged > 0 {
+		t.Error("it staged a module through the observer")
+	}
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err, _ := errors.AsType[*client.Error](c.CancelSchedule(ctx)); err == nil || err.Index != 0 {
+		t.Errorf("it steered through the observer, and got %v", err)
+	}
+
+	for _, r := range voters {
+		r.Clients.Open()
+	}
+	_, err := c.Upgrade(t.Context(), servertest.Module(t, "v2"), client.UpgradeOptions{}, nil)
+	must(t, err)
 }

@@ -98,6 +98,13 @@ func KindOf(command []byte) Kind {
 	return Kind(command[0] &^ hasID)
 }
 
+// IsCallOrPing reports whether an encoded command is a well-formed one of those.
+func IsCallOrPing(command []byte) bool {
+	var c Command
+	_, err := c.parse(command)
+	return err == nil && (c.Kind == Call || c.Kind == Ping)
+}
+
 // Append appends the command's encoding to dst: the kind, the id and deadline
 // if there is an id, and then the fields of that kind.
 func (c *Command) Append(dst []byte) []byte {

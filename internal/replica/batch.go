@@ -42,6 +42,8 @@ type span struct {
 const (
 	batchFormat, packedFormat = 1, 2
 	mostUnpacked              = 64 << 20
+	// mostParcelBytes leaves room for the largest command, and keeps any batch within a packet.
+	mostParcelBytes = 2 << 20
 )
 
 var errBadBatch = errors.New("a batch is in a format that this binary does not know")
@@ -64,13 +66,15 @@ func appendParcel(dst []byte, boot, number uint64, commands []byte) []byte {
 }
 
 // validParcels reports whether b holds whole parcels, of commands that are all allowed.
-func validParcels(b []byte, allowed func(command []byte) bool) bool {
+func validParcels(b []byte, allowed func(boot uint64, command []byte) bool) bool {
 	r := reader{rest: b}
 	for len(r.rest) > 0 {
-		r.fixed()
-		r.number()
-		for commands := (reader{rest: r.sized()}); len(commands.rest) > 0; {
-			if !allowed(commands.sized()) || commands.failed {
+		boot, _, commands := r.fixed(), r.number(), reader{rest: r.sized()}
+		if len(commands.rest) == 0 || len(commands.rest) > mostParcelBytes {
+			return false
+		}
+		for len(commands.rest) > 0 {
+			if !allowed(boot, commands.sized()) || commands.failed {
 				return false
 			}
 		}
@@ -78,7 +82,7 @@ func validParcels(b []byte, allowed func(command []byte) bool) bool {
 	return !r.failed
 }
 
-func anyCommand([]byte) bool { return true }
+func anyCommand(uint64, []byte) bool { return true }
 
 // parse reads a batch, reusing b's memory. The commands share memory with data,
 // or with the next batch that b reads.

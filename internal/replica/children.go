@@ -10,8 +10,12 @@ import (
 // Any replica may feed a few observers. Their parcels join its own, so the
 // leader gets no more packets for them.
 
-// feedGap is how long a voter gathers batches for its children. Observers pass a feed on at once.
-const feedGap = 4 * time.Millisecond
+const (
+	// feedGap is how long a voter gathers batches for its children. Observers pass a feed on at once.
+	feedGap = 4 * time.Millisecond
+	// testifyTicks keeps observers from taking a replica's time with inquiries. They ask again.
+	testifyTicks = 20
+)
 
 func (r *Replica) newFeeder(fanout int, gap time.Duration) *tree.Feeder {
 	return tree.NewFeeder(tree.FeederConfig{
@@ -39,13 +43,20 @@ func (r *Replica) FromChild(name string, u tree.Up) {
 	if u.Term != 0 && validParcels(u.Parcels, mayComeFromObserver) {
 		r.carry(Parcel{u.Term, u.Parcels})
 	}
-	if n := parseAside(u.Aside); n.Inquiry != nil {
+	if n := parseAside(u.Aside); n.Inquiry != nil && r.ticks >= r.testifyAt {
+		r.testifyAt = r.ticks + testifyTicks
 		r.onInquiry(*n.Inquiry, func(n *Note) { r.World.SendDown(name, tree.Down{Aside: n.aside()}) })
 	}
 }
 
-// mayComeFromObserver keeps an observer from casting a voter's verdict on a module.
-func mayComeFromObserver(command []byte) bool { return machine.KindOf(command) != machine.Ready }
+// mayComeFromObserver gives an observer a caller's rights, and no more. It cannot change
+// the rules, halt the voters with a command that they cannot read, or pass for one of them.
+func mayComeFromObserver(boot uint64, command []byte) bool {
+	return isObservers(boot) && machine.IsCallOrPing(command)
+}
+
+// isObservers tells an observer's boot, which is even, from a voter's.
+func isObservers(boot uint64) bool { return boot%2 == 0 }
 
 // LostChild reports that an observer's connection has ended.
 func (r *Replica) LostChild(name string) { r.feeder.Drop(name) }

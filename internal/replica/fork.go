@@ -28,6 +28,7 @@ const noMajority = "no majority got the same results"
 
 type forks struct {
 	forksSeen uint64 // of its own, in this boot
+	testifyAt int    // the tick from which it will answer an observer's inquiry
 
 	strikes   int
 	struckAt  int    // tick

@@ -9,6 +9,8 @@ const (
 	batchBytes = 128 << 10
 	// mostQueuedBytes is only a backstop: each replica bounds what it sends.
 	mostQueuedBytes = 64 << 20
+	// mostBoots bounds what a leader remembers of its term. Then it hands over, and the next starts afresh.
+	mostBoots = 8192
 )
 
 // ordering is the leader's queue of parcels that wait for a batch.
@@ -41,6 +43,9 @@ func (r *Replica) enqueue(p Parcel) {
 
 func (r *Replica) take(boot, number uint64, parcel []byte) {
 	if r.taken[boot] == nil {
+		if r.crowded() && isObservers(boot) {
+			return
+		}
 		r.taken[boot] = new(taken)
 	}
 	if latest := &r.taken[boot][number%uint64(len(taken{}))]; *latest < number {
@@ -48,6 +53,8 @@ func (r *Replica) take(boot, number uint64, parcel []byte) {
 		r.queue, r.queuedBytes = append(r.queue, parcel), r.queuedBytes+len(parcel)
 	}
 }
+
+func (r *Replica) crowded() bool { return len(r.taken) >= mostBoots }
 
 // checkOffice reports whether this replica leads, and drops what it had taken
 // for an earlier term.

@@ -4,16 +4,18 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/rulebook/internal/attest"
 	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/machine"
 )
 
 // FuzzPacket checks that whatever parses is encoded stably, and that a leader
-// can put its parcel in a batch that every replica can read.
+// can put its parcels in a batch that every replica can read.
 func FuzzPacket(f *testing.F) {
 	full := Packet{
 		Packet: consensus.Packet{FromBoot: 7, ToBoot: 9, Standing: consensus.Proven, Base: 3,
@@ -40,8 +42,65 @@ func FuzzPacket(f *testing.F) {
 		}
 		if p.Parcel.Term != 0 {
 			var b batch
-			if err := b.parse(append(appendBatchHeader(nil, 1, seal{}), p.Parcel.Data...)); err != nil || len(b.parcels) != 1 {
-				t.Fatalf("its parcel makes a batch of %d: %v", len(b.parcels), err)
+			if err := b.parse(append(appendBatchHeader(nil, 1, seal{}), p.Parcel.Data...)); err != nil {
+				t.Fatalf("its parcels make no batch: %v", err)
+			}
+			again := []byte{}
+			for _, s := range b.parcels {
+				again = appendParcel(again, s.boot, s.number, sizedAll(b.commands[s.first:s.end]))
+			}
+			if !validParcels(again, anyCommand) || (len(again) == 0) != (len(p.Parcel.Data) == 0) {
+				t.Fatalf("its parcels %x came out of a batch as %x", p.Parcel.Data, again)
+			}
+		}
+	})
+}
+
+func sizedAll(commands [][]byte) (b []byte) {
+	for _, command := range commands {
+		b = appendSized(b, command)
+	}
+	return b
+}
+
+// FuzzBatch checks that a batch reads the same packed or plain, that each command lies in
+// one parcel, and that whatever an observer may put in one is a command that no voter halts at.
+func FuzzBatch(f *testing.F) {
+	call := machine.Command{Kind: machine.Call, ID: machine.ID{1}, Method: "pay", Args: []byte{8, 1}}
+	parcels := appendParcel(nil, 6, 1, sizedAll([][]byte{call.Append(nil), {byte(machine.Ping)}}))
+	whole := slices.Concat(appendBatchHeader(nil, 1, seal{index: 3}), parcels, parcels)
+	f.Add(parcels)
+	f.Add(whole)
+	f.Add(pack(nil, whole))
+	var b, packed batch
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if validParcels(data, mayComeFromObserver) {
+			if err := b.parse(append(appendBatchHeader(nil, 1, seal{}), data...)); err != nil {
+				t.Fatal(err)
+			}
+			for _, command := range b.commands {
+				var c machine.Command
+				if err := c.Parse(command); err != nil || c.Kind != machine.Call && c.Kind != machine.Ping {
+					t.Fatalf("an observer may send %+v: %v", c, err)
+				}
+			}
+		}
+		if b.parse(data) != nil || len(data) == 0 {
+			return
+		}
+		next := 0
+		for _, s := range b.parcels {
+			if s.first != next {
+				t.Fatalf("the parcels %v leave a gap", b.parcels)
+			}
+			next = s.end
+		}
+		if next != len(b.commands) {
+			t.Fatalf("the parcels %v hold %d commands", b.parcels, len(b.commands))
+		}
+		if data[0] == batchFormat {
+			if err := packed.parse(pack(nil, data)); err != nil || !slices.EqualFunc(packed.commands, b.commands, bytes.Equal) {
+				t.Fatalf("packed, it holds %q: %v", packed.commands, err)
 			}
 		}
 	})

@@ -148,6 +148,9 @@ type Replica struct {
 func New(cfg Config) *Replica {
 	cfg.Machine.Loader = cfg.Programs
 	r := &Replica{Config: cfg, pace: paceOf(cfg.Small), boot: cfg.Rand.Uint64() | 1}
+	if cfg.Self == 0 {
+		r.boot <<= 1 // see isObservers
+	}
 	r.executor = &executor{world: cfg.World, options: cfg.Machine, boot: r.boot, past: past.Memory{Size: cfg.Sizes.Past}}
 	r.peers = make([]neighbour, r.voters()+1)
 	log := consensus.Config{

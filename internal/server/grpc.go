@@ -96,7 +96,7 @@ func (s *service) Status(context.Context, *api.StatusRequest) (*api.StatusReply,
 }
 
 func (s *service) Stage(ctx context.Context, chunk *api.Chunk) (*api.StageReply, error) {
-	if refusal := mayUpgrade(connOf(ctx).member); refusal != nil {
+	if refusal := s.mayChange(connOf(ctx).member); refusal != nil {
 		return nil, grpcError(refusal)
 	}
 	module, refusal := parseModule(chunk.Module)

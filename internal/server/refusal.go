@@ -61,6 +61,15 @@ func mayUpgrade(m cluster.Member) *api.Refusal {
 	return refuse(api.CodeForbidden, "%s has the role %s: changing the rules needs an operator's credentials", m.Name, m.Role)
 }
 
+// mayChange is mayUpgrade for a command that goes into the log. The voters take
+// none from an observer, whose key would otherwise be as good as an operator's.
+func (s *Server) mayChange(m cluster.Member) *api.Refusal {
+	if refusal := mayUpgrade(m); refusal != nil || s.credentials == nil || s.credentials.Role != cluster.Observer {
+		return refusal
+	}
+	return refuse(api.CodeCannot, "replica %s is an observer, and cannot change the rules: name a voter", s.credentials.Name)
+}
+
 // statusOf returns how HTTP and gRPC each say what a refusal says.
 func statusOf(r *api.Refusal) (int, codes.Code) {
 	if r.Retryable {

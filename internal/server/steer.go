@@ -14,7 +14,7 @@ const downloadBytes = 8 * protocol.ChunkSize
 // decide orders an operator's command, under that operator's name.
 func (s *service) decide(ctx context.Context, command machine.Command, id []byte, deadline int64) (*machine.Receipt, *api.Refusal) {
 	operator := connOf(ctx).member
-	if refusal := mayUpgrade(operator); refusal != nil {
+	if refusal := s.mayChange(operator); refusal != nil {
 		return nil, refusal
 	}
 	command.By = operator.Name

@@ -113,7 +113,7 @@ func (w *world) keepResuming() {
 }
 
 func (w *world) steer(kind machine.Kind) {
-	if b := w.anyDoor().boot; b != nil {
+	if b := w.doorFor(kind).boot; b != nil {
 		b.on(0, func() { b.replica.Submit((&machine.Command{Kind: kind}).Append(nil), func(machine.Receipt, error) {}) })
 	}
 }
@@ -193,7 +193,7 @@ func (w *world) persist(r *request, then func()) {
 			}
 		}
 		w.after(patience, retry)
-		b := w.anyDoor().boot
+		b := w.doorFor(r.Kind).boot
 		if b == nil {
 			w.after(10*time.Millisecond, retry)
 			return

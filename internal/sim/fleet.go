@@ -9,6 +9,7 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/tree"
 )
@@ -60,6 +61,14 @@ func (w *world) addObservers(count int, firstSite string) {
 func (w *world) anyDoor() *host {
 	if len(w.observers) > 0 && w.chance(.8) {
 		return pick(w, w.observers...)
+	}
+	return w.anyHost()
+}
+
+// doorFor keeps an operator's commands to the voters.
+func (w *world) doorFor(kind machine.Kind) *host {
+	if kind == machine.Call || kind == machine.Ping {
+		return w.anyDoor()
 	}
 	return w.anyHost()
 }

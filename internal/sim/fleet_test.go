@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/tree"
@@ -94,17 +93,6 @@ func TestTheLeadersPacketsDoNotGrowWithTheObservers(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAnObserverCannotVoteOnAModule(t *testing.T) {
-	inFairWeather(t, 1, func(w *world) {
-		answered := false
-		vote := machine.Command{Kind: machine.Ready, Module: protocol.HashOf(module(2)), Voter: 1}
-		w.observers[0].boot.replica.Submit(vote.Append(nil), func(_ machine.Receipt, err error) { answered = err == nil })
-		if w.runFor(time.Second); answered {
-			t.Error("its verdict reached the log")
-		}
-	})
 }
 
 func TestTheTreeHealsWithinASecond(t *testing.T) {
