@@ -41,6 +41,11 @@ func (c *Crew) Size() int { return 1 + len(c.bells) }
 // again and again, until that finds nothing to do or until Stop.
 func (c *Crew) Start(workers int, work func(worker int) (found bool)) {
 	c.assign(work)
+	c.Wake(workers)
+}
+
+// Wake has helpers look again for the work that was started. It never waits.
+func (c *Crew) Wake(workers int) {
 	for _, bell := range c.bells[:workers-1] {
 		select {
 		case bell <- struct{}{}:

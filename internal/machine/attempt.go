@@ -4,24 +4,24 @@ import "example.com/rulebook/internal/table"
 
 // Commands are applied a run at a time, in four parts.
 //
-//  1. Plan. Each call is a task, and so is each record that a sweep step will convert.
+//  1. Plan. Each call is a task.
 //  2. Attempt, on all workers. The tasks are dealt into strands by the key that each
 //     will probably touch. A strand's tasks run in order, on a draft of its own.
 //  3. Complete, in order, close behind the attempts. The machine's draft adopts an
 //     attempt's steps if they saw what it now holds. If not, or if there was no
-//     attempt, the task runs now.
+//     attempt, the task runs now. Sweep steps are taken here too. When a step and a
+//     call meet at a record, the run ends before the later of them.
 //  4. Store the draft in the table.
 //
 // A task is a pure function of what it reads, its time and the version, and a run
 // has one version. So an attempt that is adopted is exactly what the task would
 // have done in its turn, and skipping the second part changes only the speed.
 
-// A task is a call, or the conversion of one record for a sweep step.
+// A task is a call.
 type task struct {
-	key          []byte // for a call, a guess
+	key          []byte // a guess
 	method, args []byte
 	time         int64
-	conversion   bool
 	strand       *strand // nil if it is not to be attempted
 	position     int32   // in m.tasks
 	result
@@ -33,7 +33,6 @@ type result struct {
 	grew      bool // it added to the state's bytes
 	answer    Receipt
 	steps     table.Steps
-	fuel      int64 // of a conversion
 	failures  []failure
 }
 
@@ -49,6 +48,9 @@ func (m *Machine) complete(t *task) error {
 		if err := m.workers[0].run(t, m.records); err != nil {
 			return err
 		}
+	}
+	if m.records.Missed(t.steps) {
+		return table.ErrUnstored
 	}
 	for _, f := range t.failures {
 		m.options.OnFailure(m.index+1, f.method, f.reason, f.printed)

@@ -33,7 +33,6 @@ type worker struct {
 	limits           Limits
 	upgrades         *upgrades // as they were when the run began
 	rules, converter runner
-	sweepFuel        int64 // spent on this run's attempts
 
 	// Of the task in hand.
 	task    *task
@@ -45,10 +44,10 @@ type worker struct {
 // run runs a task on a draft. The reply is valid until the worker's next task. An error is the host's trouble.
 func (w *worker) run(t *task, records *table.Draft) error {
 	w.task, w.records, t.result = t, records, result{}
-	if t.conversion {
-		return w.sweep(t.key)
-	}
-	return w.call(t.method, t.args)
+	mark := records.Mark()
+	err := w.call(t.method, t.args)
+	t.steps = records.Since(mark)
+	return err
 }
 
 // call runs a method of the active rules.

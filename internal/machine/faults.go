@@ -28,7 +28,9 @@ func (f *faults) tamper(value []byte) []byte {
 // empty, as failing memory might. It reports whether there was such a record.
 func (m *Machine) FlipBit(key string) bool {
 	if key == "" {
-		m.table.Scan(nil, func(r table.Record) bool {
+		view := m.table.View(nil)
+		defer view.Close()
+		view.Scan(table.Stripes, func(r table.Record) bool {
 			key = string(r.Key)
 			return false
 		})

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -183,7 +184,7 @@ func expect(t *testing.T, m *Machine, history []moment) {
 }
 
 // A replica that batches differently, has other partitions, strays down branches
-// that are then rewound, and writes snapshots late, still sees the same history.
+// that are then rewound, converts ahead and writes snapshots late, still sees the same history.
 func TestRewindLeavesNoTrace(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(seeds()) {
@@ -206,6 +207,8 @@ func TestRewindLeavesNoTrace(t *testing.T) {
 					expectSnapshot(t, snapshots[0], history)
 					snapshots = snapshots[1:]
 				}
+			case 5:
+				scout(m)
 			default:
 				replay(t, m, history, 1+r.IntN(20))
 				boundaries = append(boundaries, m.Index())
@@ -220,6 +223,16 @@ func TestRewindLeavesNoTrace(t *testing.T) {
 		m.Close()
 		for _, s := range snapshots {
 			expectSnapshot(t, s, history)
+		}
+	}
+}
+
+// scout prepares all that lies ahead of the sweep, which real scouts may or may not find the time for.
+func scout(m *Machine) {
+	if g := m.upgrades.migration; g != nil {
+		m.workers[0].upgrades = m.upgrades
+		m.scouts.sweep.Lend([]byte(g.cursor))
+		for m.scouts.sweep.Prepare(m.workers[0].conversion, math.MaxInt64) {
 		}
 	}
 }

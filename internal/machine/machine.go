@@ -12,7 +12,7 @@
 //
 // Commands take effect one at a time, in order. To go faster, workers attempt
 // them ahead of their turn, and an attempt counts only if it saw what it would have
-// seen in its turn: see attempt.go.
+// seen in its turn: see attempt.go. Scouts convert records ahead of the sweep: see scouts.go.
 //
 // One goroutine uses a Machine. A Catalog, a module's bytes and a Snapshot may be
 // used from any other.
@@ -54,9 +54,10 @@ type Options struct {
 	Loader Loader
 	// PartitionBits starts the table with 2^PartitionBits partitions. It adds more as it grows.
 	PartitionBits int
-	// Workers is the most goroutines that work at once, the caller's included. 0 means 1, which starts none.
+	// Workers is the most goroutines that run calls at once, the caller's included. Half as
+	// many more convert records ahead of a sweep. 0 means 1, which starts none.
 	Workers int
-	// Grain is the number of calls or conversions that make it worth waking one more worker; 0 means 40.
+	// Grain is the number of calls that make it worth waking one more worker; 0 means 40.
 	Grain int
 	// TraceSteps is the number of commands that Trace remembers; 0 means 100,000.
 	TraceSteps int
@@ -99,6 +100,7 @@ type Machine struct {
 	options          Options
 	crew             *crew.Crew
 	workers          []*worker
+	scouts           scouts
 	loading          sync.Mutex // the Loader hears from one worker at a time
 	unsettled, spare []*undo
 	undo             *undo // of the batch being applied
@@ -110,7 +112,6 @@ type Machine struct {
 	// Reused from one run to the next.
 	run          []order
 	tasks        []task
-	steps        []*step
 	strands      []*strand // nil unless the run is being attempted
 	spareStrands []*strand
 	single       [1]Batch
@@ -150,6 +151,7 @@ func newMachine(c constants, h head, o Options) *Machine {
 		constants: c,
 		head:      h,
 		crew:      crew.New(o.Workers),
+		scouts:    newScouts(o.Workers),
 		table:     table.New(c.seed, o.PartitionBits),
 		receipts:  kept.New(c.seed, h.time),
 		options:   o,
@@ -169,6 +171,8 @@ func (m *Machine) Close() {
 	}
 	m.closed = true
 	m.crew.Close()
+	m.scouts.endSweep()
+	m.scouts.crew.Close()
 	for _, w := range m.workers {
 		w.rules.close()
 		w.converter.close()
@@ -250,7 +254,7 @@ func (m *Machine) apply(o *order) error {
 func (m *Machine) execute(o *order) error {
 	switch c := &o.Command; c.Kind {
 	case Call:
-		return m.call(&m.tasks[o.first])
+		return m.call(&m.tasks[o.task])
 	case Stage:
 		m.stage(c)
 	case Ready:
@@ -264,7 +268,7 @@ func (m *Machine) execute(o *order) error {
 	case Pause, Resume:
 		m.steerSweep(c.Kind == Pause)
 	case Sweep:
-		return m.sweep(o.step, m.tasks[o.first:o.end])
+		return m.sweep(o.most)
 	}
 	return nil
 }

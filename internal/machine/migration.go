@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -32,7 +33,10 @@ func (m *Machine) unconverted() uint64 {
 type stuckError struct {
 	key, reason string
 	to          uint32
+	printed     []byte
 }
+
+func (e *stuckError) method() string { return fmt.Sprintf("conversion of %q", e.key) }
 
 func (e *stuckError) Error() string {
 	return fmt.Sprintf("record %q cannot be converted to layout %d (%s); it is intact, and can be used again after a repair", e.key, e.to, e.reason)
@@ -46,56 +50,64 @@ func (w *worker) touch(key []byte) (value []byte, found bool, err error) {
 	if !found || g == nil || r.Layout == g.To {
 		return r.Value, found, nil
 	}
-	result, err := w.convert(r)
+	c, err := w.conversion(r)
 	if err != nil {
 		return nil, false, err
 	}
-	if result.Outcome != sandbox.OK {
-		return nil, false, &stuckError{string(key), result.Reason, g.To}
+	if stuck, ok := c.Stuck.(*stuckError); ok {
+		w.report(stuck.method(), stuck.reason, stuck.printed)
+		return nil, false, stuck
 	}
-	return w.tx.hold(result.Reply), true, nil
+	w.records.Put(table.Record{Key: r.Key, Value: c.Value, Layout: g.To})
+	return w.tx.hold(c.Value), true, nil
 }
 
-// sweep converts one record for a sweep step.
-func (w *worker) sweep(key []byte) error {
-	r, found := w.records.Get(key)
-	if !found || r.Layout != w.upgrades.migration.From {
-		return nil // only in an attempt, after another that converted it
+// conversion converts a record for the running migration.
+func (w *worker) conversion(r table.Record) (table.Conversion, error) {
+	if err := w.open(&w.converter, w.upgrades.migration.Version); err != nil {
+		return table.Conversion{}, err
 	}
-	result, err := w.convert(r)
-	if w.task.fuel = result.Fuel; result.Outcome != sandbox.OK {
-		w.task.answer.Outcome = Failed
-	}
-	return err
-}
-
-// convert replaces a record, if all goes well, with a pure function of that
-// record and of what the migration fixed at its start.
-func (w *worker) convert(r table.Record) (sandbox.Result, error) {
-	g := w.upgrades.migration
-	if err := w.open(&w.converter, g.Version); err != nil {
-		return sandbox.Result{}, err
-	}
-	result, err := w.converter.instance.Convert(r.Key, r.Value, g.StartedAt)
+	c, err := w.upgrades.converter().convert(w.converter.instance, r, &w.limits)
 	if err != nil {
 		w.converter.close()
-		// Not wrapped, lest it pass for an error in the arguments of the call that touched the record.
-		return result, fmt.Errorf("converting record %q: %v", r.Key, err)
 	}
-	if int64(len(result.Reply)) > w.limits.RecordBytes {
-		result.Outcome, result.Reason = sandbox.Failed, protocol.RecordTooLarge
-	}
-	if result.Outcome == sandbox.OK {
-		w.records.Put(table.Record{Key: r.Key, Value: result.Reply, Layout: g.To})
-	} else {
-		w.report(fmt.Sprintf("conversion of %q", r.Key), result.Reason, result.Printed)
-	}
-	return result, nil
+	return c, err
 }
 
-func (g *migration) addStuck(key []byte) {
+// converter is all that a conversion depends on, beside the record. The migration fixed it at its start.
+type converter struct {
+	module    protocol.Hash
+	from, to  uint32
+	startedAt int64
+}
+
+func (u *upgrades) converter() converter {
+	g := u.migration
+	if g == nil {
+		return converter{}
+	}
+	return converter{u.versions[g.Version-1].Module, g.From, g.To, g.StartedAt}
+}
+
+// convert needs an instance of the converter's module, which is of no more use after an error.
+func (c converter) convert(in *sandbox.Instance, r table.Record, limits *Limits) (table.Conversion, error) {
+	result, err := in.Convert(r.Key, r.Value, c.startedAt)
+	if err != nil {
+		// Not wrapped, lest it pass for an error in the arguments of the call that touched the record.
+		return table.Conversion{}, fmt.Errorf("converting record %q: %v", r.Key, err)
+	}
+	if int64(len(result.Reply)) > limits.RecordBytes {
+		result.Outcome, result.Reason = sandbox.Failed, protocol.RecordTooLarge
+	}
+	if result.Outcome != sandbox.OK {
+		return table.Conversion{Fuel: result.Fuel, Stuck: &stuckError{string(r.Key), result.Reason, c.to, bytes.Clone(result.Printed)}}, nil
+	}
+	return table.Conversion{Value: result.Reply, Fuel: result.Fuel}, nil
+}
+
+func (g *migration) addStuck(key string) {
 	if g.Stuck++; len(g.StuckKeys) < MaxStuckKeys {
-		g.StuckKeys = append(slices.Clip(g.StuckKeys), string(key))
+		g.StuckKeys = append(slices.Clip(g.StuckKeys), key)
 	}
 }
 

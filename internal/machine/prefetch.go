@@ -19,18 +19,9 @@ func (m *Machine) prefetch(orders []order) {
 			a.ids = append(a.ids, o.ID)
 		}
 		if o.Kind == Call && m.strands == nil {
-			a.keys = append(a.keys, m.tasks[o.first].key)
+			a.keys = append(a.keys, m.tasks[o.task].key)
 		}
 	}
 	m.receipts.Prefetch(a.ids)
-	m.table.Prefetch(a.keys)
-}
-
-func (m *Machine) prefetchRecords(tasks []task) {
-	a := &m.ahead
-	a.keys = a.keys[:0]
-	for i := range tasks {
-		a.keys = append(a.keys, tasks[i].key)
-	}
 	m.table.Prefetch(a.keys)
 }

@@ -1,6 +1,10 @@
 package machine
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/rulebook/internal/table"
+)
 
 // Batch is some encoded commands with one logged time.
 type Batch struct {
@@ -59,13 +63,15 @@ func (m *Machine) applyRun(q *queue) error {
 	version := m.upgrades.active().Number
 	for i := range m.run {
 		o := &m.run[i]
-		if o.Kind == Sweep && !m.stillFits(o.step) || i > 0 && m.rulesChange(version, q.batches[0].Time) {
+		if i > 0 && m.rulesChange(version, q.batches[0].Time) {
 			return nil // the next run plans it afresh
 		}
 		if i%prefetchRun == 0 {
 			m.prefetch(m.run[i:min(i+prefetchRun, len(m.run))])
 		}
-		if err := m.takeTurn(o, q); err != nil {
+		if err := m.takeTurn(o, q); err == table.ErrUnstored {
+			return nil // likewise
+		} else if err != nil {
 			return err
 		}
 	}
@@ -80,8 +86,9 @@ func (m *Machine) rulesChange(version uint32, time int64) bool {
 
 func (m *Machine) beginRun() {
 	for _, w := range m.workers {
-		w.upgrades, w.sweepFuel = m.upgrades, 0
+		w.upgrades = m.upgrades
 	}
+	m.followMigration()
 	m.deal()
 	// There is nothing to complete yet, so this is the time for chores.
 	m.receipts.Clear(m.clearing.time, m.clearing.receipts)
@@ -93,6 +100,7 @@ func (m *Machine) endRun() {
 	m.strands = nil
 	m.table.Store(m.records)
 	m.closeIdleRunners()
+	m.followMigration()
 }
 
 // takeTurn applies the queue's next command, or changes nothing.
@@ -120,27 +128,33 @@ func (m *Machine) takeTurn(o *order, q *queue) error {
 	return nil
 }
 
-// longestRun, in commands or in tasks, keeps a run's drafts in the processor's cache.
-const longestRun = 1024
+const (
+	longestRun   = 1024 // commands. It keeps a run's drafts in the processor's cache
+	longestSweep = 8192 // records in a run. Until it is stored, they take their memory twice
+)
 
 // An order is a command that has been planned.
 type order struct {
 	Command
-	encoded    []byte
-	first, end int   // of its tasks
-	step       *step // of a Sweep that has work to do
+	encoded []byte
+	task    int // of a Call
+	most    int // records that a Sweep may convert
 }
 
-// plan fills m.run with the next commands, and m.tasks with their work. A run is some
+// plan fills m.run with the next commands, and m.tasks with their calls. A run is some
 // calls, sweeps and pings, which all meet the same rules, or else one other command.
 func (m *Machine) plan(q queue) error {
-	m.run, m.tasks, m.steps = m.run[:0], m.tasks[:0], m.steps[:0]
-	time := m.time
+	m.run, m.tasks = m.run[:0], m.tasks[:0]
+	time, swept := m.time, 0
 	for _, b := range q.batches {
 		for _, encoded := range b.Commands[q.next:] {
 			time = max(time, b.Time)
 			if more, err := m.planCommand(encoded, time); !more {
 				return err
+			}
+			// A call after a step may have to run twice, and a fault would be spent on the first time.
+			if swept += m.run[len(m.run)-1].most; swept >= longestSweep || swept > 0 && m.faults.due() {
+				return nil
 			}
 		}
 		q.next = 0
@@ -160,15 +174,14 @@ func (m *Machine) planCommand(encoded []byte, time int64) (more bool, err error)
 		m.run = m.run[:n]
 		return false, nil
 	}
-	o.encoded, o.first, o.step = encoded, len(m.tasks), nil
+	o.encoded, o.task, o.most = encoded, len(m.tasks), 0
 	switch {
 	case o.Kind == Call:
 		m.tasks = append(m.tasks, task{key: guessKey(o.Args), method: method, args: o.Args, time: time})
 	case o.Kind == Sweep && !due: // the schedule may change the migration, so this step does nothing
-		o.step = m.planStep(o.Records)
+		o.most = m.stepRecords(o.Records)
 	}
-	o.end = len(m.tasks)
-	return !alone && max(len(m.run), len(m.tasks)) < longestRun, err
+	return !alone && len(m.run) < longestRun, err
 }
 
 // guessKey returns a call's first argument, if that is a string. Only the rules know

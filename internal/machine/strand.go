@@ -138,15 +138,10 @@ func (w *worker) attempt(strands []*strand, tasks []task) bool {
 }
 
 func (w *worker) attemptTask(t *task, s *strand) {
-	if t.conversion && w.sweepFuel >= w.limits.SweepFuel {
-		return // conversions are so costly that a step will end early
-	}
-	mark := s.records.Mark()
 	if w.run(t, s.records) != nil {
 		return // if the trouble is real, the task meets it again in its turn
 	}
 	s.replies = append(s.replies, t.answer.Reply...)
 	t.answer.Reply = s.replies[len(s.replies)-len(t.answer.Reply):]
-	t.steps, t.attempted = s.records.Since(mark), true
-	w.sweepFuel += t.fuel
+	t.attempted = true
 }

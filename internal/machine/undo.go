@@ -43,6 +43,7 @@ func (m *Machine) Rewind(index uint64) {
 		m.undoBatch()
 	}
 	m.closeIdleRunners()
+	m.followMigration()
 }
 
 func (m *Machine) undoBatch() {

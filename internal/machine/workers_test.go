@@ -3,6 +3,7 @@ package machine
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 
@@ -96,4 +97,42 @@ func adds(t *testing.T, m *Machine, prefix string, n int) (commands [][]byte) {
 		commands = append(commands, c.Append(nil))
 	}
 	return commands
+}
+
+// What was prepared for one conversion must not be adopted under another, after a rewind or a repair.
+func TestPreparedWorkEndsWithItsConverter(t *testing.T) {
+	var states []outside
+	for _, prepare := range []func(*Machine){func(*Machine) {}, scout} {
+		m := start(t, Genesis{Voters: 1, Module: variant(t, "whole")}, Options{PartitionBits: 2})
+		defer m.Close()
+		for i := range 60 {
+			apply(t, m, call(t, m, "set", `{"key": "k%d", "note": %q}`, i, []string{"panic", "fine", "fine"}[i%3]))
+		}
+		a := &author{Rand: rand.New(rand.NewPCG(1, 1)), t: t, m: m}
+		fixed, before := variant(t, "fixed"), m.Index()
+		var unsettled [][]byte
+		for _, c := range append(chunksOf(fixed), Command{Kind: Ready, Module: protocol.HashOf(fixed), Voter: 1}, Command{Kind: Activate, Module: protocol.HashOf(fixed), Replaces: 1}) {
+			unsettled = append(unsettled, c.Append(nil))
+		}
+		if err := m.Apply(0, unsettled, nil); err != nil || m.Catalog().Migration == nil {
+			t.Fatalf("no migration began: %v", err)
+		}
+		prepare(m)
+		m.Rewind(before)
+		a.upgrade("tenths", false)
+		a.apply(Command{Kind: Sweep, Records: 10})
+		prepare(m)
+		a.apply(Command{Kind: Sweep, Records: 30})
+		if m.Catalog().Migration.Stuck == 0 {
+			t.Fatal("no record got stuck")
+		}
+		a.upgrade("fixed", true)
+		a.apply(Command{Kind: Sweep})
+		if states = append(states, observe(m)); m.Catalog().Migration != nil {
+			t.Fatalf("the repair left %+v", m.Catalog().Migration)
+		}
+	}
+	if states[0] != states[1] {
+		t.Errorf("without and with work ahead, the machine came to %+v", states)
+	}
 }

@@ -44,12 +44,15 @@ func (s Span) Halves() (Span, Span) {
 	return Span{s.First, s.Depth + 1}, Span{s.First | 1<<(31-s.Depth), s.Depth + 1}
 }
 
+// Slots are those of an Index.
+type Slots [slots]Slot
+
 // Index holds the slots of one span, by linear probing, in less than a page.
 type Index struct {
 	first uint32
 	depth uint8
 	count uint16
-	Slots [slots]Slot
+	Slots Slots
 }
 
 // Reset empties the index and gives it a span.

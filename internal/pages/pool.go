@@ -5,13 +5,15 @@
 // two structures: a Chain, which is a run of bytes, and an Index, which is one
 // page of a hash table that grows by splitting.
 //
-// One goroutine writes. Others may read the pages that it promises not to change.
+// Any goroutine may take pages and free them. Whoever took a page writes it,
+// and others may read what it promises not to change.
 // Where a page lies never shows in a result.
 package pages
 
 import (
 	"fmt"
 	"math/bits"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 )
@@ -42,9 +44,11 @@ const (
 type Pool struct {
 	// Chunk k holds the 2^k pages from ID 2^k on. Pages that were never used take no memory.
 	chunks  [maxChunks][]page
+	holders atomic.Int32
+
+	mu      sync.Mutex
 	highest ID
 	free    List
-	holders atomic.Int32
 }
 
 // NewPool returns an empty pool, held once.
@@ -71,7 +75,11 @@ func (p *Pool) Release() {
 }
 
 // Bytes returns the memory that the pool has taken from the system.
-func (p *Pool) Bytes() uint64 { return uint64(p.highest) * uint64(pageBytes) }
+func (p *Pool) Bytes() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return uint64(p.highest) * uint64(pageBytes)
+}
 
 func (p *Pool) page(id ID) *page {
 	k := bits.Len32(uint32(id)) - 1
@@ -84,6 +92,8 @@ func As[T any](p *Pool, id ID) *T { return (*T)(unsafe.Pointer(&p.page(id).data)
 // Take returns a page, with whatever it held before. Like the Go runtime, it
 // stops the process if there is no memory left.
 func (p *Pool) Take() ID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if id := p.free.first; id != 0 {
 		if p.free.first = p.page(id).next; id == p.free.last {
 			p.free = List{}
@@ -141,4 +151,8 @@ func (p *Pool) Join(dst *List, l List) {
 }
 
 // Free takes pages back.
-func (p *Pool) Free(l List) { p.Join(&p.free, l) }
+func (p *Pool) Free(l List) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.Join(&p.free, l)
+}

@@ -16,8 +16,9 @@ func (x *Index) Prefetch(hash uint32) byte {
 // Prefetch reads the n bytes at a, as far as their page goes.
 func (p *Pool) Prefetch(a Addr, n int) (seen byte) {
 	b := p.Peek(a)
-	for i := 0; i < min(n+cacheLine/2, len(b)); i += cacheLine {
+	b = b[:min(n, len(b))]
+	for i := 0; i < len(b); i += cacheLine {
 		seen += b[i]
 	}
-	return seen
+	return seen + b[len(b)-1]
 }

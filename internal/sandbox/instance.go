@@ -54,7 +54,12 @@ func (p *Program) NewInstance() (*Instance, error) {
 	case in := <-p.spares:
 		return in, nil
 	default:
+		return p.ExtraInstance()
 	}
+}
+
+// ExtraInstance is NewInstance for a caller that can wait. It leaves the spares to those that cannot.
+func (p *Program) ExtraInstance() (*Instance, error) {
 	in := &Instance{program: p}
 	in.ctx = &callContext{Context: context.Background(), instance: in}
 	if err := in.memory.init(p.module, len(p.image.memory)); err != nil {

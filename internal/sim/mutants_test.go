@@ -74,7 +74,7 @@ var mutants = []mutant{
 		{"machine/machine.go", "type Machine struct {", "type Machine struct {\n	replaying bool"},
 		{"machine/machine.go", "m := &Machine{", "m := &Machine{replaying: h.index > 0,"}}},
 	// A record converted on touch keeps its old tag, unless the command writes it.
-	{"convert-twice", anySeed, []edit{{"machine/migration.go", "Value: result.Reply, Layout: g.To}", "Value: result.Reply, Layout: g.From}"}}},
+	{"convert-twice", anySeed, []edit{{"machine/migration.go", "Value: c.Value, Layout: g.To}", "Value: c.Value, Layout: g.From}"}}},
 }
 
 var violation = regexp.MustCompile(`(seed \d+|\(telling \d+\)): (.*?) at \d`)

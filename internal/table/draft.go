@@ -15,6 +15,7 @@ type Draft struct {
 	table  *Table
 	change tally
 	steps  Steps
+	swept  []hashes // that a sweep has passed. The entries know nothing of that
 
 	entries []entry
 	index   []int32 // of entries, from 1, by linear probing; a power of two long
@@ -52,13 +53,26 @@ type Steps []step
 type step struct {
 	saw  *version
 	left *version // nil for a read
+	// A sweep's step has only this. It can be neither adopted nor reverted.
+	swept *stretch
 }
+
+// hashes is a range of them, with both its ends.
+type hashes struct{ low, high uint32 }
 
 // Written yields the key of each write.
 func (steps Steps) Written(yield func(key []byte) bool) {
 	for _, s := range steps {
 		if s.left != nil && !yield(s.left.key()) {
 			return
+		}
+		if s.swept == nil {
+			continue
+		}
+		for b := range s.swept.replaced {
+			if !yield(b.key()) {
+				return
+			}
 		}
 	}
 }
@@ -76,6 +90,7 @@ func (d *Draft) Reset() {
 		*d = *d.table.NewDraft()
 	}
 	d.change.reset()
+	d.swept = d.swept[:0]
 	d.steps, d.entries, d.versions, d.arena = d.steps[:0], d.entries[:0], d.versions[:0], d.arena[:0]
 }
 
@@ -130,7 +145,7 @@ func (d *Draft) write(r Record, present bool) {
 	if v.stored.present {
 		v.gain = v.gain.Minus(Hash(v.stored.body, d.table.seed))
 	}
-	d.take(e, step{e.latest, d.keep(v)})
+	d.take(e, step{saw: e.latest, left: d.keep(v)})
 }
 
 // take takes a step that writes.
@@ -180,16 +195,32 @@ func (d *Draft) Adopt(steps Steps) bool {
 	return true
 }
 
-// Reshapes reports whether the draft adds or removes a record, or changes the layout of one,
+// pass takes a sweep's step, over a range of hashes.
+func (d *Draft) pass(stretches []stretch, low, high uint32) {
+	d.swept = append(d.swept, hashes{low, high})
+	for i := range stretches {
+		d.change.add(&stretches[i].change)
+		d.steps = append(d.steps, step{swept: &stretches[i]})
+	}
+}
+
+// Missed reports whether some reads and writes may have missed what a sweep has done in this draft.
+// They must then be reverted, and can be made again once the draft is stored.
+func (d *Draft) Missed(steps Steps) bool {
+	for _, swept := range d.swept {
+		for _, s := range steps {
+			if swept.low <= s.saw.hash && s.saw.hash <= swept.high {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// reshapes reports whether the draft adds or removes a record, or changes the layout of one,
 // in the stretch of the table's order after one key and up to another. An empty key is no bound.
-func (d *Draft) Reshapes(after, last []byte) bool {
-	low, high := uint32(0), uint32(lastHash)
-	if len(after) > 0 {
-		low = d.table.hash(after)
-	}
-	if len(last) > 0 {
-		high = d.table.hash(last)
-	}
+func (d *Draft) reshapes(after, last []byte) bool {
+	low, high := d.table.start(after), d.table.end(last)
 	for _, e := range d.entries {
 		switch v := e.latest; {
 		case e.hash < low || e.hash == low && bytes.Compare(v.key(), after) <= 0:

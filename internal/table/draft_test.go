@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -64,21 +63,45 @@ func TestReshapesKeepsToItsStretch(t *testing.T) {
 	for _, key := range append(twins(), "a", "b", "c") {
 		table.Put(Record{[]byte(key), nil, 1})
 	}
-	bounds := [][]byte{nil}
-	table.Scan(nil, func(r Record) bool {
-		bounds = append(bounds, bytes.Clone(r.Key))
-		return true
-	})
+	bounds := append([][]byte{nil}, ordered(table)...)
 	for i := 1; i < len(bounds); i++ {
 		same, other := table.NewDraft(), table.NewDraft()
 		same.Put(Record{bounds[i], []byte("more"), 1})
 		other.Put(Record{bounds[i], nil, 2})
 		for from, after := range bounds {
 			for to, last := range append(slices.Clone(bounds[1:]), nil) {
-				if same.Reshapes(after, last) || other.Reshapes(after, last) != (from < i && i <= to+1) {
+				if same.reshapes(after, last) || other.reshapes(after, last) != (from < i && i <= to+1) {
 					t.Fatalf("a change to %q is misjudged between %q and %q", bounds[i], after, last)
 				}
 			}
 		}
+	}
+}
+
+// A step must not pass a record that its draft has converted, nor a later read miss what the step did.
+func TestStepsAndChangesThatMeetAreRefused(t *testing.T) {
+	table := New(seed, 0)
+	defer table.Close()
+	fill(table, 10, 100, 1)
+	keys, s, d := ordered(table), table.BeginSweep(1, 2), table.NewDraft()
+	step := func(after []byte, n int) error {
+		_, err := s.Step(d, after, growBy(1), func(Passed) bool { n--; return n > 0 })
+		return err
+	}
+	d.Put(Record{keys[5], nil, 2})
+	if err := step(nil, 4); err != nil {
+		t.Fatal(err)
+	}
+	if err := step(keys[3], 2); err != ErrUnstored || d.Count(2) != 5 {
+		t.Fatalf("got %v, with %d records converted", err, d.Count(2))
+	}
+	for i, key := range keys {
+		mark := d.Mark()
+		if d.Get(key); d.Missed(d.Since(mark)) != (i < 4) {
+			t.Errorf("a read of record %d is misjudged", i)
+		}
+	}
+	if table.Store(d); step(keys[3], 2) != nil || d.Count(2) != 6 {
+		t.Fatalf("once the draft was stored, the step left %d records converted", d.Count(2))
 	}
 }

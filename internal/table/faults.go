@@ -6,6 +6,7 @@ package table
 // reports whether there was one under key.
 func (t *Table) FlipBit(key []byte) bool {
 	hash := t.hash(key)
+	t.recall(hash) // or a sound copy would take its place
 	p := t.partition(hash)
 	pos, b := t.find(p, hash, key, &t.scratch)
 	if b != nil {

@@ -1,10 +1,22 @@
 package table
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 )
+
+// ordered returns a table's keys, in its order.
+func ordered(table *Table) (keys [][]byte) {
+	view := table.View(nil)
+	defer view.Close()
+	view.Scan(Stripes, func(r Record) bool {
+		keys = append(keys, bytes.Clone(r.Key))
+		return true
+	})
+	return keys
+}
 
 // A view that is narrowed to a sample must not keep the rest of the table alive through a rewrite.
 func TestScanHoldsOnlyItsSample(t *testing.T) {
@@ -18,12 +30,11 @@ func TestScanHoldsOnlyItsSample(t *testing.T) {
 	}
 	rewrite(1)
 	var want, got []string
-	table.Scan(nil, func(r Record) bool {
-		if table.hash(r.Key)>>stripeShift >= Stripes-sample {
-			want = append(want, string(r.Key))
+	for _, key := range ordered(table) {
+		if table.hash(key)>>stripeShift >= Stripes-sample {
+			want = append(want, string(key))
 		}
-		return true
-	})
+	}
 	view, before := table.View(nil), table.Memory()
 	defer view.Close()
 	view.Scan(sample, func(r Record) bool {

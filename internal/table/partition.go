@@ -78,25 +78,37 @@ func (t *Table) wasteful(p *partition) bool {
 	if p.garbage() <= max(p.live/garbageShare, pages.Size) {
 		return false
 	}
-	// While a view holds the chain, compacting frees nothing yet. So it waits for as much garbage as a sweep leaves.
-	return p.garbage() > p.live/2 || t.reader(p.chainEpoch, p) == nil
+	// While the chain is shared, compacting frees nothing yet, or throws work away. So it waits for more garbage.
+	return p.garbage() > p.live/2 || !t.shared(p)
+}
+
+// shared reports whether a view or a rewrite reads p's cells.
+func (t *Table) shared(p *partition) bool {
+	return t.reader(p.chainEpoch, p) != nil || t.frozen(p.Span().First)
 }
 
 // compact moves the records of a writable partition to a new chain.
 func (t *Table) compact(p *partition) {
-	t.prefetch(p.Slots[:], t.usualCell())
-	old, epoch := p.chain.Pages, p.chainEpoch
-	p.chain, p.used, p.chainEpoch = pages.Chain{}, 0, t.epoch
-	for pos, s := range &p.Slots {
+	t.recall(p.Span().First)
+	t.rechain(p, &p.Slots, pages.Chain{}, 0, t.epoch)
+}
+
+// rechain gives a writable partition another chain, and moves there the records that it lacks.
+func (t *Table) rechain(p *partition, lacking *pages.Slots, chain pages.Chain, used, epoch uint32) {
+	t.prefetch(lacking[:], t.usualCell())
+	old, oldEpoch := p.chain.Pages, p.chainEpoch
+	p.chain, p.used, p.chainEpoch = chain, used, epoch
+	for pos, s := range lacking {
 		if s != 0 {
 			p.Slots[pos] = t.move(s, p)
 		}
 	}
-	t.retire(old, epoch, p)
+	t.retire(old, oldEpoch, p)
 }
 
 // split replaces a writable partition with its two halves.
 func (t *Table) split(p *partition) {
+	t.recall(p.Span().First)
 	id := t.directory.Find(p.Span().First)
 	t.prefetch(p.Slots[:], t.usualCell())
 	lowSpan, highSpan := p.Span().Halves()

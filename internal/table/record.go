@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"example.com/rulebook/internal/pages"
 )
@@ -73,6 +74,14 @@ func peek(pool *pages.Pool, s pages.Slot) (room int, header body) {
 func read(pool *pages.Pool, s pages.Slot, scratch *[]byte) body {
 	_, header := peek(pool, s)
 	return pool.Read(cellOf(s)+cellHeader, header.size(), scratch)
+}
+
+// makeCell returns the smallest cell that holds r, in buf's memory, and the body within it.
+func makeCell(buf []byte, r Record) ([]byte, body) {
+	length := bodyHeader + len(r.Key) + len(r.Value)
+	size := cellSize(length)
+	cell := appendBody(binary.LittleEndian.AppendUint16(slices.Grow(buf[:0], size), uint16(size/unit)), r)
+	return cell[:size], cell[cellHeader:]
 }
 
 // appendCell appends the smallest cell that holds b.

@@ -2,13 +2,15 @@ package table
 
 // Store makes the table what a draft shows, and resets the draft.
 func (t *Table) Store(d *Draft) {
-	t.reclaim()
+	if t.reclaim(); t.sweep != nil {
+		t.sweep.store()
+	}
 	for _, e := range d.entries {
 		if v := e.latest; v.replaces() {
 			t.replace(v)
 		}
 	}
-	// Tidying afterwards lets a sweep step compact each partition once.
+	// Tidying afterwards compacts a partition at most once.
 	for _, e := range d.entries {
 		switch v := e.latest; {
 		case v.stored == nil:

@@ -10,12 +10,11 @@
 // One goroutine uses a Table. While it leaves the table alone, others may prepare
 // changes in Drafts. A View may be written out at any time: while it needs a
 // partition, the table copies that index before changing it, and only appends to
-// that chain.
+// that chain. A Sweep shares chains in the same way.
 package table
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -33,9 +32,11 @@ type Table struct {
 	epoch uint32  // rises with each view
 	views []*View // open ones, oldest first
 
+	sweep  *Sweep // nil while there is none
+	labels int64  // of its chains, so far
+
 	body    body   // the record being put
 	scratch []byte // a record that lies across pages, or a cell being made
-	order   []pages.Slot
 }
 
 // New returns an empty table of 2^partitionBits partitions. It adds more as it grows.
@@ -112,10 +113,10 @@ func (t *Table) Put(r Record) {
 	t.tidy(p)
 }
 
-// overwrite puts b in the cell at pos if it fits and no view reads it, or else in a new cell.
+// overwrite puts b in the cell at pos if it fits and nobody else reads it, or else in a new cell.
 func (t *Table) overwrite(p *partition, pos int, b body) {
 	s := p.Slots[pos]
-	if room, _ := peek(t.pool, s); cellSize(len(b)) <= room && t.reader(p.chainEpoch, p) == nil {
+	if room, _ := peek(t.pool, s); cellSize(len(b)) <= room && !t.shared(p) {
 		t.pool.Write(cellOf(s)+cellHeader, b)
 		return
 	}
@@ -149,53 +150,18 @@ func (t *Table) countOut(p *partition, b body) {
 	t.count(b.layout(), len(b), -1)
 }
 
-// Scan visits, in the table's order, the records that come after the given key,
-// or all of them if it is empty, until visit returns false. A record is valid
-// during its visit, which must not use the table.
-func (t *Table) Scan(after []byte, visit func(Record) bool) {
-	var from uint32
-	if len(after) > 0 {
-		from = t.hash(after)
+// start returns the lowest hash that may come after a key. An empty key is no bound.
+func (t *Table) start(after []byte) uint32 {
+	if len(after) == 0 {
+		return 0
 	}
-	for p := t.partition(from); ; p = t.partition(p.Span().Last() + 1) {
-		order := t.sorted(p, from)
-		for i, s := range order {
-			if i%prefetchRun == 0 {
-				t.prefetch(order[i:min(i+prefetchRun, len(order))], unit)
-			}
-			b := read(t.pool, s, &t.scratch)
-			if s.Hash() == from && bytes.Compare(b.key(), after) <= 0 {
-				continue
-			}
-			if !visit(b.record()) {
-				return
-			}
-		}
-		if p.Span().Last() == lastHash {
-			return
-		}
-	}
+	return t.hash(after)
 }
 
-// sorted returns p's slots from a hash on, in the table's order.
-func (t *Table) sorted(p *partition, from uint32) []pages.Slot {
-	order := t.order[:0]
-	for _, s := range &p.Slots {
-		if s != 0 && s.Hash() >= from {
-			order = append(order, s)
-		}
+// end returns the highest hash that may come up to a key, likewise.
+func (t *Table) end(last []byte) uint32 {
+	if len(last) == 0 {
+		return lastHash
 	}
-	slices.Sort(order)
-	// Keys with equal hashes are few, and already side by side.
-	for i := 1; i < len(order); i++ {
-		for j := i; j > 0 && order[j-1].Hash() == order[j].Hash() && t.keyBefore(order[j], order[j-1]); j-- {
-			order[j-1], order[j] = order[j], order[j-1]
-		}
-	}
-	t.order = order
-	return order
-}
-
-func (t *Table) keyBefore(a, b pages.Slot) bool {
-	return bytes.Compare(read(t.pool, a, &t.scratch).key(), read(t.pool, b, (*[]byte)(&t.body)).key()) < 0
+	return t.hash(last)
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -127,6 +128,8 @@ type trial struct {
 	marks    []mark
 	writings []*writing
 	random   *rand.ChaCha8
+	sweep    *Sweep
+	cursor   []byte
 }
 
 type mark struct {
@@ -154,9 +157,9 @@ func (tr *trial) value(most int) []byte {
 
 func (tr *trial) put(t *rapid.T) {
 	keys, most := tr.keys(t), rapid.SampledFrom([]int{0, 20, 300, pages.Size, MaxValue}).Draw(t, "size")
-	d := tr.table.NewDraft()
+	d, layout := tr.table.NewDraft(), uint32(rapid.IntRange(1, 2).Draw(t, "layout"))
 	for _, key := range keys[:min(len(keys), 2<<20/(most+1))] {
-		r := Record{[]byte(key), tr.value(most), 1}
+		r := Record{[]byte(key), tr.value(most), layout}
 		d.Put(r)
 		tr.model[key] = r
 	}
@@ -191,34 +194,95 @@ func (tr *trial) store(t *rapid.T, d *Draft) {
 	}
 }
 
-// sweep scans from some key, which need not be in the table, and rewrites what it met.
-func (tr *trial) sweep(t *rapid.T) {
-	want, after := tr.model.ordered(), []byte(nil)
-	if rapid.Bool().Draw(t, "resume") {
-		after = []byte(tr.keys(t)[0])
-		with := maps.Clone(tr.model)
-		with[string(after)] = Record{Key: after}
-		want = with.ordered()
-		want = want[slices.IndexFunc(want, func(r Record) bool { return bytes.Equal(r.Key, after) })+1:]
+var errStuck, errTrouble = errors.New("stuck"), errors.New("trouble")
+
+// convert makes some records longer and some shorter, and leaves some stuck.
+func convert(r Record) (Conversion, error) {
+	c := Conversion{Fuel: int64(len(r.Value))}
+	switch value := slices.Concat(r.Key, r.Value, r.Value); len(r.Value) % 7 {
+	case 0:
+		c.Stuck = errStuck
+	case 1:
+		c.Value = value[:len(value)/5]
+	default:
+		c.Value = value[:min(len(value), MaxValue)]
 	}
-	most := rapid.SampledFrom([]int{1, 100, 5000}).Draw(t, "most")
-	var rewritten []Record
-	tr.table.Scan(after, func(r Record) bool {
-		if i := len(rewritten); i == len(want) || !same(r, want[i]) {
-			t.Fatalf("after %q, the scan met %q as record %d", after, r.Key, i)
-		}
-		rewritten = append(rewritten, Record{bytes.Clone(r.Key), tr.value(400), 2})
-		return len(rewritten) < most
-	})
-	if len(rewritten) != min(most, len(want)) {
-		t.Fatalf("the scan met %d records, want %d", len(rewritten), min(most, len(want)))
+	return c, nil
+}
+
+// step takes a few steps in one draft, from the cursor or from some key, which need not be in the table.
+func (tr *trial) step(t *rapid.T) {
+	switch rapid.IntRange(0, 5).Draw(t, "from") {
+	case 0:
+		tr.cursor = nil
+	case 1:
+		tr.cursor = []byte(tr.keys(t)[0])
+	}
+	want := tr.model.ordered()
+	if tr.cursor != nil {
+		with := maps.Clone(tr.model)
+		with[string(tr.cursor)] = Record{Key: tr.cursor}
+		want = with.ordered()
+		want = want[slices.IndexFunc(want, func(r Record) bool { return bytes.Equal(r.Key, tr.cursor) })+1:]
 	}
 	d := tr.table.NewDraft()
-	for _, r := range rewritten {
-		d.Put(r)
-		tr.model[string(r.Key)] = r
+	for _, most := range rapid.SliceOfN(rapid.SampledFrom([]int{1, 100, 5000}), 1, 3).Draw(t, "most") {
+		stretch, met := want[:min(most, len(want))], 0
+		last, err := tr.sweep.Step(d, tr.cursor, convert, func(got Passed) bool {
+			if met == len(stretch) || got != tr.pass(stretch[met]) {
+				t.Fatalf("after %q, the step met %+v as record %d", tr.cursor, got, met)
+			}
+			tr.cursor, met = stretch[met].Key, met+1
+			return met < most
+		})
+		if err != nil || met != len(stretch) || !bytes.Equal(last, tr.cursor) {
+			t.Fatalf("the step met %d records up to %q, with %v; want %d up to %q", met, last, err, len(stretch), tr.cursor)
+		}
+		want = want[met:]
 	}
 	tr.store(t, d)
+}
+
+// pass does to the model what a step does to a record.
+func (tr *trial) pass(r Record) Passed {
+	if r.Layout != 1 {
+		return Passed{}
+	}
+	c, _ := convert(r)
+	if c.Stuck == nil {
+		tr.model[string(r.Key)] = Record{r.Key, c.Value, 2}
+	}
+	return Passed{len(r.Key) + len(r.Value), c.Fuel, c.Stuck}
+}
+
+// stumble takes a step that meets trouble, unless all is prepared, and so changes nothing.
+func (tr *trial) stumble(t *rapid.T) {
+	d, left := tr.table.NewDraft(), rapid.IntRange(0, 300).Draw(t, "conversions")
+	troubled := func(r Record) (Conversion, error) {
+		if left--; left < 0 {
+			return Conversion{}, errTrouble
+		}
+		return convert(r)
+	}
+	tr.sweep.Prepare(troubled, math.MaxInt64)
+	if _, err := tr.sweep.Step(d, nil, troubled, func(Passed) bool { return true }); err == nil {
+		for _, r := range tr.model {
+			tr.pass(r)
+		}
+	}
+	tr.store(t, d)
+}
+
+func (tr *trial) prepare(t *rapid.T) {
+	tr.sweep.Lend(tr.cursor)
+	for range rapid.SampledFrom([]int{0, 1, 200}).Draw(t, "partitions") {
+		tr.sweep.Prepare(convert, rapid.SampledFrom([]int64{1000, math.MaxInt64}).Draw(t, "fuel"))
+	}
+}
+
+func (tr *trial) sweepAfresh(*rapid.T) {
+	tr.sweep.End()
+	tr.sweep = tr.table.BeginSweep(1, 2)
 }
 
 func (tr *trial) mark(*rapid.T) {
@@ -249,12 +313,15 @@ func TestAgainstAModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		bits := rapid.SampledFrom([]int{0, 0, 3, 9}).Draw(t, "partition bits")
 		tr := &trial{table: New(seed, bits), model: model{}, random: rand.NewChaCha8([32]byte{})}
+		tr.sweep = tr.table.BeginSweep(1, 2)
 		tr.mark(t)
 		t.Repeat(map[string]func(*rapid.T){
-			"put": tr.put, "put more": tr.put, "delete": tr.delete, "sweep": tr.sweep,
+			"put": tr.put, "put more": tr.put, "delete": tr.delete,
+			"step": tr.step, "step more": tr.step, "stumble": tr.stumble, "prepare": tr.prepare, "sweep afresh": tr.sweepAfresh,
 			"mark": tr.mark, "revert": tr.revert, "view": tr.view, "view more": tr.view,
 			"": func(t *rapid.T) { tr.model.check(t, tr.table) },
 		})
+		tr.sweep.End()
 		tr.table.Close() // views outlive their table
 		for _, w := range tr.writings {
 			w.advance(t, 1<<20)
@@ -288,21 +355,59 @@ func TestViewsAreWrittenBesideChanges(t *testing.T) {
 	}
 }
 
-// sweep rewrites the next n records with more bytes, and returns the last key, or nil at the end.
+func growBy(more int) Converter {
+	return func(r Record) (Conversion, error) { return Conversion{Value: make([]byte, len(r.Value)+more)}, nil }
+}
+
+// sweep takes the next n records to layout 2, with more bytes. It returns the last key, or nil at the end.
 func sweep(table *Table, after []byte, n, more int) []byte {
-	var step []Record
-	table.Scan(after, func(r Record) bool {
-		step = append(step, Record{bytes.Clone(r.Key), make([]byte, len(r.Value)+more), r.Layout + 1})
-		return len(step) < n
-	})
-	d := table.NewDraft()
-	for _, r := range step {
-		d.Put(r)
+	if table.sweep == nil {
+		table.BeginSweep(1, 2)
 	}
-	if table.Store(d); len(step) < n {
+	d := table.NewDraft()
+	last, _ := table.sweep.Step(d, after, growBy(more), func(Passed) bool { n--; return n > 0 })
+	last = bytes.Clone(last)
+	if table.Store(d); n > 0 {
+		table.sweep.End()
 		return nil
 	}
-	return step[n-1].Key
+	return last
+}
+
+// As with views, the race detector checks what a sweep lends.
+func TestSweepsArePreparedBesideChanges(t *testing.T) {
+	var sums [2]Sum
+	for helpers := range sums {
+		table := New(seed, 4)
+		for range 10 {
+			fill(table, 1000, 100, 1)
+			s := table.BeginSweep(1, 2)
+			var wg sync.WaitGroup
+			for after, n := []byte{}, 0; after != nil; n++ {
+				s.Lend(after)
+				for range 2 * helpers {
+					wg.Go(func() {
+						for s.Prepare(growBy(20), math.MaxInt64) {
+						}
+					})
+				}
+				fill(table, 10*n, 100+n, 2)
+				table.Delete(fmt.Appendf(nil, "%012d", 999-n))
+				after = sweep(table, after, 50, 20)
+			}
+			wg.Wait()
+			view := table.View(nil)
+			if err := view.Write(io.Discard); err != nil || table.Count(1) > 0 {
+				t.Fatalf("got %v, with %d records left", err, table.Count(1))
+			}
+			view.Close()
+		}
+		sums[helpers] = table.Sum()
+		table.Close()
+	}
+	if sums[0] != sums[1] {
+		t.Error("helpers changed the result")
+	}
 }
 
 // Records grow, by commands and by sweeps, while views are written a little faster than a sweep goes.
@@ -312,7 +417,10 @@ func TestMemoryStaysInProportion(t *testing.T) {
 	const n = 50_000
 	for round := range 6 {
 		fill(table, n, 300+round*10, 1)
-		after := sweep(table, nil, 1+round*n/6, 5)
+		after := sweep(table, nil, 1, 5)
+		for range round * n / 6 / 150 {
+			after = sweep(table, after, 150, 5)
+		}
 		w := startWriting(table.View(after), nil)
 		for ; after != nil; w.next() {
 			after = sweep(table, after, 150, 5)

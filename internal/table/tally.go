@@ -36,6 +36,13 @@ func (t *tally) change(from, to *version) {
 	}
 }
 
+func (t *tally) add(change *tally) {
+	t.sum, t.records, t.bytes = t.sum.Plus(change.sum), t.records+change.records, t.bytes+change.bytes
+	for _, l := range change.layouts {
+		t.countLayout(l.layout, l.count)
+	}
+}
+
 func (t *tally) reset() { *t = tally{layouts: t.layouts[:0]} }
 
 func (t *tally) inLayout(layout uint32) uint64 {

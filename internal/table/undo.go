@@ -19,15 +19,23 @@ func (u *Undo) Reset() { u.log = u.log[:0] }
 // Note logs what some steps replaced, before their draft is stored.
 func (u *Undo) Note(steps Steps) {
 	for _, s := range steps {
-		if s.left == nil {
-			continue
+		switch {
+		case s.swept != nil:
+			for b := range s.swept.replaced {
+				u.note(b, true)
+			}
+		case s.left != nil:
+			u.note(s.saw.body, s.saw.present)
 		}
-		trailer := uint32(len(s.saw.body))
-		if !s.saw.present {
-			trailer |= wasAbsent
-		}
-		u.log = binary.LittleEndian.AppendUint32(append(u.log, s.saw.body...), trailer)
 	}
+}
+
+func (u *Undo) note(b body, present bool) {
+	trailer := uint32(len(b))
+	if !present {
+		trailer |= wasAbsent
+	}
+	u.log = binary.LittleEndian.AppendUint32(append(u.log, b...), trailer)
 }
 
 // Revert takes back the changes that u has noted, and empties it. They must have
