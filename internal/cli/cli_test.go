@@ -82,3 +82,11 @@ func TestBackupMovesOnFromAReplicaThatCannotServe(t *testing.T) {
 		}
 	}
 }
+
+func TestOutputCannotSteerTheTerminal(t *testing.T) {
+	var shown strings.Builder
+	io.WriteString(harmless{&shown}, "é\t\x1b[2J\r\u009b\x9b\n")
+	if want := "é\t\uFFFD[2J\uFFFD\uFFFD\uFFFD\n"; shown.String() != want {
+		t.Errorf("got %q, want %q", shown.String(), want)
+	}
+}

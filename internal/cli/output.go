@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"unicode"
 
 	"example.com/rulebook/client"
 )
@@ -30,13 +32,26 @@ func (o *output) result(value any, show func(w io.Writer)) error {
 		return encoder.Encode(value)
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	show(table)
+	show(harmless{table})
 	return table.Flush()
+}
+
+// harmless keeps what modules and other members say from steering the terminal.
+type harmless struct{ io.Writer }
+
+func (h harmless) Write(text []byte) (int, error) {
+	_, err := h.Writer.Write(bytes.Map(func(r rune) rune {
+		if unicode.IsControl(r) && r != '\n' && r != '\t' {
+			return unicode.ReplacementChar
+		}
+		return r
+	}, text))
+	return len(text), err
 }
 
 // say writes a line that is not part of the result.
 func (o *output) say(format string, args ...any) {
-	fmt.Fprintf(os.Stderr, format+"\n", args...)
+	fmt.Fprintf(harmless{os.Stderr}, format+"\n", args...)
 }
 
 func (o *output) fail(err error) {

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strconv"
-	"time"
 
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
@@ -92,7 +91,8 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 	defer s.Stop()
 	failed := make(chan error, 2)
 	if monitor != "" {
-		plain := &http.Server{Addr: monitor, Handler: s.Monitor(), ReadTimeout: time.Minute, WriteTimeout: time.Minute}
+		plain := s.Monitor()
+		plain.Addr = monitor
 		defer plain.Close()
 		go func() { failed <- fmt.Errorf("--monitor: %w", plain.ListenAndServe()) }()
 	}

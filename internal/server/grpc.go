@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
@@ -27,6 +29,7 @@ const (
 func (s *Server) newGRPC() *grpc.Server {
 	server := grpc.NewServer(
 		grpc.Creds(greeted{insecure.NewCredentials()}),
+		grpc.ForceServerCodecV2(frugal{encoding.GetCodecV2(proto.Name)}),
 		grpc.StaticStreamWindowSize(api.WindowBytes),
 		grpc.StaticConnWindowSize(api.WindowBytes),
 		grpc.MaxRecvMsgSize(api.MaxMessageBytes),

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -87,8 +88,12 @@ func (s *Server) newHTTP() *http.Server {
 	origins.SetDenyHandler(endpoint(func(*http.Request) (any, *api.Refusal) {
 		return nil, refuse(api.CodeForbidden, "a page from another site may not call methods")
 	}))
+	handler := origins.Handler(http.MaxBytesHandler(mux, api.MaxMessageBytes))
+	if s.credentials == nil {
+		handler = onlyAsLoopback(handler)
+	}
 	return &http.Server{
-		Handler:        origins.Handler(http.MaxBytesHandler(mux, api.MaxMessageBytes)),
+		Handler:        handler,
 		ReadTimeout:    requestWithin,
 		WriteTimeout:   requestWithin + 2*answerWithin,
 		IdleTimeout:    2 * time.Minute,
@@ -96,6 +101,21 @@ func (s *Server) newHTTP() *http.Server {
 		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 		ConnContext:    func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 	}
+}
+
+// onlyAsLoopback refuses a page whose own name has been pointed at loopback, which
+// a browser takes for the same site. Under TLS the certificate's names do that.
+func onlyAsLoopback(next http.Handler) http.Handler {
+	stranger := endpoint(func(r *http.Request) (any, *api.Refusal) {
+		return nil, refuse(api.CodeForbidden, "without credentials, a replica answers only to localhost or 127.0.0.1, and not to %q", r.Host)
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if host := (&url.URL{Host: r.Host}).Hostname(); host == "localhost" || net.ParseIP(host).IsLoopback() {
+			next.ServeHTTP(w, r)
+		} else {
+			stranger.ServeHTTP(w, r)
+		}
+	})
 }
 
 // endpoint answers with JSON, whether it succeeds or not.

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
@@ -49,6 +52,7 @@ func (c curl) do(line, body string, header ...string) (string, error) {
 	for i := 0; i < len(header); i += 2 {
 		request.Header.Set(header[i], header[i+1])
 	}
+	request.Host = request.Header.Get("Host")
 	response, err := c.client.Do(request)
 	if err != nil {
 		return "", err
@@ -187,5 +191,37 @@ func TestOnlyLoopbackNeedsNoCredentials(t *testing.T) {
 	err = server.New(server.Config{}).Serve(everywhere{listener})
 	if !strings.Contains(cmp.Or(err, io.EOF).Error(), "needs credentials") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPageCannotBorrowLoopbackUnderItsOwnName(t *testing.T) {
+	c := newCurl(t, servertest.Start(t, false, "a").Replicas[0].Client, nil)
+	for _, host := range []string{"example.net:7100", "localhost.example.net", "127.0.0.1.example.net:7100"} {
+		c.want(t, `403 {"code":"forbidden"`, "POST /v1/call/add", `{}`, "Host", host, "Origin", "http://"+host, "Sec-Fetch-Site", "same-origin")
+		c.want(t, `403 {"code":"forbidden"`, "GET /v1/status", ``, "Host", host)
+	}
+	for _, host := range []string{"localhost:7100", "localhost", "127.0.0.1:7100", "[::1]:7100"} {
+		c.want(t, `200`, "GET /v1/status", ``, "Host", host)
+	}
+}
+
+func TestIdleStrangersMakeWayAtTheMonitor(t *testing.T) {
+	monitor := servertest.Start(t, true, "a").Replicas[0].Server.Monitor()
+	monitor.ReadTimeout = 0
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go monitor.Serve(listener)
+	defer monitor.Close()
+	var strangers []net.Conn
+	for range 200 {
+		c, err := net.Dial("tcp", listener.Addr().String())
+		must(t, err)
+		defer c.Close()
+		strangers = append(strangers, c)
+	}
+	newCurl(t, listener.Addr().String(), nil).want(t, `200 {"live":true}`, "GET /livez", ``)
+	strangers[0].SetDeadline(time.Now().Add(2 * time.Minute))
+	if _, err := strangers[0].Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the oldest is still connected")
 	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -17,14 +18,31 @@ import (
 	"example.com/rulebook/internal/traffic"
 )
 
-// stuckAfter is how long the replica's loop may leave the health watcher waiting.
-const stuckAfter = 10 * time.Second
+const (
+	// stuckAfter is how long the replica's loop may leave the health watcher waiting.
+	stuckAfter = 10 * time.Second
+	// maxMonitors bounds the connections without credentials, which are all strangers'.
+	maxMonitors = 128
+)
 
 var monitorPaths = []string{"GET /metrics", "GET /livez", "GET /readyz"}
 
 // Monitor serves /metrics, /livez and /readyz, and nothing else. They show no
 // record and change nothing, so it may be served without credentials.
-func (s *Server) Monitor() http.Handler { return s.monitor }
+func (s *Server) Monitor() *http.Server {
+	room := newRoom(maxMonitors)
+	return &http.Server{
+		Handler: s.monitor, ReadTimeout: time.Minute, WriteTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes,
+		ConnState: func(c net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				room.enter(c)
+			case http.StateClosed:
+				room.leave(c)
+			}
+		},
+	}
+}
 
 func (s *Server) newMonitor(metrics prometheus.Gatherer) http.Handler {
 	own := prometheus.NewRegistry()

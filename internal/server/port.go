@@ -14,6 +14,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/size"
 )
 
 const (
@@ -34,11 +35,12 @@ type port struct {
 	listener   net.Listener
 	tls        *tls.Config
 	grpc, http *side
-	open       atomic.Int64
+	room       *room
 }
 
 func newPort(s *Server, listener net.Listener) *port {
 	p := &port{server: s, listener: listener, grpc: newSide(listener.Addr()), http: newSide(listener.Addr())}
+	p.room = newRoom(min(maxConnections, size.Files()*3/4)) // the disk and the peers need files too
 	if s.credentials != nil {
 		p.tls = s.credentials.ServerTLS()
 		p.tls.NextProtos = []string{"http/1.1", "h2"}
@@ -55,11 +57,10 @@ func (p *port) accept() error {
 	for {
 		raw, err := p.listener.Accept()
 		switch {
-		case err == nil && p.open.Load() < maxConnections:
-			p.open.Add(1)
-			go p.admit(&conn{Conn: raw, raw: raw, closed: sync.OnceFunc(func() { p.open.Add(-1) })})
 		case err == nil:
-			raw.Close()
+			if p.room.enter(raw) {
+				go p.admit(&conn{Conn: raw, raw: raw, room: p.room})
+			}
 		case p.server.stopping.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -80,6 +81,7 @@ func (p *port) admit(c *conn) {
 		c.Close()
 		return
 	}
+	p.room.welcome(c.raw)
 	c.raw.SetDeadline(time.Time{})
 	to := p.http
 	if string(c.peeked) == http2Start {
@@ -131,7 +133,7 @@ type conn struct {
 	member  cluster.Member
 	peeked  []byte
 	streams atomic.Int32
-	closed  func()
+	room    *room
 }
 
 func (c *conn) Read(b []byte) (int, error) {
@@ -144,7 +146,7 @@ func (c *conn) Read(b []byte) (int, error) {
 }
 
 func (c *conn) Close() error {
-	c.closed()
+	c.room.leave(c.raw)
 	return c.Conn.Close()
 }
 

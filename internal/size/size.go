@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -19,6 +20,15 @@ func Cores() int { return cores }
 
 // Small reports whether there is just one core.
 func Small() bool { return cores == 1 }
+
+// Files returns how many this process may have open, sockets included.
+func Files() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Cur, math.MaxInt32))
+}
 
 // Memory returns the machine's in bytes, or the largest number if it is unknown.
 func Memory() int64 {
