@@ -1,7 +1,9 @@
 package console
 
 import (
+	"bytes"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -44,4 +46,24 @@ func TestSurveyGoesDownTheTreeAndPastTrouble(t *testing.T) {
 	if s := survey.Seconds; len(survey.Replicas) != len(want) || len(s) != 1 || s[0].Answered != 3 || s[0].P99 > 20 || s[0].P50 < 15 {
 		t.Errorf("found %d replicas, and the seconds %+v", len(survey.Replicas), s)
 	}
+}
+
+type answering []byte
+
+func (a answering) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(a))}, nil
+}
+
+// FuzzVitals checks that nothing that another replica says can spoil a survey.
+func FuzzVitals(f *testing.F) {
+	f.Add([]byte(`{"status": {"name": "b", "feeds": [{"name": "o", "address": "o:1"}], "time": "2027-01-04T15:30:00Z"},
+		"seconds": [{"at": 1, "waits": [0, 3], "failed": 1}, {"at": 1, "waits": [2]}]}`))
+	own := &Vitals{Status: status.Status{Name: "a", Peers: []status.Peer{{Name: "b", Address: "b:1"}}}}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		s := NewSurveyor(nil)
+		s.client.Transport = answering(body)
+		if _, err := json.Marshal(s.Survey(t.Context(), own, 10)); err != nil {
+			t.Fatal(err)
+		}
+	})
 }

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/tree"
@@ -107,5 +109,34 @@ func TestInquiriesDoNotHoldUpAVoter(t *testing.T) {
 			voter.boot.replica.FromChild(o.who.Name, tree.Up{Aside: inquiry})
 		}
 		w.mustAnswer(voter)
+	})
+}
+
+// FuzzIntruder gives a voter any message from below. The cluster must go on answering.
+func FuzzIntruder(f *testing.F) {
+	plea := &tree.Plea{From: cluster.Replica{Name: "intruder", Site: "A"}, Last: 1, Rewind: true, Room: 1}
+	f.Add([]byte{}, (&tree.Up{Leave: true, Aside: []byte(`{"inquiry": {"First": 1, "Last": 9, "Disputed": true}}`)}).Marshal())
+	call := machine.Command{Kind: machine.Call, ID: machine.ID{1}, Deadline: epoch.Add(time.Minute).UnixNano(), Method: "open", Args: []byte{24, 2}}
+	f.Add(append(parcelOf(2, 1, ping), parcelOf(2, 2, call.Append(nil))...), (&tree.Up{Plea: plea}).Marshal())
+	f.Fuzz(func(t *testing.T, parcels, message []byte) {
+		up, err := tree.ParseUp(message)
+		if err != nil {
+			return
+		}
+		w := newWorld(rules(t), rand.New(rand.NewPCG(1, 1)), 3, nil)
+		w.weather = fairWeather
+		w.byName["intruder"] = &host{home: 1}
+		err = w.play(replica.DefaultSizes(), func() {
+			w.settle("the start")
+			voter := w.machines[1]
+			w.mustAnswer(voter)
+			voter.boot.replica.FromChild("intruder", up)
+			w.intrude(voter, parcels)
+			w.runFor(100 * time.Millisecond)
+			w.mustAnswer(voter)
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
 	})
 }

@@ -1,0 +1,93 @@
+package server_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+// These send an operator's requests to a real replica, which must go on serving.
+
+func mustStillServe(t *testing.T, r *servertest.Replica) {
+	if s := r.Node.Status(); s.State == "halted" || len(s.Alarms) > 0 {
+		t.Fatalf("the replica is %s: %s %v", s.State, s.Reason, s.Alarms)
+	}
+}
+
+func FuzzHTTP(f *testing.F) {
+	f.Add("POST /v1/call/add", "Idempotency-Key: k", `{"account": "ann", "amount": 5}`)
+	for _, path := range []string{"/", "/console/main.js", "/readyz", "/v1/describe?version=1&index=2", "/v1/survey?seconds=9", "/v1/versions", "/v1/rehearsal"} {
+		f.Add("GET "+path, "Range: bytes=1-9", "")
+	}
+	r := servertest.Start(f, false, "a").Replicas[0]
+	f.Fuzz(func(t *testing.T, line, header, body string) {
+		c, err := net.Dial("tcp", r.Client)
+		must(t, err)
+		defer c.Close()
+		c.(*net.TCPConn).SetLinger(0) // or a long run would use up the ports
+		// The blank lines end a request that its own header has left waiting for more.
+		fmt.Fprintf(c, "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n%s\r\n\r\n%s\r\n\r\n", line, len(body), header, body)
+		c.SetDeadline(time.Now().Add(time.Second))
+		if response, err := http.ReadResponse(bufio.NewReader(c), nil); err == nil {
+			answer, err := io.ReadAll(response.Body)
+			if response.StatusCode == http.StatusInternalServerError || err == nil && response.Header.Get("Content-Type") == "application/json" && !json.Valid(answer) {
+				t.Fatalf("got %s: %q", response.Status, answer)
+			}
+		}
+		mustStillServe(t, r)
+	})
+}
+
+func FuzzGRPC(f *testing.F) {
+	module := protocol.HashOf([]byte{1}).String()
+	call := &api.Command{Method: "add", Json: `{"account": "ann", "amount": 5}`, Id: []byte("0123456789abcdef")}
+	seeds := map[string]proto.Message{
+		"Call": call, "Stream": &api.Commands{Commands: []*api.Command{call, {Method: "get", Arguments: []byte{10, 1, 'a'}}}, WantPulse: true},
+		"Describe": &api.DescribeRequest{Index: 1}, "Stage": &api.Chunk{Module: module, Size: 1, Data: []byte{1}},
+		"Progress": &api.ProgressRequest{Module: module}, "Rollback": &api.RollbackRequest{Replaces: 1},
+		"Activate": &api.Activation{Module: module, Replaces: 1, Probation: &api.Probation{Window: 1}, At: 1, Rehearsal: "none"},
+		"Steer":    &api.SteerRequest{Action: api.Action_ACTION_PAUSE}, "Download": &api.DownloadRequest{Version: 1, Offset: 1 << 30},
+		"Cue": &api.CueRequest{Cue: call.Id}, "PostPlan": &api.Plan{Json: `{"module": "` + module + `"}`},
+	}
+	methods := slices.Sorted(maps.Keys(seeds))
+	for i, name := range methods {
+		request, err := proto.Marshal(seeds[name])
+		must(f, err)
+		f.Add(uint8(i), request)
+	}
+	r := servertest.Start(f, false, "a").Replicas[0]
+	conn, err := grpc.NewClient(r.Client, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	must(f, err)
+	defer conn.Close()
+	f.Fuzz(func(t *testing.T, method uint8, request []byte) {
+		name, message := methods[int(method)%len(methods)], new(emptypb.Empty)
+		stream, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/rulebook.v1.Rulebook/"+name)
+		must(t, err)
+		message.ProtoReflect().SetUnknown(request)
+		stream.SendMsg(message)
+		for err = stream.CloseSend(); err == nil; {
+			err = stream.RecvMsg(message)
+		}
+		wellFormed := proto.Unmarshal(request, seeds[name].ProtoReflect().New().Interface()) == nil
+		if wellFormed && err != io.EOF && api.RefusalOf(err) == nil {
+			t.Fatalf("%s got neither an answer nor a refusal: %v", name, err)
+		}
+		mustStillServe(t, r)
+	})
+}
