@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // FileName is the cluster file's name in every folder that holds one.
@@ -180,7 +181,7 @@ func checkName(what, name string) error {
 func checkAddress(address string) error {
 	host, port, err := net.SplitHostPort(address)
 	number, portErr := strconv.ParseUint(port, 10, 16)
-	if err != nil || portErr != nil || host == "" || number == 0 {
+	if err != nil || portErr != nil || host == "" || !utf8.ValidString(host) || number == 0 {
 		return fmt.Errorf("address %q: write HOST:PORT, with a port from 1 to 65535", address)
 	}
 	return nil

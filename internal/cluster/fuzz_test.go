@@ -12,6 +12,7 @@ import (
 func FuzzFile(f *testing.F) {
 	f.Add([]byte(`{"id": "c", "replicas": [{"name": "a1", "site": "A", "client": "h:1", "peer": "[::1]:2"}], "observers": []}`))
 	f.Add([]byte("a1@A=[2001:db8::1]:7100:7200"))
+	f.Add([]byte("a1@A=\x80:7100:7200"))
 	f.Add([]byte("-----BEGIN CERTIFICATE-----\nMAA=\n-----END CERTIFICATE-----\n"))
 	path := filepath.Join(f.TempDir(), FileName)
 	f.Fuzz(func(t *testing.T, input []byte) {

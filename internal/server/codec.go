@@ -30,11 +30,11 @@ func (f frugal) Unmarshal(data mem.BufferSlice, v any) error {
 func firstCommands(message []byte, n int) []byte {
 	end := 0
 	for n > 0 {
-		field, _, size := protowire.ConsumeField(message[end:])
+		field, wire, size := protowire.ConsumeField(message[end:])
 		if size < 0 {
 			return message // it ends here, or is malformed
 		}
-		if end += size; field == commandsField {
+		if end += size; field == commandsField && wire == protowire.BytesType {
 			n--
 		}
 	}

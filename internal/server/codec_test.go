@@ -18,6 +18,7 @@ func FuzzCodec(f *testing.F) {
 	f.Add(empty, uint16(api.MaxMessageCommands), pulse)
 	f.Add(empty, uint16(60_000), pulse)
 	f.Add(pulse, uint16(10_000), empty)
+	f.Add([]byte{commandsField << 3, 0}, uint16(10_000), empty) // of another type, so no command
 	f.Fuzz(func(t *testing.T, piece []byte, times uint16, tail []byte) {
 		message := append(bytes.Repeat(piece, min(int(times), 1<<17/(1+len(piece)))), tail...)
 		var got, want api.Commands

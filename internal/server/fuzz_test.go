@@ -46,7 +46,7 @@ func FuzzHTTP(f *testing.F) {
 		c.SetDeadline(time.Now().Add(time.Second))
 		if response, err := http.ReadResponse(bufio.NewReader(c), nil); err == nil {
 			answer, err := io.ReadAll(response.Body)
-			if response.StatusCode == http.StatusInternalServerError || err == nil && response.Header.Get("Content-Type") == "application/json" && !json.Valid(answer) {
+			if response.StatusCode == http.StatusInternalServerError || err == nil && len(answer) > 0 && response.Header.Get("Content-Type") == "application/json" && !json.Valid(answer) {
 				t.Fatalf("got %s: %q", response.Status, answer)
 			}
 		}

@@ -118,12 +118,13 @@ func FuzzIntruder(f *testing.F) {
 	f.Add([]byte{}, (&tree.Up{Leave: true, Aside: []byte(`{"inquiry": {"First": 1, "Last": 9, "Disputed": true}}`)}).Marshal())
 	call := machine.Command{Kind: machine.Call, ID: machine.ID{1}, Deadline: epoch.Add(time.Minute).UnixNano(), Method: "open", Args: []byte{24, 2}}
 	f.Add(append(parcelOf(2, 1, ping), parcelOf(2, 2, call.Append(nil))...), (&tree.Up{Plea: plea}).Marshal())
+	built := rules(f)
 	f.Fuzz(func(t *testing.T, parcels, message []byte) {
 		up, err := tree.ParseUp(message)
 		if err != nil {
 			return
 		}
-		w := newWorld(rules(t), rand.New(rand.NewPCG(1, 1)), 3, nil)
+		w := newWorld(built, rand.New(rand.NewPCG(1, 1)), 3, nil)
 		w.weather = fairWeather
 		w.byName["intruder"] = &host{home: 1}
 		err = w.play(replica.DefaultSizes(), func() {

@@ -20,7 +20,7 @@ var (
 
 var buildRules = sync.OnceValues(func() (*Rules, error) { return BuildRules("testdata") })
 
-func rules(t *testing.T) *Rules {
+func rules(t testing.TB) *Rules {
 	t.Helper()
 	r, err := buildRules()
 	if err != nil {
