@@ -21,6 +21,7 @@ import (
 	"example.com/rulebook/internal/drill/clock"
 	"example.com/rulebook/internal/drill/history"
 	"example.com/rulebook/internal/drill/workload"
+	"example.com/rulebook/internal/size"
 )
 
 const (
@@ -30,6 +31,8 @@ const (
 	beat = time.Millisecond
 	// garbagePerCommand is roughly what a command allocates, in bytes, mostly inside gRPC.
 	garbagePerCommand = 2 << 10
+	ballastPiece      = 16 << 20
+	mostBallast       = 16 << 30
 	connectingAtOnce  = 64
 )
 
@@ -40,6 +43,7 @@ type Load struct {
 	// A site's resends share a client, so that every other keeps to its one connection.
 	resenders map[int]*client.Client
 	all       []*client.Client
+	ballast   [][]byte
 }
 
 // Connect connects the clients with the given numbers, each as its configuration says.
@@ -66,7 +70,23 @@ func Connect(ctx context.Context, file *workload.File, configs map[int]client.Co
 		l.Close()
 		return nil, fmt.Errorf("connecting the clients: %w", err)
 	}
+	l.putOffCollecting()
 	return l, nil
+}
+
+func (l *Load) rate() float64 {
+	return l.file.PeakRate() * float64(len(l.clients)) / float64(l.file.Clients)
+}
+
+// putOffCollecting makes room for the whole load's garbage, within an eighth of the machine.
+// Real clients do not share a collector, and one that serves a thousand holds them all up at once.
+// It runs when the heap has doubled, so memory that nothing touches keeps it away.
+func (l *Load) putOffCollecting() {
+	garbage := l.rate() * l.file.Duration.Duration().Seconds() * garbagePerCommand
+	for range min(int64(garbage), size.Memory()/8, mostBallast) / ballastPiece {
+		l.ballast = append(l.ballast, make([]byte, ballastPiece))
+	}
+	runtime.GC()
 }
 
 func (l *Load) newClient(config client.Config) (*client.Client, error) {
@@ -89,12 +109,8 @@ func (l *Load) Close() {
 // its fate. The records name their clock by the given number.
 func (l *Load) Run(ctx context.Context, start time.Time, clockNumber uint32, sink func(history.Block) error) error {
 	defer context.AfterFunc(ctx, l.Close)()
-	rate := l.file.PeakRate() * float64(len(l.clients)) / float64(l.file.Clients)
-	// The collector runs when the heap has doubled. This memory, which nothing
-	// touches, makes that about once a second however fast the load is.
-	defer runtime.KeepAlive(make([]byte, int(min(rate*garbagePerCommand, 2<<30))))
-
-	lanes := make([][]int, min(1+int(rate/laneRate), len(l.clients)))
+	defer func() { l.ballast = nil }()
+	lanes := make([][]int, min(1+int(l.rate()/laneRate), len(l.clients)))
 	next := 0
 	for number := range l.clients {
 		lanes[next%len(lanes)] = append(lanes[next%len(lanes)], number)

@@ -10,7 +10,7 @@ import (
 // their idle threads would spin on them, and any one's collector would fill them.
 // So each is told of its share, in eighths, as a container's limit would tell it.
 const (
-	replicaParts, networkParts, loadParts = 1, 1, 2
+	replicaParts, networkParts, loadParts = 1, 1, 3
 
 	leastShare = 4
 )
