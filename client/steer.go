@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/rulebook/api"
@@ -77,6 +79,11 @@ func (c *Client) Rollback(ctx context.Context, replaces uint32) (index uint64, e
 		index = activated.GetIndex()
 		return err
 	})
+	// A version is never active twice. So unless this one was still to come, every copy meets the same refusal.
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Unknown && slices.Contains(final, refusal.Code) {
+		_, active, err := c.DescribeAt(ctx, refusal.Index)
+		refusal.Unknown = err != nil || active < replaces
+	}
 	return index, err
 }
 

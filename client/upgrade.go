@@ -143,7 +143,7 @@ func (u *upgrade) run(ctx context.Context) error {
 // come instead, and if it is still on its way, it can only be refused too.
 var final = []string{
 	protocol.WrongPredecessor, protocol.WrongRules, protocol.WrongLayout,
-	protocol.MissingConversion, protocol.RecordChanged, protocol.ArgumentsChanged,
+	protocol.MissingConversion, protocol.RecordChanged, protocol.ArgumentsChanged, protocol.CannotRollBack,
 }
 
 // approach goes as far as an attempt to activate, or waits for what is in its way.

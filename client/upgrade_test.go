@@ -77,6 +77,22 @@ func TestARefusalIsCertainAfterAFailover(t *testing.T) {
 	}
 }
 
+func TestARefusedRollbackIsCertainAfterAFailover(t *testing.T) {
+	cluster := servertest.Start(t, true, "a", "b", "c")
+	home, winner := &cluster.Named("a1").Clients, connect(t, cluster, "b")
+	_, err := winner.Upgrade(t.Context(), servertest.Module(t, "v2"), client.UpgradeOptions{}, nil)
+	must(t, err)
+	_, err = winner.Rollback(t.Context(), 2)
+	must(t, err)
+	for replaces, code := range map[uint32]string{2: "wrong_predecessor", 3: "cannot_roll_back"} {
+		c := connect(t, cluster, "a")
+		home.Shut() // so the first answer is lost
+		_, err = c.Rollback(t.Context(), replaces)
+		wantError(t, err, code, false)
+		home.Open()
+	}
+}
+
 func renamed(t *testing.T) []byte {
 	return bytes.ReplaceAll(servertest.Module(t, "v2"), []byte("bank"), []byte("tank"))
 }

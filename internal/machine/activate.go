@@ -51,7 +51,11 @@ func (m *Machine) judge(c *Command) (*schema.Description, error) {
 func (m *Machine) replacesActive(c *Command) bool {
 	active := m.upgrades.active().Number
 	if c.Replaces != active {
-		m.refuse(protocol.WrongPredecessor, "the upgrade expects to replace version %d, but version %d is active; check that it is still wanted", c.Replaces, active)
+		what := "upgrade"
+		if c.Kind == Rollback {
+			what = "rollback"
+		}
+		m.refuse(protocol.WrongPredecessor, "the %s expects to replace version %d, but version %d is active; check that it is still wanted", what, c.Replaces, active)
 	}
 	return c.Replaces == active
 }
