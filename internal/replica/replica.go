@@ -103,13 +103,15 @@ type Sizes struct {
 	LogKept, LogMost uint64
 	// SnapshotEvery is the time between snapshots of a small state.
 	SnapshotEvery time.Duration
+	// Shortcut is what it takes to copy and load the smallest snapshot, and compile its rules.
+	Shortcut time.Duration
 	// Past is the memory for the latest calls, which a rehearsal replays.
 	Past int
 }
 
 // DefaultSizes keeps about four million commands for a replica that is away.
 func DefaultSizes() Sizes {
-	return Sizes{LogCache: 32 << 20, LogKept: 320 << 20, LogMost: 4 << 30, SnapshotEvery: 10 * time.Second, Past: 8 << 20}
+	return Sizes{LogCache: 32 << 20, LogKept: 320 << 20, LogMost: 4 << 30, SnapshotEvery: 10 * time.Second, Shortcut: 2 * time.Second, Past: 8 << 20}
 }
 
 // Replica is one boot of one voter or observer.
@@ -131,6 +133,7 @@ type Replica struct {
 	ordering
 	execution
 	snapshots
+	shortcut
 	forks
 	upgrades
 	sweeper
@@ -223,6 +226,8 @@ func (r *Replica) Tick() {
 	r.feeder.Tick(r.World.Elapsed(), r.slackTime())
 	r.reviewParcels()
 	r.watchForks()
+	r.compile(nil)
+	r.weighShortcut()
 	r.scheduleSnapshot()
 	r.trimLog()
 }

@@ -16,6 +16,7 @@ const observersGraceTicks = 300
 
 // upgrades compiles staged modules, and says so in the log.
 type upgrades struct {
+	staged   map[protocol.Hash][]byte // the latest list, until compile has seen to it
 	verdicts map[protocol.Hash]*verdict
 	inUse    [2]catalogShape // of the released and the executed catalog
 }
@@ -34,11 +35,16 @@ type catalogShape struct {
 	migrating        bool
 }
 
-// compile starts on the staged modules that are new, off the command path.
+// compile starts on the staged modules that are new, off the command path. A replica
+// that is catching up puts that off, since much of what its log stages is never run.
 func (r *Replica) compile(staged map[protocol.Hash][]byte) {
-	if staged == nil {
+	if staged != nil {
+		r.staged = staged
+	}
+	if r.staged == nil || !r.current {
 		return
 	}
+	staged, r.staged = r.staged, nil
 	if r.verdicts == nil {
 		r.verdicts = map[protocol.Hash]*verdict{}
 	}

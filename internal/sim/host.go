@@ -30,7 +30,8 @@ type host struct {
 	diskSlowUntil    time.Duration
 	diskStalledUntil time.Duration
 	diskFails        bool
-	frozen           bool // it gets no ticks, so none of its timers runs out
+	executesIn       time.Duration // more, for each job
+	frozen           bool          // it gets no ticks, so none of its timers runs out
 
 	miscomputes bool // it has been given a wrong program
 	mayHalt     bool // it has had a fault that is a reason to halt
@@ -49,10 +50,12 @@ type boot struct {
 }
 
 func (w *world) pickSizes() replica.Sizes {
-	return replica.Sizes{
+	sizes := replica.Sizes{
 		LogCache: pick(w, 0, 4<<10, 1<<20), LogKept: pick[uint64](w, 256, 4<<10, 1<<20), LogMost: pick[uint64](w, 16<<10, 1<<20),
 		SnapshotEvery: pick(w, 300*time.Millisecond, time.Second, 4*time.Second),
 	}
+	sizes.Shortcut = sizes.SnapshotEvery / 30
+	return sizes
 }
 
 func (h *host) start() {
@@ -142,6 +145,9 @@ func (b *boot) Send(p replica.Packet) {
 }
 
 func (b *boot) Do(lane replica.Lane, work func() func()) {
+	if lane == replica.CompileLane {
+		b.w.note("compiled ahead", b.who.Name)
+	}
 	if b.lanes[lane] = append(b.lanes[lane], work); len(b.lanes[lane]) == 1 {
 		b.startWork(lane)
 	}
@@ -151,6 +157,8 @@ func (b *boot) startWork(lane replica.Lane) {
 	w := b.w
 	takes := w.upTo(w.laneTakes[lane])
 	switch {
+	case lane == replica.MachineLane:
+		takes += b.executesIn
 	case lane != replica.LogLane:
 	case b.diskStalledUntil > w.now:
 		takes += b.diskStalledUntil - w.now

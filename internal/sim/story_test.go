@@ -72,7 +72,7 @@ type line struct {
 }
 
 func (s *story) tell(file, text string) error {
-	sizes := replica.Sizes{LogCache: 4 << 10, LogKept: 1 << 20, LogMost: 1 << 20, SnapshotEvery: 20 * time.Second}
+	sizes := replica.Sizes{LogCache: 4 << 10, LogKept: 1 << 20, LogMost: 1 << 20, SnapshotEvery: 20 * time.Second, Shortcut: 200 * time.Millisecond}
 	s.weather, s.censor, s.backups = fairWeather, s.passes, map[*host]image{}
 	return s.play(sizes, func() {
 		s.call("open", args{Amount: accounts}, func() {})
@@ -179,6 +179,7 @@ var hostVerbs = map[string]func(*story, *host, line){
 
 	"slow-disk":       func(s *story, h *host, l line) { h.diskSlowUntil = s.now + l.duration(0) },
 	"stall-disk":      func(s *story, h *host, l line) { h.diskStalledUntil = s.now + l.duration(0) },
+	"slow-machine":    func(_ *story, h *host, l line) { h.executesIn = l.duration(0) },
 	"damage-snapshot": func(_ *story, h *host, _ line) { h.disk.damaged = true },
 	"fail-disk":       func(_ *story, h *host, _ line) { h.diskFails, h.mayHalt = true, true },
 	"skew":            func(_ *story, h *host, l line) { h.skew = time.Duration(l.number(0)) * year },
