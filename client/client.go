@@ -133,7 +133,8 @@ type Client struct {
 	// The cluster's time was clusterTime when the local clock read learnedAt.
 	clusterTime int64
 	learnedAt   time.Time
-	usualWait   time.Duration
+	waits       waits
+	returnAt    time.Time // to a replica that it prefers, at the earliest
 	// What unlock has yet to report.
 	finished []*call
 	attempts []Attempt

@@ -116,7 +116,7 @@ func (c *Client) receive(l *link, message *api.Answers) error {
 	}
 	for _, a := range message.Answers {
 		if k := c.calls[a.Tag]; k != nil && k.link == l {
-			c.noteWait(now.Sub(k.sentAt))
+			c.waits.note(now, now.Sub(k.sentAt))
 			c.answered(k, a, now)
 		}
 	}

@@ -24,7 +24,7 @@ const (
 	courtFor    = 3 * time.Second
 	// An overloaded replica sets off a search at most this often.
 	overloadSearchEvery = 2 * time.Second
-	// A client returns to a replica that it prefers only if that answers this quickly.
+	// A client returns to a replica that it prefers only if that is no slower, and answers within this.
 	returnWithin = 250 * time.Millisecond
 )
 
@@ -182,7 +182,7 @@ func (c *Client) refusedBy(l *link, why *Error, sent time.Time) {
 // holds a place in busy until that is done.
 func (c *Client) tryReturn(busy chan struct{}) {
 	target := c.preferred[0]
-	if c.search != nil || c.current == nil || c.current.replica == target || c.window.patienceAt(time.Now()) > 0 {
+	if c.search != nil || c.current == nil || c.current.replica == target || time.Now().Before(c.returnAt) || c.window.patienceAt(time.Now()) > 0 {
 		return
 	}
 	if c.current.replica.Site != target.Site {
@@ -196,9 +196,11 @@ func (c *Client) tryReturn(busy chan struct{}) {
 			return
 		}
 		// The first probe paid for the connection. This one shows whether the replica keeps up.
-		if l, err := c.probe(c.ctx, target, returnWithin); err == nil {
-			c.mu.Lock()
-			defer c.unlock()
+		began := time.Now()
+		l, err := c.probe(c.ctx, target, returnWithin)
+		c.mu.Lock()
+		defer c.unlock()
+		if err == nil && c.waits.matchedBy(time.Since(began)) {
 			c.moveTo(l)
 		}
 	}()

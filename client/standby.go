@@ -9,24 +9,69 @@ import (
 	"example.com/rulebook/api"
 )
 
-// A replica, or the way to it, often stalls for a few hundred milliseconds: too
-// briefly for a search, yet long enough to be every caller's slowest command.
-// So a client keeps a connection to a second replica at the same site. When
-// answers are overdue, it pings that one, and moves if the ping is on time.
+// A replica, or the way to it, often stalls for a few hundred milliseconds, or runs
+// slow for a while: too little for a search, yet enough to make every caller's
+// slowest commands. So a client keeps a connection to a second replica at the same
+// site. When answers are late, it pings that one, and moves if the ping does better.
 // If the whole cluster is slow, so is the ping, and nothing is sent twice.
 //
 // It keeps a third connection to another site. When a site is lost, all of its
 // clients move at once, and that is the worst time for their TLS handshakes.
 
-// overdueMargin is added to twice the usual wait.
-const overdueMargin = 15 * time.Millisecond
+const (
+	// A replica has stalled when it has answered nothing for this, and twice the usual wait.
+	stallMargin = 15 * time.Millisecond
+	// It is slow when the usual wait is this much longer than the shortest of the last one or two spells.
+	slowMargin, waitSpell = 15 * time.Millisecond, 5 * time.Second
+	// While it stays slow, the pauses between pings double from this, a few times.
+	comparePause, mostDoublings = 100 * time.Millisecond, 5
+	// A slow replica is left to answer a crowd of calls, which may be what slows it.
+	mostResent = 64
+	// A client that has left a replica for being late stays away about this long.
+	stayAway = 5 * time.Second
+)
 
-// noteWait follows the usual wait for an answer.
-func (c *Client) noteWait(took time.Duration) {
-	if c.usualWait == 0 {
-		c.usualWait = took
+// waits is how long a client's answers have lately taken.
+type waits struct {
+	latest, usual time.Duration
+	shortest      [2]time.Duration // in this spell, and in the last
+	spellEnds     time.Time
+
+	compareAt   time.Time
+	comparisons int // since the waits were last short
+}
+
+func (w *waits) note(now time.Time, took time.Duration) {
+	if w.usual == 0 {
+		w.usual, w.shortest[0] = took, took
 	}
-	c.usualWait += (took - c.usualWait) / 16
+	if now.After(w.spellEnds) {
+		w.shortest, w.spellEnds = [2]time.Duration{took, w.shortest[0]}, now.Add(waitSpell)
+	}
+	w.latest, w.usual, w.shortest[0] = took, w.usual+(took-w.usual)/8, min(w.shortest[0], took)
+}
+
+// worthComparing reports whether it is time to see if the standby is faster, and takes that as done.
+func (w *waits) worthComparing(now time.Time) bool {
+	if now.Before(w.compareAt) {
+		return false
+	}
+	if min(w.usual, w.latest) < min(w.shortest[0], w.shortest[1])+slowMargin {
+		if now.Sub(w.compareAt) > waitSpell {
+			w.comparisons = 0
+		}
+		return false
+	}
+	w.compareAt, w.comparisons = now.Add(jitter(comparePause<<w.comparisons)), min(w.comparisons+1, mostDoublings)
+	return true
+}
+
+// beatenBy reports whether a ping was so much faster that moving would pay.
+func (w *waits) beatenBy(ping time.Duration) bool { return ping < min(w.usual, w.latest)*3/4 }
+
+// matchedBy reports whether a ping was about as fast.
+func (w *waits) matchedBy(ping time.Duration) bool {
+	return w.usual == 0 || ping < w.usual+max(w.usual/4, slowMargin/3)
 }
 
 // standby returns the link to the best other replica at the current one's site,
@@ -54,32 +99,50 @@ func (c *Client) keepStandbys() {
 	}
 }
 
-// glance tries the standby, once for each spell in which answers are overdue.
+// glance tries the standby: once in each stall, and now and then while answers are slow.
 func (c *Client) glance(now time.Time) {
-	current, limit := c.current, 2*c.usualWait+overdueMargin
-	if current == nil || current.waiting == 0 || current.glanced || c.usualWait == 0 || now.Sub(current.answeredAt) < limit {
+	current, limit := c.current, 2*c.waits.usual+stallMargin
+	if current == nil || c.waits.usual == 0 {
 		return
 	}
-	current.glanced = true
+	stalled := current.waiting > 0 && !current.glanced && now.Sub(current.answeredAt) >= limit
+	if !stalled && !c.waits.worthComparing(now) {
+		return
+	}
+	current.glanced = current.glanced || stalled
 	if other := c.standby(); other != nil {
-		go c.tryStandby(current, other.replica, limit)
+		go c.tryStandby(current, other.replica, limit, stalled)
 	}
 }
 
-func (c *Client) tryStandby(stalled *link, other Replica, limit time.Duration) {
+func (c *Client) tryStandby(late *link, other Replica, limit time.Duration, stalled bool) {
 	ctx, cancel := context.WithTimeout(c.ctx, limit)
 	defer cancel()
+	began := time.Now()
 	l, err := c.ask(ctx, other, func(ctx context.Context, rpc api.RulebookClient) error {
 		_, err := c.ping(ctx, rpc)
 		return err
 	})
+	took := time.Since(began)
 	c.mu.Lock()
 	defer c.unlock()
-	if err != nil || c.current != stalled || !stalled.glanced {
-		return // any answer since would have ended the spell
+	// Any answer since would have ended the stall.
+	if err != nil || c.current != late || !(stalled && late.glanced || c.waits.beatenBy(took)) {
+		return
 	}
-	if c.moveTo(l); c.current == l {
-		message := fmt.Sprintf("replica %s answered while %s did not", other.Name, stalled.replica.Name)
-		c.drop(stalled, &Error{Code: CodeStalled, Message: message, Retryable: true})
+	if c.moveTo(l); c.current != l {
+		return
+	}
+	c.waits.usual, c.waits.latest, c.returnAt = took, took, time.Now().Add(jitter(stayAway))
+	if !stalled && late.waiting > mostResent {
+		return
+	}
+	// The connection stays open, as the next standby.
+	why := &Error{Code: CodeStalled, Message: fmt.Sprintf("replica %s answered sooner than %s", other.Name, late.replica.Name), Retryable: true}
+	for _, k := range c.calls {
+		if k.link == late && !k.command.Once {
+			c.cutOff(k, why)
+			c.dispatch(k)
+		}
 	}
 }

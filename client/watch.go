@@ -67,7 +67,7 @@ func (h *health) ailment(now time.Time) string {
 // watch does everything that time alone sets off.
 func (c *Client) watch() {
 	timer := time.NewTimer(jitter(pulseAfter))
-	var expireAt, returnAt time.Time
+	var expireAt, reviewAt time.Time
 	returning := make(chan struct{}, 1)
 	for {
 		select {
@@ -82,10 +82,10 @@ func (c *Client) watch() {
 			c.expire(now)
 			expireAt = now.Add(expireEvery)
 		}
-		if now.After(returnAt) && len(returning) == 0 {
+		if now.After(reviewAt) && len(returning) == 0 {
 			c.tryReturn(returning)
 			c.keepStandbys()
-			returnAt = now.Add(jitter(returnEvery))
+			reviewAt = now.Add(jitter(returnEvery))
 		}
 		c.unlock()
 	}

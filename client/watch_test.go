@@ -57,3 +57,30 @@ func TestSearchTriesEverySiteEarly(t *testing.T) {
 		t.Errorf("clients at b start at %v", firsts)
 	}
 }
+
+// Answers keep coming, so there is no stall. But they take three times as long as they did.
+func TestASlowReplicaIsComparedLessAndLessOften(t *testing.T) {
+	const ms = time.Millisecond
+	var w waits
+	now := time.Unix(1, 0)
+	comparisons := func(wait, length time.Duration) (count int) {
+		for end := now.Add(length); now.Before(end); now = now.Add(10 * ms) {
+			if w.note(now, wait); w.worthComparing(now) {
+				count++
+			}
+		}
+		return count
+	}
+	if n := comparisons(20*ms, time.Minute); n != 0 {
+		t.Errorf("%d comparisons while all was well", n)
+	}
+	if n := comparisons(60*ms, 100*ms); n == 0 || !w.beatenBy(22*ms) || w.beatenBy(55*ms) {
+		t.Errorf("%d comparisons as it turned slow, with %+v", n, w)
+	}
+	if n := comparisons(60*ms, time.Minute); n > 12 {
+		t.Errorf("%d comparisons in a slow minute", n)
+	}
+	if !w.matchedBy(65*ms) || w.matchedBy(100*ms) {
+		t.Errorf("it would return to the wrong replica, with %+v", w)
+	}
+}

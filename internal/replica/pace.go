@@ -22,7 +22,7 @@ func paceOf(small bool) pace {
 	}
 	// One core pays for every packet, sync and snapshot out of the time that it has for commands.
 	return pace{
-		batchGap: 5 * time.Millisecond, parcelGap: 3 * time.Millisecond, snapshotRate: 8 << 20, leastSlack: 10,
+		batchGap: 10 * time.Millisecond, parcelGap: 5 * time.Millisecond, snapshotRate: 8 << 20, leastSlack: 10,
 		// Its sweep is often at the floor, which must rewrite what fits in its memory within five minutes.
 		busyTarget: 0.4, slowestSweep: 20_000,
 	}

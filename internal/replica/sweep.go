@@ -19,10 +19,8 @@ const (
 	// The sweep's pace, in records a second. The floor sees it to its end even
 	// under overload.
 	slowestSweep, fastestSweep = 10_000, 4_000_000
-	// A step holds this much of the pace, so that no command waits long behind one.
-	sweepStepEvery = 2 * time.Millisecond
-	leastSweepStep = 64
-	mostSweepSteps = 32 // unanswered at once
+	leastSweepStep             = 64
+	mostSweepSteps             = 32 // unanswered at once
 )
 
 // sweeper is the leader's pace for the sweep.
@@ -66,7 +64,8 @@ func (r *Replica) sweep(now time.Duration) (wait time.Duration) {
 	if now < r.nextSweep {
 		return r.nextSweep - now
 	}
-	records := max(leastSweepStep, r.sweepRate*sweepStepEvery.Seconds())
+	// There is about one step in each batch, so that no command waits long behind one.
+	records := max(leastSweepStep, r.sweepRate*r.pace.batchGap.Seconds())
 	gap := time.Duration(records / r.sweepRate * float64(time.Second))
 	r.nextSweep = max(r.nextSweep+gap, now+gap/2)
 	r.sweepSteps++
