@@ -184,17 +184,30 @@ func (c *Client) withoutObservers() *Client {
 }
 
 // preference puts the given site first. Each site's replicas are shuffled, so
-// that clients spread over them.
+// that clients spread over them. Voters come last where observers outnumber them,
+// and keep their time for agreeing.
 func preference(replicas []Replica, site string) []Replica {
-	var own, others []Replica
-	for _, i := range rand.Perm(len(replicas)) {
-		if replicas[i].Site == site {
-			own = append(own, replicas[i])
+	surplus := map[string]int{} // of observers, by site
+	for _, r := range replicas {
+		if r.Observer {
+			surplus[r.Site]++
 		} else {
-			others = append(others, replicas[i])
+			surplus[r.Site]--
 		}
 	}
-	return append(own, others...)
+	rank := func(r Replica) (rank int) {
+		if r.Site != site {
+			rank += 2
+		}
+		if !r.Observer && surplus[r.Site] > 0 {
+			rank++
+		}
+		return rank
+	}
+	preferred := slices.Clone(replicas)
+	rand.Shuffle(len(preferred), func(i, j int) { preferred[i], preferred[j] = preferred[j], preferred[i] })
+	slices.SortStableFunc(preferred, func(a, b Replica) int { return rank(a) - rank(b) })
+	return preferred
 }
 
 // Connect waits until a replica has shown that it serves. Calling it is optional.

@@ -15,19 +15,21 @@ import (
 // site. When answers are late, it pings that one, and moves if the ping does better.
 // If the whole cluster is slow, so is the ping, and nothing is sent twice.
 //
-// It keeps a third connection to another site. When a site is lost, all of its
-// clients move at once, and that is the worst time for their TLS handshakes.
+// It keeps connections to other sites too. The way to a whole site can stall. And when
+// a site is lost all of its clients move at once, which is the worst time for TLS handshakes.
 
 const (
 	// A replica has stalled when it has answered nothing for this, and twice the usual wait.
 	stallMargin = 15 * time.Millisecond
+	// After so many glances in one stall, it is for a search to end it.
+	mostStandbys, mostGlances = 3, 3
 	// It is slow when the usual wait is this much longer than the shortest of the last one or two spells.
 	slowMargin, waitSpell = 15 * time.Millisecond, 5 * time.Second
 	// While it stays slow, the pauses between pings double from this, a few times.
 	comparePause, mostDoublings = 100 * time.Millisecond, 5
 	// A slow replica is left to answer a crowd of calls, which may be what slows it.
 	mostResent = 64
-	// A client that has left a replica for being late stays away about this long.
+	// A client that has left a late replica for its neighbour stays away about this long.
 	stayAway = 5 * time.Second
 )
 
@@ -74,44 +76,51 @@ func (w *waits) matchedBy(ping time.Duration) bool {
 	return w.usual == 0 || ping < w.usual+max(w.usual/4, slowMargin/3)
 }
 
-// standby returns the link to the best other replica at the current one's site,
-// and opens it if need be. It returns nil if there is none.
-func (c *Client) standby() *link {
+// standbys returns the best other replica at the current one's site, if there is
+// one, and then the best at each of a few other sites.
+func (c *Client) standbys() (list []Replica) {
 	if c.current == nil || c.search != nil {
 		return nil
 	}
 	for _, r := range c.preferred {
-		if r != c.current.replica && r.Site == c.current.replica.Site {
-			return c.linkTo(r)
+		if r == c.current.replica || slices.ContainsFunc(list, func(s Replica) bool { return s.Site == r.Site }) {
+			continue
+		}
+		if r.Site == c.current.replica.Site {
+			list = slices.Insert(list, 0, r)
+		} else {
+			list = append(list, r)
 		}
 	}
-	return nil
+	return list[:min(len(list), mostStandbys)]
 }
 
 // keepStandbys opens the standby connections, or keeps them from being closed as idle.
 func (c *Client) keepStandbys() {
-	if c.current == nil || c.search != nil {
-		return
-	}
-	c.standby()
-	if away := slices.IndexFunc(c.preferred, func(r Replica) bool { return r.Site != c.current.replica.Site }); away >= 0 {
-		c.linkTo(c.preferred[away])
+	for _, r := range c.standbys() {
+		c.linkTo(r)
 	}
 }
 
-// glance tries the standby: once in each stall, and now and then while answers are slow.
+// glance tries the first standby now and then while answers are slow, and as a
+// stall begins. If the stall lasts it tries them all, at longer and longer gaps.
 func (c *Client) glance(now time.Time) {
 	current, limit := c.current, 2*c.waits.usual+stallMargin
 	if current == nil || c.waits.usual == 0 {
 		return
 	}
-	stalled := current.waiting > 0 && !current.glanced && now.Sub(current.answeredAt) >= limit
+	due := limit + limit/2*(1<<current.glances-1)
+	stalled := current.waiting > 0 && current.glances < mostGlances && now.Sub(current.answeredAt) >= due
 	if !stalled && !c.waits.worthComparing(now) {
 		return
 	}
-	current.glanced = current.glanced || stalled
-	if other := c.standby(); other != nil {
-		go c.tryStandby(current, other.replica, limit, stalled)
+	for i, other := range c.standbys() {
+		if i == 0 || stalled && current.glances > 0 {
+			go c.tryStandby(current, other, limit, stalled)
+		}
+	}
+	if stalled {
+		current.glances++
 	}
 }
 
@@ -127,13 +136,15 @@ func (c *Client) tryStandby(late *link, other Replica, limit time.Duration, stal
 	c.mu.Lock()
 	defer c.unlock()
 	// Any answer since would have ended the stall.
-	if err != nil || c.current != late || !(stalled && late.glanced || c.waits.beatenBy(took)) {
+	if err != nil || c.current != late || !(stalled && late.glances > 0 || c.waits.beatenBy(took)) {
 		return
 	}
 	if c.moveTo(l); c.current != l {
 		return
 	}
-	c.waits.usual, c.waits.latest, c.returnAt = took, took, time.Now().Add(jitter(stayAway))
+	if c.waits.usual, c.waits.latest = took, took; other.Site == late.replica.Site {
+		c.returnAt = time.Now().Add(jitter(stayAway))
+	}
 	if !stalled && late.waiting > mostResent {
 		return
 	}

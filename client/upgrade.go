@@ -39,7 +39,7 @@ type UpgradeOptions struct {
 	// At, unless zero, only schedules the activation, for this time on the cluster's clock.
 	At time.Time
 	// Grace is how long to wait for the other serving voters once a majority has
-	// compiled the module. One that is late delays its own clients. The default is 5 s.
+	// compiled the module. One that is late delays its own clients. The default is 15 s.
 	Grace time.Duration
 }
 
@@ -97,7 +97,7 @@ func (c *Client) newUpgrade(module []byte, options UpgradeOptions, report func(P
 	if report == nil {
 		report = func(Progress) {}
 	}
-	options.Grace = cmp.Or(options.Grace, 5*time.Second)
+	options.Grace = cmp.Or(options.Grace, 15*time.Second)
 	u := &upgrade{client: c, module: module, options: options, report: report}
 	u.Module, u.Size = protocol.HashOf(module).String(), len(module)
 	return u

@@ -27,7 +27,7 @@ type health struct {
 	answeredAt time.Time // or when the wait began
 	askedAt    time.Time // for the latest pulse
 	pulseDue   bool
-	glanced    bool // the standby has been tried
+	glances    int // at the standbys
 	pulse      *api.Pulse
 	advancedAt time.Time // when one pulse last showed a higher index than the one before
 }

@@ -58,6 +58,20 @@ func TestSearchTriesEverySiteEarly(t *testing.T) {
 	}
 }
 
+func TestVotersAreSparedWhereObserversOutnumberThem(t *testing.T) {
+	replicas := []Replica{
+		{Name: "a1", Site: "a"}, {Name: "o1", Site: "a", Observer: true}, {Name: "o2", Site: "a", Observer: true},
+		{Name: "b1", Site: "b"}, {Name: "o3", Site: "b", Observer: true},
+	}
+	firsts := map[string]bool{}
+	for range 200 {
+		firsts[preference(replicas, "a")[0].Name], firsts[preference(replicas, "b")[0].Name] = true, true
+	}
+	if len(firsts) != 4 || firsts["a1"] {
+		t.Errorf("clients start at %v", firsts)
+	}
+}
+
 // Answers keep coming, so there is no stall. But they take three times as long as they did.
 func TestASlowReplicaIsComparedLessAndLessOften(t *testing.T) {
 	const ms = time.Millisecond

@@ -29,6 +29,7 @@ const maxWaiting = 64
 type Tally struct {
 	own     []Attestation // the released batch, then each one executed since
 	decided uint64        // the term in which own[0] was released
+	ahead   Attestation   // the furthest that a majority attested before it was executed here
 	voters  []voter
 }
 
@@ -88,7 +89,20 @@ func (t *Tally) Hear(from int, a Attestation) {
 	v.waiting = slices.DeleteFunc(v.waiting, func(w Attestation) bool { return w.Term < a.Term || w == a })
 	v.waiting = append(v.waiting[:min(len(v.waiting), maxWaiting-1)], a)
 	t.compare(v)
+	alike := 0
+	for _, v := range t.voters {
+		if slices.Contains(v.waiting, a) {
+			alike++
+		}
+	}
+	if alike >= t.Majority() && a.Index > t.ahead.Index {
+		t.ahead = a
+	}
 }
+
+// Ahead returns the furthest batch that a majority attested alike before it was
+// executed here. It is final, and that is its hash, whatever ours will be.
+func (t *Tally) Ahead() Attestation { return t.ahead }
 
 // Confirm takes the log's word that a majority attested hash at index, by the
 // given term. It reports false if our hash there is another.

@@ -93,3 +93,16 @@ func TestASealReleasesOnlyOurOwnHash(t *testing.T) {
 		t.Error("a seal with our hash released nothing")
 	}
 }
+
+func TestAMajorityCanBeAheadOfUs(t *testing.T) {
+	tally := fiveVoters()
+	for voter, a := range []Attestation{at(3, 6, 6), at(3, 6, 6), at(3, 6, 9), at(4, 6, 6)} {
+		tally.Hear(voter+1, a)
+	}
+	if tally.Hear(1, at(3, 6, 6)); tally.Ahead().Index != 0 {
+		t.Errorf("two voters alike made %v final", tally.Ahead())
+	}
+	if tally.Hear(5, at(3, 6, 6)); tally.Ahead() != at(3, 6, 6) || released(tally) != 1 {
+		t.Errorf("a majority is at %v, and batch %d is released here", tally.Ahead(), released(tally))
+	}
+}

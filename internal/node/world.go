@@ -2,11 +2,13 @@ package node
 
 import (
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/size"
 	"example.com/rulebook/internal/transport"
 	"example.com/rulebook/internal/tree"
 )
@@ -38,6 +40,9 @@ func (w *world) work(lane replica.Lane, wake <-chan struct{}, events *queue[func
 		case <-w.quit:
 			return
 		case <-wake:
+		}
+		if lane == replica.MachineLane && size.Small() {
+			runtime.Gosched() // the loop's packets and the log's sync would otherwise wait for the job
 		}
 		jobs = w.lanes[lane].take(jobs)
 		for _, job := range jobs {

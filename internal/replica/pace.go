@@ -40,9 +40,9 @@ func (r *Replica) pressure() (busiest float64, backlog uint64) {
 	return busiest, backlog
 }
 
-// stretched lengthens a gap to double as execution goes from half of the time
+// stretched lengthens a gap by up to batchGap as execution goes from half of the time
 // to three quarters. Larger batches need fewer packets and share out better
 // among workers, which by then saves more time than the wait for them costs.
 func stretched(gap time.Duration, busy float64) time.Duration {
-	return gap + time.Duration(min(max(4*(busy-0.5), 0), 1)*float64(gap))
+	return gap + time.Duration(min(max(4*(busy-0.5), 0), 1)*float64(min(gap, batchGap)))
 }

@@ -153,7 +153,13 @@ func (r *voting) consult(released uint64, n *Note) {
 }
 
 // supply offers what a majority has attested, if this voter's log leads there.
+// It need not have executed that itself, so a slow one delays no child.
 func (r *voting) supply() (last uint64, seal tree.Seal) {
+	if r.tally != nil {
+		if a := r.tally.Ahead(); a.Index > r.shown.Index && r.raft.Holds(a.Position) {
+			return a.Index, tree.Seal{Index: a.Index, Decided: a.Term, Hash: a.Hash}
+		}
+	}
 	if r.raft.Holds(r.shown.Position) {
 		last = r.shown.Index
 	}

@@ -12,7 +12,7 @@ import (
 
 // A voter holds its verdict this long for the observers beneath it, whose
 // clients would otherwise wait at the activation until they had compiled.
-const observersGraceTicks = 300
+const observersGraceTicks = 1000
 
 // upgrades compiles staged modules, and says so in the log.
 type upgrades struct {

@@ -19,6 +19,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/size"
 )
 
 const (
@@ -98,6 +99,9 @@ func (s *service) Status(context.Context, *api.StatusRequest) (*api.StatusReply,
 	return &api.StatusReply{Json: string(status)}, err
 }
 
+// smallChunkPause spreads a module over a few seconds. On one core, passing it on at once holds up commands.
+const smallChunkPause = 50 * time.Millisecond
+
 func (s *service) Stage(ctx context.Context, chunk *api.Chunk) (*api.StageReply, error) {
 	if refusal := s.mayChange(connOf(ctx).member); refusal != nil {
 		return nil, grpcError(refusal)
@@ -108,6 +112,11 @@ func (s *service) Stage(ctx context.Context, chunk *api.Chunk) (*api.StageReply,
 	}
 	if len(chunk.Data) > protocol.ChunkSize {
 		return nil, grpcError(refuse(api.CodeTooLarge, "a chunk takes at most %d bytes", protocol.ChunkSize))
+	}
+	if size.Small() {
+		s.staging.Lock()
+		defer s.staging.Unlock()
+		time.Sleep(smallChunkPause)
 	}
 	command := machine.Command{Kind: machine.Stage, Module: module, Size: chunk.Size, Offset: chunk.Offset, Chunk: chunk.Data}
 	receipt, refusal := s.order(ctx, command.Append(nil))

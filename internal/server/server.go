@@ -88,6 +88,7 @@ type Server struct {
 	stop     context.CancelFunc
 	unread   atomic.Int64 // bytes of replies in all streams' outboxes
 
+	staging  sync.Mutex
 	lastPlan atomic.Pointer[plan.Plan]
 }
 
