@@ -288,7 +288,7 @@ func (n *Node) Backup(ctx context.Context) (io.ReadCloser, error) {
 	}
 }
 
-// Leave refuses new commands, answers those under way, and hands over the lead.
+// Leave hands over the lead, refuses new commands, and answers those under way.
 // It gives up after a second or two.
 func (n *Node) Leave() {
 	for range 200 {

@@ -137,7 +137,7 @@ func (r *Replica) diagnose() *Unserved {
 		return r.unserved("no_majority", "reaches no leader; try another replica")
 	case r.clock.agreed.Load() == 0:
 		return r.unserved("no_majority", "finds no majority of clocks that agree; set them right")
-	case r.leaving:
+	case r.leaving && !r.role.needed():
 		return r.unserved("stopping", "is stopping; try another replica")
 	}
 	return nil
@@ -209,7 +209,7 @@ func (r *Replica) state() status.State {
 	return status.Serving
 }
 
-func (r *Replica) fit() bool { return r.refusal == nil && !r.diskIsSlow() && !r.crowded() }
+func (r *Replica) fit() bool { return r.refusal == nil && !r.leaving && !r.diskIsSlow() && !r.crowded() }
 
 // noteSync times a write to the log.
 func (r *Replica) noteSync() {

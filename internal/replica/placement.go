@@ -39,6 +39,8 @@ func (r *Replica) placeLeader() {
 	successor, why := r.successor(), "this replica's disk is slow to sync"
 	if r.refusal != nil {
 		why = r.refusal.Message
+	} else if r.leaving {
+		why = "this replica is stopping"
 	} else if r.crowded() {
 		why = "too many observers have started in its term"
 	} else if r.fit() {

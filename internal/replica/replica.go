@@ -272,11 +272,11 @@ func (r *Replica) Vouch() error {
 	return nil
 }
 
-// Leave makes the replica refuse new commands and hand over the lead. It
+// Leave makes the replica hand over the lead, and then refuse new commands. It
 // reports whether it can now stop without making anyone wait.
 func (r *Replica) Leave() bool {
 	r.leaving = true
-	return r.broken || len(r.parcels) == 0 && !r.role.needed()
+	return r.broken || r.refusal != nil && len(r.parcels) == 0 && !r.role.needed()
 }
 
 // Close fails the commands that are still waiting, and frees the state. The

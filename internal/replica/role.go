@@ -130,7 +130,14 @@ func (r *voting) describe(s *status.Status) {
 	}
 }
 
-func (r *voting) needed() bool { return r.raft.Leads() && r.successor() != 0 }
+// needed lasts until a successor orders commands, so that this leader's own
+// clients wait for the election or for their move, and not for both.
+func (r *voting) needed() bool {
+	if r.raft.Leads() {
+		return r.successor() != 0
+	}
+	return r.ticks < r.handOverAt && r.shown.Term < r.raft.Term()
+}
 
 func (r *voting) snapshotWanted() uint64 { return r.raft.SnapshotWanted() }
 
