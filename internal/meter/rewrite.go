@@ -3,6 +3,7 @@ package meter
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 )
@@ -81,10 +82,15 @@ func (w *rewriter) rewriteBodies() *vector {
 		done   sync.WaitGroup
 	)
 	for i := range shares {
-		done.Go(func() {
+		rewrite := func() {
 			defer catch(&errs[i])
 			shares[i] = w.rewriteShare(len(w.bodies)*i/len(shares), len(w.bodies)*(i+1)/len(shares))
-		})
+		}
+		if runtime.NumCPU() == 1 {
+			rewrite() // at the caller's low priority, which other goroutines would not have
+		} else {
+			done.Go(rewrite)
+		}
 	}
 	done.Wait()
 	if err := cmp.Or(errs[:]...); err != nil {
