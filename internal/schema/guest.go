@@ -23,7 +23,7 @@ var (
 )
 
 // A Guest moves values between the wire and a guest's memory, where they are plain structs.
-// It allocates nothing, trusts nothing that it reads, and stops when the fuel runs out.
+// It reuses its one buffer, trusts nothing that it reads, and stops when the fuel runs out.
 type Guest struct {
 	Memory []byte
 
@@ -32,6 +32,8 @@ type Guest struct {
 	Next, End uint32
 
 	Fuel int64 // what is left; negative once it has run out
+
+	padded []byte // the wire bytes being decoded
 }
 
 // A step is what the codec needs to know about one field, laid flat so that walking a struct's
@@ -42,11 +44,12 @@ type step struct {
 	tag, tagMask tag // the mask keeps the tag's own bytes, out of two
 	tagSize      uint8
 	kind         Kind
+	hasSlices    bool
 	*Field
 }
 
 func newStep(f *Field) step {
-	s := step{integer: f.Type.integer, offset: f.Offset, tag: f.tag, tagMask: 0xff, tagSize: 1, kind: f.Type.Kind, Field: f}
+	s := step{integer: f.Type.integer, offset: f.Offset, tag: f.tag, tagMask: 0xff, tagSize: 1, kind: f.Type.Kind, hasSlices: f.Type.hasSlices, Field: f}
 	if f.tag > 0xff {
 		s.tagMask, s.tagSize = 0xffff, 2
 	}

@@ -1,7 +1,5 @@
 package schema
 
-import "slices"
-
 // Decode places wire bytes in the arena as a struct of type t, and returns its address.
 func (g *Guest) Decode(t *Type, wire []byte) (uint32, error) {
 	at, err := g.take(uint64(t.Size))
@@ -11,25 +9,32 @@ func (g *Guest) Decode(t *Type, wire []byte) (uint32, error) {
 	if err := g.pay(t.values * fuelPerValue); err != nil {
 		return 0, err
 	}
-	return at, g.decodeStruct(t, g.Memory[at:], slices.Clip(wire))
+	g.padded = append(append(g.padded[:0], wire...), make([]byte, window)...)
+	return at, g.decodeStruct(t, g.Memory[at:], g.padded[:len(wire)])
 }
 
 // decodeStruct walks the fields in order, so a tag is only ever compared with the one that is due.
-// Most fields are short varints, which it reads a word at a time. That may look past the end of wire,
-// into the rest of the outermost value.
+// Most fields are absent, short varints or short strings, which it reads a word at a time. That may look
+// up to a window past the end of wire, so wire must have that much capacity to spare.
 func (g *Guest) decodeStruct(t *Type, memory, wire []byte) error {
-	ahead, at := wire[:cap(wire)], 0
+	at := 0
 	for i := range t.plan {
-		s := &t.plan[i]
-		if s.kind.varint() && at+window <= len(ahead) {
-			w := (*[window]byte)(ahead[at:])
-			if tag(le.Uint16(w[:]))&s.tagMask != s.tag {
+		s, w := &t.plan[i], (*[window]byte)(wire[at:at+window])
+		word, start := le.Uint64(w[s.tagSize&3:]), at+int(s.tagSize)
+		switch {
+		case at == len(wire) || tag(le.Uint16(w[:]))&s.tagMask != s.tag:
+			if !s.hasSlices {
 				continue
 			}
-			u, size := readWord(le.Uint64(w[s.tagSize&3:]))
-			if next := at + int(s.tagSize) + size; size <= 8 && next <= len(wire) && u <= s.limit {
+		case s.kind.varint():
+			if u, size := readWord(word); size <= 8 && start+size <= len(wire) && u <= s.limit {
 				s.store(memory[s.offset:], u)
-				at = next
+				at = start + size
+				continue
+			}
+		case s.kind == String:
+			if end := start + 1 + int(byte(word)); byte(word) < 0x80 && end <= len(wire) && g.placeString(memory[s.offset:], wire[start+1:end]) {
+				at = end
 				continue
 			}
 		}
@@ -43,6 +48,21 @@ func (g *Guest) decodeStruct(t *Type, memory, wire []byte) error {
 		return t.leftOver(wire[at:])
 	}
 	return nil
+}
+
+// placeString is decodeChunk for a string, if there is room and fuel for it.
+func (g *Guest) placeString(memory, text []byte) bool {
+	size := uint32(len(text)+7) &^ 7
+	fuel := g.Fuel - int64(size/arenaBytesPerFuel) - int64(uint(len(text))/bytesPerFuel)
+	at := g.Next
+	if size > g.End-at || fuel < 0 {
+		return false
+	}
+	g.Next, g.Fuel = at+size, fuel
+	le.PutUint64(memory[8:], uint64(len(text)))
+	le.PutUint64(memory, uint64(at))
+	copy(g.Memory[at:], text)
+	return true
 }
 
 func (g *Guest) decodeField(s *step, memory, wire []byte) (rest []byte, err error) {
@@ -62,7 +82,7 @@ func (g *Guest) decodeField(s *step, memory, wire []byte) (rest []byte, err erro
 			err = g.decodeChunk(s.Type, memory, chunk)
 		}
 	case s.Type.hasSlices:
-		err = g.decodeChunk(s.Type, memory, nil)
+		err = g.decodeChunk(s.Type, memory, wire[:0])
 	}
 	return rest, err
 }
@@ -100,7 +120,7 @@ func (g *Guest) decodeList(s *step, memory, wire []byte) (rest []byte, err error
 	}
 	elem := s.Type.Elem
 	for i := range max(count, int(s.Type.Len)) {
-		var chunk []byte
+		chunk := wire[:0]
 		if i < count {
 			wire, _ = s.tag.cut(wire)
 			chunk, wire, _ = cutChunk(wire) // checked while counting
@@ -134,7 +154,7 @@ func (g *Guest) decodePacked(s *step, memory, wire []byte) (rest []byte, err err
 		return nil, err
 	}
 	for i := 0; len(chunk) > 0; i++ {
-		if elem.Kind.varint() && cap(chunk) >= 8 {
+		if elem.Kind.varint() {
 			if u, size := readWord(le.Uint64(chunk[:8])); size <= min(8, len(chunk)) && u <= elem.limit {
 				elem.store(memory[i*int(elem.Size):], u)
 				chunk = chunk[size:]

@@ -1,5 +1,7 @@
 package schema
 
+import "encoding/binary"
+
 // Encode appends the wire form of the struct of type t at an address that the guest chose.
 // It may use dst's spare capacity as scratch. The fuel bounds the length of the result, even if the
 // guest's slices overlap.
@@ -20,19 +22,24 @@ func (g *Guest) encodeStruct(dst []byte, t *Type, memory []byte) (_ []byte, err 
 		switch {
 		case s.kind.scalar():
 			u := s.load(memory[s.offset:])
-			if s.kind.varint() && u < wordLimit && cap(dst)-len(dst) >= window {
+			switch {
+			case u == 0:
+			case s.kind.varint() && u < wordLimit && cap(dst)-len(dst) >= window:
 				w := (*[window]byte)(dst[len(dst):cap(dst)])
 				word, size := makeWord(u)
 				le.PutUint16(w[:], uint16(s.tag))
 				le.PutUint64(w[s.tagSize&3:], word)
-				if size += int(s.tagSize); u == 0 {
-					size = 0
-				}
-				dst = dst[:len(dst)+size]
-			} else if u != 0 {
+				dst = dst[:len(dst)+int(s.tagSize)+size]
+			default:
 				dst = s.Type.appendScalar(s.tag.append(dst), u)
 			}
 			continue
+		case s.kind == String || s.kind == Bytes:
+			var text []byte
+			header := (*[16]byte)(memory[s.offset:])
+			if text, err = g.Read(le.Uint64(header[:]), le.Uint64(header[8:])); len(text) > 0 {
+				dst = append(binary.AppendUvarint(s.tag.append(dst), uint64(len(text))), text...)
+			}
 		case s.kind.list():
 			dst, err = g.encodeList(dst, s, memory[s.offset:])
 		default:
