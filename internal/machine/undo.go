@@ -91,9 +91,9 @@ func (m *Machine) headAfter(n int) *head {
 }
 
 func (m *Machine) recycle(b *undo) {
-	if len(m.spare) < spareBatches && b.records.Bytes() <= spareBytes {
+	small := b.records.Bytes() <= spareBytes
+	if b.records.Reset(); small && len(m.spare) < spareBatches {
 		b.before = head{}
-		b.records.Reset()
 		b.receipts.Reset()
 		m.spare = append(m.spare, b)
 	}

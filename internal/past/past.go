@@ -1,7 +1,7 @@
 // Package past remembers the latest calls, and the records that they replaced.
 //
 // A view of the state, less those changes, is the state that the first of the
-// calls met. So a rehearsal has real commands and the state that belongs with
+// calls met, but for what the sweep has converted, which no call can tell. So a rehearsal has real commands and the state that belongs with
 // them at once, even if the cluster has been idle since.
 //
 // The memory is local, and never changes a result. It copies bytes that the

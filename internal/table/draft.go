@@ -69,8 +69,8 @@ func (steps Steps) Written(yield func(key []byte) bool) {
 		if s.swept == nil {
 			continue
 		}
-		for b := range s.swept.replaced {
-			if !yield(b.key()) {
+		for slot := range s.swept.replaced {
+			if r := s.swept.rewrite; !yield(read(r.pool, slot, &r.scratch).key()) {
 				return
 			}
 		}

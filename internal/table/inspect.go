@@ -61,7 +61,7 @@ func (v *View) Scan(last int, visit func(Record) bool) {
 	}
 }
 
-// Log returns the log, which is valid until it next changes.
+// Log returns the log, without what a sweep replaced. It is valid until it next changes.
 func (u *Undo) Log() []byte { return u.log }
 
 // Replaced visits what the changes in an undo log replaced, the latest first.

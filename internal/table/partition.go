@@ -90,20 +90,20 @@ func (t *Table) shared(p *partition) bool {
 // compact moves the records of a writable partition to a new chain.
 func (t *Table) compact(p *partition) {
 	t.recall(p.Span().First)
-	t.rechain(p, &p.Slots, pages.Chain{}, 0, t.epoch)
+	old, epoch := p.chain.Pages, p.chainEpoch
+	p.chain, p.used, p.chainEpoch = pages.Chain{}, 0, t.epoch
+	t.gather(p, &p.Slots)
+	t.retire(old, epoch, p)
 }
 
-// rechain gives a writable partition another chain, and moves there the records that it lacks.
-func (t *Table) rechain(p *partition, lacking *pages.Slots, chain pages.Chain, used, epoch uint32) {
-	t.prefetch(lacking[:], t.usualCell())
-	old, oldEpoch := p.chain.Pages, p.chainEpoch
-	p.chain, p.used, p.chainEpoch = chain, used, epoch
-	for pos, s := range lacking {
+// gather moves some of a writable partition's records to its chain.
+func (t *Table) gather(p *partition, slots *pages.Slots) {
+	t.prefetch(slots[:], t.usualCell())
+	for pos, s := range slots {
 		if s != 0 {
 			p.Slots[pos] = t.move(s, p)
 		}
 	}
-	t.retire(old, oldEpoch, p)
 }
 
 // split replaces a writable partition with its two halves.

@@ -15,24 +15,29 @@ const prefetchRun = 32
 func (t *Table) Prefetch(keys [][]byte) {
 	for run := range slices.Chunk(keys, prefetchRun) {
 		var hashes [prefetchRun]uint32
-		var slots [prefetchRun]pages.Slot
 		for i, key := range run {
 			hashes[i] = t.hash(key)
 		}
-		var seen byte
-		for _, hash := range hashes[:len(run)] {
-			seen += t.partition(hash).Prefetch(hash)
-		}
-		runtime.KeepAlive(seen)
-		for i, hash := range hashes[:len(run)] {
-			p, pos := t.partition(hash), pages.Home(hash)
-			for p.Slots[pos] != 0 && p.Slots[pos].Hash() != hash {
-				pos = pages.Next(pos)
-			}
-			slots[i] = p.Slots[pos]
-		}
-		t.prefetch(slots[:len(run)], t.usualCell())
+		t.prefetchHashes(hashes[:len(run)])
 	}
+}
+
+// prefetchHashes takes at most prefetchRun of them.
+func (t *Table) prefetchHashes(hashes []uint32) {
+	var slots [prefetchRun]pages.Slot
+	var seen byte
+	for _, hash := range hashes {
+		seen += t.partition(hash).Prefetch(hash)
+	}
+	runtime.KeepAlive(seen)
+	for i, hash := range hashes {
+		p, pos := t.partition(hash), pages.Home(hash)
+		for p.Slots[pos] != 0 && p.Slots[pos].Hash() != hash {
+			pos = pages.Next(pos)
+		}
+		slots[i] = p.Slots[pos]
+	}
+	t.prefetch(slots[:len(hashes)], t.usualCell())
 }
 
 // usualCell is the size of an average record's cell. Reading a record's own size would mean waiting for it.

@@ -21,7 +21,8 @@ type rewrite struct {
 	seed     uint64
 	from, to uint32 // layouts
 	span     pages.Span
-	bytes    int    // of the partition, at first
+	bytes    int // of the partition, at first
+	old      *oldChain
 	adopted  bool   // some of the partition's slots lead into the new chain,
 	epoch    uint32 // since this epoch
 

@@ -91,6 +91,7 @@ func (s *Sweep) begin(position int, p *partition) *rewrite {
 	}
 	s.table.labels++
 	r.reset(p, s.from, s.to, s.table.labels)
+	r.old = &oldChain{table: s.table, holders: 1}
 	s.rewrites = slices.Insert(s.rewrites, position, r)
 	return r
 }
@@ -247,16 +248,33 @@ func (r *rewrite) stretch(items []item, through bool) stretch {
 	return stretch{r, items, change, through}
 }
 
-// replaced yields the bodies that the stretch replaces. Each is valid until the next.
-func (st *stretch) replaced(yield func(body) bool) {
-	r := st.rewrite
+// replaced yields the slots that the stretch replaces.
+func (st *stretch) replaced(yield func(pages.Slot) bool) {
 	for i := range st.items {
-		if i%prefetchRun == 0 {
-			r.prefetch(st.items[i:min(i+prefetchRun, len(st.items))])
-		}
-		if it := &st.items[i]; it.converted != 0 && !yield(read(r.pool, it.slot, &r.scratch)) {
+		if it := &st.items[i]; it.converted != 0 && !yield(it.slot) {
 			return
 		}
+	}
+}
+
+// oldChain is the chain that a rewrite replaces. It is retired once neither the partition nor an undo log holds it.
+type oldChain struct {
+	table   *Table
+	holders int
+	// These are set when the partition lets go.
+	pages  pages.List
+	epoch  uint32
+	stripe uint8
+}
+
+func (c *oldChain) hold() *oldChain {
+	c.holders++
+	return c
+}
+
+func (c *oldChain) release() {
+	if c.holders--; c.holders == 0 {
+		c.table.leave(c.pages, newestReader(c.table.views, c.epoch, c.stripe), c.stripe)
 	}
 }
 
@@ -291,6 +309,9 @@ func (t *Table) recall(hash uint32) (adopted bool) {
 			others[pos] = slot
 		}
 	}
-	t.rechain(p, &others, r.chain, r.used, r.epoch)
+	r.old.pages, r.old.epoch, r.old.stripe = p.chain.Pages, p.chainEpoch, p.stripe()
+	p.chain, p.used, p.chainEpoch = r.chain, r.used, r.epoch
+	t.gather(p, &others)
+	r.old.release()
 	return true
 }
