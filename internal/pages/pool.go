@@ -37,7 +37,9 @@ const (
 	maxChunks  = 24 // 64 GiB
 	// The system backs memory a huge page at a time, which in a virtual machine can take milliseconds.
 	hugePage = 1 << heapChunks
-	lead     = 4 * hugePage
+	// So a pool has this much backed ahead of need, and a share of its size beside: when
+	// a view is taken, the pages that are written first are all copied within seconds.
+	leastLead, leadShare = 4 * hugePage, 32
 )
 
 // Pool hands out pages. It keeps freed pages for reuse until its last holder lets go.
@@ -48,6 +50,7 @@ type Pool struct {
 
 	mu      sync.Mutex
 	highest ID
+	backed  ID // the first page that has not been prepared
 	free    List
 }
 
@@ -103,7 +106,10 @@ func (p *Pool) Take() ID {
 	p.highest++
 	p.reserve(p.highest)
 	if p.highest%hugePage == 0 {
-		p.prepare(p.highest + lead)
+		lead := min(p.highest+leastLead+p.highest/leadShare, 1<<maxChunks)
+		for p.backed = max(p.backed, p.highest+hugePage); p.backed < lead; p.backed += hugePage {
+			p.prepare(p.backed)
+		}
 	}
 	return p.highest
 }

@@ -28,7 +28,7 @@ func BenchmarkLane(b *testing.B) {
 			b.Run(fmt.Sprintf("commands=%dk/records=%dk/snapshot=%v", load.commands, load.records, snapshot), func(b *testing.B) {
 				for b.Loop() {
 					r := &rig{b: b, population: file.Population(), life: shortLife}
-					r.machine = must(machine.Restore(bytes.NewReader(state), machine.Options{Loader: compiler, Workers: 4}))(b)
+					r.machine = must(machine.Restore(bytes.NewReader(state), machine.Options{Loader: compiler, Workers: 4, Grain: *grain}))(b)
 					if r.now = r.machine.Time(); load.records > 0 {
 						r.upgrade("v3")
 					}

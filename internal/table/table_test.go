@@ -367,6 +367,9 @@ func sweep(table *Table, after []byte, n, more int) []byte {
 	d := table.NewDraft()
 	last, _ := table.sweep.Step(d, after, growBy(more), func(Passed) bool { n--; return n > 0 })
 	last = bytes.Clone(last)
+	var undo Undo
+	undo.Note(d.Since(0))
+	defer undo.Reset()
 	if table.Store(d); n > 0 {
 		table.sweep.End()
 		return nil
