@@ -53,7 +53,14 @@ func (r *Replica) paceSweep() {
 	if backlog > allowed || r.sweepSteps >= mostSweepSteps {
 		change = min(change, 0.9)
 	}
-	r.sweepRate = min(max(r.sweepRate*change, r.pace.slowestSweep), fastestSweep)
+	r.sweepRate = max(min(r.sweepRate*change, mostSweep(r.head().usage)), r.pace.slowestSweep)
+}
+
+// mostSweep keeps the sweep slower than a snapshot is written. A snapshot
+// that the sweep overtakes keeps every record between the two in memory twice.
+func mostSweep(usage machine.Usage) float64 {
+	const bytesPerSecond = 200e6
+	return min(bytesPerSecond*float64(usage.Records)/float64(usage.Bytes+1), fastestSweep)
 }
 
 // sweep orders the migration's next step, if one is due.
