@@ -32,7 +32,7 @@ func mustStillServe(t *testing.T, r *servertest.Replica) {
 
 func FuzzHTTP(f *testing.F) {
 	f.Add("POST /v1/call/add", "Idempotency-Key: k", `{"account": "ann", "amount": 5}`)
-	for _, path := range []string{"/", "/console/main.js", "/readyz", "/v1/describe?version=1&index=2", "/v1/survey?seconds=9", "/v1/versions", "/v1/rehearsal"} {
+	for _, path := range []string{"/", "/console/main.js", "/console/%87", "/readyz", "/v1/describe?version=1&index=2", "/v1/survey?seconds=9", "/v1/versions", "/v1/rehearsal"} {
 		f.Add("GET "+path, "Range: bytes=1-9", "")
 	}
 	r := servertest.Start(f, false, "a").Replicas[0]
