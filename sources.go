@@ -4,10 +4,11 @@ package rulebook
 
 import "embed"
 
-// Sources holds what rules and their tests import, so that `rulebook new` can put it in a
+// Sources holds what rules, their tests and their callers import, so that `rulebook new` can put it in a
 // project. It is declared here because a package can embed only what lies below it.
 //
 //go:embed go.mod go.sum api/protocol/*.go sdk/*.go sdk/sdktest/*.go sdk/example/*.go
 //go:embed internal/build/*.go internal/crew/*.go internal/kept/*.go internal/machine/*.go internal/meter/*.go
 //go:embed internal/pages/*.go internal/sandbox/*.go internal/schema/*.go internal/table/*.go
+//go:embed client/*.go api/*.go api/*.proto api/plan/*.go api/status/*.go internal/cluster/*.go
 var Sources embed.FS

@@ -245,7 +245,7 @@ func (c *Client) interrupted(ctx context.Context) *Error {
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):
 		return c.timedOut(ctx.Err())
 	}
-	return &Error{Code: CodeCanceled, Message: "the call was canceled", Retryable: true, cause: ctx.Err()}
+	return &Error{Code: CodeCanceled, Message: "interrupted before an answer came", Retryable: true, cause: ctx.Err()}
 }
 
 func (c *Client) timedOut(cause error) *Error {

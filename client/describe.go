@@ -100,7 +100,7 @@ func (d *descriptions) encode(k *call) *Error {
 	if failure != nil {
 		return failure
 	}
-	message := fmt.Sprintf("the rules have no method %q", k.command.Method)
+	message := fmt.Sprintf("the rules have no method %q; `rulebook describe` lists theirs", k.command.Method)
 	return &Error{Code: protocol.UnknownMethod, Message: message}
 }
 
@@ -115,7 +115,7 @@ func (k *call) encode(method *Method) *Error {
 		arguments, err = method.Args.Marshal(make([]byte, 0, 64), args)
 	}
 	if err != nil {
-		return &Error{Code: protocol.BadArguments, Message: fmt.Sprintf("the arguments do not fit %s: %v", method.Name, err)}
+		return &Error{Code: protocol.BadArguments, Message: fmt.Sprintf("the arguments do not fit %s, which takes %v: %v", method.Name, method.Args, err)}
 	}
 	if len(arguments) > maxCommandBytes {
 		return &Error{Code: api.CodeTooLarge, Message: fmt.Sprintf("the arguments take %d bytes: send less at a time", len(arguments))}

@@ -2,14 +2,12 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/status"
 
 	"example.com/rulebook/api"
 )
@@ -93,11 +91,6 @@ func (c *Client) run(l *link, conn *grpc.ClientConn) {
 	c.mu.Lock()
 	defer c.unlock()
 	c.drop(l, l.unreachable(err))
-}
-
-func (l *link) unreachable(err error) *Error {
-	message := fmt.Sprintf("replica %s is unreachable: %s", l.replica.Name, status.Convert(err).Message())
-	return &Error{Code: CodeUnreachable, Message: message, Retryable: true}
 }
 
 func (c *Client) receive(l *link, message *api.Answers) error {

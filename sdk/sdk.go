@@ -12,6 +12,29 @@
 // struct's own, and a field tagged json:"-" is left out. Fields are stored by position, so add new
 // arguments at the end, and give a changed record a new layout.
 //
+// # The sandbox
+//
+// Every replica must get the same answer, so nothing from outside reaches the rules:
+//
+//   - time.Now always says 1970, and time.Sleep never returns. Use [View.Now], with time.Unix(0, now).
+//   - math/rand and crypto/rand give the same values in every command. Let callers pass random ones.
+//   - There are no files, no network and no environment. Use go:embed for data.
+//   - What rules print is kept only if the command fails. Then a test shows it, and each replica logs it.
+//
+// The rulebook command warns of the first three whenever it builds. Maps and goroutines work.
+//
+// # Limits
+//
+// A command that meets one fails with its code, and changes nothing.
+//
+//	out_of_fuel        about a million instructions; a Get, Put or Delete costs over 1,100
+//	out_of_memory      16 MiB
+//	too_many_records   128 keys, read or written
+//	bad_key            a key has 1 to 255 bytes
+//	record_too_large   64 KiB
+//	reply_too_large    128 KiB
+//	trap               a panic
+//
 // # Memory
 //
 // Every command starts from the memory as init left it. Package variables make good tariff tables,

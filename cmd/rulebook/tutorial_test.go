@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -19,6 +20,7 @@ func TestTutorial(t *testing.T) {
 
 // edit FILE makes the changes that a diff block shows. Each begins with "--- NAME",
 // and the lines that it keeps or removes must occur exactly once in that file.
+// One that only adds lines makes the file.
 func edit(ts *testscript.TestScript, _ bool, args []string) {
 	for _, change := range strings.Split("\n"+strings.TrimRight(ts.ReadFile(args[0]), "\n"), "\n--- ")[1:] {
 		name, lines, _ := strings.Cut(change, "\n")
@@ -30,6 +32,10 @@ func edit(ts *testscript.TestScript, _ bool, args []string) {
 			if line[0] != '-' {
 				after += line[1:]
 			}
+		}
+		if before == "" {
+			ts.Check(os.MkdirAll(filepath.Dir(ts.MkAbs(name)), 0o700))
+			ts.Check(os.WriteFile(ts.MkAbs(name), nil, 0o600))
 		}
 		text := ts.ReadFile(name)
 		if n := strings.Count(text, before); n != 1 {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 )
 
 // Module returns the module for rules, which is the folder of a Go main package or a .wasm file.
@@ -24,6 +25,8 @@ func Module(ctx context.Context, rules string) ([]byte, error) {
 		return compile(ctx, rules)
 	case filepath.Ext(rules) == ".wasm":
 		return os.ReadFile(rules)
+	case filepath.Ext(rules) == ".go":
+		return nil, fmt.Errorf("rules are built from a whole package: name the folder %s, and not a file in it", filepath.Dir(rules))
 	default:
 		return nil, fmt.Errorf("rules must be a Go package folder or a .wasm file, and %s is neither", rules)
 	}
@@ -37,21 +40,30 @@ func compile(ctx context.Context, folder string) ([]byte, error) {
 	defer os.RemoveAll(temp)
 
 	module := filepath.Join(temp, "rules.wasm")
-	cmd := exec.CommandContext(ctx, "go", "build", "-o", module, "-buildmode=c-shared",
-		"-trimpath", "-buildvcs=false", "-race=false", "-cover=false", "-ldflags=-s -w -buildid=", ".")
-	cmd.Dir = folder
-	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "GOWASM=", "CGO_ENABLED=0")
-	output, err := cmd.CombinedOutput()
+	output, err := goCommand(ctx, folder, "build", "-o", module, "-buildmode=c-shared", "-trimpath", "-ldflags=-s -w -buildid=").CombinedOutput()
 	switch {
 	case err == nil:
 		return os.ReadFile(module)
 	case ctx.Err() != nil:
-		return nil, ctx.Err()
+		return nil, fmt.Errorf("building %s: %w", folder, context.Cause(ctx))
 	case errors.Is(err, exec.ErrNotFound):
 		return nil, fmt.Errorf("building %s needs Go on the PATH; install it, or pass a .wasm file built elsewhere", folder)
 	case len(output) == 0:
 		return nil, fmt.Errorf("building %s: %w", folder, err)
+	case noRules.Match(output):
+		return nil, fmt.Errorf("there are no rules in %s: %s\nName the folder of a main package that calls sdk.Register. `rulebook new DIR` makes one", folder, bytes.TrimSpace(output))
 	default:
 		return nil, fmt.Errorf("the rules in %s do not build:\n%s", folder, bytes.TrimSpace(output))
 	}
+}
+
+// noRules is what the go command says of a wrong folder.
+var noRules = regexp.MustCompile(`^(no Go files in|go: go.mod file not found|-buildmode=c-shared requires)`)
+
+// goCommand runs the go command on the package in a folder, for the sandbox's platform.
+func goCommand(ctx context.Context, folder string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "go", append(args, "-buildvcs=false", "-race=false", "-cover=false", ".")...)
+	cmd.Dir = folder
+	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "GOWASM=", "CGO_ENABLED=0")
+	return cmd
 }

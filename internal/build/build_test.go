@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -49,9 +50,33 @@ func TestErrorsSayWhatToDo(t *testing.T) {
 	}
 	broken := project(t, "package main\nfunc main() { charge() }")
 	check(broken, "main.go:2:15: undefined: charge")
-	check(project(t, "package tariff"), "main package")
-	check(filepath.Join(broken, "main.go"), "is neither")
+	check(project(t, "package tariff"), "`rulebook new DIR` makes one")
+	check(t.TempDir(), "`rulebook new DIR` makes one")
+	check(filepath.Join(broken, "main.go"), "name the folder "+broken)
+	check(filepath.Join(broken, "go.mod"), "is neither")
 	check(filepath.Join(broken, "missing"), "must be a Go package folder or a .wasm file")
 	t.Setenv("PATH", "")
 	check(broken, "needs Go on the PATH")
+}
+
+func TestWarningsNameEachPitfallAndNothingElse(t *testing.T) {
+	rules := project(t, `package main
+import ("crypto/rand"; dice "math/rand/v2"; "os"; "time")
+func main() {
+	_ = time.Now().Sub(time.Now())
+	_ = rand.Text()
+	_ = dice.IntN(6)
+	_ = os.Getenv("PRICE")
+	_ = dice.New(dice.NewPCG(1, 2)).IntN(int(time.Unix(0, 0).Weekday()))
+	time := struct{ Now int }{}
+	_ = time.Now
+}`)
+	got := Warnings(Sources(t.Context(), rules))
+	want := []string{"main.go:4: time.Now sees", "main.go:5: rand.Text gives the same", "main.go:6: dice.IntN gives the same", "main.go:7: os.Getenv finds"}
+	if !slices.EqualFunc(got, want, strings.Contains) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	if packages := Sources(t.Context(), filepath.Join(rules, "rules.wasm")); packages != nil {
+		t.Errorf("a module has the sources %v", packages)
+	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -26,7 +27,7 @@ func (*buildCommand) Help() string {
 }
 
 func (c *buildCommand) Run(ctx context.Context, out *output) error {
-	module, err := build.Module(ctx, c.Rules)
+	module, err := buildRules(ctx, out, c.Rules)
 	if err != nil {
 		return err
 	}
@@ -45,13 +46,31 @@ func (c *buildCommand) Run(ctx context.Context, out *output) error {
 	})
 }
 
+// buildRules returns the module for rules, and warns of any pitfalls in their source.
+func buildRules(ctx context.Context, out *output, rules string) ([]byte, error) {
+	out.warn(build.Warnings(build.Sources(ctx, rules)))
+	return build.Module(ctx, rules)
+}
+
 func writeModule(path string, module []byte) error {
+	if exists(path) && !replaceable(path) {
+		return fmt.Errorf("%s exists, and is no module, so it was left as it is: choose another name with -o", path)
+	}
 	return writeWhole(path, func(f *os.File) error {
 		if _, err := f.Write(module); err != nil {
 			return err
 		}
 		return f.Chmod(0o644)
 	})
+}
+
+// replaceable reports whether a file is a module, or empty.
+func replaceable(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	old, err := os.ReadFile(path)
+	return err == nil && (len(old) == 0 || bytes.HasPrefix(old, []byte("\x00asm")))
 }
 
 func describeModule(module []byte) (*schema.Description, error) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"example.com/rulebook/api"
@@ -73,7 +74,8 @@ func (c *callCommand) Run(ctx context.Context, out *output) error {
 	if err := out.result(report, report.show); err != nil || answer.Outcome != client.Failed {
 		return err
 	}
-	return fmt.Errorf("the rules failed with %s, and no record changed; the replicas' logs say more", answer.Reason)
+	return fmt.Errorf("the rules failed with %s, and no record changed. `go doc example.com/rulebook/sdk` explains the code.\n"+
+		"Each replica logs what they printed, such as a panic: under dev, in %s", answer.Reason, filepath.Join(devFolder, "r1", logName))
 }
 
 func (c *callCommand) arguments() (json.RawMessage, error) {

@@ -10,23 +10,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
+	"runtime"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 	kongcompletion "github.com/jotaen/kong-completion"
+
+	"example.com/rulebook/internal/node"
 )
 
 type commands struct {
 	JSON bool `help:"Print the result, or the error, as one JSON object."`
 
 	Completion kongcompletion.Completion `cmd:"" help:"Set up completion for bash, zsh or fish."`
+	Version    versionCommand            `cmd:"" help:"Say which binary this is."`
 
 	Dev         devCommand         `cmd:"" group:"Running a cluster:" help:"Run a cluster on this machine, to try things."`
 	Init        initCommand        `cmd:"" group:"Running a cluster:" help:"Make a cluster's file, credentials and first disks."`
 	Serve       serveCommand       `cmd:"" group:"Running a cluster:" help:"Run one replica."`
-	Credentials credentialsCommand `cmd:"" group:"Running a cluster:" help:"Admit another caller or operator."`
+	Credentials credentialsCommand `cmd:"" group:"Running a cluster:" help:"Admit another caller, operator or observer."`
 	Status      statusCommand      `cmd:"" group:"Running a cluster:" help:"Show how every replica is."`
 	Console     consoleCommand     `cmd:"" group:"Running a cluster:" help:"Show the console to a browser on this machine."`
 	Rotate      rotateCommand      `cmd:"" group:"Running a cluster:" help:"Replace all credentials and their authority, while the cluster serves."`
@@ -56,16 +62,21 @@ func Main(args []string) int {
 	parser := kong.Must(&all,
 		kong.Name("rulebook"),
 		kong.Description("Rulebook is a replicated ledger whose rules are replaced while it runs.\n\n"+
-			"To try it, run `rulebook dev --rules examples/lanterna/v1`, and then `rulebook describe`."),
+			"To try it, run `rulebook new cafe`, and in that folder `rulebook dev --rules .`"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
 	)
 	kongcompletion.Register(parser)
-	if len(args) == 0 {
+	switch {
+	case len(args) == 0:
 		args = []string{"--help"}
+	case args[0] == "help":
+		args = append(args[1:], "--help")
+	case args[0] == "--version": // as a flag, it would clash with describe's
+		args[0] = "version"
 	}
 	command, err := parser.Parse(args)
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "rulebook: %v\nSee `%s --help`.\n", err, helpFor(err))
+		fmt.Fprintf(os.Stderr, "rulebook: %v\n%s\n", err, helpFor(err))
 		return 2
 	}
 
@@ -81,10 +92,28 @@ func Main(args []string) int {
 	return 0
 }
 
-// helpFor names the command in which a mistake was made.
+// helpFor shows the examples of the command in which a mistake was made. They end its help.
 func helpFor(mistake error) string {
-	if parse, ok := errors.AsType[*kong.ParseError](mistake); ok && parse.Context.Selected() != nil {
-		return "rulebook " + parse.Context.Selected().Name
+	parse, ok := errors.AsType[*kong.ParseError](mistake)
+	if !ok || parse.Context.Selected() == nil {
+		return "See `rulebook --help`."
 	}
-	return "rulebook"
+	command := parse.Context.Selected()
+	help := fmt.Sprintf("See `rulebook %s --help`.", command.Name)
+	if _, examples, ok := strings.Cut(command.Detail, "\n\n\t"); ok {
+		help += " For example:\n  " + strings.ReplaceAll(examples, "\t", "  ")
+	}
+	return help
+}
+
+type versionCommand struct{}
+
+func (*versionCommand) Help() string {
+	return `A binary is known by the start of its SHA-256, here and in "rulebook status". For the versions of a cluster's rules, see "rulebook versions".`
+}
+
+func (*versionCommand) Run(out *output) error {
+	return out.result(map[string]string{"binary": node.Binary(), "go": runtime.Version()}, func(w io.Writer) {
+		fmt.Fprintf(w, "rulebook %s, built with %s\n", node.Binary(), runtime.Version())
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
 )
 
 func TestTimeLeft(t *testing.T) {
@@ -88,5 +89,22 @@ func TestOutputCannotSteerTheTerminal(t *testing.T) {
 	io.WriteString(harmless{&shown}, "é\t\x1b[2J\r\u009b\x9b\n")
 	if want := "é\t\uFFFD[2J\uFFFD\uFFFD\uFFFD\n"; shown.String() != want {
 		t.Errorf("got %q, want %q", shown.String(), want)
+	}
+}
+
+func TestInitSaysWhatAClusterCanLose(t *testing.T) {
+	for sites, want := range map[string]string{
+		"AB":      "It stops if any voter is lost.",
+		"ABC":     "any 1 of its 3 voters, or any one site.",
+		"ABBC":    "any 1 of its 4 voters, but stops if site B is lost.",
+		"AAABBCC": "any 3 of its 7 voters, or any one site.",
+	} {
+		var voters []cluster.Replica
+		for _, site := range sites {
+			voters = append(voters, cluster.Replica{Site: string(site)})
+		}
+		if got := tolerance(voters); !strings.Contains(got, want) {
+			t.Errorf("%s: got %q, want %q", sites, got, want)
+		}
 	}
 }

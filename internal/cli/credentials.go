@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 
 	"example.com/rulebook/internal/cluster"
 )
@@ -28,7 +29,7 @@ func (*credentialsCommand) Help() string {
 func (c *credentialsCommand) Run(ctx context.Context, out *output) error {
 	file, err := cluster.Load(filepath.Join(c.Dir, cluster.FileName))
 	if err != nil {
-		return err
+		return fmt.Errorf("%w\n--dir must be the folder that `rulebook init` made", err)
 	}
 	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
 	if err != nil {
@@ -37,12 +38,12 @@ func (c *credentialsCommand) Run(ctx context.Context, out *output) error {
 	var observer cluster.Replica
 	advice := "Pass --credentials"
 	if cluster.Role(c.Role) == cluster.Observer {
-		if observer, err = cluster.ParseReplica(c.Name); err != nil {
+		if observer, err = parseReplica(c.Name); err != nil {
 			return err
 		}
 		file, c.Name, advice = file.With(observer), observer.Name, "On its machine, run rulebook serve --dir"
-	} else if c.FrontDoor {
-		return errors.New("only an observer can be a front door: add --role observer")
+	} else if c.FrontDoor || strings.Contains(c.Name, "=") {
+		return errors.New("only an observer has an address here, or can be a front door: add --role observer")
 	} else if _, voter := file.Number(c.Name); voter {
 		c.Role, advice = string(cluster.Voter), "On its machine, run rulebook serve --dir"
 	}

@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	devFolder   = ".rulebook"
 	devPort     = 7100
 	devReplicas = 3
 	// Peer ports lie this far above client ports, and so all lie below --port plus 100.
@@ -24,7 +25,8 @@ const (
 )
 
 type devCommand struct {
-	Rules        string        `placeholder:"RULES" help:"Version 1 of a new cluster: a Go package folder or a .wasm file."`
+	Rules        string        `xor:"start" placeholder:"RULES" help:"Version 1 of a new cluster: a Go package folder or a .wasm file."`
+	Restore      string        `xor:"start" placeholder:"FILE" help:"Make the new cluster from a backup instead. It needs as many --replicas as the old one had."`
 	Dir          string        `default:".rulebook" placeholder:"DIR" help:"Where the cluster is kept (default ${default})."`
 	Replicas     int           `placeholder:"N" help:"How many replicas a new cluster has (default 3)."`
 	Port         int           `placeholder:"P" help:"The first client port (default 7100, or as before). All ports lie below P+100."`
@@ -32,10 +34,13 @@ type devCommand struct {
 }
 
 func (*devCommand) Help() string {
-	return `Each replica is a process of its own, with its own disk, on loopback and without credentials. A line that starts with "ready" says that they answer. Ctrl-C stops them all, and running dev again on the same folder resumes where it stopped.
+	return `Each replica is a process of its own, with its own disk, on loopback and without credentials. A line that starts with "ready" says that they answer. Ctrl-C stops them all, and running dev again on the same folder resumes where it stopped. To start afresh, remove that folder.
+
+Other commands find a cluster in .rulebook by themselves, when they are run beside that folder.
 
 	rulebook dev --rules examples/lanterna/v1
-	rulebook dev --rules ./rules --replicas 7 --dir /tmp/trial --port 8100`
+	rulebook dev --rules ./rules --replicas 7 --dir /tmp/trial --port 8100
+	rulebook dev --restore monday.backup --replicas 7 --dir /tmp/copy`
 }
 
 func (c *devCommand) Run(ctx context.Context, out *output) error {
@@ -57,7 +62,7 @@ func (c *devCommand) Run(ctx context.Context, out *output) error {
 }
 
 func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (cluster.File, error) {
-	if c.Rules == "" {
+	if c.Rules == "" && c.Restore == "" {
 		return cluster.File{}, fmt.Errorf("there is no cluster in %s to resume: pass --rules to make one", c.Dir)
 	}
 	replicas, err := placeReplicas(cmp.Or(c.Replicas, devReplicas), cmp.Or(c.Port, devPort))
@@ -68,9 +73,14 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 	if err != nil {
 		return file, err
 	}
-	out.say("making a cluster in %s, with the rules in %s", c.Dir, c.Rules)
-	return file, dir.fill(ctx, func(draft string) error {
-		if err := createDisks(ctx, draft, file, c.Rules); err != nil {
+	out.say("making a cluster in %s, from %s", c.Dir, cmp.Or(c.Restore, "the rules in "+c.Rules))
+	return file, dir.fill(ctx, func(draft string) (err error) {
+		if c.Restore != "" {
+			err = node.RestoreDisks(draft, file, c.Restore)
+		} else {
+			err = createDisks(ctx, out, draft, file, c.Rules)
+		}
+		if err != nil {
 			return err
 		}
 		return file.Save(filepath.Join(draft, cluster.FileName))
@@ -82,6 +92,9 @@ func (c *devCommand) resume(_ context.Context, out *output, dir *folder) (cluste
 	if err != nil {
 		return file, err
 	}
+	if c.Restore != "" {
+		return file, fmt.Errorf("there is a cluster in %s already, and a restore replaces nothing: choose another --dir", c.Dir)
+	}
 	n := len(file.Replicas)
 	if c.Replicas != 0 && c.Replicas != n {
 		return file, fmt.Errorf("the cluster in %s has %d replicas, not %d: leave out --replicas, or choose another --dir", c.Dir, n, c.Replicas)
@@ -92,7 +105,7 @@ func (c *devCommand) resume(_ context.Context, out *output, dir *folder) (cluste
 		err = file.Save(dir.join(cluster.FileName))
 	}
 	if err == nil {
-		out.say("resuming the cluster in %s, with the rules that it has; `rulebook upgrade` changes them", c.Dir)
+		out.say("resuming the cluster in %s, with the rules that it has; `rulebook upgrade` changes them, and removing that folder starts afresh", c.Dir)
 	}
 	return file, err
 }

@@ -4,9 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
+	"os"
 	"path/filepath"
 
-	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
 )
@@ -22,7 +23,7 @@ func (c *founding) found(ctx context.Context, out *output, writeDisks func(dir s
 	replicas := make([]cluster.Replica, len(c.Replicas))
 	for i, text := range c.Replicas {
 		var err error
-		if replicas[i], err = cluster.ParseReplica(text); err != nil {
+		if replicas[i], err = parseReplica(text); err != nil {
 			return err
 		}
 	}
@@ -34,6 +35,10 @@ func (c *founding) found(ctx context.Context, out *output, writeDisks func(dir s
 		if err := cluster.Init(draft, file); err != nil {
 			return err
 		}
+		// The folder is full of keys, and often made inside a project.
+		if err := os.WriteFile(filepath.Join(draft, ".gitignore"), []byte("*\n"), 0o644); err != nil {
+			return err
+		}
 		return writeDisks(draft, file)
 	})
 	if err != nil {
@@ -42,8 +47,34 @@ func (c *founding) found(ctx context.Context, out *output, writeDisks func(dir s
 	return out.result(file, func(w io.Writer) { showFounded(w, c.Dir, file) })
 }
 
+// parseReplica refuses a host that stands for any, since others must dial it.
+func parseReplica(text string) (cluster.Replica, error) {
+	r, err := cluster.ParseReplica(text)
+	if host, _, _ := net.SplitHostPort(r.Client); err == nil && net.ParseIP(host).IsUnspecified() {
+		err = fmt.Errorf("others cannot dial replica %s at %s: give its machine's name or address here, and `--listen %s` to serve", r.Name, host, host)
+	}
+	return r, err
+}
+
+// tolerance says what a cluster can lose, while there is still time to choose other voters.
+func tolerance(voters []cluster.Replica) string {
+	spare := (len(voters) - 1) / 2
+	if spare == 0 {
+		return "It stops if any voter is lost. That takes three to withstand, and the set of voters is fixed."
+	}
+	text := fmt.Sprintf("It can lose any %d of its %d voters", spare, len(voters))
+	at := map[string]int{}
+	for _, r := range voters {
+		if at[r.Site]++; at[r.Site] > spare {
+			return fmt.Sprintf("%s, but stops if site %s is lost.", text, r.Site)
+		}
+	}
+	return text + ", or any one site."
+}
+
 func showFounded(w io.Writer, dir string, file cluster.File) {
-	fmt.Fprintf(w, "Made cluster %s in %s.\n\nMove each replica's folder to its machine, and start it there:\n", file.ID, dir)
+	fmt.Fprintf(w, "Made cluster %s in %s.\n%s\n", file.ID, dir, tolerance(file.Replicas))
+	fmt.Fprintf(w, "\nMove each replica's folder to its machine, and start it there:\n")
 	for _, r := range file.Replicas {
 		fmt.Fprintf(w, "  rulebook serve --dir %s\t# %s, site %s\n", filepath.Join(dir, r.Name), r.Client, r.Site)
 	}
@@ -51,6 +82,7 @@ func showFounded(w io.Writer, dir string, file cluster.File) {
 	fmt.Fprintf(w, "  %s\tmay call methods (pass it as --credentials)\n", filepath.Join(dir, string(cluster.Caller)))
 	fmt.Fprintf(w, "  %s\tmay also change the rules\n", filepath.Join(dir, string(cluster.Operator)))
 	fmt.Fprintf(w, "  %s\tcan admit anyone: keep it offline\n", filepath.Join(dir, cluster.AuthorityFolder))
+	fmt.Fprintf(w, "\nOnce they all run: rulebook status --wait 1m --credentials %s\n", filepath.Join(dir, string(cluster.Operator)))
 }
 
 type initCommand struct {
@@ -68,11 +100,11 @@ func (*initCommand) Help() string {
 }
 
 func (c *initCommand) Run(ctx context.Context, out *output) error {
-	return c.found(ctx, out, func(dir string, f cluster.File) error { return createDisks(ctx, dir, f, c.Rules) })
+	return c.found(ctx, out, func(dir string, f cluster.File) error { return createDisks(ctx, out, dir, f, c.Rules) })
 }
 
-func createDisks(ctx context.Context, dir string, f cluster.File, rules string) error {
-	module, err := build.Module(ctx, rules)
+func createDisks(ctx context.Context, out *output, dir string, f cluster.File, rules string) error {
+	module, err := buildRules(ctx, out, rules)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ type newCommand struct {
 }
 
 func (*newCommand) Help() string {
-	return `The project is a Go module with working rules, a test, and its own copy of the SDK and the test kit. It needs only Go. The first "go test" downloads the four libraries that the sandbox uses; building the rules downloads nothing.
+	return `The project is a Go module with working rules, a test, and its own copy of the SDK, the test kit and the Go client. It needs only Go. The first "go test" downloads the few libraries that the sandbox uses; building the rules downloads nothing.
 
 	rulebook new cafe`
 }

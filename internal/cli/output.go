@@ -54,6 +54,12 @@ func (o *output) say(format string, args ...any) {
 	fmt.Fprintf(harmless{os.Stderr}, format+"\n", args...)
 }
 
+func (o *output) warn(warnings []string) {
+	for _, warning := range warnings {
+		o.say("Warning: %s.", warning)
+	}
+}
+
 func (o *output) fail(err error) {
 	o.say("rulebook: %v", err)
 	if !o.json || o.printed {
@@ -108,4 +114,12 @@ func count(n uint64) string {
 		digits = digits[:at] + "," + digits[at:]
 	}
 	return digits
+}
+
+// counted writes a number of things.
+func counted(n uint64, thing string) string {
+	if n != 1 {
+		thing += "s"
+	}
+	return count(n) + " " + thing
 }

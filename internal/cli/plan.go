@@ -17,6 +17,7 @@ import (
 const (
 	codeBlocked = "blocked"
 	shownBytes  = 160 // of a value in an example
+	sameRules   = "These are the rules that are already active. Going ahead only gives them a new number, and a new probation."
 )
 
 // rehearsing holds upgrade's flags about its rehearsal.
@@ -27,15 +28,17 @@ type rehearsing struct {
 }
 
 // rehearse shows a plan and asks. If all is well, it binds the options to that plan.
-func (c *upgradeCommand) rehearse(ctx context.Context, out *output, cluster *client.Client, module []byte, options *client.UpgradeOptions, report *upgradeReport) error {
+func (c *upgradeCommand) rehearse(ctx context.Context, out *output, cluster *client.Client, module []byte, warnings []string, options *client.UpgradeOptions, report *upgradeReport) error {
 	progress := newProgress()
 	plan, err := cluster.Rehearse(ctx, module, *options, func(p client.Progress) {
 		report.Progress = p
 		progress.update(p)
 	})
 	if progress.end(); err != nil {
+		out.warn(warnings) // they may explain a refusal
 		return err
 	}
+	plan.Warnings = append(plan.Warnings, warnings...)
 	report.Rehearsal, report.Seconds = plan, plan.Seconds
 	report.Total, report.Converted = 0, 0 // they were of the sample
 	if c.DryRun && !out.json {
@@ -66,7 +69,7 @@ func showPlan(to io.Writer, p *client.Plan) {
 	w.rules("Active", p.Active)
 	w.rules("Next", p.Next)
 	if p.Active.Module == p.Next.Module {
-		w.line("", "These are the rules that are already active.")
+		w.line("", sameRules)
 	}
 	if p.Waits {
 		w.line("", "It would wait for the running migration to end.")
@@ -132,12 +135,15 @@ func (w planWriter) totals(r *plan.Records) {
 	if r.Sampled == 0 {
 		return
 	}
-	heading := "Totals"
+	heading, over := "Totals", sample(r)
+	if left := r.Stuck + r.Uncounted; left > 0 {
+		over += fmt.Sprintf(" but the %s that could not be compared", count(left))
+	}
 	for _, t := range r.Totals {
 		if t.Changed == 0 {
-			w.line(heading, "%s stays %s, over %s", t.Name, amount(t.Before), sample(r))
+			w.line(heading, "%s stays %s, over %s", t.Name, amount(t.Before), over)
 		} else {
-			w.line(heading, "%s goes from %s to %s, over %s", t.Name, amount(t.Before), amount(t.After), sample(r))
+			w.line(heading, "%s goes from %s to %s, over %s", t.Name, amount(t.Before), amount(t.After), over)
 		}
 		w.mishaps(t.Examples)
 		heading = ""

@@ -39,10 +39,13 @@ func (g *progress) update(p client.Progress) {
 		p.Phase = client.Migrating // that line should end at 100%
 	}
 	if p.Phase != g.phase {
+		if g.phase == client.Staging { // the cluster may have had the module already
+			g.line = g.text(client.Progress{Phase: client.Staging, Staged: p.Size, Size: p.Size}, now)
+		}
 		g.end()
 		g.phase, g.since, g.from, g.shownAt = p.Phase, now, p.Converted, now
 	}
-	g.line = fmt.Sprintf("%-10s %s", p.Phase, g.describe(p, now))
+	g.line = g.text(p, now)
 	switch {
 	case g.terminal:
 		fmt.Fprint(os.Stderr, redraw, g.line)
@@ -62,6 +65,10 @@ func (g *progress) end() {
 	}
 	fmt.Fprintln(os.Stderr, g.line)
 	g.line = ""
+}
+
+func (g *progress) text(p client.Progress, now time.Time) string {
+	return fmt.Sprintf("%-10s %s", p.Phase, g.describe(p, now))
 }
 
 func (g *progress) describe(p client.Progress, now time.Time) string {

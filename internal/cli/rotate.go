@@ -38,7 +38,12 @@ func (c *rotateCommand) Run(out *output) error {
 		return err
 	}
 	defer dir.close()
-	members, err := cluster.Rotate(c.Dir, cluster.Step(c.Step))
+	step := cluster.Step(c.Step)
+	next := afterRotating[step]
+	if step == cluster.Retire && !cluster.Rotating(c.Dir) { // it is allowed, to finish one that was interrupted
+		next = "But no rotation was under way, so the authority is the same, and this shuts nobody out. To begin one, run `rulebook rotate trust`."
+	}
+	members, err := cluster.Rotate(c.Dir, step)
 	if err != nil {
 		return err
 	}
@@ -49,6 +54,6 @@ func (c *rotateCommand) Run(out *output) error {
 	return out.result(map[string]any{"step": c.Step, "members": names}, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote new .pem files for %s.\n", strings.Join(names, ", "))
 		fmt.Fprintln(w, "Hand them out, and restart each holder: replicas one at a time.")
-		fmt.Fprintln(w, afterRotating[cluster.Step(c.Step)])
+		fmt.Fprintln(w, next)
 	})
 }

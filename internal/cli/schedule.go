@@ -20,7 +20,8 @@ func parseWhen(text string, now time.Time) (time.Time, error) {
 	}
 	switch {
 	case err != nil:
-		return at, fmt.Errorf("--at takes a time with its zone, such as 2031-03-01T00:00:00Z, or a delay such as 90m, and not %q", text)
+		tomorrow := now.UTC().AddDate(0, 0, 1).Format(time.DateOnly)
+		return at, fmt.Errorf("--at takes a time with its zone, such as %sT00:00:00Z, or a delay such as 90m or 48h, and not %q", tomorrow, text)
 	case !at.After(now):
 		return at, fmt.Errorf("%s has passed: the cluster's time is %s. Leave out --at to upgrade now", text, moment(now))
 	case at.After(now.AddDate(1, 0, 0)):

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strconv"
+	"syscall"
 
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
@@ -38,11 +40,17 @@ func (*serveCommand) Help() string {
 func (c *serveCommand) Run(ctx context.Context, out *output) error {
 	credentials, err := cluster.LoadCredentials(c.Dir)
 	if err != nil {
-		return fmt.Errorf("%w\nA replica needs credentials: --dir must be one replica's folder, such as prod/a1. Only `rulebook dev` runs without", err)
+		return fmt.Errorf("%w\nA replica needs credentials: --dir must be one replica's folder, such as %s. Only `rulebook dev` runs without", err, memberFolder(c.Dir, "NAME"))
 	}
 	self, _ := credentials.File.Number(credentials.Name)
 	if _, listed := credentials.File.Find(credentials.Name); !listed || !credentials.Role.IsReplica() {
 		return fmt.Errorf("%s holds the credentials of %s, which is not a replica: name a replica's folder", c.Dir, credentials.Name)
+	}
+	if _, _, err := net.SplitHostPort(c.Listen); err == nil {
+		return errors.New("--listen takes only a host, such as 0.0.0.0: the ports are those in the cluster file")
+	}
+	if _, _, err := net.SplitHostPort(c.Monitor); err != nil && c.Monitor != "" {
+		return errors.New("--monitor takes HOST:PORT, such as 127.0.0.1:9100")
 	}
 	if c.Pprof != 0 {
 		if err := serveProfiles(c.Pprof); err != nil {
@@ -111,8 +119,11 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 func listen(host, address string) (net.Listener, error) {
 	own, port, _ := net.SplitHostPort(address) // the cluster file is valid
 	listener, err := net.Listen("tcp", net.JoinHostPort(cmp.Or(host, own), port))
-	if err != nil {
-		return nil, fmt.Errorf("%w. Is the replica already running? If that address is not this machine's own, pass --listen", err)
+	switch {
+	case errors.Is(err, syscall.EADDRINUSE):
+		return nil, fmt.Errorf("%w. Is the replica already running? If not, stop what is using that port", err)
+	case err != nil:
+		return nil, fmt.Errorf("%w. If that address is not this machine's own, pass one that is as --listen, or 0.0.0.0", err)
 	}
 	return listener, nil
 }

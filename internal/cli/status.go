@@ -20,7 +20,9 @@ type statusCommand struct {
 }
 
 func (*statusCommand) Help() string {
-	return `It asks every replica, and needs no majority. Replicas record a digest at every 10,000th command; the last column compares each replica's with the leader's. Observers follow, as the tree in which they are fed.
+	return `It asks every replica, and needs no majority. It exits with 0 if any of them answers, so a script that needs them to serve passes --wait.
+
+Replicas record a digest at every 10,000th command; the last column compares each replica's with the leader's. Observers follow, as the tree in which they are fed.
 
 With --json it prints one replica's status object, the same as GET /v1/status. If it was given more than one replica, that is the leader's, and all of them are under "replicas".
 
@@ -33,7 +35,7 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 	if err := c.await(ctx); err != nil {
 		return err
 	}
-	if out.json && (len(c.Addr) == 1 || len(c.Addr) == 0 && c.Credentials == "") {
+	if out.json && (len(c.Addr) == 1 || len(c.Addr) == 0 && c.Credentials == "" && !c.besideDev()) {
 		cluster, own, err := c.connect(ctx)
 		if err != nil {
 			return err

@@ -133,7 +133,7 @@ func (s *supervisor) announce(ctx context.Context) error {
 	first, version := s.file.Replicas[0].Client, members.lead().Status.Version
 	// The line is the same for scripts, which wait for its first word.
 	fmt.Printf("ready: %d of %d replicas serve version %d, from http://%s\n", len(members.serving()), len(members), version, first)
-	return s.out.result(members.report(), func(w io.Writer) {
+	err = s.out.result(members.report(), func(w io.Writer) {
 		for _, m := range members {
 			if m.is(status.Serving) {
 				fmt.Fprintf(w, "  %s\t%s\tpid %d\t%s\n", m.Name, m.Address, m.Status.PID, s.dir.join(m.Name, logName))
@@ -142,6 +142,12 @@ func (s *supervisor) announce(ctx context.Context) error {
 			}
 		}
 	})
+	if s.dir.path == devFolder {
+		s.out.say("Run other commands in this folder, or give them --addr %s.", first)
+	} else {
+		s.out.say("Give other commands --addr %s, or set RULEBOOK_ADDR to that.", first)
+	}
+	return err
 }
 
 func lastLine(path string) string {

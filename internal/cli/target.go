@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 
 // target holds the flags of every command that talks to a cluster.
 type target struct {
-	Addr        []string      `env:"RULEBOOK_ADDR" placeholder:"HOST:PORT" help:"A replica to talk to; repeat it to fail over. The default is every replica that the credentials list, or else 127.0.0.1:7100."`
+	Addr        []string      `env:"RULEBOOK_ADDR" placeholder:"HOST:PORT" help:"A replica to talk to; repeat it to fail over. The default is every replica that the credentials list, or those of the dev cluster in .rulebook, or else 127.0.0.1:7100."`
 	Credentials string        `env:"RULEBOOK_CREDENTIALS" placeholder:"DIR" help:"A caller's or an operator's folder, from init. A dev cluster needs none."`
 	Timeout     time.Duration `default:"${timeout=10s}" placeholder:"TIME" help:"How long to keep trying each request (default ${default})."`
 }
@@ -35,10 +37,14 @@ func (t *target) config() (client.Config, error) {
 
 func (t *target) listed() (client.Config, error) {
 	config := client.Addresses(loopbackPort(devPort))
+	var err error
 	if t.Credentials != "" {
-		var err error
 		if config, err = client.Load(t.Credentials); err != nil {
-			return config, fmt.Errorf("%w\n--credentials takes a folder made by `rulebook init`, such as prod/operator", err)
+			return config, fmt.Errorf("%w\n--credentials takes a folder made by `rulebook init`, such as %s", err, memberFolder(t.Credentials, string(cluster.Operator)))
+		}
+	} else if t.besideDev() {
+		if config, err = client.Load(filepath.Join(devFolder, cluster.FileName)); err != nil {
+			return config, err
 		}
 	}
 	if len(t.Addr) > 0 {
@@ -48,6 +54,20 @@ func (t *target) listed() (client.Config, error) {
 		return config, fmt.Errorf("--timeout must be above zero, and is %v", t.Timeout)
 	}
 	return config, nil
+}
+
+// besideDev reports whether the flags name no cluster, and the current folder has one of dev's.
+func (t *target) besideDev() bool {
+	_, err := loadDevCluster(devFolder)
+	return len(t.Addr) == 0 && t.Credentials == "" && err == nil
+}
+
+// memberFolder is an example of a member's folder. It is the right one, if dir is the whole cluster's.
+func memberFolder(dir, name string) string {
+	if !exists(filepath.Join(dir, cluster.AuthorityFolder)) {
+		dir = "prod"
+	}
+	return filepath.Join(dir, name)
 }
 
 // connect returns a client and one replica's status. Where the client alone
@@ -69,12 +89,14 @@ func (t *target) connect(ctx context.Context) (*client.Client, client.Status, er
 	hint := "Start a cluster with `rulebook dev`, or name one with --addr. One made by `rulebook init` also needs --credentials."
 	if config.Credentials != nil {
 		hint = "Check that the replicas run, and that the credentials are this cluster's. A dev cluster takes none."
+	} else if t.besideDev() {
+		hint = "Resume the cluster in " + devFolder + " with `rulebook dev`, or name another with --addr or --credentials."
 	}
 	return nil, own, fmt.Errorf("no replica answers: %w\n%s", err, hint)
 }
 
-// everyone returns a configuration that names all the replicas. Unless the
-// credentials list them, it learns of them from the one that was named.
+// everyone returns a configuration that names all the replicas. Unless a
+// cluster file lists them, it learns of them from the one that was named.
 func (t *target) everyone(ctx context.Context) (client.Config, error) {
 	c, own, err := t.connect(ctx)
 	if err != nil {

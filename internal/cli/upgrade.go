@@ -17,7 +17,7 @@ type upgradeCommand struct {
 	Rules    string `arg:"" help:"A Go package folder or a .wasm file."`
 	Replaces uint32 `placeholder:"N" help:"Go ahead only as the successor of version N, waiting for it if it is still to come."`
 	Repair   bool   `help:"Replace the running migration's conversion, and retry its stuck records."`
-	At       string `placeholder:"TIME" help:"Only schedule it: for a time such as 2031-03-01T00:00:00Z, or after a delay such as 90m."`
+	At       string `placeholder:"TIME" help:"Only schedule it: for a time within a year, written like 2027-03-01T00:00:00Z, or after a delay such as 90m."`
 	probation
 	rehearsing
 	consent
@@ -53,7 +53,7 @@ type upgradeReport struct {
 }
 
 func (c *upgradeCommand) Run(ctx context.Context, out *output) error {
-	cluster, _, err := c.connect(ctx)
+	cluster, own, err := c.connect(ctx)
 	if err != nil {
 		return err
 	}
@@ -61,6 +61,10 @@ func (c *upgradeCommand) Run(ctx context.Context, out *output) error {
 	module, err := build.Module(ctx, c.Rules)
 	if err != nil {
 		return err
+	}
+	warnings := build.Warnings(build.Sources(ctx, c.Rules))
+	if m := own.Migration; m != nil && m.Stuck > 0 && !c.Repair {
+		warnings = append(warnings, fmt.Sprintf("without --repair, the running migration keeps its conversion, and its %s", counted(m.Stuck, "stuck record")))
 	}
 	options := client.UpgradeOptions{Replaces: c.Replaces, Repair: c.Repair}
 	if options.Probation, err = c.terms(); err != nil {
@@ -74,8 +78,8 @@ func (c *upgradeCommand) Run(ctx context.Context, out *output) error {
 	}
 	var report upgradeReport
 	if !c.SkipRehearsal {
-		err = c.rehearse(ctx, out, cluster, module, &options, &report)
-	} else if !c.Yes {
+		err = c.rehearse(ctx, out, cluster, module, warnings, &options, &report)
+	} else if out.warn(warnings); !c.Yes {
 		options.Replaces, err = c.ask(ctx, out, cluster, module)
 	}
 	if err == nil && c.At != "" { // a delay counts from the operator's answer
@@ -131,7 +135,7 @@ func (c *upgradeCommand) ask(ctx context.Context, out *output, cluster *client.C
 	case d.Layout > active.Layout:
 		out.say("Every record will be rewritten in layout %d. That cannot be undone, so take a backup first.", d.Layout)
 	case protocol.HashOf(module).String() == active.Module:
-		out.say("These are the rules that are already active.")
+		out.say(sameRules)
 	}
 	return replaces, c.confirm(ctx, "Upgrade?")
 }
@@ -147,6 +151,11 @@ func aftermath(p client.Progress, failure *client.Error) string {
 		return "Run `rulebook upgrade RULES --repair` with the corrected rules. --json lists up to 1,000 stuck records."
 	case failure.Code == client.CodeProbationFailed:
 		return "Each replica's log shows why calls failed. `rulebook status` says what can be done."
+	case failure.Code == protocol.RecordChanged, failure.Code == protocol.MissingConversion:
+		return "The rules were not changed. A new record type needs the next Layout, and `Convert: sdk.From(f)`, where f takes a copy of the old type.\n" +
+			"`rulebook describe` shows the records as they are."
+	case failure.Code == protocol.AlreadyScheduled:
+		return "The rules were not changed. `rulebook cancel` drops what is scheduled."
 	case p.Version != 0:
 		return fmt.Sprintf("Version %d is active, and the cluster finishes any migration by itself: `rulebook status` shows how far it is.", p.Version)
 	case failure.Unknown:

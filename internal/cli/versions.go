@@ -108,12 +108,13 @@ func notesOn(v client.Version) (notes []string) {
 	case protocol.ProbationRunning:
 		notes = append(notes, "probation: running")
 	default:
-		notes = append(notes, fmt.Sprintf("probation: %s, with %s failures in %s calls", p.Verdict, count(uint64(p.Failures)), count(uint64(p.Calls))))
+		notes = append(notes, fmt.Sprintf("probation: %s, with %s in %s", p.Verdict, counted(uint64(p.Failures), "failure"), counted(uint64(p.Calls), "call")))
 	}
 	return notes
 }
 
 type describeCommand struct {
+	Method  string  `arg:"" optional:"" help:"Describe only this method."`
 	Version uint32  `placeholder:"N" xor:"which" help:"Describe this version, not the active one."`
 	At      *uint64 `placeholder:"INDEX" xor:"which" help:"Describe the version that ran the command at this index."`
 	target
@@ -123,6 +124,7 @@ func (*describeCommand) Help() string {
 	return `The names are those that JSON arguments and replies use.
 
 	rulebook describe
+	rulebook describe topup
 	rulebook describe --version 1 --json`
 }
 
@@ -144,7 +146,12 @@ func (c *describeCommand) Run(ctx context.Context, out *output) error {
 	}
 	report := descriptionReport{Version: number, Name: d.Name, Label: d.Label, Layout: d.Layout, Record: d.Record.String()}
 	for _, m := range d.Methods {
-		report.Methods = append(report.Methods, methodReport{m.Name, m.Doc, m.ReadOnly, m.Args.String(), m.Reply.String()})
+		if c.Method == "" || c.Method == m.Name {
+			report.Methods = append(report.Methods, methodReport{m.Name, m.Doc, m.ReadOnly, m.Args.String(), m.Reply.String()})
+		}
+	}
+	if len(report.Methods) == 0 {
+		return &client.Error{Code: protocol.UnknownMethod, Message: fmt.Sprintf("version %d has no method %q: leave out the name to list them all", number, c.Method)}
 	}
 	return out.result(report, report.show)
 }
@@ -167,7 +174,7 @@ type methodReport struct {
 }
 
 func (d descriptionReport) show(w io.Writer) {
-	fmt.Fprintf(w, "Version %d is %s %s, with records of layout %d.\n", d.Version, d.Name, d.Label, d.Layout)
+	fmt.Fprintf(w, "Version %d is %s %s, with records of layout %d.\n  each is  %s\n", d.Version, d.Name, d.Label, d.Layout, d.Record)
 	for _, m := range d.Methods {
 		fmt.Fprintf(w, "\n%s", m.Name)
 		if m.ReadOnly {

@@ -42,6 +42,9 @@ func lastStep(folder string) Step {
 	return Trust
 }
 
+// Rotating reports whether a cluster's folder is between the first step and the last.
+func Rotating(dir string) bool { return lastStep(filepath.Join(dir, AuthorityFolder)) != Retire }
+
 func exists(folder, name string) bool {
 	_, err := os.Stat(filepath.Join(folder, name))
 	return err == nil

@@ -1,5 +1,5 @@
 // Package project writes a new rules project: the example, its test, and a copy of all
-// that they import from this repository.
+// that they and their callers import from this repository.
 //
 // The copy, called the kit, is the source that this binary was built from. So a project
 // needs no checkout, and its tests run on the same state machine as the cluster.
@@ -22,8 +22,11 @@ import (
 
 const example = "sdk/example"
 
-// libraries are the modules that the test kit needs. Rules themselves need none.
-var libraries = []string{"github.com/klauspost/compress", "github.com/klauspost/cpuid/v2", "github.com/tetratelabs/wazero", "github.com/zeebo/xxh3", "golang.org/x/sys"}
+// libraries are the modules that the test kit needs, and then the client. Rules themselves need none.
+var libraries = []string{
+	"github.com/klauspost/compress", "github.com/klauspost/cpuid/v2", "github.com/tetratelabs/wazero", "github.com/zeebo/xxh3", "golang.org/x/sys",
+	"golang.org/x/net", "golang.org/x/sync", "golang.org/x/text", "google.golang.org/genproto/googleapis/rpc", "google.golang.org/grpc", "google.golang.org/protobuf",
+}
 
 const readme = `# %s
 
@@ -33,7 +36,11 @@ Rules for Rulebook. They are in main.go, and ` + "`go doc -all example.com/ruleb
     rulebook dev --rules .   starts a cluster on this machine
     rulebook upgrade .       replaces the rules of a running cluster
 
-The folder kit is Rulebook's SDK and test kit. Commit it, and do not edit it.
+Programs that call the rules import example.com/rulebook/client. In this module they can as it is, and in another after:
+
+    go mod edit -replace example.com/rulebook=PATH/TO/kit && go mod tidy
+
+The folder kit is Rulebook's SDK, test kit and client. Commit it, and do not edit it.
 For a newer one, run ` + "`rulebook new`" + ` elsewhere, and take its kit and the versions in its go.mod.
 `
 

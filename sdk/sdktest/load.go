@@ -3,9 +3,7 @@ package sdktest
 import (
 	"context"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync"
 
 	"example.com/rulebook/api/protocol"
@@ -22,26 +20,29 @@ func once[T any](cache *sync.Map, key any, f func() (T, error)) (T, error) {
 	return first.(func() (T, error))()
 }
 
-func buildOnce(rules string) ([]byte, error) {
-	path, err := filepath.Abs(rules)
-	if err != nil {
-		return nil, err
-	}
-	return once(&modules, path, func() ([]byte, error) {
-		watchSources(path)
-		return build.Module(context.Background(), path)
-	})
+type built struct {
+	module   []byte
+	warnings []string
 }
 
-// watchSources lists each folder that the rules are built from. The go command notices that, and so
-// does not answer from its cache of test results once one of them has changed.
-func watchSources(folder string) {
-	list := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.Dir}}{{end}}")
-	list.Dir = folder
-	folders, _ := list.Output() // the build explains any trouble
-	for line := range strings.Lines(string(folders)) {
-		os.ReadDir(strings.TrimSpace(line))
+// build returns the module for rules, and logs any warnings about their source.
+func (b *Book) build(rules string) []byte {
+	b.t.Helper()
+	path, err := filepath.Abs(rules)
+	b.must(err)
+	result, err := once(&modules, path, func() (built, error) {
+		sources := build.Sources(context.Background(), path)
+		for _, p := range sources {
+			os.ReadDir(p.Dir) // The go command notices, and so drops its cached result when the folder changes.
+		}
+		module, err := build.Module(context.Background(), path)
+		return built{module, build.Warnings(sources)}, err
+	})
+	b.must(err)
+	for _, warning := range result.warnings {
+		b.t.Log("warning:", warning)
 	}
+	return result.module
 }
 
 type loader struct{}

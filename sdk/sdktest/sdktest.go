@@ -9,7 +9,8 @@
 //		book.Call("add", Change{"ada", -6}).Declined("overdrawn")
 //	}
 //
-// Wherever it takes a value, it takes a Go struct or a string of JSON.
+// Wherever it takes a value, it takes a Go struct or a string of JSON. What rules print is kept only
+// if the command fails, so to see a value, panic with it.
 package sdktest
 
 import (
@@ -39,10 +40,9 @@ type Book struct {
 func Start(t testing.TB, rules string) *Book {
 	t.Helper()
 	b := &Book{t: t, now: Epoch}
-	module, err := buildOnce(rules)
-	b.must(err)
+	var err error
 	b.machine, err = machine.New(
-		machine.Genesis{Seed: 1, Voters: 1, Time: Epoch.UnixNano(), Module: module},
+		machine.Genesis{Seed: 1, Voters: 1, Time: Epoch.UnixNano(), Module: b.build(rules)},
 		machine.Options{Loader: loader{}, TraceSteps: 1, OnFailure: b.onFailure})
 	b.must(err)
 	t.Cleanup(b.machine.Close)
@@ -137,8 +137,7 @@ func (b *Book) Sweep() (stuck []string) {
 
 func (b *Book) activate(rules string, repair bool) error {
 	b.t.Helper()
-	module, err := buildOnce(rules)
-	b.must(err)
+	module := b.build(rules)
 	hash := protocol.HashOf(module)
 	if _, err := (loader{}).Load(hash, module); err != nil {
 		return err
