@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	grpcstatus "google.golang.org/grpc/status"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/plan"
@@ -252,7 +251,7 @@ func (t *troupe) each(step func(*actor) error) {
 		if refusal.GetIndex() != 0 || refusal.GetCode() == api.CodeForbidden {
 			t.refusal = refused(refusal)
 		}
-		t.dropped = append(t.dropped, fmt.Sprintf("%s: %s", a.Name, cmp.Or(refusal.GetMessage(), grpcstatus.Convert(failures[i]).Message())))
+		t.dropped = append(t.dropped, fmt.Sprintf("%s: %s", a.Name, cmp.Or(refusal.GetMessage(), plainly(failures[i]))))
 	}
 	t.actors = left
 }

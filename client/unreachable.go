@@ -20,17 +20,21 @@ var causes = []struct{ symptom, cause string }{
 
 var wrapping = regexp.MustCompile(`^connection error: desc = "(?:transport: )?(?:Error while dialing: )?(.*)"$`)
 
-func (l *link) unreachable(err error) *Error {
-	why := wrapping.ReplaceAllString(status.Convert(err).Message(), "$1")
+// plainly says why a connection failed.
+func plainly(err error) string {
+	text := status.Convert(err).Message()
 	for _, c := range causes {
-		if strings.Contains(why, c.symptom) {
-			why = c.cause
-			break
+		if strings.Contains(text, c.symptom) {
+			return c.cause
 		}
 	}
+	return wrapping.ReplaceAllString(text, "$1")
+}
+
+func (l *link) unreachable(err error) *Error {
 	who := l.replica.Name
 	if who != l.replica.Address {
 		who += " at " + l.replica.Address
 	}
-	return &Error{Code: CodeUnreachable, Message: fmt.Sprintf("replica %s is unreachable: %s", who, why), Retryable: true}
+	return &Error{Code: CodeUnreachable, Message: fmt.Sprintf("replica %s is unreachable: %s", who, plainly(err)), Retryable: true}
 }

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/cmd/rulebook/story"
 )
 
 // TestReadme runs the README's console blocks as they are written, and checks
@@ -19,9 +21,6 @@ import (
 func TestReadme(t *testing.T) {
 	t.Parallel()
 	follow(t, "../../README.md", func(env *testscript.Env) error {
-		if err := setUp(env); err != nil {
-			return err
-		}
 		return mirror(env.Getenv("ROOT"), env.WorkDir)
 	})
 }
@@ -40,7 +39,7 @@ func follow(t *testing.T, path string, setUp func(*testscript.Env) error) {
 	if err := os.WriteFile(script, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	testscript.Run(t, testscript.Params{Files: []string{script}, Cmds: verbs, Setup: setUp})
+	story.Run(t, testscript.Params{Files: []string{script}, Cmds: verbs{"shows": shows, "edit": edit}, Setup: setUp})
 }
 
 func TestReadmeQuotesTheExample(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -19,20 +18,18 @@ import (
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/cmd/rulebook/story"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder in which to keep pictures of the console")
 
 // TestTools runs the stories that need more than Go. .ci/run installs what they need.
 func TestTools(t *testing.T) {
-	if err := buildPrograms(); err != nil {
-		t.Fatal(err)
-	}
-	all := maps.Clone(verbs)
-	all["browse"], all["sees"], all["click"], all["screenshot"] = browse, sees, click, screenshot
-	testscript.Run(t, testscript.Params{Dir: "testdata/tools", Cmds: all, RequireExplicitExec: true, Setup: func(env *testscript.Env) error {
+	browsing := verbs{"browse": browse, "sees": sees, "click": click, "screenshot": screenshot}
+	story.Run(t, testscript.Params{Dir: "testdata/tools", Cmds: browsing, Setup: func(env *testscript.Env) error {
 		env.Values[browserKey{}] = new(browser)
-		return setUp(env)
+		return nil
 	}})
 }
 
@@ -52,7 +49,7 @@ func browserOf(ts *testscript.TestScript) *browser { return ts.Value(browserKey{
 func browse(ts *testscript.TestScript, _ bool, args []string) {
 	b := browserOf(ts)
 	if b.tab == nil {
-		options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.DisableGPU, chromedp.WSURLReadTimeout(patience),
+		options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.DisableGPU, chromedp.WSURLReadTimeout(story.Patience),
 			chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 		allocator, end := chromedp.NewExecAllocator(context.Background(), options...)
 		ts.Defer(end)
@@ -94,7 +91,7 @@ func (b *browser) text(ts *testscript.TestScript, selector string) string {
 
 // sees SELECTOR PATTERN waits until the words in some elements match.
 func sees(ts *testscript.TestScript, _ bool, args []string) {
-	eventually(ts, args[1], func() string { return browserOf(ts).text(ts, args[0]) })
+	story.Eventually(ts, args[1], func() string { return browserOf(ts).text(ts, args[0]) })
 }
 
 // click SELECTOR clicks.

@@ -12,10 +12,7 @@ import (
 // TestTutorial follows the tutorial in an empty folder, with only the program and Go.
 func TestTutorial(t *testing.T) {
 	t.Parallel()
-	if err := buildPrograms(); err != nil {
-		t.Fatal(err)
-	}
-	follow(t, "../../docs/tutorial.md", setUp)
+	follow(t, "../../docs/tutorial.md", nil)
 }
 
 // edit FILE makes the changes that a diff block shows. Each begins with "--- NAME",

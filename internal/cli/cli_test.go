@@ -1,4 +1,4 @@
-// Whole commands are tested in cmd/rulebook, against real processes.
+// Whole commands are tested in and below cmd/rulebook, against real processes.
 
 package cli
 

@@ -21,7 +21,7 @@ var layers = []string{
 	"internal/size", "internal/storage", "internal/transport", "internal/node",
 	"api", "internal/traffic", "internal/console", "internal/server", "client",
 	"internal/cli", "cmd/rulebook",
-	"examples", "workloads",
+	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running",
 	"internal/replay", "internal/sim", "internal/drill", "cmd/drill", "audit", "compare",
 	"internal/lint",
 }

@@ -1,4 +1,4 @@
-package main
+package story
 
 import (
 	"cmp"
@@ -25,12 +25,12 @@ import (
 	"example.com/rulebook/client"
 )
 
-// patience bounds a wait for something that must happen. It is no measure of speed.
-const patience = 2 * time.Minute
+// Patience bounds a wait for something that must happen. It is no measure of speed.
+const Patience = 2 * time.Minute
 
 var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []string){
 	"start": start, "signal": signal, "finish": finish, "await": await, "until": until,
-	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "shows": shows, "edit": edit, "repeat": repeat,
+	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "repeat": repeat,
 	"traffic": traffic, "replace": replace, "await-url": awaitURL, "has-metrics": hasMetrics,
 	"provision": provision, "load": load, "unload": unload, "roll": roll,
 }
@@ -77,7 +77,7 @@ func finish(ts *testscript.TestScript, negated bool, names []string) {
 	for _, name := range names {
 		cmd := running(ts)[name]
 		delete(running(ts), name)
-		hung := time.AfterFunc(patience, func() { cmd.Process.Kill() })
+		hung := time.AfterFunc(Patience, func() { cmd.Process.Kill() })
 		if err := cmd.Wait(); !hung.Stop() || (err != nil) != negated {
 			ts.Fatalf("%s ended with %v:\n%s", name, err, ts.ReadFile(name+".log"))
 		}
@@ -86,12 +86,12 @@ func finish(ts *testscript.TestScript, negated bool, names []string) {
 
 // await FILE PATTERN waits until a file matches.
 func await(ts *testscript.TestScript, _ bool, args []string) {
-	eventually(ts, args[1], func() string { return ts.ReadFile(args[0]) })
+	Eventually(ts, args[1], func() string { return ts.ReadFile(args[0]) })
 }
 
 // until PATTERN PROGRAM ARGUMENTS... repeats a program until its output matches.
 func until(ts *testscript.TestScript, _ bool, args []string) {
-	eventually(ts, args[0], func() string {
+	Eventually(ts, args[0], func() string {
 		cmd := exec.Command(filepath.Join(bin, args[1]), args[2:]...)
 		cmd.Dir = ts.MkAbs(".")
 		cmd.Env = []string{"RULEBOOK_ADDR=" + ts.Getenv("RULEBOOK_ADDR"), "RULEBOOK_CREDENTIALS=" + ts.Getenv("RULEBOOK_CREDENTIALS")}
@@ -102,7 +102,7 @@ func until(ts *testscript.TestScript, _ bool, args []string) {
 
 // await-url ADDRESS/PATH PATTERN waits until a page matches.
 func awaitURL(ts *testscript.TestScript, _ bool, args []string) {
-	eventually(ts, args[1], func() string {
+	Eventually(ts, args[1], func() string {
 		response, err := http.Get("http://" + args[0])
 		if err != nil {
 			return err.Error()
@@ -124,7 +124,7 @@ func hasMetrics(ts *testscript.TestScript, _ bool, files []string) {
 	}
 }
 
-func eventually(ts *testscript.TestScript, pattern string, look func() string) {
+func Eventually(ts *testscript.TestScript, pattern string, look func() string) {
 	want := regexp.MustCompile("(?m)" + pattern)
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		got := look()
@@ -132,7 +132,7 @@ func eventually(ts *testscript.TestScript, pattern string, look func() string) {
 			fmt.Fprint(ts.Stdout(), got)
 			return
 		}
-		if time.Since(began) > patience {
+		if time.Since(began) > Patience {
 			ts.Fatalf("never matched %#q; the last was:\n%s", pattern, got)
 		}
 	}
@@ -193,7 +193,7 @@ func traffic(ts *testscript.TestScript, _ bool, args []string) {
 			}
 		}()
 	}
-	eventually(ts, "true", func() string { return fmt.Sprint(answered.Load() >= round) })
+	Eventually(ts, "true", func() string { return fmt.Sprint(answered.Load() >= round) })
 }
 
 // replace FILE OLD NEW changes a file's text.
@@ -238,7 +238,7 @@ func curl(ts *testscript.TestScript, negated bool, args []string) {
 		ts.Check(err)
 		security.Certificates = []tls.Certificate{pair}
 	}
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: security, DisableKeepAlives: true}, Timeout: patience}
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: security, DisableKeepAlives: true}, Timeout: Patience}
 	response, err := client.Do(request)
 	if (err != nil) != negated {
 		ts.Fatalf("curl ended with %v", err)

@@ -1,4 +1,4 @@
-package main
+package story
 
 import (
 	"context"
@@ -24,7 +24,7 @@ type loads map[string]func() (calls int64, err error)
 func connect(ts *testscript.TestScript, credentials string) *client.Client {
 	config, err := client.Load(ts.MkAbs(credentials))
 	ts.Check(err)
-	config.Timeout = patience
+	config.Timeout = Patience
 	c, err := client.New(config)
 	ts.Check(err)
 	ts.Defer(func() { c.Close() })
@@ -119,6 +119,6 @@ func roll(ts *testscript.TestScript, _ bool, args []string) {
 	for _, name := range args[2:] {
 		signal(ts, false, []string{"TERM", name})
 		start(ts, false, []string{name, args[0], "serve", "--dir", args[1] + "/" + name})
-		ts.Check(ts.Exec("rulebook", "status", "--wait", patience.String()))
+		ts.Check(ts.Exec("rulebook", "status", "--wait", Patience.String()))
 	}
 }

@@ -1,0 +1,14 @@
+// Package running holds the test of the stories about running a cluster.
+package running
+
+import (
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/cmd/rulebook/story"
+)
+
+func TestMain(m *testing.M) { story.Main(m) }
+
+func TestScripts(t *testing.T) { story.Run(t, testscript.Params{Dir: "../testdata/scripts/running"}) }
