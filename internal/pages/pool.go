@@ -35,11 +35,6 @@ const (
 	// A pool's first 2 MiB come from the heap, so that a small pool costs no system call.
 	heapChunks = 9
 	maxChunks  = 24 // 64 GiB
-	// The system backs memory a huge page at a time, which in a virtual machine can take milliseconds.
-	hugePage = 1 << heapChunks
-	// So a pool has this much backed ahead of need, and a share of its size beside: when
-	// a view is taken, the pages that are written first are all copied within seconds.
-	leastLead, leadShare = 4 * hugePage, 32
 )
 
 // Pool hands out pages. It keeps freed pages for reuse until its last holder lets go.
@@ -50,8 +45,8 @@ type Pool struct {
 
 	mu      sync.Mutex
 	highest ID
-	backed  ID // the first page that has not been prepared
 	free    List
+	backing backing
 }
 
 // NewPool returns an empty pool, held once.
@@ -106,24 +101,9 @@ func (p *Pool) Take() ID {
 	p.highest++
 	p.reserve(p.highest)
 	if p.highest%hugePage == 0 {
-		lead := min(p.highest+leastLead+p.highest/leadShare, 1<<maxChunks)
-		for p.backed = max(p.backed, p.highest+hugePage); p.backed < lead; p.backed += hugePage {
-			p.prepare(p.backed)
-		}
+		p.backAhead()
 	}
 	return p.highest
-}
-
-// prepare has the system back the huge page at id in the background, so that the
-// writer does not wait for it later. That changes none of its bytes.
-func (p *Pool) prepare(id ID) {
-	p.reserve(id)
-	first := p.page(id)
-	p.Hold()
-	go func() {
-		defer p.Release()
-		populate(unsafe.Slice((*byte)(unsafe.Pointer(first)), hugePage*pageBytes))
-	}()
 }
 
 // reserve makes sure that id's chunk exists.
