@@ -18,23 +18,22 @@ func (g *Guest) Decode(t *Type, wire []byte) (uint32, error) {
 // up to a window past the end of wire, so wire must have that much capacity to spare.
 func (g *Guest) decodeStruct(t *Type, memory, wire []byte) error {
 	at := 0
-	for i := range t.plan {
-		s, w := &t.plan[i], (*[window]byte)(wire[at:at+window])
-		word, start := le.Uint64(w[s.tagSize&3:]), at+int(s.tagSize)
-		switch {
-		case at == len(wire) || tag(le.Uint16(w[:]))&s.tagMask != s.tag:
+	for plan := t.plan; len(plan) > 0; plan = plan[1:] {
+		if plan[0].kind.varint() {
+			var done int
+			if done, at = decodeVarints(plan, memory, wire, at); done == len(plan) {
+				break
+			}
+			plan = plan[done:]
+		}
+		s, w := &plan[0], (*[window]byte)(wire[at:at+window])
+		if at == len(wire) || !s.due(w) {
 			if !s.hasSlices {
 				continue
 			}
-		case s.kind.varint():
-			if u, size := readWord(word); size <= 8 && start+size <= len(wire) && u <= s.limit {
-				s.store(memory[s.offset:], u)
+		} else if size := int(w[s.tagSize&3]); s.kind == String && size < 0x80 {
+			if start := at + int(s.tagSize) + 1; start+size <= len(wire) && g.placeString(memory[s.offset:], wire[start:start+size]) {
 				at = start + size
-				continue
-			}
-		case s.kind == String:
-			if end := start + 1 + int(byte(word)); byte(word) < 0x80 && end <= len(wire) && g.placeString(memory[s.offset:], wire[start+1:end]) {
-				at = end
 				continue
 			}
 		}
@@ -48,6 +47,31 @@ func (g *Guest) decodeStruct(t *Type, memory, wire []byte) error {
 		return t.leftOver(wire[at:])
 	}
 	return nil
+}
+
+// due reports whether the wire begins with the step's tag.
+func (s *step) due(wire *[window]byte) bool { return tag(le.Uint16(wire[:]))&s.tagMask == s.tag }
+
+// decodeVarints decodes the first steps of a plan, for as long as they are short varints. It makes
+// no call, so all that it needs stays in registers.
+func decodeVarints(plan []step, memory, wire []byte, at int) (done, next int) {
+	for i := range plan {
+		s, w := &plan[i], (*[window]byte)(wire[at:at+window])
+		if !s.kind.varint() {
+			return i, at
+		}
+		if at == len(wire) || !s.due(w) {
+			continue
+		}
+		u, size := readWord(le.Uint64(w[s.tagSize&3:]))
+		end := at + int(s.tagSize) + size
+		if size > 8 || end > len(wire) || u > s.limit {
+			return i, at
+		}
+		s.store(memory[s.offset:], u)
+		at = end
+	}
+	return len(plan), at
 }
 
 // placeString is decodeChunk for a string, if there is room and fuel for it.

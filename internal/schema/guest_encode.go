@@ -17,23 +17,19 @@ func (g *Guest) Encode(dst []byte, t *Type, at uint64) ([]byte, error) {
 }
 
 func (g *Guest) encodeStruct(dst []byte, t *Type, memory []byte) (_ []byte, err error) {
-	for i := range t.plan {
-		s := &t.plan[i]
-		switch {
+	for plan := t.plan; len(plan) > 0; plan = plan[1:] {
+		if plan[0].kind.varint() {
+			var done int
+			if done, dst = encodeVarints(plan, memory, dst); done == len(plan) {
+				break
+			}
+			plan = plan[done:]
+		}
+		switch s := &plan[0]; {
 		case s.kind.scalar():
-			u := s.load(memory[s.offset:])
-			switch {
-			case u == 0:
-			case s.kind.varint() && u < wordLimit && cap(dst)-len(dst) >= window:
-				w := (*[window]byte)(dst[len(dst):cap(dst)])
-				word, size := makeWord(u)
-				le.PutUint16(w[:], uint16(s.tag))
-				le.PutUint64(w[s.tagSize&3:], word)
-				dst = dst[:len(dst)+int(s.tagSize)+size]
-			default:
+			if u := s.load(memory[s.offset:]); u != 0 {
 				dst = s.Type.appendScalar(s.tag.append(dst), u)
 			}
-			continue
 		case s.kind == String || s.kind == Bytes:
 			var text []byte
 			header := (*[16]byte)(memory[s.offset:])
@@ -54,6 +50,29 @@ func (g *Guest) encodeStruct(dst []byte, t *Type, memory []byte) (_ []byte, err 
 		}
 	}
 	return dst, nil
+}
+
+// encodeVarints is the counterpart of decodeVarints. It also stops when dst runs out of room.
+func encodeVarints(plan []step, memory, dst []byte) (done int, _ []byte) {
+	for i := range plan {
+		s := &plan[i]
+		if !s.kind.varint() {
+			return i, dst
+		}
+		u := s.load(memory[s.offset:])
+		if u == 0 {
+			continue
+		}
+		if u >= wordLimit || cap(dst)-len(dst) < window {
+			return i, dst
+		}
+		w := (*[window]byte)(dst[len(dst):cap(dst)])
+		word, size := makeWord(u)
+		le.PutUint16(w[:], uint16(s.tag))
+		le.PutUint64(w[s.tagSize&3:], word)
+		dst = dst[:len(dst)+int(s.tagSize)+size]
+	}
+	return len(plan), dst
 }
 
 // encodeChunk appends a struct, a string or bytes, with its tag and length.
