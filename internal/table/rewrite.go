@@ -23,7 +23,7 @@ type rewrite struct {
 	span     pages.Span
 	bytes    int // of the partition, at first
 	old      *oldChain
-	adopted  bool   // some of the partition's slots lead into the new chain,
+	adopted  bool   // the partition has taken to the new chain,
 	epoch    uint32 // since this epoch
 
 	wanted atomic.Bool // by the table's goroutine
@@ -171,5 +171,26 @@ func (r *rewrite) adopt(items []item, p *partition, epoch uint32) {
 		p.sum, p.live, p.used = p.sum.Plus(it.gain), p.live+growth, p.used+growth
 		p.Slots[it.pos], r.slots[it.pos] = it.converted, it.converted
 		*it = item{slot: it.converted, pos: it.pos, judged: true}
+	}
+}
+
+// oldChain is the chain that a rewrite replaces. It is retired once neither the partition nor an undo log holds it.
+type oldChain struct {
+	table   *Table
+	holders int
+	// These are set when the partition lets go.
+	pages  pages.List
+	epoch  uint32
+	stripe uint8
+}
+
+func (c *oldChain) hold() *oldChain {
+	c.holders++
+	return c
+}
+
+func (c *oldChain) release() {
+	if c.holders--; c.holders == 0 {
+		c.table.leave(c.pages, newestReader(c.table.views, c.epoch, c.stripe), c.stripe)
 	}
 }

@@ -157,13 +157,9 @@ func (s *Sweep) takeBack(r *rewrite) {
 // The changes go to the one draft that will be stored. After an error there are none.
 func (s *Sweep) Step(d *Draft, after []byte, convert Converter, more func(Passed) bool) (last []byte, err error) {
 	t, mark := s.table, len(s.stretches)
-	ended, err := s.walk(after, convert, more)
-	stretches, last := s.stretches[mark:], after
-	for _, st := range slices.Backward(stretches) {
-		if n := len(st.items); n > 0 {
-			last = read(t.pool, st.items[n-1].slot, &t.scratch).key()
-			break
-		}
+	slot, ended, err := s.walk(after, convert, more)
+	if last = after; slot != 0 {
+		last = read(t.pool, slot, &t.scratch).key()
 	}
 	bound := last
 	if ended {
@@ -176,29 +172,29 @@ func (s *Sweep) Step(d *Draft, after []byte, convert Converter, more func(Passed
 		s.stretches = s.stretches[:mark]
 		return nil, err
 	}
-	d.pass(stretches, t.start(after), t.end(bound))
+	d.pass(s.stretches[mark:], t.start(after), t.end(bound))
 	return last, nil
 }
 
-// walk adds a step's stretches, and reports whether it came to the end of the table.
-func (s *Sweep) walk(after []byte, convert Converter, more func(Passed) bool) (ended bool, err error) {
+// walk adds a step's stretches. It returns the last record that it passed, and whether it came to the end of the table.
+func (s *Sweep) walk(after []byte, convert Converter, more func(Passed) bool) (last pages.Slot, ended bool, err error) {
 	from := s.table.start(after)
 	for next := uint64(from); next <= lastHash; {
 		r := s.open(uint32(next))
 		items := r.after(from, after)
 		for i := range items {
 			if err := r.judge(items, i, convert); err != nil {
-				return false, err
+				return 0, false, err
 			}
-			if !more(items[i].Passed) {
-				s.stretches = append(s.stretches, r.stretch(items[:i+1], false))
-				return false, nil
+			if last = items[i].slot; !more(items[i].Passed) {
+				s.pass(r, items[:i+1], false)
+				return last, false, nil
 			}
 		}
-		s.stretches = append(s.stretches, r.stretch(items, true))
 		next = uint64(r.span.Last()) + 1
+		s.pass(r, items, true)
 	}
-	return true, nil
+	return last, true, nil
 }
 
 // open returns the rewrite for a hash, with the records that its partition has now.
@@ -221,10 +217,8 @@ func (s *Sweep) open(hash uint32) *rewrite {
 func (s *Sweep) store() {
 	t := s.table
 	for _, st := range s.stretches {
-		if len(st.change.layouts) > 0 {
-			st.rewrite.adopt(st.items, t.writable(st.rewrite.span.First), t.epoch)
-			t.add(&st.change)
-		}
+		st.rewrite.adopt(st.items, t.writable(st.rewrite.span.First), t.epoch)
+		t.add(&st.change)
 	}
 	for _, st := range s.stretches {
 		if first := st.rewrite.span.First; st.through && t.recall(first) {
@@ -234,7 +228,14 @@ func (s *Sweep) store() {
 	s.stretches = s.stretches[:0]
 }
 
-func (r *rewrite) stretch(items []item, through bool) stretch {
+// pass adds a stretch, unless nothing in its partition has been converted.
+func (s *Sweep) pass(r *rewrite, items []item, through bool) {
+	if r.used == 0 {
+		if through {
+			s.table.recall(r.span.First) // at once, since a step may pass any number of such partitions
+		}
+		return
+	}
 	var change tally
 	var n uint64
 	for i := range items {
@@ -245,7 +246,7 @@ func (r *rewrite) stretch(items []item, through bool) stretch {
 	if n > 0 {
 		change.layouts = []layoutCount{{r.from, -n}, {r.to, n}}
 	}
-	return stretch{r, items, change, through}
+	s.stretches = append(s.stretches, stretch{r, items, change, through})
 }
 
 // replaced yields the slots that the stretch replaces.
@@ -254,27 +255,6 @@ func (st *stretch) replaced(yield func(pages.Slot) bool) {
 		if it := &st.items[i]; it.converted != 0 && !yield(it.slot) {
 			return
 		}
-	}
-}
-
-// oldChain is the chain that a rewrite replaces. It is retired once neither the partition nor an undo log holds it.
-type oldChain struct {
-	table   *Table
-	holders int
-	// These are set when the partition lets go.
-	pages  pages.List
-	epoch  uint32
-	stripe uint8
-}
-
-func (c *oldChain) hold() *oldChain {
-	c.holders++
-	return c
-}
-
-func (c *oldChain) release() {
-	if c.holders--; c.holders == 0 {
-		c.table.leave(c.pages, newestReader(c.table.views, c.epoch, c.stripe), c.stripe)
 	}
 }
 

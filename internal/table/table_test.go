@@ -377,6 +377,17 @@ func sweep(table *Table, after []byte, n, more int) []byte {
 	return last
 }
 
+func TestAStepHoldsOnlyPartitionsThatItChanges(t *testing.T) {
+	table := New(seed, 10)
+	defer table.Close()
+	fill(table, 2000, 100, 2)
+	fill(table, 3, 100, 1)
+	s := table.BeginSweep(1, 2)
+	if _, err := s.Step(table.NewDraft(), nil, growBy(1), func(Passed) bool { return true }); err != nil || len(s.rewrites)+len(s.spare) > 4 {
+		t.Errorf("got %v, with %d rewrites and %d spare", err, len(s.rewrites), len(s.spare))
+	}
+}
+
 // As with views, the race detector checks what a sweep lends.
 func TestSweepsArePreparedBesideChanges(t *testing.T) {
 	var sums [2]Sum
