@@ -2,14 +2,18 @@ package client
 
 import (
 	"context"
+	"io"
 	"net"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/internal/bypass"
 )
 
 const (
@@ -44,7 +48,7 @@ func (c *Client) linkTo(replica Replica) *link {
 	if l == nil {
 		l = &link{replica: replica, wake: make(chan struct{}, 1)}
 		l.ctx, l.close = context.WithCancel(c.ctx)
-		conn := c.newConn(replica)
+		conn := c.newConn(replica, func(answers []byte) error { return c.receive(l, answers) })
 		l.rpc = api.NewRulebookClient(conn)
 		c.links[replica.Name] = l
 		go c.run(l, conn)
@@ -53,7 +57,8 @@ func (c *Client) linkTo(replica Replica) *link {
 	return l
 }
 
-func (c *Client) newConn(replica Replica) *grpc.ClientConn {
+// newConn gives a connection a bypass, unless take is nil.
+func (c *Client) newConn(replica Replica, take func(answers []byte) error) *grpc.ClientConn {
 	security := insecure.NewCredentials()
 	if own := c.config.Credentials; own != nil {
 		name := replica.Name
@@ -61,6 +66,9 @@ func (c *Client) newConn(replica Replica) *grpc.ClientConn {
 			name = ""
 		}
 		security = credentials.NewTLS(own.ClientTLS(name))
+	}
+	if take != nil {
+		security = bypassing{security, take}
 	}
 	dial := func(ctx context.Context, _ string) (net.Conn, error) { return c.config.Dial(ctx, replica) }
 	conn, err := grpc.NewClient("passthrough:///rulebook",
@@ -76,24 +84,53 @@ func (c *Client) newConn(replica Replica) *grpc.ClientConn {
 	return conn
 }
 
-// run reads a link's stream until it fails.
+// bypassing follows each handshake by opening a bypass, which the stream then finds in its peer's details.
+type bypassing struct {
+	credentials.TransportCredentials
+	take func([]byte) error
+}
+
+type bypassed struct {
+	credentials.AuthInfo
+	*bypass.Conn
+}
+
+func (b bypassing) ClientHandshake(ctx context.Context, name string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secure, info, err := b.TransportCredentials.ClientHandshake(ctx, name, raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	conn := bypass.New(secure, maxAnswersBytes, b.take)
+	_, err = io.WriteString(secure, bypass.Preface)
+	return conn, bypassed{info, conn}, err
+}
+
+// run keeps a link's stream until it fails.
 func (c *Client) run(l *link, conn *grpc.ClientConn) {
 	defer conn.Close()
 	stream, err := l.rpc.Stream(l.ctx)
 	if err == nil {
-		go c.write(l, stream)
-	}
-	for message := new(api.Answers); err == nil; {
-		if err = stream.RecvMsg(message); err == nil {
-			err = c.receive(l, message)
+		// The header says that the replica is ready for commands.
+		if header, _ := stream.Header(); header != nil {
+			p, _ := peer.FromContext(stream.Context())
+			go c.write(l, p.AuthInfo.(bypassed).Conn)
 		}
+		_, err = stream.Recv()
 	}
 	c.mu.Lock()
 	defer c.unlock()
 	c.drop(l, l.unreachable(err))
 }
 
-func (c *Client) receive(l *link, message *api.Answers) error {
+func (c *Client) receive(l *link, encoded []byte) error {
+	message := new(api.Answers)
+	if err := proto.Unmarshal(encoded, message); err != nil {
+		return err
+	}
+	return c.hear(l, message)
+}
+
+func (c *Client) hear(l *link, message *api.Answers) error {
 	for version, encoded := range message.Descriptions {
 		if _, err := c.descriptions.add(version, encoded); err != nil {
 			return err
@@ -141,7 +178,7 @@ func (l *link) signal() {
 
 // write sends whatever is queued whenever the stream can take it. Under load
 // commands share messages, and when idle none waits for a timer.
-func (c *Client) write(l *link, stream api.Rulebook_StreamClient) {
+func (c *Client) write(l *link, conn *bypass.Conn) {
 	message := new(api.Commands)
 	for {
 		select {
@@ -155,8 +192,9 @@ func (c *Client) write(l *link, stream api.Rulebook_StreamClient) {
 		if len(message.Commands) == 0 && !message.WantPulse {
 			continue
 		}
-		if stream.Send(message) != nil {
-			return // The reader learns why.
+		if conn.Send(message) != nil {
+			conn.Close() // which ends the stream
+			return
 		}
 		clear(message.Commands)
 	}

@@ -56,7 +56,7 @@ func (d *desk) round(capacity int) (served, refused []uint64) {
 		back.Answers = append(back.Answers, a)
 	}
 	slices.Reverse(back.Answers) // refusals come at once, and answers take their time
-	d.receive(d.link, &back)
+	d.hear(d.link, &back)
 	return served, refused
 }
 

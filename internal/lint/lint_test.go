@@ -19,7 +19,7 @@ var layers = []string{
 	"internal/cluster",
 	"internal/consensus", "internal/attest", "internal/tree", "internal/replica",
 	"internal/size", "internal/storage", "internal/transport", "internal/node",
-	"api", "internal/traffic", "internal/console", "internal/server", "client",
+	"api", "internal/bypass", "internal/traffic", "internal/console", "internal/server", "client",
 	"internal/cli", "cmd/rulebook",
 	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running",
 	"internal/replay", "internal/sim", "internal/drill", "cmd/drill", "audit", "compare",
@@ -187,7 +187,7 @@ func rulebookKnowsNoRules(files []file) (faults []string) {
 
 // clientIsLight keeps the replica, and all that it needs, out of a caller's binary.
 func clientIsLight(files []file) (faults []string) {
-	allowed := []string{"api", "internal/schema", "internal/cluster", "google.golang.org", "golang.org/x/sync"}
+	allowed := []string{"api", "internal/bypass", "internal/schema", "internal/cluster", "google.golang.org", "golang.org/x/sync"}
 	reached := reach(files, "client")
 	for _, f := range files {
 		for _, pkg := range f.imports {

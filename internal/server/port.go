@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/internal/bypass"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/size"
 )
@@ -84,7 +85,11 @@ func (p *port) admit(c *conn) {
 	p.room.welcome(c.raw)
 	c.raw.SetDeadline(time.Time{})
 	to := p.http
-	if string(c.peeked) == http2Start {
+	switch string(c.peeked) {
+	case bypass.Preface:
+		c.bypass = bypass.New(c.Conn, api.MaxMessageBytes, c.take)
+		c.Conn, c.peeked, to = c.bypass, nil, p.grpc
+	case http2Start:
 		to = p.grpc
 	}
 	select {
@@ -134,6 +139,22 @@ type conn struct {
 	peeked  []byte
 	streams atomic.Int32
 	room    *room
+
+	bypass   *bypass.Conn           // nil unless the client asked for one
+	bypassed atomic.Pointer[stream] // the connection's first
+}
+
+// take runs on the goroutine with which gRPC reads the connection.
+func (c *conn) take(message []byte) error {
+	st, commands := c.bypassed.Load(), new(api.Commands)
+	if st == nil {
+		return errors.New("commands came before their stream")
+	}
+	if err := unmarshalCommands(message, commands); err != nil {
+		return err
+	}
+	st.take(commands)
+	return nil
 }
 
 func (c *conn) Read(b []byte) (int, error) {

@@ -42,7 +42,7 @@ var unread = &api.Refusal{
 // gathered there: many at once under load, and none waits for a timer.
 type stream struct {
 	*Server
-	rpc       api.Rulebook_StreamServer
+	send      func(*api.Answers) error
 	ctx       context.Context
 	conn      *conn
 	forbidden *api.Refusal
@@ -87,12 +87,19 @@ func (s *service) Stream(rpc api.Rulebook_StreamServer) error {
 		return refusal.Status(codes.ResourceExhausted)
 	}
 	st := &stream{
-		Server: s.Server, rpc: rpc, ctx: rpc.Context(), conn: conn, forbidden: mayCall(conn.member),
+		Server: s.Server, send: rpc.Send, ctx: rpc.Context(), conn: conn, forbidden: mayCall(conn.member),
 		wake: make(chan struct{}, 1), room: make(chan struct{}, 1), described: map[uint32]bool{},
 	}
 	defer context.AfterFunc(s.stopping, func() { st.end(grpcError(stopping)) })()
 	defer st.discard()
-	go func() { st.end(st.read()) }()
+	if conn.bypass != nil && conn.bypassed.CompareAndSwap(nil, st) {
+		st.send = func(answers *api.Answers) error { return conn.bypass.Send(answers) }
+		if err := rpc.SendHeader(nil); err != nil {
+			return err
+		}
+	} else {
+		go st.read(rpc)
+	}
 	return st.write()
 }
 
@@ -113,28 +120,36 @@ func (st *stream) end(cause error) {
 	signal(st.wake)
 }
 
-func (st *stream) read() error {
-	for message := new(api.Commands); ; {
-		if err := st.rpc.RecvMsg(message); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if len(message.Commands) > api.MaxMessageCommands {
-			return grpcError(refuse(api.CodeTooLarge, "a message carries at most %d commands", api.MaxMessageCommands))
-		}
-		if message.WantPulse {
-			st.pulse()
-		}
-		catalog, now := st.backend.Catalog(), time.Since(st.began)
-		for _, c := range message.Commands {
-			t := ticket{tag: c.Tag, size: len(c.Method) + len(c.Arguments) + len(c.Json), arrived: now}
-			if !st.reserve(t.size) {
-				return nil
-			}
-			st.submit(c, t, catalog)
-		}
+func (st *stream) read(rpc api.Rulebook_StreamServer) {
+	message := new(api.Commands)
+	err := rpc.RecvMsg(message)
+	for err == nil && st.take(message) {
+		err = rpc.RecvMsg(message)
 	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	st.end(err)
+}
+
+// take submits a message's commands, and reports whether the stream goes on.
+func (st *stream) take(message *api.Commands) bool {
+	if len(message.Commands) > api.MaxMessageCommands {
+		st.end(grpcError(refuse(api.CodeTooLarge, "a message carries at most %d commands", api.MaxMessageCommands)))
+		return false
+	}
+	if message.WantPulse {
+		st.pulse()
+	}
+	catalog, now := st.backend.Catalog(), time.Since(st.began)
+	for _, c := range message.Commands {
+		t := ticket{tag: c.Tag, size: len(c.Method) + len(c.Arguments) + len(c.Json), arrived: now}
+		if !st.reserve(t.size) {
+			return false
+		}
+		st.submit(c, t, catalog)
+	}
+	return true
 }
 
 func (st *stream) pulse() {
@@ -249,7 +264,7 @@ func (st *stream) write() error {
 		for rest := results; len(rest) > 0 || pulse; pulse = false {
 			n := st.compose(rest, pulse)
 			unresponsive.Reset(readWithin)
-			if err := st.rpc.Send(&st.message); err != nil {
+			if err := st.send(&st.message); err != nil {
 				return err
 			}
 			st.release(rest[:n])
