@@ -33,16 +33,19 @@ func (r *Replica) released() *stop { return &r.stops[0] }
 func (r *Replica) head() *stop     { return &r.stops[len(r.stops)-1] }
 
 // execute gives the machine lane the next stretch of the log.
-func (r *Replica) execute() {
+func (r *Replica) execute(now time.Duration) (wait time.Duration) {
 	if r.working || r.tally == nil {
-		return
+		return 0
+	}
+	if now < r.restUntil {
+		return r.restUntil - now
 	}
 	rewound := r.rewind()
 	head := r.head()
 	if head.Index < r.ordered.Base() {
 		r.Log.Info("skipping ahead to a snapshot", "from", head.command)
 		r.abandonState()
-		return
+		return 0
 	}
 	j := job{settle: r.released().command, rewind: head.command, keep: r.modulesInUse(), view: r.viewDue, cue: r.cue}
 	// It runs ahead of the commit, while the batches are still being saved. A
@@ -51,9 +54,13 @@ func (r *Replica) execute() {
 		j.batches = r.ordered.Batches(head.Index+1, last+1, jobBytes)
 	}
 	if len(j.batches) == 0 && !rewound && !j.view && j.keep == nil {
-		return
+		return 0
 	}
-	r.work(func() yield { return r.executor.run(j, r.Programs) }, r.onExecuted)
+	r.work(func() yield { return r.executor.run(j, r.Programs) }, func(y yield) {
+		r.restAfter(now)
+		r.onExecuted(y)
+	})
+	return 0
 }
 
 // work runs f on the machine lane, and passes on its yield if the state that

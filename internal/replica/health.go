@@ -209,7 +209,9 @@ func (r *Replica) state() status.State {
 	return status.Serving
 }
 
-func (r *Replica) fit() bool { return r.refusal == nil && !r.leaving && !r.diskIsSlow() && !r.crowded() }
+func (r *Replica) fit() bool {
+	return r.refusal == nil && !r.leaving && !r.diskIsSlow() && !r.crowded()
+}
 
 // noteSync times a write to the log.
 func (r *Replica) noteSync() {

@@ -71,7 +71,7 @@ func (r *Replica) Submit(command []byte, done func(machine.Receipt, error)) {
 		if r.overload == nil {
 			r.overload = r.unserved("overloaded", "has more commands waiting than it can serve; try again shortly")
 		}
-		refusal = r.overload
+		refusal, r.refused = r.overload, true
 	}
 	if refusal != nil {
 		done(machine.Receipt{}, refusal)

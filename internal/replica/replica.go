@@ -134,6 +134,7 @@ type Replica struct {
 	execution
 	snapshots
 	shortcut
+	spare
 	forks
 	upgrades
 	sweeper
@@ -247,7 +248,7 @@ func (r *Replica) Flush() time.Duration {
 	wait := sooner(r.role.act(now), r.feed(now))
 	r.saveLog()
 	r.obtainState()
-	r.execute()
+	wait = sooner(wait, r.execute(now))
 	r.writeSnapshot()
 	return wait
 }

@@ -79,6 +79,7 @@ func (r *voting) tick() {
 		r.servedAt = r.World.Elapsed()
 	}
 	r.placeLeader()
+	r.reviewSpare()
 	r.raft.Tick()
 	r.vote()
 	r.nudge()

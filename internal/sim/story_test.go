@@ -158,6 +158,7 @@ var verbs = map[string]func(*story, line){
 	"send":      (*story).sendOnce,
 	"ask-again": func(s *story, _ line) { s.persist(s.requests[len(s.requests)-1], func() {}); s.awaitAnswers() },
 	"flood":     (*story).flood,
+	"press":     (*story).press,
 	"offer":     func(s *story, l line) { s.upgrade(l.number(0), func() {}) },
 	"upgrade":   func(s *story, l line) { s.upgrade(l.number(0), func() {}); s.awaitAnswers() },
 	"schedule":  (*story).schedule,
@@ -177,9 +178,12 @@ var hostVerbs = map[string]func(*story, *host, line){
 	"freeze":    func(_ *story, h *host, _ line) { h.frozen = true },
 	"thaw":      func(_ *story, h *host, _ line) { h.frozen = false },
 
-	"slow-disk":       func(s *story, h *host, l line) { h.diskSlowUntil = s.now + l.duration(0) },
-	"stall-disk":      func(s *story, h *host, l line) { h.diskStalledUntil = s.now + l.duration(0) },
-	"slow-machine":    func(_ *story, h *host, l line) { h.executesIn = l.duration(0) },
+	"slow-disk":    func(s *story, h *host, l line) { h.diskSlowUntil = s.now + l.duration(0) },
+	"stall-disk":   func(s *story, h *host, l line) { h.diskStalledUntil = s.now + l.duration(0) },
+	"slow-machine": func(_ *story, h *host, l line) { h.executesIn = l.duration(0) },
+	"hoard": func(_ *story, h *host, _ line) {
+		h.sizes.LogCache, h.sizes.LogKept, h.sizes.SnapshotEvery = 1<<30, 1<<30, year
+	},
 	"damage-snapshot": func(_ *story, h *host, _ line) { h.disk.damaged = true },
 	"fail-disk":       func(_ *story, h *host, _ line) { h.diskFails, h.mayHalt = true, true },
 	"skew":            func(_ *story, h *host, l line) { h.skew = time.Duration(l.number(0)) * year },
@@ -261,6 +265,13 @@ func (s *story) flood(l line) {
 				s.stats["served"]++
 			}
 		})
+	}
+}
+
+// press floods a replica ten times a second, for a while, and goes on meanwhile.
+func (s *story) press(l line) {
+	for at := time.Duration(0); at < l.duration(len(l.words)-1); at += 100 * time.Millisecond {
+		s.after(at, func() { s.flood(l) })
 	}
 }
 

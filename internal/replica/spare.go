@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"time"
+
+	"example.com/rulebook/api/status"
+)
+
+// spareTicks is how long a voter that is behind gets to show whether it is gaining.
+const spareTicks = 300
+
+// spare gets back a voter to spare. Those that serve an overload execute as fast as
+// they can, so one that has fallen behind never gains on them. If they are a bare
+// majority, the loss of any would stop the cluster. So they rest for a third of their time.
+type spare struct {
+	refused   bool   // for overload, since the last review
+	spareGap  uint64 // at the last review
+	resting   bool
+	restUntil time.Duration
+}
+
+func (r *Replica) reviewSpare() {
+	if r.ticks%spareTicks != 0 {
+		return
+	}
+	gap, before, rested := r.gapToSpare(), r.spareGap, r.resting
+	if rested {
+		r.resting = gap != 0 && gap < before // otherwise it is no help
+	} else {
+		r.resting = r.refused && before != 0 && gap > before*9/10
+	}
+	if r.spareGap, r.refused = gap, false; r.resting && !rested {
+		r.Log.Warn("slowing down, so that another voter can catch up", "commands_behind", gap)
+	}
+}
+
+// gapToSpare returns how many commands the nearest voter that is catching up
+// has yet to replay, or 0 if there is none, or the majority can do without it.
+func (r *Replica) gapToSpare() (gap uint64) {
+	serving := 1
+	for voter, p := range r.peers {
+		switch {
+		case !r.reachable(voter):
+		case p.report.State == status.Serving:
+			serving++
+		case p.report.State == status.Joining && p.report.Index < r.shown.command && p.report.Last > p.report.Released:
+			if behind := r.shown.command - p.report.Index; gap == 0 || behind < gap {
+				gap = behind
+			}
+		}
+	}
+	if r.refusal != nil || serving > r.majority() {
+		return 0
+	}
+	return gap
+}
+
+// restAfter follows a turn of the machine lane that began at the given time.
+func (r *Replica) restAfter(began time.Duration) {
+	if now := r.World.Elapsed(); r.resting {
+		r.restUntil = now + (now-began)/2
+	}
+}
