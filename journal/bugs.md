@@ -11,7 +11,11 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | [Three in `resolve`](simulator.md#bugs-in-the-replica-and-what-found-them), such as a chosen replica that contradicted an answer | Review | a589859 |
 | A deposed leader could seal a batch that its log lacked | Review | a589859 |
 | Another product's rules were accepted as an upgrade, if the records matched | The audit, `hostile` | 332c8a0 |
+| An observer's key [could change the rules](attacks.md#what-got-through), and a web page could call a `dev` cluster | Attacking it | 7a75414, 7044822 |
 | **Stopped or slowed a replica, or the cluster** | | |
+| An observer's key [could halt every voter](attacks.md#what-got-through), or silence one | Attacking it | 7a75414 |
+| Strangers could use up a replica's connections and files, and empty commands its memory | Attacking it | 7044822 |
+| A caller with many connections [can exhaust a replica's memory](attacks.md#what-is-left) | Attacking it | Open |
 | The log was trimmed past what Raft had applied: a panic | The simulator, seed 219 | 7cade9a |
 | A snapshot that proved damaged was never replaced | The simulator, seed 1515 | b2bc4ac |
 | A dispute about a released batch counted as open | Review | a589859 |
@@ -47,7 +51,9 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A rehearsal's [estimate was too hopeful](rehearsal.md), as it shared serial work among the workers | The figures of parallel execution | 9f0c9dc |
 | Readiness lagged behind the replica, and [the console had several blemishes](console.md) | A test, and looking | See there |
 | Logs [gave the wrong cause for a handover](console.md) | Reading them after real faults | 48fa33d |
+| `describe` printed a module's terminal escapes, and [three small faults in decoding](attacks.md#fuzzing) | Attacking it, and fuzzing | 7044822, dd28c45, b8529b2 |
 | **In the checks themselves** | | |
+| `FuzzPacket` expected one parcel to a packet, and `dev.txtar` an index below 1,000 | Running them, on busy cores | 7a75414, d3a3604 |
 | [Three mistakes in the simulator's weather, and a judge that was too kind](simulator.md#corrections-to-the-simulator) | Failed seeds, and review | See there |
 | The command that the simulator gave for replaying a seed ran seed 1, since `go test` took `-trace` for its own | A replay that passed | e6e0b8b |
 | [Planted bugs seemed caught](simulator.md#planted-bugs) by stories that failed anyway | A control run | 0e1d3e5 |

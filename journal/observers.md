@@ -15,7 +15,7 @@ Execution, snapshots, repair, intake and health are shared. What differs sits be
 
 An observer passes seals on as it got them, and never makes one. So a parent and a child with the same bug cannot confirm each other,
 and a feed does not wait for the parent's execution. Its log is synced four times a second, since nothing waits for that.
-Its messages are a type of their own, and a voter drops any parcel from below that holds a verdict on a module.
+Its messages are a type of their own, and a voter drops any parcel from below that holds [anything but calls and pings](attacks.md#what-got-through).
 
 Parcels keep the term that their sender chose, so the rule that a parcel reaches the log at most once needed no change. An observer takes the term from its own log.
 

@@ -1,0 +1,69 @@
+# Attacking our own cluster
+
+We attacked three voters and an observer under TLS, and a `dev` cluster, all on loopback. First we used only the documents and the API. Then we read
+the code, attacked again, and fuzzed every decoder. Memory is a replica's resident size, which starts at about 0.15 GB.
+
+## What held
+
+| Attack | Outcome |
+|---|---|
+| Every gRPC method, HTTP and the peer port, with no TLS or certificate, another cluster's, an expired or future one, one signed by a caller, an operator's without its key, the authority's, an unknown role or voter | All turned away |
+| A caller, a voter or an observer stages, rolls back, rehearses, backs up, vouches or resolves at the client port; a replica calls a method | Refused |
+| A caller or an operator at the peer port, so as to vote, attest or fetch a snapshot | Turned away in the handshake. An observer's messages have no room for a vote or an attestation |
+| Random and oversized bytes at the peer port, under a voter's or an observer's key; 1,500 strangers holding it while a voter restarts | Closed; the voter came back |
+| HTTP/2 floods of resets, pings and 8 MB headers; 500 surveys at once; made-up method names; JSON that is deep, huge or out of range | Refused or bounded. Other calls took 20 ms or less |
+| 28 hostile modules: loops, recursion, 4 GiB of memory, huge tables and counts, deep nesting, bad pointers, sockets, markup in names | 20 refused. The other 8 ran, or failed one call with a fixed code |
+| A cross-site POST; script in a name or a method's text; `rulebook console` under another host name, or with a POST | Refused, or only ever set as text |
+
+## What got through
+
+| Attack | Outcome | Now |
+|---|---|---|
+| **An observer's key** sends a command of an unknown kind | **Every voter halted,** at a command that stays in the log | A voter takes only well-formed calls and pings from below |
+| It stages and activates a module | **The rules changed,** in an operator's name | The same |
+| It sends parcels under a voter's boot, which any batch shows | That voter's calls went unanswered | An observer's boot is even, and a voter's odd |
+| It sends 300,000 inquiries about a fork | The voter lost touch with the others | One is answered every 200 ms |
+| It makes up 100,000 boots | The leader grew to 0.59 GB | At 8,192 the leader hands over: 0.19 GB |
+| **A stranger** opens 17,000 idle connections to the client port | No new caller got in | The oldest stranger makes way. A call took 5 ms |
+| A stranger opens 22,000 to `--monitor` | The replica ran out of files: no new callers, and a snapshot failed | 128 at most, in the same way |
+| **A web page** points its own name at 127.0.0.1 | It could read a `dev` cluster, and call its methods | `dev` answers only under loopback's names |
+| **A caller** sends 64 messages at a time, each of 500,000 empty commands | 5.9 GB | Decoding stops at the first command too many: 0.43 GB |
+| **A module** has terminal escapes in a method's text | `describe` printed them | The command line replaces control characters |
+
+Our wrong guess was that an observer is harmless because it cannot vote. We had let it pass on any command but a verdict, so that upgrades worked at
+any replica. That made each observer's key as good as an operator's, and an observer is where a new binary is tried. Operators could have signed their commands
+instead, at the price of a new command format and certificates in the state machine. We gave up upgrades through observers: one refuses with `cannot`,
+and the Go client sends them to the voters by itself.
+
+## Fuzzing
+
+Each target ran for ten minutes with one worker, on five cores that up to 14 of them shared. A star marks those that we added.
+
+| Decoder | Target | Executions |
+|---|---|--:|
+| Frames and greetings | `transport.FuzzFrames` | 3,242,275 |
+| Voters' packets | `replica.FuzzPacket` | 3,296,410 |
+| Batches and parcels | `replica.FuzzBatch`* | 3,078,715 |
+| The tree's messages; the same, given to a simulated cluster if they parse | `tree.FuzzParse`; `sim.FuzzIntruder`* | 4,116,448; 1,205,073 |
+| Commands | `machine.FuzzCommand` | 1,655,010 |
+| A snapshot's state; its file; its transfer | `machine.FuzzRestore`; `storage.FuzzSnapshotReader`; `FuzzTransfer`* | 465,756; 1,863,485; 71,379 |
+| The log's records; a disk's identity | `storage.FuzzLogRecords`*; `FuzzIdentity`* | 39,949; 863,885 |
+| Descriptions | `schema.FuzzParse` | 2,647,714 |
+| Values on the wire; in JSON; in a guest's memory | `schema.FuzzWire`; `FuzzJSON`; `FuzzMemory` | 926,671; 5,236,729; 2,819,174 |
+| WebAssembly; generated programs; calls to the host | `meter.FuzzDecode`; `FuzzRewrite`; `sandbox.FuzzHostCalls` | 2,571,757; 23,778; 1,689,819 |
+| The cluster file and certificates | `cluster.FuzzFile`* | 656,275 |
+| HTTP, and gRPC, at a real replica; a stream's messages | `server.FuzzHTTP`*; `FuzzGRPC`*; `FuzzCodec`* | 316,099; 246,196; 255,773 |
+| Other replicas' vitals | `console.FuzzVitals`* | 993,423 |
+
+Nothing panicked. Three small faults were found, and the figures are of the runs after their fixes. Our new codec counted a field of another type as a command, and
+so could cut a message short. `init` took a host that is not UTF-8. Such a path under `/console/` got a 500.
+`FuzzPacket` itself failed in two seconds: it still expected one parcel to a packet, so nobody had run it since that changed.
+
+## What is left
+
+- **A caller can exhaust a replica's memory.** The limits are for each connection. Eight connections that sent most of 128 messages each held 1 GB, and still did after 25 s.
+  One that sent unknown methods on eight streams, and read nothing, held 0.7 GB. A cure needs one budget inside gRPC's transport.
+- **An observer that lies** can still call any method, and read every record. By our reading it can also mislead the observers that it feeds, pass for another observer,
+  and hold a snapshot open. We did not try those, nor a voter that lies in well-formed packets.
+- **A module that misses the cache** still holds a replica for [30 to 35 ms](sandbox.md#fuel). A dearer load or a smaller memory would cost every honest rule.
+- `--monitor` and `--pprof` answer under any host name, so a web page on the same machine could read metrics and profiles.
