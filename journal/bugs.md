@@ -52,8 +52,10 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | Readiness lagged behind the replica, and [the console had several blemishes](console.md) | A test, and looking | See there |
 | Logs [gave the wrong cause for a handover](console.md) | Reading them after real faults | 48fa33d |
 | `describe` printed a module's terminal escapes, and [three small faults in decoding](attacks.md#fuzzing) | Attacking it, and fuzzing | 7044822, dd28c45, b8529b2 |
+| `rotate retire` claimed to shut out an authority that was still in force, `-o` replaced any file, [and more](new-user.md) | A new user | 51c946f |
 | **In the checks themselves** | | |
 | `FuzzPacket` expected one parcel to a packet, and `dev.txtar` an index below 1,000 | Running them, on busy cores | 7a75414, d3a3604 |
+| On two busy cores, [the command's stories ran out of time, and `TestEveryFault` failed beside them](new-user.md) | A new user | df7540f |
 | [Three mistakes in the simulator's weather, and a judge that was too kind](simulator.md#corrections-to-the-simulator) | Failed seeds, and review | See there |
 | The command that the simulator gave for replaying a seed ran seed 1, since `go test` took `-trace` for its own | A replay that passed | e6e0b8b |
 | [Planted bugs seemed caught](simulator.md#planted-bugs) by stories that failed anyway | A control run | 0e1d3e5 |

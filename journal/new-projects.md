@@ -14,6 +14,8 @@ We chose the last. The binary embeds those sources (`sources.go`), and writes th
 The libraries' versions and sums are cut from our own `go.mod` and `go.sum`, so they cannot drift. The template is `sdk/example`, which
 has its own test and is quoted by the README. Only tests need the libraries: rules build with an empty module cache and no network.
 
+The kit gained the Go client later, when [a new user](new-user.md) could not import it.
+
 **Reproducible.** A test builds a new project in two folders, the second with an empty build cache, and compares the bytes.
 The cache matters: with `-trimpath` both folders share its entries, so a warm one would prove little. The version of Go must be the same.
 We do not pin it, since a `toolchain` line would make Go download another.

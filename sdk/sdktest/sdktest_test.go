@@ -108,3 +108,19 @@ func TestWrongExpectationsFailTheTest(t *testing.T) {
 		}
 	}
 }
+
+// A listener is a test that keeps what it logs.
+type listener struct {
+	testing.TB
+	log *strings.Builder
+}
+
+func (l listener) Log(args ...any) { fmt.Fprintln(l.log, args...) }
+
+func TestRulesThatReadTheClockAreWarnedOf(t *testing.T) {
+	l := listener{t, new(strings.Builder)}
+	sdktest.Start(l, "../../cmd/rulebook/testdata/jars/hasty")
+	if !strings.Contains(l.log.String(), "use tx.Now()") {
+		t.Errorf("logged %q", l.log)
+	}
+}

@@ -1,0 +1,55 @@
+# A new user's first hour
+
+One of us, who had not read the code, cloned the repository with empty Go caches, and read only the README and what it leads to.
+They ran its two commands on two cores, wrote rules for loyalty points, and upgraded, rolled back, scheduled, rewrote, repaired, backed up and restored them.
+They ran a TLS cluster with an observer, called it from a Go module of their own, and made every usual mistake on the way. The stumbles were written down before any code was read.
+
+Most mistakes in rules were already explained well: a map or a `time.Time` in a record, a skipped layout, a conversion that loses points.
+
+## The tests failed on two cores
+
+Other work kept the machine's 32 cores at a load of 35 to 56, so these times are long. The demo took 2 min 29 s and 2 min 31 s with an empty build cache, where the README said about a minute.
+
+| `go test ./...` on two cores, one run each | `cmd/rulebook` | `internal/drill` | All |
+|---|--:|--:|--:|
+| As it was | failed: out of time at 542 s | failed at 530 s | 13 min 38 s |
+| With the stories in two packages (df7540f) | 257 s and 313 s | 356 s | 13 min 38 s |
+
+Alone, `cmd/rulebook` took 266 s, and kept both cores busy. But `go test` runs two packages at once, gives each ten minutes, and ran this one beside the drill's.
+There `TestEveryFault` gave up on its last two upgrades. No answer was wrong. We think that its replicas, which compile at a low priority, were starved by the stories' replicas.
+Now the stories take both turns first. No test's limits or load changed. The margin is still thin: a much busier neighbour could starve the drill again.
+
+## Stumbles
+
+| What happened | What we did |
+|---|---|
+| **Harm, or a false belief** | |
+| `time.Now()` said 1970, and `crypto/rand` gave every command the same code, with no word of it | Every build warns, with the file and line. The SDK's page has the sandbox and its limits, as the README had claimed |
+| `download 1 -o main.go` replaced the source | `-o` replaces only a module |
+| `rotate retire`, as the first step, said that the old authority was shut out | It says that nobody is. It cannot refuse, since that is also how an interrupted step is finished |
+| Corrected rules without `--repair` succeeded, and left the records stuck | The plan warns |
+| "points stays 0, over every record", when the only record was stuck | It says how many were not compared |
+| `git add .` would have taken the keys that `init` made | The folder ignores itself |
+| `init` took two voters, or `0.0.0.0` as a host, in silence | It says what the cluster can lose, and refuses that host |
+| **Dead ends** | |
+| The Go client could not be imported: its path cannot be downloaded, and the kit lacked it | The kit has it, and grew from 96 files to 126. The tutorial ends with a caller |
+| With the first replica killed, as the README suggests, or with `dev --port`, commands said "start a cluster" | They find every replica in `.rulebook`, and `dev` says when `--addr` is needed |
+| The plan said to take a backup, and `dev` could not restore one | `dev --restore` |
+| **Messages with no next step** | |
+| Missing credentials gave "http2: frame too large", and a peer port gave a note about ALPN | Six such errors are in plain words |
+| A wrong command line only pointed at `--help`. `help`, `--version` and `describe METHOD` did not exist | It shows the command's examples, and those exist |
+| A wrong folder gave the go command's error. A missing conversion, a failed call, an unknown method and a second schedule named no remedy | Each does |
+| `serve` gave the same advice for every trouble with a port, and started before it read `--monitor` | It tells them apart, first |
+| The README gave two hashes for each module, and the example for `--at` was too far ahead to be accepted | Mended |
+
+We warn of the clock and the dice, and do not refuse them. Go's runtime imports both, so a module does not show who uses them, and the answers agree on every replica anyway.
+The warning reads the author's own source, so it misses a use inside a library, and anything in a `.wasm` file.
+
+## Left as it is
+
+- What rules print is lost unless the command fails, in a test too. That is now documented.
+- Upgrading to the active rules makes a new version. The plan says so.
+- `status` exits with 0 when replicas answer and none serves. `--wait` is for scripts.
+- The client finds that a reply is not a pointer only after the command has run, and leaves a misspelt field of it zero.
+- The first Ctrl-C does not stop a backup that is being verified.
+- `go doc` gives the kit's packages an import path below the project's own, which is not the one to use.
