@@ -11,7 +11,7 @@ import (
 // causes put the usual mistakes in plain words. gRPC keeps only the text of a connection's error.
 var causes = []struct{ symptom, cause string }{
 	{"connection refused", "nothing listens there"},
-	{"frame too large", "it wants credentials, or that is not a replica's client port"},
+	{"a frame has kind 72", "it wants credentials, or that is not a replica's client port"}, // the H of a refusal in HTTP
 	{"does not look like a TLS handshake", "it takes no credentials, as in a dev cluster, or that is not a replica's client port"},
 	{"signed by unknown authority", "it belongs to another cluster than these credentials, or they have been rotated"},
 	{"missing selected ALPN", "that is not a replica's client port, but perhaps its peer port"},

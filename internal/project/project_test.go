@@ -27,6 +27,15 @@ func TestANewProjectPassesItsTest(t *testing.T) {
 	}
 }
 
+func TestTheKitHasAllThatTheClientImports(t *testing.T) {
+	t.Setenv("GOPROXY", "off")
+	list := exec.Command("go", "list", "-deps", "example.com/rulebook/client")
+	list.Dir = write(t, "cafe")
+	if output, err := list.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s\nAdd what is missing to rulebook.Sources or to libraries.", err, output)
+	}
+}
+
 func TestTwoPlacesBuildTheSameModuleWithNothingDownloaded(t *testing.T) {
 	t.Setenv("GOPROXY", "off")
 	t.Setenv("GOMODCACHE", t.TempDir())
