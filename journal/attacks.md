@@ -59,6 +59,19 @@ Nothing panicked. Three small faults were found, and the figures are of the runs
 so could cut a message short. `init` took a host that is not UTF-8. Such a path under `/console/` got a 500.
 `FuzzPacket` itself failed in two seconds: it still expected one parcel to a packet, so nobody had run it since that changed.
 
+## The tests that changed
+
+The fixes changed six tests. Someone who had not written them compared each with what it replaced.
+
+| Change | As strict? | Now |
+|---|---|---|
+| The simulator sends an operator's commands only to voters | Yes. An observer no longer promises them. Its fleets reach 86.4% of `replica` and `tree`, against 87.6%, and all of the way up the tree that they did | As it was |
+| `observers.txtar` expects an upgrade to be refused | No: the next upgrade would hide one that had taken effect all the same | It reads the version at the observer, before and after |
+| `TestAnObserverHasOnlyACallersRights` for `TestAnObserverCannotVoteOnAModule` | Wider, but it waited 200 ms, which ends before the first resend | It waits the old second |
+| `dev.txtar` takes an index with a comma | No: commas alone would do | Only groups of three digits |
+| `FuzzPacket` takes several parcels | No: it passed for 490,000 executions with a parser that kept only a batch's last parcel | Each parcel is compared with a separate reading, and that parser fails on a seed |
+| `FuzzHTTP` takes an empty body for JSON | No: only `HEAD` may get one | It says so |
+
 ## What is left
 
 - **A caller can exhaust a replica's memory.** The limits are for each connection. Eight connections that sent most of 128 messages each held 1 GB, and still did after 25 s.

@@ -4,10 +4,12 @@ package replica
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.com/rulebook/internal/attest"
 	"example.com/rulebook/internal/consensus"
@@ -15,13 +17,14 @@ import (
 )
 
 // FuzzPacket checks that whatever parses is encoded stably, and that a leader
-// can put its parcels in a batch that every replica can read.
+// can put its parcels in a batch from which every replica reads just those.
 func FuzzPacket(f *testing.F) {
+	one := appendParcel(nil, 7, 1, appendSized(nil, []byte("command")))
 	full := Packet{
 		Packet: consensus.Packet{FromBoot: 7, ToBoot: 9, Standing: consensus.Proven, Base: 3,
 			Raft: &raftpb.Message{From: new(uint64(1)), Entries: []*raftpb.Entry{{Data: []byte("batch")}}}},
 		Attestation: attest.Attestation{Position: consensus.Position{Term: 2, Index: 5}, Hash: attest.Hash{1}},
-		Parcel:      Parcel{2, appendParcel(nil, 7, 1, appendSized(nil, []byte("command")))},
+		Parcel:      Parcel{2, appendParcel(one, 7, 2, sizedAll([][]byte{[]byte("two"), []byte("more")}))},
 		Note:        &Note{Inquiry: &Inquiry{1, 2, true}},
 	}
 	encoded := full.Marshal()
@@ -45,15 +48,46 @@ func FuzzPacket(f *testing.F) {
 			if err := b.parse(append(appendBatchHeader(nil, 1, seal{}), p.Parcel.Data...)); err != nil {
 				t.Fatalf("its parcels make no batch: %v", err)
 			}
-			again := []byte{}
+			var got []plainParcel
 			for _, s := range b.parcels {
-				again = appendParcel(again, s.boot, s.number, sizedAll(b.commands[s.first:s.end]))
+				got = append(got, plainParcel{s.boot, s.number, b.commands[s.first:s.end]})
 			}
-			if !validParcels(again, anyCommand) || (len(again) == 0) != (len(p.Parcel.Data) == 0) {
-				t.Fatalf("its parcels %x came out of a batch as %x", p.Parcel.Data, again)
+			if want := readPlainly(t, p.Parcel.Data); !reflect.DeepEqual(got, want) {
+				t.Fatalf("its parcels %v came out of a batch as %v", want, got)
 			}
 		}
 	})
+}
+
+type plainParcel struct {
+	boot, number uint64
+	commands     [][]byte
+}
+
+// readPlainly reads parcels without any of the package's own code.
+func readPlainly(t *testing.T, data []byte) (parcels []plainParcel) {
+	skip := func(b *[]byte, n int) {
+		if n < 0 {
+			t.Fatalf("it took malformed parcels: %v", protowire.ParseError(n))
+		}
+		*b = (*b)[n:]
+	}
+	for len(data) > 0 {
+		boot, n := protowire.ConsumeFixed64(data)
+		skip(&data, n)
+		number, n := protowire.ConsumeVarint(data)
+		skip(&data, n)
+		commands, n := protowire.ConsumeBytes(data)
+		skip(&data, n)
+		p := plainParcel{boot: boot, number: number}
+		for len(commands) > 0 {
+			command, n := protowire.ConsumeBytes(commands)
+			skip(&commands, n)
+			p.commands = append(p.commands, command)
+		}
+		parcels = append(parcels, p)
+	}
+	return parcels
 }
 
 func sizedAll(commands [][]byte) (b []byte) {

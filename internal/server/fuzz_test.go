@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,6 +36,7 @@ func FuzzHTTP(f *testing.F) {
 	for _, path := range []string{"/", "/console/main.js", "/console/%87", "/readyz", "/v1/describe?version=1&index=2", "/v1/survey?seconds=9", "/v1/versions", "/v1/rehearsal"} {
 		f.Add("GET "+path, "Range: bytes=1-9", "")
 	}
+	f.Add("HEAD /v1/status", "Connection: close", "")
 	r := servertest.Start(f, false, "a").Replicas[0]
 	f.Fuzz(func(t *testing.T, line, header, body string) {
 		c, err := net.Dial("tcp", r.Client)
@@ -46,7 +48,8 @@ func FuzzHTTP(f *testing.F) {
 		c.SetDeadline(time.Now().Add(time.Second))
 		if response, err := http.ReadResponse(bufio.NewReader(c), nil); err == nil {
 			answer, err := io.ReadAll(response.Body)
-			if response.StatusCode == http.StatusInternalServerError || err == nil && len(answer) > 0 && response.Header.Get("Content-Type") == "application/json" && !json.Valid(answer) {
+			wantJSON := response.Header.Get("Content-Type") == "application/json" && !strings.HasPrefix(line, "HEAD ")
+			if response.StatusCode == http.StatusInternalServerError || err == nil && wantJSON && !json.Valid(answer) {
 				t.Fatalf("got %s: %q", response.Status, answer)
 			}
 		}

@@ -51,7 +51,7 @@ func TestAnObserverHasOnlyACallersRights(t *testing.T) {
 		for name, command := range commands {
 			answered := false
 			o.boot.replica.Submit(command, func(_ machine.Receipt, err error) { answered = err == nil })
-			if w.runFor(200 * time.Millisecond); answered {
+			if w.runFor(time.Second); answered { // by when it has been sent again
 				t.Errorf("%s reached the log", name)
 			}
 			o.crash() // or it would go on sending the command
