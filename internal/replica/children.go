@@ -52,11 +52,11 @@ func (r *Replica) FromChild(name string, u tree.Up) {
 // mayComeFromObserver gives an observer a caller's rights, and no more. It cannot change
 // the rules, halt the voters with a command that they cannot read, or pass for one of them.
 func mayComeFromObserver(boot uint64, command []byte) bool {
-	return isObservers(boot) && machine.IsCallOrPing(command)
+	return isObserverBoot(boot) && machine.IsCallOrPing(command)
 }
 
-// isObservers tells an observer's boot, which is even, from a voter's.
-func isObservers(boot uint64) bool { return boot%2 == 0 }
+// isObserverBoot tells an observer's boot, which is even, from a voter's.
+func isObserverBoot(boot uint64) bool { return boot%2 == 0 }
 
 // LostChild reports that an observer's connection has ended.
 func (r *Replica) LostChild(name string) { r.feeder.Drop(name) }

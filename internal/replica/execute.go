@@ -24,9 +24,8 @@ type execution struct {
 	stops []stop // the released batch, then each one executed since
 	tally *attest.Tally
 
-	attested attest.Attestation
-	busy     time.Duration // spent executing, in all
-	backlog  uint64        // the most batches left waiting by a job, since the last report
+	busy    time.Duration // spent executing, in all
+	backlog uint64        // the most batches left waiting by a job, since the last report
 }
 
 func (r *Replica) released() *stop { return &r.stops[0] }
@@ -138,63 +137,6 @@ func haltReason(err error) string {
 			"Mend this host or install a newer rulebook, and start it again", halt.Index, halt.Cause)
 	}
 	return fmt.Sprintf("it cannot load its state: %v. Mend this host or install a newer rulebook, and start it again", err)
-}
-
-// attest tells every voter our hash at the last batch that we may vouch for.
-func (r *Replica) attest() {
-	if r.tally == nil {
-		return
-	}
-	p, ok := r.raft.Attestable(r.head().Index)
-	if !ok {
-		return
-	}
-	// The state may have been released past what is saved here. The others do
-	// not need our word for that, and will get it for a later batch.
-	a, ok := r.tally.Own(p.Index)
-	if !ok || a.Position != p || a == r.attested {
-		return
-	}
-	r.attested = a
-	for voter := 1; voter <= r.voters(); voter++ {
-		if voter != r.Self {
-			r.send(voter, Packet{Attestation: a})
-		}
-	}
-	r.tally.Hear(r.Self, a)
-}
-
-// release answers the commands that a majority has attested.
-func (r *Replica) release() {
-	if r.tally == nil {
-		return
-	}
-	last, _ := r.tally.Released()
-	for r.released().Index < last.Index {
-		r.stops[0], r.stops = stop{}, r.stops[1:]
-		s := r.released()
-		r.showScene(s)
-		r.publish(s)
-		r.noteLogged(s)
-		for _, p := range s.parcels {
-			r.answer(p)
-		}
-	}
-}
-
-// publish makes a released state the one that this replica speaks of.
-func (r *Replica) publish(s *stop) {
-	if s.command < r.shown.command {
-		return // it is rebuilding what it had shown before
-	}
-	r.shown = *s
-	_, r.shownBy = r.tally.Released()
-	r.catalog.Store(s.catalog)
-	r.index.Store(s.command)
-	r.clock.floor.Store(s.time)
-	if n := len(r.checkpoints); n == 0 || r.checkpoints[n-1] != s.checkpoint {
-		r.checkpoints = append(r.checkpoints[max(0, n-mostCheckpoints):], s.checkpoint)
-	}
 }
 
 // abandonState gives up the state, and all who wait for it.

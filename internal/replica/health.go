@@ -1,15 +1,9 @@
 package replica
 
 import (
-	"fmt"
-	"slices"
-	"strings"
 	"time"
 
-	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/consensus"
-	"example.com/rulebook/internal/machine"
 )
 
 const (
@@ -29,8 +23,6 @@ const (
 	slowSync       = 60 * time.Millisecond
 	slowDiskFor    = 400 * time.Millisecond // of slow syncs in a row
 	slowDiskMemory = 3 * time.Second
-
-	mostCheckpoints = 64
 )
 
 // health decides whether the replica answers, and whether it is fit to lead.
@@ -50,10 +42,6 @@ type health struct {
 	savingSince time.Duration // 0 while the log lane is idle
 	slowFor     time.Duration
 	slowUntil   time.Duration
-
-	shown       stop   // the furthest state released in this boot
-	shownBy     uint64 // a term by which that was final
-	checkpoints []machine.Checkpoint
 }
 
 // checkStarved makes a replica that is short of processor time slower to blame
@@ -143,72 +131,6 @@ func (r *Replica) diagnose() *Unserved {
 	return nil
 }
 
-func (r *voting) obstacle() *Unserved {
-	standings, silent := r.roster()
-	stopped, split := r.outOfAction()
-	switch heard := r.voters() - len(silent); {
-	case heard < r.majority():
-		return r.unserved("no_majority", fmt.Sprintf("reaches only %d of %d voters, and waits for %s; try another replica",
-			heard, r.voters(), strings.Join(silent, ", ")))
-	case !consensus.IsQuorum(standings) && len(silent) > 0 && (r.leaderless > 0 || !r.current):
-		return r.unserved("no_majority", fmt.Sprintf("waits for %s: too many voters have restarted to rule out old disks. "+
-			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", ")))
-	case r.stalled > stalledTicks || r.pastFork != 0 && !r.anyServing() || split && heard-len(stopped) < r.majority():
-		return r.unserved("no_majority", "has stopped, because no majority gets the same results. "+
-			"No client saw a disputed one. See `rulebook resolve --help`")
-	case heard-len(stopped) < r.majority():
-		return r.unserved("no_majority", fmt.Sprintf("waits for %s: too many voters have halted. Their status says why",
-			strings.Join(append(stopped, silent...), ", ")))
-	}
-	return nil
-}
-
-// roster returns each voter's standing, and the names of those out of reach.
-func (r *Replica) roster() (standings []consensus.Standing, silent []string) {
-	standings = make([]consensus.Standing, r.voters())
-	for voter := 1; voter <= r.voters(); voter++ {
-		switch {
-		case voter == r.Self:
-			standings[voter-1] = r.raft.Standing()
-		case r.reachable(voter):
-			standings[voter-1] = r.peers[voter].standing
-		default:
-			silent = append(silent, r.name(voter))
-		}
-	}
-	return standings, silent
-}
-
-// outOfAction names the voters within reach that cannot attest, and reports
-// whether a fork is the reason for any.
-func (r *Replica) outOfAction() (names []string, split bool) {
-	for voter, p := range r.peers {
-		if r.reachable(voter) && (p.report.Split || p.report.State == status.Halted) {
-			names, split = append(names, r.name(voter)), split || p.report.Split
-		}
-	}
-	return names, split
-}
-
-func (r *Replica) anyServing() bool {
-	for voter, p := range r.peers {
-		if r.reachable(voter) && p.report.State == status.Serving {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *Replica) state() status.State {
-	switch {
-	case r.halt != "":
-		return status.Halted
-	case r.refusal != nil:
-		return status.Joining
-	}
-	return status.Serving
-}
-
 func (r *Replica) fit() bool {
 	return r.refusal == nil && !r.leaving && !r.diskIsSlow() && !r.crowded()
 }
@@ -228,75 +150,4 @@ func (r *Replica) noteSync() {
 func (r *Replica) diskIsSlow() bool {
 	now := r.World.Elapsed()
 	return now < r.slowUntil || r.savingSince != 0 && now-r.savingSince > slowDiskFor
-}
-
-// Status describes the replica and its peers.
-func (r *Replica) Status() status.Status {
-	self, s := r.who, &r.shown
-	own := status.Status{
-		Name: self.Name, Site: self.Site, Address: self.Client, State: r.state(), Term: r.ordered.Term(),
-		Index: s.command, Time: r.Now().UTC(),
-		Layouts: map[uint32]uint64{}, Bytes: s.usage.Bytes, Receipts: s.usage.Receipts, Busy: r.own.Busy,
-		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.forksSeen,
-	}
-	r.role.describe(&own)
-	if r.refusal != nil {
-		own.Reason = r.refusal.Message
-	}
-	if s.catalog != nil {
-		own.Version, own.Layouts = s.catalog.Active().Number, s.usage.Layouts()
-		own.Digest = status.Digest{Index: s.checkpoint.Index, Value: s.checkpoint.Digest.String()}
-		if m := s.catalog.Migration; m != nil {
-			own.Migration = &status.Migration{
-				Version: m.Version, From: m.From, To: m.To, Total: m.Total, Converted: m.Total - s.usage.Unconverted, Stuck: m.Stuck, Paused: m.Paused,
-			}
-		}
-		own.Probation, own.Schedule = s.probation(), s.schedule()
-	}
-	if r.snapshot.Index != 0 {
-		own.Snapshot = &status.Snapshot{Index: r.snapshot.Command, Version: r.snapshot.Version, Unconverted: r.snapshot.Unconverted}
-	}
-	for _, child := range r.feeder.Children() {
-		own.Feeds = append(own.Feeds, status.Child{Name: child.Name, Site: child.Site, Address: child.Client})
-	}
-	return own
-}
-
-func (r *Replica) peerStatus(voter int) status.Peer {
-	who, p := r.File.Voter(voter), &r.peers[voter]
-	seen := status.Peer{Voter: voter, Name: who.Name, Site: who.Site, Address: who.Client, Reachable: r.reachable(voter), Digests: status.NotCompared}
-	if !seen.Reachable {
-		return seen
-	}
-	seen.State, seen.Index = p.report.State, p.report.Index
-	seen.RoundTripMS = float64(p.roundTrip().Microseconds()) / 1000
-	for _, theirs := range p.checkpoints {
-		at := slices.IndexFunc(r.checkpoints, func(c machine.Checkpoint) bool { return c.Index == theirs.Index })
-		if at >= 0 && theirs.Digest != (protocol.Digest{}) {
-			if seen.Digests, seen.DigestIndex = status.Agreed, theirs.Index; r.checkpoints[at] != theirs {
-				seen.Digests = status.Differs
-			}
-		}
-	}
-	if r.tally != nil && r.tally.Disputes(voter) {
-		seen.Digests = status.Differs
-	}
-	return seen
-}
-
-func (r *Replica) alarms() []string {
-	alarms := []string{r.forkAlarm, r.snapshotAlarm}
-	if r.refusal != nil && (r.refusal.Code == "halted" || r.refusal.Code == "no_majority") {
-		alarms = append(alarms, r.refusal.Message)
-	}
-	if r.diskIsSlow() {
-		alarms = append(alarms, "its disk is slow to sync, so it will not lead")
-	}
-	if c := r.shown.catalog; c != nil && c.Migration != nil && c.Migration.Stuck > 0 {
-		alarms = append(alarms, fmt.Sprintf("%d records could not be converted; see `rulebook upgrade --repair`", c.Migration.Stuck))
-	}
-	if c := r.shown.catalog; c != nil {
-		alarms = append(alarms, probationAlarm(c, r.Now()), scheduleAlarm(c))
-	}
-	return slices.DeleteFunc(alarms, func(a string) bool { return a == "" })
 }

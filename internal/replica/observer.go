@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/json"
 	"fmt"
 	"time"
 
@@ -166,17 +165,4 @@ func (r *observing) stock() tree.Stock {
 
 func (r *Replica) notVoter() error {
 	return fmt.Errorf("replica %s is an observer, and has no say: name a voter", r.who.Name)
-}
-
-func (n *Note) aside() json.RawMessage {
-	text, _ := json.Marshal(n) // plain data cannot fail
-	return text
-}
-
-// parseAside takes what it cannot read for an empty note.
-func parseAside(text json.RawMessage) (n Note) {
-	if text != nil && json.Unmarshal(text, &n) != nil {
-		return Note{}
-	}
-	return n
 }

@@ -43,7 +43,7 @@ func (r *Replica) enqueue(p Parcel) {
 
 func (r *Replica) take(boot, number uint64, parcel []byte) {
 	if r.taken[boot] == nil {
-		if r.crowded() && isObservers(boot) {
+		if r.crowded() && isObserverBoot(boot) {
 			return
 		}
 		r.taken[boot] = new(taken)

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"cmp"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/rulebook/api/status"
@@ -41,15 +38,16 @@ type Report struct {
 	Sent, Echo time.Duration
 }
 
-type neighbours struct {
-	peers []neighbour // by voter
-	own   Report      // the last one sent
-	clock clock
+// reports holds what the voters have said of themselves.
+type reports struct {
+	peers []peer // by voter
+	own   Report // the last one sent
 
 	busyBefore time.Duration // at the last report
 }
 
-type neighbour struct {
+// peer is another voter, as this one last heard it.
+type peer struct {
 	heardAt    int // tick, plus one; 0 if never
 	standing   consensus.Standing
 	base       uint64 // where its log starts
@@ -70,7 +68,7 @@ func (r *Replica) reachable(voter int) bool {
 	return r.heardWithin(voter, silenceTicks+r.slack) && r.peers[voter].report.RoundTrips[r.Self] != 0
 }
 
-func (p *neighbour) roundTrip() time.Duration {
+func (p *peer) roundTrip() time.Duration {
 	return max(sooner(p.roundTrips[0], p.roundTrips[1]), time.Microsecond)
 }
 
@@ -120,96 +118,4 @@ func (r *Replica) onReport(from int, envelope consensus.Packet, report *Report) 
 	if envelope.ToBoot == r.boot && report.Echo != 0 && now > report.Echo {
 		p.roundTrips[0] = sooner(p.roundTrips[0], now-report.Echo)
 	}
-}
-
-// clock is the cluster's time, which any goroutine may read.
-type clock struct {
-	agreed atomic.Int64 // the time at which Elapsed was 0; 0 until a majority is heard
-	floor  atomic.Int64 // the last logged time
-}
-
-// agreedAt returns the time to log, or 0 until a majority has been heard.
-func (c *clock) agreedAt(elapsed time.Duration) int64 {
-	if agreed := c.agreed.Load(); agreed != 0 {
-		return agreed + int64(elapsed)
-	}
-	return 0
-}
-
-// Now returns the cluster's time. Any goroutine may call it.
-func (r *Replica) Now() time.Time {
-	return time.Unix(0, max(r.clock.agreedAt(r.World.Elapsed()), r.clock.floor.Load()))
-}
-
-// setClock takes the median of a majority's clocks, so that one wrong clock
-// moves nothing. Between two middle ones, it takes the one nearer to the time
-// that it last knew.
-func (r *Replica) setClock() {
-	now := int64(r.World.Elapsed())
-	clocks := append(make([]int64, 0, 16), r.World.Wall().UnixNano()-now)
-	for voter, p := range r.peers {
-		if r.heardWithin(voter, silenceTicks) {
-			clocks = append(clocks, p.report.Wall-int64(p.reportedAt))
-		}
-	}
-	if len(clocks) < r.majority() {
-		return
-	}
-	slices.Sort(clocks)
-	low, high, known := clocks[(len(clocks)-1)/2], clocks[len(clocks)/2], r.Now().UnixNano()
-	switch {
-	case known == 0 && high-low > int64(time.Minute):
-		// There is no telling which is right.
-	case known-now-low > high-(known-now):
-		r.clock.agreed.Store(high)
-	default:
-		r.clock.agreed.Store(low)
-	}
-}
-
-// snapshotSource returns the nearest voter whose snapshot reaches the needed
-// batch, or 0. It prefers one that every log follows on from, and spares the
-// leader. A source that keeps failing gives way to the next.
-func (r *Replica) snapshotSource(needed uint64) int {
-	var sources []int
-	var base uint64
-	for voter, p := range r.peers {
-		if r.reachable(voter) {
-			if base = max(base, p.base); p.report.Snapshot >= needed {
-				sources = append(sources, voter)
-			}
-		}
-	}
-	if len(sources) == 0 {
-		return 0
-	}
-	cost := func(voter int) time.Duration {
-		p := &r.peers[voter]
-		cost := p.roundTrip().Round(2 * time.Millisecond)
-		if voter == r.raft.Leader() {
-			cost += time.Second
-		}
-		if p.report.Snapshot < base {
-			cost += time.Minute
-		}
-		return cost
-	}
-	slices.SortStableFunc(sources, func(a, b int) int { return cmp.Compare(cost(a), cost(b)) })
-	const triesEach = 2 // the second resumes the first
-	return sources[r.fetchFailures/triesEach%len(sources)]
-}
-
-// logWantedFrom returns the first batch that a replica may still need: to catch
-// up itself, or for whoever copies its snapshot.
-func (r *Replica) logWantedFrom() uint64 {
-	wanted := r.feeder.Wanted()
-	for voter, p := range r.peers {
-		if !r.reachable(voter) {
-			continue
-		}
-		if wanted = min(wanted, p.report.Last); p.report.State != status.Halted {
-			wanted = min(wanted, p.report.Snapshot)
-		}
-	}
-	return wanted
 }

@@ -1,83 +1,17 @@
-// Package replica makes every decision of one replica: it takes commands, gets
-// them ordered, executes the log, and answers once a majority has attested the
-// result. It also decides when to snapshot, catch up, repair a fork, sweep, and
-// hand over the lead.
-//
-// It does no I/O, starts no goroutine and reads no clock. All of that comes
-// from a World, which is real in package node and simulated in package sim.
-// One goroutine, the loop, calls a Replica's methods. Slow work goes to a Lane,
-// and its result comes back to the loop.
 package replica
 
 import (
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
-	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/past"
 	"example.com/rulebook/internal/tree"
 )
-
-// Lane is a queue of slow work that runs in order, beside the loop.
-type Lane int
-
-// The lanes.
-const (
-	LogLane Lane = iota
-	MachineLane
-	SnapshotLane
-	CompileLane
-	Lanes
-)
-
-// World is all that a replica may ask of its surroundings.
-type World interface {
-	// Elapsed is a clock that never jumps. Lanes may read it too.
-	Elapsed() time.Duration
-	// Wall is this machine's idea of the time, which may be wrong.
-	Wall() time.Time
-	// Send may lose, repeat, delay or reorder a packet, but not block.
-	Send(Packet)
-	// SendUp and SendDown do the same between an observer and a replica that may feed it.
-	SendUp(to cluster.Replica, u tree.Up)
-	SendDown(to string, d tree.Down)
-	// Do runs work on a lane, and then what it returns, unless nil, on the loop.
-	Do(lane Lane, work func() (then func()))
-}
-
-// Disk is a replica's own storage. It holds a log and at most one snapshot.
-type Disk interface {
-	Saved() consensus.Saved
-	Save([]consensus.Write) error
-	Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error)
-
-	// Snapshot returns zero if there is none.
-	Snapshot() consensus.SnapshotMeta
-	ReadSnapshot() (io.ReadCloser, error)
-	WriteSnapshot(consensus.SnapshotMeta, io.WriterTo) error
-	// FetchSnapshot replaces the snapshot with a copy of another replica's.
-	FetchSnapshot(from cluster.Replica) error
-	DiscardSnapshot() error
-
-	// SaveEvidence keeps the record of a fork, and says where.
-	SaveEvidence(Evidence) (path string, err error)
-}
-
-// Programs compiles modules and remembers them. Any lane may call it.
-type Programs interface {
-	machine.Loader
-	// Keep lets go of all but the given modules.
-	Keep([]protocol.Hash)
-}
 
 // Config is what a replica starts from.
 type Config struct {
@@ -125,27 +59,33 @@ type Replica struct {
 	feeder  *tree.Feeder
 	raft    *consensus.Node // nil on an observer: only the voting role may use it
 	ticks   int
+	clock   clock
 
 	halt   string // why it has stopped executing, if it has
 	broken bool   // its log has failed, so it must not even vote
 
+	// Each of these is a part of the loop's state, declared in the file that has its subject.
 	intake
 	ordering
 	execution
-	snapshots
-	shortcut
-	spare
-	forks
+	releases
+
 	upgrades
 	sweeper
 	prospects
-	neighbours
-	health
-	placement
 	rehearsals
 
-	catalog atomic.Pointer[machine.Catalog]
-	index   atomic.Uint64
+	snapshots
+	obtaining
+	shortcut
+	trimming
+
+	reports
+	health
+	placement
+	spare
+	forks
+	inquests
 }
 
 // New starts a replica. Call Flush next.
@@ -153,10 +93,10 @@ func New(cfg Config) *Replica {
 	cfg.Machine.Loader = cfg.Programs
 	r := &Replica{Config: cfg, pace: paceOf(cfg.Small), boot: cfg.Rand.Uint64() | 1}
 	if cfg.Self == 0 {
-		r.boot <<= 1 // see isObservers
+		r.boot <<= 1 // see isObserverBoot
 	}
 	r.executor = &executor{world: cfg.World, options: cfg.Machine, boot: r.boot, past: past.Memory{Size: cfg.Sizes.Past}}
-	r.peers = make([]neighbour, r.voters()+1)
+	r.peers = make([]peer, r.voters()+1)
 	log := consensus.Config{
 		Self: cfg.Self, Voters: r.voters(), Boot: r.boot, Saved: cfg.Disk.Saved(),
 		Send:    func(p consensus.Packet) { cfg.World.Send(Packet{Packet: p}) },
@@ -176,13 +116,6 @@ func New(cfg Config) *Replica {
 	r.checkHealth()
 	return r
 }
-
-// Catalog returns the catalog as of the last released command, or nil. Any
-// goroutine may call it.
-func (r *Replica) Catalog() *machine.Catalog { return r.catalog.Load() }
-
-// Index returns that of the last released command. Any goroutine may call it.
-func (r *Replica) Index() uint64 { return r.index.Load() }
 
 // Receive takes a packet from another voter.
 func (r *Replica) Receive(p Packet) {
@@ -305,50 +238,4 @@ func (r *Replica) haltBecause(reason string) {
 	r.halt = reason
 	r.Log.Error("halted", "reason", reason)
 	r.abandonState()
-}
-
-func (r *Replica) saveLog() {
-	writes := r.ordered.TakeWrites()
-	if writes == nil {
-		return
-	}
-	if r.halt != "" {
-		r.noteUnexecuted(writes)
-	}
-	r.savingSince = r.World.Elapsed() + 1
-	r.World.Do(LogLane, func() func() {
-		err := r.Disk.Save(writes)
-		return func() {
-			defer r.catchLogFailure()
-			if err != nil {
-				panic(logFailure{err})
-			}
-			if r.noteSync(); !r.broken {
-				r.ordered.Saved()
-			}
-		}
-	})
-}
-
-// logFailure unwinds the library, which cannot be told that its log is gone.
-type logFailure struct{ error }
-
-func (r *Replica) readLog(lo, hi, maxBytes uint64) []*raftpb.Entry {
-	entries, err := r.Disk.Entries(lo, hi, maxBytes)
-	if err != nil {
-		panic(logFailure{err})
-	}
-	return entries
-}
-
-func (r *Replica) catchLogFailure() {
-	switch failure := recover().(type) {
-	case nil:
-	case logFailure:
-		r.broken = true
-		r.haltBecause(fmt.Sprintf("its log failed: %v. Nothing that it had not saved was acknowledged. "+
-			"Mend or replace the disk and start it again; it will catch up from the others", failure.error))
-	default:
-		panic(failure)
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/rulebook/internal/attest"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
 )
@@ -18,36 +17,20 @@ const (
 	// scrubEvery is how many snapshots an unchanged state skips before it is
 	// read through all the same, to find damage.
 	scrubEvery = 4
-
-	fetchRetryTicks = 20
-	trimTicks       = 50
 )
 
-// snapshots writes, loads and fetches the state, and trims the log behind it.
+// snapshots writes the state to the disk.
 // The snapshot lane does one thing at a time, and never while the state loads.
 type snapshots struct {
-	snapshot consensus.SnapshotMeta // on disk; zero if none
-	copying  bool                   // the snapshot lane is busy
-	loading  bool
-	emptied  int // the era whose state was last freed
+	snapshot      consensus.SnapshotMeta // on disk; zero if none
+	copying       bool                   // the snapshot lane is busy
+	snapshotAlarm string
 
 	scheduledAt int64 // when it last looked whether its turn had come
 	skipped     int
 	viewDue     bool
 	view        *view
 	wishes      []wish
-
-	fetchAt       int // tick
-	fetchFailures int
-	sourceless    bool // nobody within reach had the snapshot that it last wanted
-	snapshotAlarm string
-
-	logged     uint64 // bytes released in this boot
-	milestones []milestone
-
-	// While it is halted:
-	unexecuted uint64 // bytes saved since the log was last trimmed
-	trimAt     uint64 // the batch that the next snapshot must reach, or 0
 }
 
 // view is a state that will be written out once it is released.
@@ -61,12 +44,6 @@ type wish struct {
 	command uint64
 	done    func(error)
 }
-
-// entryBytes is roughly what a batch takes in the log, beside its data.
-const entryBytes = 48
-
-// milestone is a place at which the log may be trimmed.
-type milestone struct{ index, logged uint64 }
 
 // Snapshot calls done once the disk holds a snapshot at or past a released command.
 func (r *Replica) Snapshot(command uint64, done func(error)) {
@@ -191,137 +168,4 @@ func (r *Replica) writeSnapshot() {
 				"took", r.World.Elapsed()-began)
 		}
 	})
-}
-
-// obtainState loads the snapshot if there is no state, and fetches one first
-// if the one on the disk will not do.
-func (r *Replica) obtainState() {
-	if r.copying || r.loading {
-		return
-	}
-	if r.tally == nil && !r.working && r.emptied != r.era {
-		r.emptied = r.era
-		r.World.Do(MachineLane, func() func() { r.executor.close(); return nil })
-	}
-	needed := r.role.snapshotWanted()
-	stateless := r.tally == nil && r.halt == ""
-	if stateless {
-		needed = max(needed, r.ordered.Base(), r.pastFork, 1)
-	}
-	switch {
-	case r.snapshot.Index < needed:
-		r.fetch(needed)
-	case stateless && !r.working:
-		r.load()
-	}
-}
-
-func (r *Replica) load() {
-	meta, began := r.snapshot, r.World.Elapsed()
-	r.loading, r.sourceless = true, false
-	r.work(func() yield {
-		state, err := r.Disk.ReadSnapshot()
-		if err != nil {
-			return yield{halt: err}
-		}
-		defer state.Close()
-		return r.executor.load(state, meta.Position)
-	}, func(y yield) {
-		r.loading = false
-		switch _, unable := errors.AsType[*machine.Halt](y.halt); {
-		case unable:
-			r.haltBecause(haltReason(y.halt))
-		case y.halt != nil:
-			r.Log.Error("the snapshot is damaged; setting it aside to fetch another", "error", y.halt)
-			r.copy(r.Disk.DiscardSnapshot, func(err error) {
-				if err != nil {
-					r.haltBecause(haltReason(errors.Join(y.halt, err)))
-				}
-			})
-		default:
-			r.Log.Info("snapshot loaded", "index", meta.Command, "version", meta.Version, "took", r.World.Elapsed()-began)
-			r.stops, r.tally = y.stops, attest.NewTally(r.voters(), y.stops[0].Attestation, meta.Decided)
-			r.pastFork, r.milestones = 0, []milestone{{meta.Index, r.logged}}
-			r.publish(r.released())
-			r.compile(y.staged)
-		}
-	})
-}
-
-func (r *Replica) fetch(needed uint64) {
-	if r.ticks < r.fetchAt {
-		return
-	}
-	from, ok := r.role.sourceOf(needed)
-	if r.sourceless = !ok; !ok {
-		return
-	}
-	r.Log.Info("fetching a snapshot", "from", from.Name)
-	r.copy(func() error { return r.Disk.FetchSnapshot(from) }, func(err error) {
-		r.fetchAt = r.ticks + fetchRetryTicks
-		if err == nil {
-			r.fetchFailures, r.snapshotAlarm = 0, ""
-			return
-		}
-		r.fetchFailures++
-		r.snapshotAlarm = fmt.Sprintf("fetching a snapshot from %s failed, and will be tried again: %v", from.Name, err)
-		r.Log.Warn("fetching a snapshot failed", "from", from.Name, "error", err)
-	})
-}
-
-// noteLogged measures the log as it is released.
-func (r *Replica) noteLogged(s *stop) {
-	r.logged += uint64(s.bytes) + entryBytes
-	if r.logged-r.milestones[len(r.milestones)-1].logged > r.Sizes.LogKept/16 {
-		r.milestones = append(r.milestones, milestone{s.Index, r.logged})
-	}
-}
-
-// trimLog drops the log that no replica is likely to ask for.
-func (r *Replica) trimLog() {
-	if r.ticks%trimTicks != 0 {
-		return
-	}
-	if r.halt != "" {
-		r.trimHalted()
-		return
-	}
-	if r.unexecuted, r.trimAt = 0, 0; r.tally == nil {
-		return
-	}
-	wanted := r.logWantedFrom()
-	for len(r.milestones) > 1 {
-		m := r.milestones[0]
-		after := r.logged - m.logged
-		if m.index > r.snapshot.Index || after < r.Sizes.LogKept || m.index > wanted && after < r.Sizes.LogMost {
-			return
-		}
-		r.ordered.Trim(m.index)
-		r.milestones = r.milestones[1:]
-	}
-}
-
-// noteUnexecuted measures the log that a halted replica goes on saving.
-func (r *Replica) noteUnexecuted(writes []consensus.Write) {
-	for _, w := range writes {
-		for _, e := range w.Entries {
-			r.unexecuted += uint64(len(e.GetData())) + entryBytes
-		}
-	}
-}
-
-// trimHalted keeps a halted replica's disk from filling. It can write no snapshot,
-// so it copies a neighbour's, which it need not be able to run, and trims up to that.
-func (r *Replica) trimHalted() {
-	if r.trimAt == 0 && r.unexecuted > r.Sizes.LogMost {
-		r.trimAt = r.ordered.Commit()
-	}
-	switch {
-	case r.trimAt == 0 || r.copying || r.loading:
-	case r.snapshot.Index < r.trimAt:
-		r.fetch(r.trimAt)
-	default:
-		r.ordered.Trim(r.snapshot.Index)
-		r.unexecuted, r.trimAt = 0, 0
-	}
 }

@@ -66,7 +66,7 @@ var mutants = []mutant{
 
 	{"observer-believes-itself", anyFleet, []edit{{"replica/observer.go", "func (r *observing) corroborate() {",
 		"func (r *observing) corroborate() {\n if r.tally != nil { r.tally.Confirm(r.head().Index, r.head().Hash, r.head().Term) }"}}},
-	{"feed-before-final", anyFleet, []edit{{"replica/role.go", "last = r.shown.Index", "last = r.raft.Last()"}}},
+	{"feed-before-final", anyFleet, []edit{{"replica/voter.go", "last = r.shown.Index", "last = r.raft.Last()"}}},
 
 	// Only a replica that starts from a snapshot keeps the rules that it had there.
 	{"replay-under-the-wrong-version", "replay-from-mid-migration", []edit{

@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/rulebook/internal/attest"
+	"example.com/rulebook/internal/machine"
+)
+
+const fetchRetryTicks = 20
+
+// obtaining gets a state, from the replica's own snapshot or from a copy of another's.
+type obtaining struct {
+	loading bool
+	emptied int // the era whose state was last freed
+
+	fetchAt       int // tick
+	fetchFailures int
+	sourceless    bool // nobody within reach had the snapshot that it last wanted
+}
+
+// obtainState loads the snapshot if there is no state, and fetches one first
+// if the one on the disk will not do.
+func (r *Replica) obtainState() {
+	if r.copying || r.loading {
+		return
+	}
+	if r.tally == nil && !r.working && r.emptied != r.era {
+		r.emptied = r.era
+		r.World.Do(MachineLane, func() func() { r.executor.close(); return nil })
+	}
+	needed := r.role.snapshotWanted()
+	stateless := r.tally == nil && r.halt == ""
+	if stateless {
+		needed = max(needed, r.ordered.Base(), r.pastFork, 1)
+	}
+	switch {
+	case r.snapshot.Index < needed:
+		r.fetch(needed)
+	case stateless && !r.working:
+		r.load()
+	}
+}
+
+func (r *Replica) load() {
+	meta, began := r.snapshot, r.World.Elapsed()
+	r.loading, r.sourceless = true, false
+	r.work(func() yield {
+		state, err := r.Disk.ReadSnapshot()
+		if err != nil {
+			return yield{halt: err}
+		}
+		defer state.Close()
+		return r.executor.load(state, meta.Position)
+	}, func(y yield) {
+		r.loading = false
+		switch _, unable := errors.AsType[*machine.Halt](y.halt); {
+		case unable:
+			r.haltBecause(haltReason(y.halt))
+		case y.halt != nil:
+			r.Log.Error("the snapshot is damaged; setting it aside to fetch another", "error", y.halt)
+			r.copy(r.Disk.DiscardSnapshot, func(err error) {
+				if err != nil {
+					r.haltBecause(haltReason(errors.Join(y.halt, err)))
+				}
+			})
+		default:
+			r.Log.Info("snapshot loaded", "index", meta.Command, "version", meta.Version, "took", r.World.Elapsed()-began)
+			r.stops, r.tally = y.stops, attest.NewTally(r.voters(), y.stops[0].Attestation, meta.Decided)
+			r.pastFork, r.milestones = 0, []milestone{{meta.Index, r.logged}}
+			r.publish(r.released())
+			r.compile(y.staged)
+		}
+	})
+}
+
+func (r *Replica) fetch(needed uint64) {
+	if r.ticks < r.fetchAt {
+		return
+	}
+	from, ok := r.role.sourceOf(needed)
+	if r.sourceless = !ok; !ok {
+		return
+	}
+	r.Log.Info("fetching a snapshot", "from", from.Name)
+	r.copy(func() error { return r.Disk.FetchSnapshot(from) }, func(err error) {
+		r.fetchAt = r.ticks + fetchRetryTicks
+		if err == nil {
+			r.fetchFailures, r.snapshotAlarm = 0, ""
+			return
+		}
+		r.fetchFailures++
+		r.snapshotAlarm = fmt.Sprintf("fetching a snapshot from %s failed, and will be tried again: %v", from.Name, err)
+		r.Log.Warn("fetching a snapshot failed", "from", from.Name, "error", err)
+	})
+}
