@@ -36,15 +36,15 @@ const (
 	CodeCannot         = "cannot" // an operator asked for what the replica's state rules out
 	CodeForbidden      = "forbidden"
 	CodeNotFound       = "not_found"
-	CodeTooLarge       = "too_large"
+	CodeTooLarge       = protocol.TooLarge
 	CodeUnknownVersion = "unknown_version"
 
 	// These are retryable.
-	CodeHalted     = "halted"
-	CodeJoining    = "joining"
-	CodeNoMajority = "no_majority"
-	CodeOverloaded = "overloaded"
-	CodeStopping   = "stopping"
+	CodeHalted     = protocol.Halted
+	CodeJoining    = protocol.Joining
+	CodeNoMajority = protocol.NoMajority
+	CodeOverloaded = protocol.Overloaded
+	CodeStopping   = protocol.Stopping
 	CodeTimeout    = "timeout"
 )
 

@@ -1,9 +1,18 @@
 // Package protocol holds what the state machine and its callers must agree on:
-// why a command that was ordered is refused, how modules and states are hashed,
-// and how versions come and go. All of it is replicated, so no value may change.
+// why a command is refused, how modules and states are hashed, and how versions
+// come and go. All of it is replicated or sent to clients, so no value may change.
 //
-// The codes of refusals that come before a command is ordered are in package api.
+// Package api adds the codes of refusals that are made at a replica's port.
 package protocol
+
+// Reasons why a replica does not serve a command. All are retryable, there or at another.
+const (
+	Halted     = "halted"
+	Joining    = "joining"
+	NoMajority = "no_majority"
+	Overloaded = "overloaded"
+	Stopping   = "stopping"
+)
 
 // Reasons for refusing any command with an id.
 const (

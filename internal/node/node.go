@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
@@ -223,13 +224,13 @@ func (n *Node) ask(f func()) error {
 func (n *Node) Submit(command []byte, done func(machine.Receipt, error)) {
 	switch err := n.calls.offer(call{command, done}, mostCalls); {
 	case errors.Is(err, errFull):
-		done(machine.Receipt{}, &replica.Unserved{Code: "overloaded", Message: "the replica has too many commands waiting; try again shortly"})
+		done(machine.Receipt{}, &replica.Unserved{Code: protocol.Overloaded, Message: "the replica has too many commands waiting; try again shortly"})
 	case err != nil:
 		done(machine.Receipt{}, errStopping)
 	}
 }
 
-var errStopping = &replica.Unserved{Code: "stopping", Message: "the replica is stopping; try another"}
+var errStopping = &replica.Unserved{Code: protocol.Stopping, Message: "the replica is stopping; try another"}
 
 // Now returns the cluster's time.
 func (n *Node) Now() time.Time { return n.replica.Now() }

@@ -26,7 +26,7 @@ func (n *Node) Rehearse(ctx context.Context, cue machine.ID, attend func(*rehear
 	case n.rehearsing <- struct{}{}:
 		defer func() { <-n.rehearsing }()
 	case <-time.After(seatWithin):
-		return &replica.Unserved{Code: "overloaded", Message: "the replica is busy with another rehearsal"}
+		return &replica.Unserved{Code: protocol.Overloaded, Message: "the replica is busy with another rehearsal"}
 	}
 	loader := rehearsalLoader{n.replica.Programs, n.programs}
 	defer loader.release()

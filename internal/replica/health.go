@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/consensus"
 )
 
@@ -81,7 +82,7 @@ func (r *Replica) checkHealth() {
 	if before == nil || before.Code != r.refusal.Code {
 		r.Log.Warn("not serving", "why", r.refusal.Message)
 	}
-	if r.refusal.Code != "stopping" {
+	if r.refusal.Code != protocol.Stopping {
 		r.failParcels(r.refusal)
 	}
 }
@@ -109,24 +110,24 @@ func (r *Replica) checkCurrent() {
 func (r *Replica) diagnose() *Unserved {
 	switch obstacle := r.role.obstacle(); {
 	case r.halt != "":
-		return r.unserved("halted", "has halted, because "+r.halt)
+		return r.unserved(protocol.Halted, "has halted, because "+r.halt)
 	case obstacle != nil:
 		return obstacle
 	case r.tally == nil && r.copying:
-		return r.unserved("joining", "is fetching a snapshot; try another replica")
+		return r.unserved(protocol.Joining, "is fetching a snapshot; try another replica")
 	case r.tally == nil && r.sourceless:
-		return r.unserved("joining", "needs a snapshot that no replica within its reach has; try another replica. "+
+		return r.unserved(protocol.Joining, "needs a snapshot that no replica within its reach has; try another replica. "+
 			"If all say so, start the missing ones, or see `rulebook restore --help`")
 	case r.tally == nil:
-		return r.unserved("joining", "is loading its state; try another replica")
+		return r.unserved(protocol.Joining, "is loading its state; try another replica")
 	case !r.current:
-		return r.unserved("joining", "is catching up; try another replica")
+		return r.unserved(protocol.Joining, "is catching up; try another replica")
 	case r.leaderless > leaderlessTicks+r.slack:
-		return r.unserved("no_majority", "reaches no leader; try another replica")
+		return r.unserved(protocol.NoMajority, "reaches no leader; try another replica")
 	case r.clock.agreed.Load() == 0:
-		return r.unserved("no_majority", "finds no majority of clocks that agree; set them right")
+		return r.unserved(protocol.NoMajority, "finds no majority of clocks that agree; set them right")
 	case r.leaving && !r.role.needed():
-		return r.unserved("stopping", "is stopping; try another replica")
+		return r.unserved(protocol.Stopping, "is stopping; try another replica")
 	}
 	return nil
 }

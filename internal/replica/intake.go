@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 )
 
@@ -69,7 +70,7 @@ func (r *Replica) Submit(command []byte, done func(machine.Receipt, error)) {
 	refusal := r.refusal
 	if refusal == nil && r.overloaded() {
 		if r.overload == nil {
-			r.overload = r.unserved("overloaded", "has more commands waiting than it can serve; try again shortly")
+			r.overload = r.unserved(protocol.Overloaded, "has more commands waiting than it can serve; try again shortly")
 		}
 		refusal, r.refused = r.overload, true
 	}
@@ -171,7 +172,7 @@ func (r *Replica) reviewParcels() {
 		r.answered, r.mostAnswered = 0, max(r.answered, r.mostAnswered*7/8)
 	}
 	for len(r.parcels) > 0 && r.ticks-r.parcels[0].bornAt > giveUpTicks {
-		r.fail(r.parcels[0], r.unserved("no_majority", "got no majority to confirm the command in time"))
+		r.fail(r.parcels[0], r.unserved(protocol.NoMajority, "got no majority to confirm the command in time"))
 	}
 	if r.lagging() {
 		return // they are more likely in the backlog

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
@@ -116,9 +117,9 @@ func (r *observing) obstacle() *Unserved {
 		return nil
 	}
 	if r.climber.Seal().Index == 0 {
-		return r.unserved("joining", "is looking for a replica to feed it; try another replica")
+		return r.unserved(protocol.Joining, "is looking for a replica to feed it; try another replica")
 	}
-	return r.unserved("no_majority", "hears from no voter that serves; try another replica")
+	return r.unserved(protocol.NoMajority, "hears from no voter that serves; try another replica")
 }
 
 func (r *observing) describe(s *status.Status) {

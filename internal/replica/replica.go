@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
@@ -216,7 +217,7 @@ func (r *Replica) Leave() bool {
 // Close fails the commands that are still waiting, and frees the state. The
 // lanes must have stopped.
 func (r *Replica) Close() {
-	r.failParcels(r.unserved("stopping", "is stopping"))
+	r.failParcels(r.unserved(protocol.Stopping, "is stopping"))
 	r.dropView()
 	dropScenes(r.stops)
 	r.abandonRehearsal("it is stopping")

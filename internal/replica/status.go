@@ -99,7 +99,7 @@ func (s *stop) schedule() *status.Schedule {
 
 func (r *Replica) alarms() []string {
 	alarms := []string{r.forkAlarm, r.snapshotAlarm}
-	if r.refusal != nil && (r.refusal.Code == "halted" || r.refusal.Code == "no_majority") {
+	if r.refusal != nil && (r.refusal.Code == protocol.Halted || r.refusal.Code == protocol.NoMajority) {
 		alarms = append(alarms, r.refusal.Message)
 	}
 	if r.diskIsSlow() {

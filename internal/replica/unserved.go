@@ -5,7 +5,7 @@ import "fmt"
 // Unserved says why a command got no receipt here. It is always safe to send
 // the command again under the same id, to this replica or another.
 type Unserved struct {
-	Code    string // "no_majority", "joining", "halted", "overloaded" or "stopping"
+	Code    string // one of the reasons for not serving, in package protocol
 	Message string
 	// Unknown is set if the command may have run, or may yet.
 	Unknown bool

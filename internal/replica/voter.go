@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/consensus"
@@ -75,16 +76,16 @@ func (r *voting) obstacle() *Unserved {
 	stopped, split := r.outOfAction()
 	switch heard := r.voters() - len(silent); {
 	case heard < r.majority():
-		return r.unserved("no_majority", fmt.Sprintf("reaches only %d of %d voters, and waits for %s; try another replica",
+		return r.unserved(protocol.NoMajority, fmt.Sprintf("reaches only %d of %d voters, and waits for %s; try another replica",
 			heard, r.voters(), strings.Join(silent, ", ")))
 	case !consensus.IsQuorum(standings) && len(silent) > 0 && (r.leaderless > 0 || !r.current):
-		return r.unserved("no_majority", fmt.Sprintf("waits for %s: too many voters have restarted to rule out old disks. "+
+		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: too many voters have restarted to rule out old disks. "+
 			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", ")))
 	case r.stalled > stalledTicks || r.pastFork != 0 && !r.anyServing() || split && heard-len(stopped) < r.majority():
-		return r.unserved("no_majority", "has stopped, because no majority gets the same results. "+
+		return r.unserved(protocol.NoMajority, "has stopped, because no majority gets the same results. "+
 			"No client saw a disputed one. See `rulebook resolve --help`")
 	case heard-len(stopped) < r.majority():
-		return r.unserved("no_majority", fmt.Sprintf("waits for %s: too many voters have halted. Their status says why",
+		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: too many voters have halted. Their status says why",
 			strings.Join(append(stopped, silent...), ", ")))
 	}
 	return nil
