@@ -80,10 +80,6 @@ type call struct {
 // mostCalls bounds the commands that wait for the loop to notice them.
 const mostCalls = 1 << 17
 
-// hushWithin is how soon the loop must be due for commands not to wake it. It is
-// then waiting to send a parcel or a batch, and they could leave no sooner.
-const hushWithin = 2 * time.Millisecond
-
 // Start opens the disk and joins the cluster. The state loads in the background.
 func Start(cfg Config) (*Node, error) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -108,7 +104,7 @@ func Start(cfg Config) (*Node, error) {
 	cryptorand.Read(seed[:])
 	n.replica = replica.New(replica.Config{
 		File: cfg.File, Self: cfg.Self, Observer: cfg.Who(), World: n.world, Disk: d, Programs: hooks.programs(n.programs),
-		Machine: machine.Options{Workers: workers(), OnFailure: newFailureLog(cfg.Log).note},
+		Machine: machine.Options{Workers: workers(), OnFailure: (&failureLog{log: cfg.Log}).note},
 		Sizes:   replica.DefaultSizes(), Small: size.Small(), Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
 	})
 	n.world.mesh = transport.Start(transport.Config{
@@ -123,100 +119,6 @@ func Start(cfg Config) (*Node, error) {
 	go n.loop(wake)
 	go hooks.watch(ctx, n)
 	return n, nil
-}
-
-func (n *Node) receive(cfg *Config, from int, frame []byte) {
-	p, err := replica.ParsePacket(from, cfg.Self, frame)
-	if err != nil {
-		n.log.Warn("dropped a packet", "from", cfg.File.Voter(from).Name, "error", err)
-		return
-	}
-	select {
-	case n.packets <- p:
-	case <-n.closing:
-	}
-}
-
-// hear passes what comes over the branches in one direction to the loop.
-func hear[M any](n *Node, parse func([]byte) (M, error), take func(string, M), lost func(string)) transport.Branches {
-	pass := func(event func()) {
-		select {
-		case n.branches <- event:
-		case <-n.closing:
-		}
-	}
-	return transport.Branches{
-		OnLost: func(name string) { pass(func() { lost(name) }) },
-		OnMessage: func(name string, frame []byte) {
-			if m, err := parse(frame); err != nil {
-				n.log.Warn("dropped a message", "from", name, "error", err)
-			} else {
-				pass(func() { take(name, m) })
-			}
-		},
-	}
-}
-
-// loop is the only goroutine that calls the replica. It takes in all that is
-// waiting before each Flush, so the busier it is, the larger its batches.
-func (n *Node) loop(wake <-chan struct{}) {
-	defer close(n.stopped)
-	ticker, alarm := time.NewTicker(consensus.TickInterval), time.NewTimer(0)
-	defer ticker.Stop()
-	defer alarm.Stop()
-	var events []func()
-	var calls []call
-	for {
-		tick := false
-		select {
-		case p := <-n.packets:
-			n.replica.Receive(p)
-		case event := <-n.branches:
-			event()
-		case <-ticker.C:
-			tick = true
-		case <-wake:
-		case <-alarm.C:
-		case <-n.closing:
-			return
-		}
-		for range len(n.packets) {
-			n.replica.Receive(<-n.packets)
-		}
-		for range len(n.branches) {
-			(<-n.branches)()
-		}
-		events = n.events.take(events)
-		for _, event := range events {
-			event()
-		}
-		calls = n.calls.take(calls)
-		for _, c := range calls {
-			n.replica.Submit(c.command, c.done)
-		}
-		if tick {
-			n.replica.Tick()
-		}
-		wait := n.replica.Flush()
-		if wait > 0 {
-			alarm.Reset(wait)
-		}
-		n.calls.hush(wait > 0 && wait <= hushWithin)
-	}
-}
-
-var errClosed = errors.New("the replica has stopped")
-
-// ask runs f on the loop, and waits for it.
-func (n *Node) ask(f func()) error {
-	done := make(chan struct{})
-	n.events.put(func() { f(); close(done) })
-	select {
-	case <-done:
-		return nil
-	case <-n.stopped:
-		return errClosed
-	}
 }
 
 // Submit takes an encoded command, and never blocks. done runs once, and must
@@ -319,6 +221,6 @@ func (n *Node) Close() {
 	})
 }
 
-// workers leaves half of the cores to the rest of the replica. Beyond four, helpers
+// workers leaves half of the cores to the rest of the replica. More than four
 // cost more in waking and waiting than they gain, since much of a run is serial.
 func workers() int { return min(max(size.Cores()/2, 1), 4) }

@@ -2,10 +2,8 @@ package node
 
 import (
 	"errors"
-	"log/slog"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/sandbox"
@@ -36,8 +34,7 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 	}
 	ps.mu.Unlock()
 	if !started {
-		// Half of the cores stay free for commands.
-		options := sandbox.Options{Spares: workers(), Workers: min(max(size.Cores()/2, 1), 4)}
+		options := sandbox.Options{Spares: workers(), Workers: workers()}
 		size.Beside(options.Workers, func() { p.Program, p.err = sandbox.Load(wasm, options) })
 		if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
 			ps.mu.Lock()
@@ -65,24 +62,4 @@ func (ps *programs) Keep(modules []protocol.Hash) {
 			}
 		}
 	}
-}
-
-// failureLog shows the operator what failing rules printed, at most once a second.
-type failureLog struct {
-	log     *slog.Logger
-	next    time.Time
-	skipped int
-}
-
-func newFailureLog(log *slog.Logger) *failureLog { return &failureLog{log: log} }
-
-func (f *failureLog) note(index uint64, method, reason string, printed []byte) {
-	now := time.Now()
-	if now.Before(f.next) {
-		f.skipped++
-		return
-	}
-	f.log.Warn("the rules failed a command", "index", index, "method", method, "reason", reason,
-		"printed", string(printed), "others_not_logged", f.skipped)
-	f.next, f.skipped = now.Add(time.Second), 0
 }
