@@ -223,4 +223,4 @@ func (n *Node) Close() {
 
 // workers leaves half of the cores to the rest of the replica. More than four
 // cost more in waking and waiting than they gain, since much of a run is serial.
-func workers() int { return min(max(size.Cores()/2, 1), 4) }
+func workers() int { return min((size.Cores()+1)/2, 4) }

@@ -8,14 +8,14 @@ import (
 
 // Nine processes share this machine. If each took all of its cores for its own,
 // their idle threads would spin on them, and any one's collector would fill them.
-// So each is told of its share, in eighths, as a container's limit would tell it.
+// So each is told of its share, in sevenths, as a container's limit would tell it.
 const (
-	replicaParts, networkParts, loadParts = 1, 1, 3
+	replicaParts, networkParts, loadParts = 1, 1, 2
 
 	leastShare = 4
 )
 
-func share(parts int) int { return min(max(size.Cores()*parts/8, leastShare), size.Cores()) }
+func share(parts int) int { return min(max((size.Cores()*parts+6)/7, leastShare), size.Cores()) }
 
 // ShareCores keeps this process to the load's share of the cores, until undo is called.
 func ShareCores() (undo func()) {
