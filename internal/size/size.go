@@ -2,10 +2,12 @@
 package size
 
 import (
+	"io"
 	"math"
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -70,7 +72,7 @@ func Yielding(work func()) {
 
 // Beside runs work that keeps some goroutines busy for a second or so, and makes
 // much garbage. They get threads of their own, since the kernel lets a command in
-// sooner than Go does, and the collector waits until they have finished.
+// sooner than Go does, and the collector and any Patient writer wait until they have finished.
 func Beside(goroutines int, work func()) {
 	if !Small() {
 		lendThreads(goroutines)
@@ -83,19 +85,29 @@ func Beside(goroutines int, work func()) {
 // longestPostponement bounds the garbage. The memory limit still holds meanwhile.
 const longestPostponement = 2 * time.Second
 
-var postponed sync.Mutex
+var postponed atomic.Bool
 
 func postponeCollection() (resume func()) {
-	if !postponed.TryLock() {
+	if postponed.Swap(true) {
 		return func() {}
 	}
 	percent := debug.SetGCPercent(-1)
 	resume = sync.OnceFunc(func() {
 		debug.SetGCPercent(percent)
-		postponed.Unlock()
+		postponed.Store(false)
 	})
 	time.AfterFunc(longestPostponement, resume)
 	return resume
+}
+
+// Patient is for a long write that nobody waits for. It stands still during work that runs Beside.
+type Patient struct{ io.Writer }
+
+func (p Patient) Write(b []byte) (int, error) {
+	for postponed.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return p.Writer.Write(b)
 }
 
 func lendThreads(n int) {
