@@ -25,7 +25,7 @@ type commands struct {
 }
 
 func main() {
-	local.RunHelper()
+	local.RunSidecar()
 	debug.SetGCPercent(400)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -54,7 +54,7 @@ The pipe saved about a tenth of the processor time at 60,000, and did not rescue
 at every failover, which the standby connections exist to avoid. A client test failed on that too.
 
 Pinning replicas to cores (245 ms) and slower snapshots (216) were no better than their control (229), but the host took 2 to 5 cores in those runs.
-With the disks in memory and a calm host it was 78. Without the machine's helpers, and with longer gaps, replicas used a quarter less, and the sweep fell far behind.
+With the disks in memory and a calm host it was 78. With one worker in the machine, and with longer gaps, replicas used a quarter less, and the sweep fell far behind.
 
 **Compiling** makes the worst window of a short run. With 100,000 accounts and the pipe, two runs of two upgrades each:
 

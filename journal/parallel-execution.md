@@ -25,7 +25,7 @@ Each figure is µs of wall time for a command, with the process's CPU time in br
 by a Zipf law and 2% to one pooled account. "Hot" sends 30% there. The sweep converts one record for each command, and the
 migration has just begun, so most commands convert their own record as well.
 
-**On idle cores,** with a million accounts. One worker ran six times, the others twice. Two and four workers were measured at 315fba6, when helpers still spun.
+**On idle cores,** with a million accounts. One worker ran six times, the others twice. Two and four workers were measured at 315fba6, when workers still spun.
 
 | Keys | Batch | 1 worker | 2 | 4 | 6 |
 |---|--:|---|---|---|---|
@@ -39,7 +39,7 @@ migration has just begun, so most commands convert their own record as well.
 | standard, sweep | 500 | 9.7–10.1 (9.8–10.1) | 6.1–6.6 (11.0–11.9) | 4.8–5.2 (13.7–15.6) | 5.0–5.1 (15.7–17.6) |
 
 **On cores that other work was using,** from not at all to fully, with 3 million accounts: five runs, and six for six workers.
-Helpers that get no core gain nothing, and still cost CPU time. These ranges say more about the neighbours than about the code.
+Workers that get no core gain nothing, and still cost CPU time. These ranges say more about the neighbours than about the code.
 
 | Keys | Batch | 1 worker | 2 | 4 | 6 |
 |---|--:|---|---|---|---|
@@ -79,24 +79,24 @@ commands 0 to 3% slower, and conversions 10 to 12%.
 | Option | Result |
 |---|---|
 | Attempt, then complete, with a barrier between (0b9c543) | Replaced in 315fba6. Standard, batches of 500, four workers: 2.7–3.1 µs, against 1.9–2.5 when they overlap. With a sweep, 5.9–6.0 against 4.8–5.2 |
-| A run for each batch, cut at each sweep step (0b9c543) | Replaced in 548c43a. A batch with a step woke the helpers up to six times, and its halves were often too small to share |
+| A run for each batch, cut at each sweep step (0b9c543) | Replaced in 548c43a. A batch with a step woke the workers up to six times, and its halves were often too small to share |
 | Storing a draft on all workers, by partition (0b9c543) | Removed in 5f378f0. With a sweep it took 0.63–0.77 µs a command, against 0.56–0.62 on one goroutine. It also needed a lock in the page pool |
-| Helpers that spin for 30,000 turns before they sleep (0b9c543) | Removed in bd9048b. About 8% of the CPU time, and the next run seldom came that soon |
-| Helpers that never sleep (the same constant, a hundred times larger) | The fastest: 2.8 µs in batches of 120. But 20 µs of CPU a command, where seven replicas may share a machine |
+| Workers that spin for 30,000 turns before they sleep (0b9c543) | Removed in bd9048b. About 8% of the CPU time, and the next run seldom came that soon |
+| Workers that never sleep (the same constant, a hundred times larger) | The fastest: 2.8 µs in batches of 120. But 20 µs of CPU a command, where seven replicas may share a machine |
 | One more worker for each 40, 64 or 100 tasks | Batches of 120 with a sweep took 6.6–7.1, 7.7–12.6 and 10.7–12.8 µs; one worker took 10.1–11.4. We kept 40. A batch of 60 calls stays on one goroutine |
 | Restoring a snapshot on several cores | Not built. One goroutine restores 3 million accounts (971 MB) from memory in 0.9–1.6 s, which suggests 10 to 16 s of the 120 allowed for 30 million |
 
 ## Wrong guesses
 
-- **That waking a helper costs about 10 µs.** On idle cores the first one started after 50 to 65 µs, and the fifth after 270.
-  On cores that were a third busy, one in ten took over 1.3 ms. So nobody waits for a helper to come.
+- **That waking a worker costs about 10 µs.** On idle cores the first one started after 50 to 65 µs, and the fifth after 270.
+  On cores that were a third busy, one in ten took over 1.3 ms. So nobody waits for a worker to come.
 - **That writing the table would be the serial bottleneck.** Once workers have done the hashing, it is 0.25 µs of a command.
 - **That the work would only move.** It grows by half or more. We suspect cold caches after each sleep, and records that
   cross between cores, but this machine has no counters to show it.
 
 ## Where the limit is
 
-For each command and its swept record, on six workers, about 1 µs is on one goroutine with the helpers asleep: planning
+For each command and its swept record, on six workers, about 1 µs is on one goroutine with the others asleep: planning
 0.1, scanning for the sweep 0.2, dealing 0.1 and storing 0.5–0.6 (twice that while conversions on touch force compactions). Completing takes 0.9–1.1 more, beside the attempts.
 And the pair costs 8 to 10 µs of CPU even on one worker, so 500,000 of each would fill four or five cores with no overhead at all.
 The next gains are cheaper tasks, and attempting one run while the last is stored.

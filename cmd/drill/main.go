@@ -32,7 +32,7 @@ type commands struct {
 }
 
 func main() {
-	local.RunHelper()
+	local.RunSidecar()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the drill at once

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// The race detector checks that Start and Stop order the helpers' work with the caller's.
+// The race detector checks that Start and Stop order the other workers' work with the caller's.
 func TestNobodyWorksAfterStop(t *testing.T) {
 	c := New(4)
 	defer c.Close()
@@ -30,7 +30,7 @@ func TestNobodyWorksAfterStop(t *testing.T) {
 	}
 }
 
-func TestEveryHelperComes(t *testing.T) {
+func TestEveryWorkerComes(t *testing.T) {
 	c := New(4)
 	defer c.Close()
 	came := make(chan int, c.Size())
@@ -39,7 +39,7 @@ func TestEveryHelperComes(t *testing.T) {
 		return false
 	})
 	if sum := <-came + <-came + <-came; sum != 1+2+3 {
-		t.Errorf("the helpers' numbers add up to %d", sum)
+		t.Errorf("the workers' numbers add up to %d", sum)
 	}
 	c.Stop()
 }

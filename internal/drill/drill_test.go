@@ -15,7 +15,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	local.RunHelper()
+	local.RunSidecar()
 	os.Exit(m.Run())
 }
 

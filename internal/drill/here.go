@@ -18,7 +18,7 @@ import (
 )
 
 // Run runs a workload against a cluster that it builds and starts on this
-// machine. The program must have called local.RunHelper.
+// machine. The program must have called local.RunSidecar.
 func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	if o.Observers < 1 && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Observer }) {
 		return nil, errors.New("the workload strikes an observer: pass --observers")

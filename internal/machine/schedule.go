@@ -70,7 +70,7 @@ func (m *Machine) applyOnSchedule(o *order) error {
 	before := m.head
 	err := m.keepSchedule()
 	if err == nil {
-		// The command is a run of its own, so no helper is at work.
+		// The command is a run of its own, so the other workers are idle.
 		m.workers[0].upgrades = m.upgrades
 		m.closeIdleRunners()
 		err = m.apply(o)

@@ -35,7 +35,7 @@ type strand struct {
 
 const allPassed = math.MaxInt32
 
-// deal deals m.tasks into strands and wakes some helpers, unless the tasks are too few to be worth it.
+// deal deals m.tasks into strands and wakes some workers, unless the tasks are too few to be worth it.
 func (m *Machine) deal() {
 	workers := min(len(m.tasks)/cmp.Or(m.options.Grain, usualGrain), m.crew.Size())
 	if workers <= 1 || m.faults.due() {

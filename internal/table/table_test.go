@@ -391,7 +391,7 @@ func TestAStepHoldsOnlyPartitionsThatItChanges(t *testing.T) {
 // As with views, the race detector checks what a sweep lends.
 func TestSweepsArePreparedBesideChanges(t *testing.T) {
 	var sums [2]Sum
-	for helpers := range sums {
+	for round := range sums { // the first has no scouts
 		table := New(seed, 4)
 		for range 10 {
 			fill(table, 1000, 100, 1)
@@ -399,7 +399,7 @@ func TestSweepsArePreparedBesideChanges(t *testing.T) {
 			var wg sync.WaitGroup
 			for after, n := []byte{}, 0; after != nil; n++ {
 				s.Lend(after)
-				for range 2 * helpers {
+				for range 2 * round {
 					wg.Go(func() {
 						for s.Prepare(growBy(20), math.MaxInt64) {
 						}
@@ -416,11 +416,11 @@ func TestSweepsArePreparedBesideChanges(t *testing.T) {
 			}
 			view.Close()
 		}
-		sums[helpers] = table.Sum()
+		sums[round] = table.Sum()
 		table.Close()
 	}
 	if sums[0] != sums[1] {
-		t.Error("helpers changed the result")
+		t.Error("scouts changed the result")
 	}
 }
 

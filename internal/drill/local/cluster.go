@@ -31,7 +31,8 @@ var roundTrips = map[string]time.Duration{
 	"BC": 30 * time.Millisecond,
 }
 
-func roundTrip(a, b string) time.Duration { return roundTrips[min(a, b)+max(a, b)] }
+// RoundTrip returns the distance between two sites.
+func RoundTrip(a, b string) time.Duration { return roundTrips[min(a, b)+max(a, b)] }
 
 // Cluster is seven voters that run v1, and any observers.
 type Cluster struct {
@@ -112,7 +113,7 @@ func (c *Cluster) linkPeers(from *Replica, withinSites bool) error {
 		if to == from || to.Site == from.Site && !withinSites {
 			continue
 		}
-		addr, err := c.shop.wan.Open(wan.Route{To: file.Replicas[i].Peer, RoundTrip: roundTrip(from.Site, to.Site)})
+		addr, err := c.shop.wan.Open(wan.Route{To: file.Replicas[i].Peer, RoundTrip: RoundTrip(from.Site, to.Site)})
 		if err != nil {
 			return err
 		}
@@ -133,7 +134,7 @@ func (c *Cluster) linkCallers(site, folder string) error {
 	for _, list := range [][]cluster.Replica{caller.File.Replicas, caller.File.Observers} {
 		for i := range list {
 			if to := &list[i]; to.Site != site {
-				if to.Client, err = c.shop.wan.Open(wan.Route{To: to.Client, RoundTrip: roundTrip(site, to.Site)}); err != nil {
+				if to.Client, err = c.shop.wan.Open(wan.Route{To: to.Client, RoundTrip: RoundTrip(site, to.Site)}); err != nil {
 					return err
 				}
 			}

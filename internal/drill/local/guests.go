@@ -29,9 +29,6 @@ func Seats() ([]Seat, error) {
 	return seats, nil
 }
 
-// RoundTrip returns the distance between two sites.
-func RoundTrip(a, b string) time.Duration { return roundTrip(a, b) }
-
 // Delay returns an address that leads to another over a round trip.
 func (w *Workshop) Delay(to string, roundTrip time.Duration) (string, error) {
 	if roundTrip == 0 {

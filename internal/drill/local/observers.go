@@ -54,7 +54,7 @@ func (c *Cluster) linkToOtherSites(from *Replica, voters []cluster.Replica) (err
 		if to.Site == from.Site {
 			continue
 		}
-		if voters[i].Peer, err = c.shop.wan.Open(wan.Route{To: voters[i].Peer, RoundTrip: roundTrip(from.Site, to.Site)}); err != nil {
+		if voters[i].Peer, err = c.shop.wan.Open(wan.Route{To: voters[i].Peer, RoundTrip: RoundTrip(from.Site, to.Site)}); err != nil {
 			return err
 		}
 		c.links = append(c.links, peerLink{from, to, voters[i].Peer})

@@ -20,7 +20,7 @@ import (
 type Workshop struct {
 	Dir              string
 	source           string
-	network, janitor *helper
+	network, janitor *sidecar
 	wan              *wan.Network
 }
 
@@ -31,7 +31,7 @@ func Open(parent string) (*Workshop, error) {
 		return nil, err
 	}
 	w := &Workshop{source: source}
-	if w.network, err = startHelper("network"); err != nil {
+	if w.network, err = startSidecar("network"); err != nil {
 		return nil, err
 	}
 	w.wan = wan.Connect(w.network.in, w.network.out)
@@ -39,7 +39,7 @@ func Open(parent string) (*Workshop, error) {
 		w.Dir, err = filepath.Abs(w.Dir)
 	}
 	if err == nil {
-		w.janitor, err = startHelper("janitor", strconv.Itoa(w.network.cmd.Process.Pid), w.Dir)
+		w.janitor, err = startSidecar("janitor", strconv.Itoa(w.network.cmd.Process.Pid), w.Dir)
 	}
 	if err != nil {
 		os.Remove(w.Dir)
@@ -107,7 +107,7 @@ func (w *Workshop) BuildModule(ctx context.Context, label string) ([]byte, error
 	}
 	rules := filepath.Join(w.source, "examples", "lanterna", folder)
 	builder := w.command(ctx, w.network.cmd.Path, rules, w.modulePath(label))
-	builder.Env = append(builder.Env, helperVariable+"=builder")
+	builder.Env = append(builder.Env, sidecarVariable+"=builder")
 	if err := run(builder); err != nil {
 		return nil, err
 	}

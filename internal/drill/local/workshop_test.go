@@ -15,7 +15,7 @@ import (
 const victimVariable = "DRILL_TEST_VICTIM"
 
 func TestMain(m *testing.M) {
-	RunHelper()
+	RunSidecar()
 	if parent := os.Getenv(victimVariable); parent != "" {
 		beVictim(parent)
 	}
@@ -57,9 +57,9 @@ func TestNothingOutlivesADrillThatIsKilled(t *testing.T) {
 	}
 	victim.Process.Kill()
 	victim.Wait()
-	// The pipe ends only when the sleeper and both helpers, which all hold it, have ended.
+	// The pipe ends only when the sleeper and both sidecars, which all hold it, have ended.
 	if rest, _ := io.ReadAll(lines); len(rest) > 0 {
-		t.Errorf("a helper said %q", rest)
+		t.Errorf("a sidecar said %q", rest)
 	}
 	if left, _ := os.ReadDir(parent); len(left) > 0 {
 		t.Errorf("%v is left", left)

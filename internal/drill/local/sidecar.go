@@ -17,14 +17,14 @@ import (
 	"example.com/rulebook/internal/drill/wan"
 )
 
-// helperVariable makes the running program act as one of the helpers.
-const helperVariable = "RULEBOOK_DRILL_HELPER"
+// sidecarVariable names the job of a program that was started as a sidecar.
+const sidecarVariable = "RULEBOOK_DRILL_SIDECAR"
 
-// RunHelper does a helper's work and exits, if this process was started as one.
+// RunSidecar does a sidecar's work and exits, if this process was started as one.
 // A program that starts a Cluster must call it first.
-func RunHelper() {
+func RunSidecar() {
 	var err error
-	switch os.Getenv(helperVariable) {
+	switch os.Getenv(sidecarVariable) {
 	case "network":
 		debug.SetGCPercent(1000)
 		runtime.GOMAXPROCS(share(networkParts))
@@ -71,33 +71,33 @@ func sweepUp(group, dir string) error {
 	return err
 }
 
-// A helper is a copy of this program that leads a process group of its own,
+// A sidecar is a copy of this program that leads a process group of its own,
 // so that a signal to the drill's group does not reach it.
-type helper struct {
+type sidecar struct {
 	cmd *exec.Cmd
 	in  io.WriteCloser
 	out io.Reader
 }
 
-func startHelper(role string, args ...string) (*helper, error) {
+func startSidecar(job string, args ...string) (*sidecar, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	h := &helper{cmd: exec.Command(self, args...)}
-	h.cmd.Env = append(os.Environ(), helperVariable+"="+role)
-	h.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	h.cmd.Stderr = os.Stderr
-	if h.in, err = h.cmd.StdinPipe(); err != nil {
+	s := &sidecar{cmd: exec.Command(self, args...)}
+	s.cmd.Env = append(os.Environ(), sidecarVariable+"="+job)
+	s.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	s.cmd.Stderr = os.Stderr
+	if s.in, err = s.cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
-	if h.out, err = h.cmd.StdoutPipe(); err != nil {
+	if s.out, err = s.cmd.StdoutPipe(); err != nil {
 		return nil, err
 	}
-	return h, h.cmd.Start()
+	return s, s.cmd.Start()
 }
 
-func (h *helper) stop() error {
-	h.in.Close()
-	return h.cmd.Wait()
+func (s *sidecar) stop() error {
+	s.in.Close()
+	return s.cmd.Wait()
 }
