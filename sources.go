@@ -9,6 +9,6 @@ import "embed"
 //
 //go:embed go.mod go.sum api/protocol/*.go sdk/*.go sdk/sdktest/*.go sdk/example/*.go
 //go:embed internal/build/*.go internal/crew/*.go internal/kept/*.go internal/machine/*.go internal/meter/*.go
-//go:embed internal/pages/*.go internal/sandbox/*.go internal/schema/*.go internal/table/*.go
+//go:embed internal/pages/*.go internal/sandbox/*.go internal/schema/*.go internal/snake/*.go internal/table/*.go
 //go:embed client/*.go api/*.go api/*.proto api/plan/*.go api/status/*.go internal/bypass/*.go internal/cluster/*.go
 var Sources embed.FS

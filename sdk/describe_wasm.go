@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+
+	"example.com/rulebook/internal/snake"
 )
 
 // A describer writes a module's description as JSON. It reports only the mistakes that need Go's
@@ -113,7 +115,7 @@ func (d *describer) fields(t reflect.Type, base uintptr) {
 			d.refuse(where + ` is not exported, so it would be lost: export it, or tag it json:"-"`)
 		default:
 			if name == "" {
-				name = snakeCase(f.Name)
+				name = snake.Case(f.Name)
 			}
 			d.comma()
 			d.quote(`{"name":`, name)
@@ -163,21 +165,4 @@ func beforeComma(tag string) string {
 		}
 	}
 	return tag
-}
-
-// snakeCase turns SMSCount into sms_count. The host names Go fields by the same rule.
-func snakeCase(name string) string {
-	upper := func(i int) bool { return 'A' <= name[i] && name[i] <= 'Z' }
-	lower := func(i int) bool { return i < len(name) && 'a' <= name[i] && name[i] <= 'z' }
-	var out []byte
-	for i, c := range []byte(name) {
-		if upper(i) {
-			if i > 0 && name[i-1] != '_' && (!upper(i-1) || lower(i+1)) {
-				out = append(out, '_')
-			}
-			c += 'a' - 'A'
-		}
-		out = append(out, c)
-	}
-	return string(out)
 }

@@ -11,7 +11,7 @@ import (
 // layers lists the packages from the bottom up. Each may import only those
 // before it. A package that is not listed belongs to the folder above it.
 var layers = []string{
-	"sdk", "api/protocol", "api/status", "api/plan",
+	"internal/snake", "sdk", "api/protocol", "api/status", "api/plan",
 	"internal/schema", "internal/meter", "internal/sandbox",
 	"internal/crew", "internal/pages", "internal/table", "internal/kept", "internal/machine",
 	"internal/past", "internal/rehearsal",
@@ -29,7 +29,7 @@ var layers = []string{
 var (
 	// The state machine gives the same results on every host.
 	deterministic = []string{
-		"api/protocol", "internal/schema", "internal/meter", "internal/sandbox",
+		"api/protocol", "internal/snake", "internal/schema", "internal/meter", "internal/sandbox",
 		"internal/crew", "internal/pages", "internal/table", "internal/kept", "internal/machine",
 	}
 	// It starts goroutines only for its crew, whose order the tests in replay vary, and to have memory backed.
@@ -58,7 +58,7 @@ var rules = map[string]rule{
 	"rulebook knows no rules":        rulebookKnowsNoRules,
 	"the client is light":            clientIsLight,
 	"the model stands alone":         standsAlone("examples/lanterna/model"),
-	"the sdk stands alone":           standsAlone("sdk"),
+	"the sdk stands alone":           standsAlone("sdk", "internal/snake"),
 	"the rules do not use the model": rulesIgnoreModel,
 }
 
@@ -93,6 +93,8 @@ func TestRulesCatchPlantedFaults(t *testing.T) {
 		{"the client is light", "client", `import "go.etcd.io/raft/v3"`},
 		{"the model stands alone", "examples/lanterna/model", `import "example.com/rulebook/examples/lanterna/tariff"`},
 		{"the sdk stands alone", "sdk", `import "github.com/zeebo/xxh3"`},
+		{"the sdk stands alone", "sdk", `import "example.com/rulebook/internal/schema"`},
+		{"the sdk stands alone", "internal/snake", `import "github.com/zeebo/xxh3"`},
 		{"the rules do not use the model", "examples/lanterna/tariff", `import "example.com/rulebook/examples/lanterna/model"`},
 	} {
 		files := read(t, fstest.MapFS{plant.pkg + "/x.go": {Data: []byte("package x; " + plant.source)}})
@@ -187,7 +189,7 @@ func rulebookKnowsNoRules(files []file) (faults []string) {
 
 // clientIsLight keeps the replica, and all that it needs, out of a caller's binary.
 func clientIsLight(files []file) (faults []string) {
-	allowed := []string{"api", "internal/bypass", "internal/schema", "internal/cluster", "google.golang.org", "golang.org/x/sync"}
+	allowed := []string{"api", "internal/bypass", "internal/schema", "internal/snake", "internal/cluster", "google.golang.org", "golang.org/x/sync"}
 	reached := reach(files, "client")
 	for _, f := range files {
 		for _, pkg := range f.imports {
@@ -199,12 +201,12 @@ func clientIsLight(files []file) (faults []string) {
 	return faults
 }
 
-// standsAlone allows a package only the standard library.
-func standsAlone(alone string) rule {
+// standsAlone allows some packages only each other, and the standard library.
+func standsAlone(alone ...string) rule {
 	return func(files []file) (faults []string) {
 		for _, f := range files {
 			for _, pkg := range f.imports {
-				if f.pkg == alone && !standard(f, pkg) {
+				if slices.Contains(alone, f.pkg) && !standard(f, pkg) && !slices.Contains(alone, pkg) {
 					faults = append(faults, fmt.Sprintf("%s imports %s", f.path, pkg))
 				}
 			}

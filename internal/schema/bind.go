@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"example.com/rulebook/internal/snake"
 )
 
 // Marshal appends the wire form of v, a Go struct or a pointer to one, matching fields by JSON name.
@@ -125,29 +127,12 @@ func goFields(goType reflect.Type, parent []int) (fields []goField) {
 			fields = append(fields, goFields(f.Type, index)...)
 		case name == "-" || !f.IsExported():
 		case name == "":
-			fields = append(fields, goField{name: snakeCase(f.Name), index: index, goType: f.Type})
+			fields = append(fields, goField{name: snake.Case(f.Name), index: index, goType: f.Type})
 		default:
 			fields = append(fields, goField{name: name, index: index, goType: f.Type})
 		}
 	}
 	return fields
-}
-
-// snakeCase turns SMSCount into sms_count. The SDK, which imports nothing of ours, has the same rule.
-func snakeCase(name string) string {
-	upper := func(i int) bool { return 'A' <= name[i] && name[i] <= 'Z' }
-	lower := func(i int) bool { return i < len(name) && 'a' <= name[i] && name[i] <= 'z' }
-	var out []byte
-	for i, c := range []byte(name) {
-		if upper(i) {
-			if i > 0 && name[i-1] != '_' && (!upper(i-1) || lower(i+1)) {
-				out = append(out, '_')
-			}
-			c += 'a' - 'A'
-		}
-		out = append(out, c)
-	}
-	return string(out)
 }
 
 // marshal appends the bare bytes of one item.

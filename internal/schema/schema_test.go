@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"example.com/rulebook/internal/snake"
 )
 
 // typeOf describes a Go type as the SDK does. A 64-bit host lays it out as a guest would.
@@ -15,7 +17,7 @@ func typeOf(goType reflect.Type) *Type {
 	case kind == reflect.Struct:
 		t.Kind, t.Size = Struct, uint32(goType.Size())
 		for f := range goType.Fields() {
-			t.Fields = append(t.Fields, Field{Name: snakeCase(f.Name), Offset: uint32(f.Offset), Type: typeOf(f.Type)})
+			t.Fields = append(t.Fields, Field{Name: snake.Case(f.Name), Offset: uint32(f.Offset), Type: typeOf(f.Type)})
 		}
 	case kind == reflect.Slice && goType.Elem().Kind() == reflect.Uint8:
 		t.Kind = Bytes
@@ -151,15 +153,6 @@ func TestCompatibility(t *testing.T) {
 	wantError(t, KeepsArguments(readOnly, base), "was read-only")
 	wantError(t, KeepsArguments(base, edit(`"name":"m"`, `"name":"other"`)), "")
 	wantError(t, SameRecord(base.Record, edit(`"size":56`, `"size":64`).Record), "")
-}
-
-func TestSnakeCase(t *testing.T) {
-	for name, want := range map[string]string{"ID": "id", "SMSUsed": "sms_used", "ToppedUpAt": "topped_up_at",
-		"AccountID": "account_id", "Zone2Rate": "zone2_rate", "A_B": "a_b"} {
-		if got := snakeCase(name); got != want {
-			t.Errorf("%s became %s, want %s", name, got, want)
-		}
-	}
 }
 
 // FuzzParse also uses whatever it manages to parse, on hostile bytes and hostile memory.
