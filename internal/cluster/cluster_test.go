@@ -171,11 +171,11 @@ func TestWhoIsAdmitted(t *testing.T) {
 		"a clock two years ahead":     {b1.ClientTLS("a1"), skewed(2), Voter},
 	} {
 		state, err := shake(t, c.client, c.server)
-		if (err != nil) != (c.want == refused) || err == nil && a1.RoleOf(state) != c.want {
-			t.Errorf("%s: role %q, %v; want %q", name, a1.RoleOf(state), err, c.want)
+		if m, _ := a1.MemberOf(state); (err != nil) != (c.want == refused) || err == nil && m.Role != c.want {
+			t.Errorf("%s: role %q, %v; want %q", name, m.Role, err, c.want)
 		}
 	}
-	if role := a1.RoleOf(tls.ConnectionState{}); role != refused {
-		t.Errorf("a connection without TLS has the role %q", role)
+	if m, _ := a1.MemberOf(tls.ConnectionState{}); m.Role != refused {
+		t.Errorf("a connection without TLS has the role %q", m.Role)
 	}
 }

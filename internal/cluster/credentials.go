@@ -93,7 +93,7 @@ func (c *Credentials) Expiry() time.Time {
 }
 
 // ServerTLS returns a new configuration for the client port. It admits every
-// member; the server then asks RoleOf what each may do.
+// member; the server then asks MemberOf who each is.
 func (c *Credentials) ServerTLS() *tls.Config {
 	return c.listening(func(Member) error { return nil })
 }
@@ -121,12 +121,6 @@ func (c *Credentials) MemberOf(state tls.ConnectionState) (Member, error) {
 		return Member{}, errors.New("the connection has no verified certificate")
 	}
 	return c.holder(state.VerifiedChains[0][0])
-}
-
-// RoleOf returns the role at the other end of a connection, or "" for a stranger.
-func (c *Credentials) RoleOf(state tls.ConnectionState) Role {
-	m, _ := c.MemberOf(state)
-	return m.Role
 }
 
 func (c *Credentials) listening(admit func(Member) error) *tls.Config {
