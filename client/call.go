@@ -12,13 +12,13 @@ import (
 	"example.com/rulebook/api/protocol"
 )
 
-// stage is where a call is on its way.
-type stage uint8
+// callState is where a call is on its way.
+type callState uint8
 
 const (
-	preparing stage = iota // its arguments are not yet encoded
-	held                   // it waits for a search to end, or for room in the window
-	queued                 // it waits for its link's writer
+	preparing callState = iota // its arguments are not yet encoded
+	held                       // it waits for a search to end, or for room in the window
+	queued                     // it waits for its link's writer
 	sent
 	resting // it backs off
 	finished
@@ -32,7 +32,7 @@ type call struct {
 	// message does not change once it has been queued, so every attempt is the same command.
 	message api.Command
 
-	stage    stage
+	state    callState
 	place    int   // in the line, while it is held
 	link     *link // while it is queued or sent
 	sentAt   time.Time
@@ -54,7 +54,7 @@ func (c *Client) start(k *call) {
 	c.lastTag++
 	k.message.Tag = c.lastTag
 	if err := c.admit(k); err != nil {
-		k.stage, k.err = finished, err
+		k.state, k.err = finished, err
 		go k.done(Answer{}, err)
 		return
 	}
@@ -86,7 +86,7 @@ func (c *Client) prepare(k *call) {
 	c.mu.Lock()
 	defer c.unlock()
 	switch {
-	case k.stage == finished:
+	case k.state == finished:
 	case err != nil:
 		c.fail(k, err)
 	default:
@@ -148,11 +148,11 @@ func (c *Client) answerOf(k *call, a *api.Answer, replica string) Answer {
 
 // rest tries a refused call again later.
 func (c *Client) rest(k *call) {
-	k.stage = resting
+	k.state = resting
 	time.AfterFunc(backoff(k.refusals), func() {
 		c.mu.Lock()
 		defer c.unlock()
-		if k.stage == resting {
+		if k.state == resting {
 			c.dispatch(k)
 		}
 	})
@@ -168,7 +168,7 @@ func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
 // cutOff ends an attempt that will get no answer. If it had left, it may run.
 func (c *Client) cutOff(k *call, why *Error) {
 	err := *why
-	err.Unknown = k.stage == sent && k.message.Id != nil
+	err.Unknown = k.state == sent && k.message.Id != nil
 	c.endAttempt(k, &err)
 }
 
@@ -185,7 +185,7 @@ func (c *Client) endAttempt(k *call, err *Error) {
 
 // abandon stops trying a call, wherever it is.
 func (c *Client) abandon(k *call, why *Error) {
-	if k.stage == finished {
+	if k.state == finished {
 		return
 	}
 	if k.link != nil {
@@ -197,21 +197,21 @@ func (c *Client) abandon(k *call, why *Error) {
 func (c *Client) fail(k *call, why *Error) {
 	err := *why
 	err.Unknown = k.unknown
-	if k.stage != preparing && k.message.Id != nil {
+	if k.state != preparing && k.message.Id != nil {
 		err.ID, err.Deadline = k.id(), api.Time(k.message.Deadline)
 	}
 	c.finish(k, Answer{}, &err)
 }
 
 func (c *Client) finish(k *call, answer Answer, err error) {
-	if k.stage == held {
+	if k.state == held {
 		heap.Remove(&c.held, k.place)
 	}
 	delete(c.calls, k.message.Tag)
 	if k.message.Tag == c.oldestTag {
 		c.oldest()
 	}
-	k.stage, k.answer, k.err = finished, answer, err
+	k.state, k.answer, k.err = finished, answer, err
 	c.finished = append(c.finished, k)
 }
 

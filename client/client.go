@@ -20,95 +20,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/cluster"
 )
-
-// Replica is a place to send commands.
-type Replica struct {
-	Name    string // defaults to the address
-	Site    string
-	Address string // host:port
-	// Observer marks a replica without a vote. It serves as any other does, but cannot change the rules.
-	Observer bool
-}
-
-// Credentials prove who the client is, and recognise its cluster.
-type Credentials = cluster.Credentials
-
-// Config says where the cluster is. Any number of clients may share one.
-type Config struct {
-	Replicas []Replica
-	// Credentials are nil only for a cluster started by `rulebook dev`.
-	Credentials *Credentials
-	// Site is where this client is. It picks one replica there at random, uses
-	// others only while that one does not serve, and then returns.
-	Site string
-
-	// Timeout is how long a command is tried, and how long the cluster keeps its
-	// receipt. The default is a minute.
-	Timeout time.Duration
-	// MaxOutstanding bounds the unanswered commands. Those beyond it fail at once,
-	// as "overloaded". The default is 65,536.
-	MaxOutstanding int
-	// Dial replaces the plain TCP dialler.
-	Dial func(ctx context.Context, to Replica) (net.Conn, error)
-	// OnAttempt hears of every attempt at a command as it ends. It must be quick,
-	// and may be called from several goroutines at once.
-	OnAttempt func(Attempt)
-}
-
-// Addresses returns the configuration for replicas known only by host:port.
-func Addresses(addresses ...string) Config {
-	var config Config
-	for _, address := range addresses {
-		config.Replicas = append(config.Replicas, Replica{Address: address})
-	}
-	return config
-}
-
-// Load returns the configuration in a credentials folder, or in a cluster file,
-// which gives the replicas but no credentials.
-func Load(path string) (Config, error) {
-	if info, err := os.Stat(path); err == nil && !info.IsDir() {
-		file, err := cluster.Load(path)
-		return Config{Replicas: replicasOf(file)}, err
-	}
-	credentials, err := cluster.LoadCredentials(path)
-	if err != nil {
-		return Config{}, err
-	}
-	return Config{Replicas: replicasOf(credentials.File), Credentials: credentials}, nil
-}
-
-func replicasOf(file cluster.File) []Replica {
-	var replicas []Replica
-	for i, r := range file.All() {
-		replicas = append(replicas, Replica{Name: r.Name, Site: r.Site, Address: r.Client, Observer: i >= len(file.Replicas)})
-	}
-	return replicas
-}
-
-// Split returns the configuration with only its voters, and the observers apart.
-func (config Config) Split() (voters Config, observers []Replica) {
-	voters = config
-	voters.Replicas = nil
-	for _, r := range config.Replicas {
-		if r.Observer {
-			observers = append(observers, r)
-		} else {
-			voters.Replicas = append(voters.Replicas, r)
-		}
-	}
-	return voters, observers
-}
 
 // Client is safe for use by many goroutines, and one is enough for a program.
 type Client struct {
@@ -181,33 +99,6 @@ func (c *Client) withoutObservers() *Client {
 	voters, _ := New(config) // which has passed once
 	context.AfterFunc(c.ctx, voters.Close)
 	return voters
-}
-
-// preference puts the given site first. Each site's replicas are shuffled, so
-// that clients spread over them. Voters come last where observers outnumber them,
-// and keep their time for agreeing.
-func preference(replicas []Replica, site string) []Replica {
-	surplus := map[string]int{} // of observers, by site
-	for _, r := range replicas {
-		if r.Observer {
-			surplus[r.Site]++
-		} else {
-			surplus[r.Site]--
-		}
-	}
-	rank := func(r Replica) (rank int) {
-		if r.Site != site {
-			rank += 2
-		}
-		if !r.Observer && surplus[r.Site] > 0 {
-			rank++
-		}
-		return rank
-	}
-	preferred := slices.Clone(replicas)
-	rand.Shuffle(len(preferred), func(i, j int) { preferred[i], preferred[j] = preferred[j], preferred[i] })
-	slices.SortStableFunc(preferred, func(a, b Replica) int { return rank(a) - rank(b) })
-	return preferred
 }
 
 // Connect waits until a replica has shown that it serves. Calling it is optional.

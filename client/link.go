@@ -154,7 +154,7 @@ func (c *Client) hear(l *link, message *api.Answers) error {
 }
 
 func (l *link) enqueue(k *call) {
-	k.stage, k.link, k.sentAt = queued, l, time.Now()
+	k.state, k.link, k.sentAt = queued, l, time.Now()
 	l.queue = append(l.queue, k)
 	l.await(k.sentAt)
 	l.signal()
@@ -206,7 +206,7 @@ func (l *link) fill(message *api.Commands) {
 	taken := 0
 	for size := 0; taken < len(l.queue) && size < messageBytes; taken++ {
 		if k := l.queue[taken]; k.link == l {
-			k.stage = sent
+			k.state = sent
 			message.Commands = append(message.Commands, &k.message)
 			size += sizeOf(&k.message)
 		}

@@ -131,3 +131,9 @@ func (c *Client) ping(ctx context.Context, rpc api.RulebookClient) (version uint
 	c.mu.Unlock()
 	return reply.Version, c.fetch(ctx, rpc, reply.Version)
 }
+
+// justPing is ping, as a request.
+func (c *Client) justPing(ctx context.Context, rpc api.RulebookClient) error {
+	_, err := c.ping(ctx, rpc)
+	return err
+}

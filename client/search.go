@@ -122,10 +122,7 @@ func (c *Client) court(ctx context.Context, turns []Replica, failed chan<- struc
 func (c *Client) probe(ctx context.Context, replica Replica, timeout time.Duration) (*link, *Error) {
 	limited, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	l, err := c.ask(limited, replica, func(ctx context.Context, rpc api.RulebookClient) error {
-		_, err := c.ping(ctx, rpc)
-		return err
-	})
+	l, err := c.ask(limited, replica, c.justPing)
 	if err != nil && err.Code == api.CodeTimeout && ctx.Err() == nil {
 		// The connection may be dead without knowing it, so the next probe gets a new one.
 		err = &Error{Code: CodeStalled, Message: "replica " + replica.Name + " did not answer a ping", Retryable: true}
@@ -211,4 +208,31 @@ func sleep(ctx context.Context, d time.Duration) {
 	case <-time.After(d):
 	case <-ctx.Done():
 	}
+}
+
+// preference puts the given site first. Each site's replicas are shuffled, so
+// that clients spread over them. Voters come last where observers outnumber them,
+// and keep their time for agreeing.
+func preference(replicas []Replica, site string) []Replica {
+	surplus := map[string]int{} // of observers, by site
+	for _, r := range replicas {
+		if r.Observer {
+			surplus[r.Site]++
+		} else {
+			surplus[r.Site]--
+		}
+	}
+	rank := func(r Replica) (rank int) {
+		if r.Site != site {
+			rank += 2
+		}
+		if !r.Observer && surplus[r.Site] > 0 {
+			rank++
+		}
+		return rank
+	}
+	preferred := slices.Clone(replicas)
+	rand.Shuffle(len(preferred), func(i, j int) { preferred[i], preferred[j] = preferred[j], preferred[i] })
+	slices.SortStableFunc(preferred, func(a, b Replica) int { return rank(a) - rank(b) })
+	return preferred
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"example.com/rulebook/api"
 )
 
 // A replica, or the way to it, often stalls for a few hundred milliseconds, or runs
@@ -128,10 +126,7 @@ func (c *Client) tryStandby(late *link, other Replica, limit time.Duration, stal
 	ctx, cancel := context.WithTimeout(c.ctx, limit)
 	defer cancel()
 	began := time.Now()
-	l, err := c.ask(ctx, other, func(ctx context.Context, rpc api.RulebookClient) error {
-		_, err := c.ping(ctx, rpc)
-		return err
-	})
+	l, err := c.ask(ctx, other, c.justPing)
 	took := time.Since(began)
 	c.mu.Lock()
 	defer c.unlock()

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -80,7 +79,7 @@ func (c *Client) Rollback(ctx context.Context, replaces uint32) (index uint64, e
 		return err
 	})
 	// A version is never active twice. So unless this one was still to come, every copy meets the same refusal.
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Unknown && slices.Contains(final, refusal.Code) {
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Unknown && slices.Contains(finalRefusals, refusal.Code) {
 		_, active, err := c.DescribeAt(ctx, refusal.Index)
 		refusal.Unknown = err != nil || active < replaces
 	}
@@ -116,27 +115,6 @@ func (c *Client) decide(ctx context.Context, id *[]byte, deadline *int64, send r
 	fresh := NewID()
 	*id, *deadline = fresh[:], c.Now().Add(c.config.Timeout).UnixNano()
 	return c.voters().invoke(ctx, true, send)
-}
-
-// Download returns the module of any version, checked against its hash.
-func (c *Client) Download(ctx context.Context, version uint32) (module []byte, err error) {
-	for {
-		var chunk *api.Chunk
-		err := c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) (err error) {
-			chunk, err = rpc.Download(ctx, &api.DownloadRequest{Version: version, Offset: uint32(len(module))})
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-		if module = append(module, chunk.Data...); len(chunk.Data) > 0 && len(module) < int(chunk.Size) {
-			continue
-		}
-		if protocol.HashOf(module).String() != chunk.Module {
-			return nil, &Error{Code: protocol.BadChunk, Message: fmt.Sprintf("the module of version %d arrived damaged: try another replica", version), Retryable: true}
-		}
-		return module, nil
-	}
 }
 
 // nanoseconds returns 0 for the zero time.

@@ -138,10 +138,10 @@ func (u *upgrade) run(ctx context.Context) error {
 	return u.follow(ctx)
 }
 
-// final lists the refusals that follow from the module and the version that it replaces.
+// finalRefusals follow from the module and the version that it replaces.
 // One settles an attempt that a failover cut off: had that run, its receipt would have
 // come instead, and if it is still on its way, it can only be refused too.
-var final = []string{
+var finalRefusals = []string{
 	protocol.WrongPredecessor, protocol.WrongRules, protocol.WrongLayout,
 	protocol.MissingConversion, protocol.RecordChanged, protocol.ArgumentsChanged, protocol.CannotRollBack,
 }
@@ -160,7 +160,7 @@ func (u *upgrade) approach(ctx context.Context) error {
 	}
 	err = u.activate(ctx)
 	refusal, ok := errors.AsType[*Error](err)
-	if ok && slices.Contains(final, refusal.Code) {
+	if ok && slices.Contains(finalRefusals, refusal.Code) {
 		refusal.Unknown = false
 	}
 	switch {

@@ -91,7 +91,7 @@ func (c *Client) dispatch(k *call) {
 		c.current.enqueue(k)
 		return
 	}
-	k.stage = held
+	k.state = held
 	heap.Push(&c.held, k)
 	if c.current == nil {
 		c.startSearch()
