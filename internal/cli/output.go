@@ -1,16 +1,13 @@
 package cli
 
 import (
-	"bufio"
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strconv"
-	"strings"
 	"text/tabwriter"
 	"unicode"
 
@@ -71,35 +68,6 @@ func (o *output) fail(err error) {
 	}
 	failure.Message = err.Error()
 	o.result(failure, nil)
-}
-
-// consent is the flag of a command that asks before it acts.
-type consent struct {
-	Yes bool `short:"y" help:"Go ahead without asking."`
-}
-
-func (c consent) confirm(ctx context.Context, question string) error {
-	if c.Yes {
-		return nil
-	}
-	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
-	answers := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
-		answers <- line
-	}()
-	var answer string
-	select {
-	case answer = <-answers:
-	case <-ctx.Done():
-	}
-	if answer == "" || !isTerminal(os.Stdin) {
-		fmt.Fprintln(os.Stderr)
-	}
-	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
-		return errors.New("nothing was changed. Answer y, or pass --yes, to go ahead")
-	}
-	return nil
 }
 
 func isTerminal(f *os.File) bool {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"example.com/rulebook/api/status"
@@ -131,101 +129,6 @@ func (t *target) survey(ctx context.Context) (client.Config, roster, error) {
 		err = fmt.Errorf("no replica answers any more: %s", members.lead().Error)
 	}
 	return config, members, err
-}
-
-// member is a replica's status, or why there is none.
-type member struct {
-	Name     string         `json:"name"`
-	Site     string         `json:"site"`
-	Address  string         `json:"address"`
-	Status   *client.Status `json:"status"`
-	Error    string         `json:"error,omitempty"`
-	observer bool
-}
-
-func (m member) is(state status.State) bool { return m.Status != nil && m.Status.State == state }
-
-// trouble says why a member does not serve.
-func (m member) trouble() string {
-	if m.Status == nil {
-		return m.Error
-	}
-	return m.Status.Reason
-}
-
-// roster is every replica of a cluster.
-type roster []member
-
-// poll uses a new client, so that no replica's earlier absence delays the dialling.
-func poll(ctx context.Context, config client.Config) (roster, error) {
-	c, err := client.New(config)
-	if err != nil {
-		return nil, err
-	}
-	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, statusWithin)
-	defer cancel()
-	members := make(roster, len(config.Replicas))
-	var all sync.WaitGroup
-	for i, r := range config.Replicas {
-		all.Go(func() {
-			members[i] = member{Name: r.Name, Site: r.Site, Address: r.Address, observer: r.Observer}
-			if own, err := c.Status(ctx, r.Name); err != nil {
-				members[i].Error = err.Error()
-			} else {
-				members[i].Status = &own
-			}
-		})
-	}
-	all.Wait()
-	return members, nil
-}
-
-func (r roster) where(keep func(member) bool) roster {
-	return slices.DeleteFunc(slices.Clone(r), func(m member) bool { return !keep(m) })
-}
-
-func (r roster) voters() roster { return r.where(func(m member) bool { return !m.observer }) }
-
-func (r roster) serving() roster {
-	return r.where(func(m member) bool { return m.is(status.Serving) })
-}
-
-func (r roster) names() []string {
-	names := make([]string, len(r))
-	for i, m := range r {
-		names[i] = m.Name
-	}
-	return names
-}
-
-func (r roster) String() string { return strings.Join(r.names(), ", ") }
-
-// lead returns the member that speaks for the cluster: the serving leader, or
-// failing that any that serves, or any that answers.
-func (r roster) lead() member {
-	rank := func(m member) int {
-		switch {
-		case m.Status == nil:
-			return 0
-		case !m.is(status.Serving):
-			return 1
-		case m.observer:
-			return 2
-		case m.Status.Role != status.Leader:
-			return 3
-		}
-		return 4
-	}
-	return slices.MaxFunc(r, func(a, b member) int { return rank(a) - rank(b) })
-}
-
-// report is the lead's status object, with every member's beside it.
-func (r roster) report() any {
-	return struct {
-		*client.Status
-		Replicas roster `json:"replicas"`
-	}{r.lead().Status, r}
 }
 
 func pause(ctx context.Context, d time.Duration) error {

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+)
+
+// consent is the flag of a command that asks before it acts.
+type consent struct {
+	Yes bool `short:"y" help:"Go ahead without asking."`
+}
+
+func (c consent) confirm(ctx context.Context, question string) error {
+	if c.Yes {
+		return nil
+	}
+	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
+	answers := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
+		answers <- line
+	}()
+	var answer string
+	select {
+	case answer = <-answers:
+	case <-ctx.Done():
+	}
+	if answer == "" || !isTerminal(os.Stdin) {
+		fmt.Fprintln(os.Stderr)
+	}
+	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+		return errors.New("nothing was changed. Answer y, or pass --yes, to go ahead")
+	}
+	return nil
+}
