@@ -90,3 +90,13 @@ func TestGuaranteesNameWhatExists(t *testing.T) {
 		}
 	}
 }
+
+func TestTheArchitectureNamesEveryPackage(t *testing.T) {
+	architecture := text(t, "ARCHITECTURE.md")
+	for _, layer := range layers {
+		name, internal := strings.CutPrefix(layer, "internal/")
+		if internal && !strings.Contains(architecture, "`"+name+"`") && !strings.Contains(architecture, "`"+layer+"`") {
+			t.Errorf("give %s its place in ARCHITECTURE.md", layer)
+		}
+	}
+}
