@@ -85,7 +85,7 @@ func (d *disk) FetchSnapshot(from cluster.Replica) (err error) {
 	defer func() { d.metrics.noteSnapshot(err, "fetched", "fetch_failed") }()
 	dialling, cancel := context.WithTimeout(d.ctx, 2*time.Second)
 	defer cancel()
-	conn, err := d.mesh.DialReplica(dialling, from, snapshotStream)
+	conn, err := d.mesh.Dial(dialling, from, snapshotStream)
 	if err != nil {
 		return err
 	}

@@ -94,8 +94,8 @@ func (w *world) start(number int) *voter {
 }
 
 // send tries until the frame is queued.
-func (v *voter) send(to int, parts ...[]byte) {
-	for !v.Send(to, parts...) {
+func (v *voter) send(to int, frame []byte) {
+	for !v.Send(to, frame) {
 		time.Sleep(time.Millisecond)
 	}
 }

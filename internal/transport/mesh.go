@@ -99,24 +99,16 @@ func Start(c Config) *Mesh {
 	return m
 }
 
-// Send queues the parts as one frame, and never blocks. They must not be
+// Send queues a frame, and never blocks. It must not be
 // modified afterwards. It returns false if it dropped the frame: the peer is not
 // connected, its queue is full, or the frame is larger than MaxFrame.
-func (m *Mesh) Send(to int, parts ...[]byte) bool {
-	return m.isPeer(to) && m.outboxes[to].put(parts)
+func (m *Mesh) Send(to int, frame []byte) bool {
+	return m.isPeer(to) && m.outboxes[to].put(frame)
 }
 
-// Dial opens a separate stream to a peer, so that bulk data delays no frames.
+// Dial opens a separate stream to a voter or an observer, so that bulk data delays no frames.
 // The context covers only the dialling. Close ends any stream still open.
-func (m *Mesh) Dial(ctx context.Context, to int, purpose string) (net.Conn, error) {
-	if !m.isPeer(to) {
-		return nil, fmt.Errorf("voter %d is not a peer", to)
-	}
-	return m.DialReplica(ctx, m.config.File.Voter(to), purpose)
-}
-
-// DialReplica is Dial for any replica, an observer too.
-func (m *Mesh) DialReplica(ctx context.Context, to cluster.Replica, purpose string) (net.Conn, error) {
+func (m *Mesh) Dial(ctx context.Context, to cluster.Replica, purpose string) (net.Conn, error) {
 	if purpose == "" {
 		return nil, errors.New("a stream needs a purpose")
 	}

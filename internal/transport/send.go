@@ -23,28 +23,20 @@ type outbox struct {
 	filled  chan struct{}
 }
 
-// queue is a run of frames, which share one list of parts.
+// queue is a run of frames.
 type queue struct {
-	frames []queuedFrame
-	parts  [][]byte
+	frames [][]byte
 	bytes  int
 }
 
-type queuedFrame struct{ length, parts int }
-
-func (o *outbox) put(parts [][]byte) bool {
-	length := 0
-	for _, part := range parts {
-		length += len(part)
-	}
-	cost := length + frameCost
+func (o *outbox) put(frame []byte) bool {
+	cost := len(frame) + frameCost
 	o.mu.Lock()
-	if !o.open || length > MaxFrame || o.bytes+cost > maxQueued {
+	if !o.open || len(frame) > MaxFrame || o.bytes+cost > maxQueued {
 		o.mu.Unlock()
 		return false
 	}
-	o.waiting.frames = append(o.waiting.frames, queuedFrame{length, len(parts)})
-	o.waiting.parts = append(o.waiting.parts, parts...)
+	o.waiting.frames = append(o.waiting.frames, frame)
 	o.waiting.bytes += cost
 	o.bytes += cost
 	o.mu.Unlock()
@@ -57,12 +49,12 @@ func (o *outbox) put(parts [][]byte) bool {
 
 // take returns what is waiting, and reuses the queue that it returned last.
 func (o *outbox) take(written queue) queue {
-	clear(written.parts)
+	clear(written.frames)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.bytes -= written.bytes
 	next := o.waiting
-	o.waiting = queue{frames: written.frames[:0], parts: written.parts[:0]}
+	o.waiting = queue{frames: written.frames[:0]}
 	return next
 }
 
@@ -73,13 +65,9 @@ func (o *outbox) reset(open bool) {
 }
 
 func (q queue) writeTo(w *bufio.Writer) {
-	parts := q.parts
-	for _, f := range q.frames {
-		writeHeader(w, uint32(f.length))
-		for _, part := range parts[:f.parts] {
-			w.Write(part)
-		}
-		parts = parts[f.parts:]
+	for _, frame := range q.frames {
+		writeHeader(w, uint32(len(frame)))
+		w.Write(frame)
 	}
 }
 

@@ -28,8 +28,7 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 		for number := 1; number <= 2; number++ {
 			from := w.start(number)
 			for _, size := range sizes {
-				body := bytes.Repeat([]byte{byte(size)}, size)
-				from.send(3, body[:size/3], nil, body[size/3:])
+				from.send(3, bytes.Repeat([]byte{byte(size)}, size))
 			}
 			if from.Send(3, make([]byte, MaxFrame+1)) || from.Send(number, nil) || from.Send(0, nil) || from.Send(4, nil) {
 				t.Fatal("queued a frame that cannot be sent")
@@ -112,7 +111,7 @@ func TestABusyPeerHoldsBackOnlyItselfAndLosesNothingQueued(t *testing.T) {
 func TestStreams(t *testing.T) {
 	w := newWorld(t, 2, true)
 	one, two := w.start(1), w.start(2)
-	near, err := one.Dial(t.Context(), 2, "snapshot")
+	near, err := one.Dial(t.Context(), w.file.Voter(2), "snapshot")
 	check(t, err)
 	far := <-two.streams
 	_, err = far.Write([]byte("the listener may speak first"))
@@ -121,7 +120,7 @@ func TestStreams(t *testing.T) {
 	if got, _ := io.ReadAll(near); string(got) != "the listener may speak first" {
 		t.Fatalf("got %q", got)
 	}
-	if _, err := one.Dial(t.Context(), 2, "snapshot"); err == nil {
+	if _, err := one.Dial(t.Context(), w.file.Voter(2), "snapshot"); err == nil {
 		t.Fatal("reached a peer that is gone")
 	}
 }
@@ -214,7 +213,7 @@ func FuzzFrames(f *testing.F) {
 			case frame == nil:
 				writeHeader(w, keepalive)
 			default:
-				queue{frames: []queuedFrame{{len(frame), 1}}, parts: [][]byte{frame}}.writeTo(w)
+				queue{frames: [][]byte{frame}}.writeTo(w)
 			}
 		}
 	})
