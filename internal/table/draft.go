@@ -21,38 +21,38 @@ type Draft struct {
 	index   []int32 // of entries, from 1, by linear probing; a power of two long
 
 	// These only grow until Reset, so what was handed out never changes.
-	versions []version
-	arena    []byte
+	revisions []revision
+	arena     []byte
 
 	scratch []byte
 	_       [64]byte // keeps two drafts out of one cache line
 }
 
-// A version is what a key holds at some point. Versions are told apart by their addresses.
-type version struct {
-	body    body     // only the key counts, unless the record is present
-	stored  *version // what the table holds; nil if that is this version
-	gain    Sum      // over the table's sum
+// A revision is what a key holds at some point. Revisions are told apart by their addresses.
+type revision struct {
+	body    body      // only the key counts, unless the record is present
+	stored  *revision // what the table holds; nil if that is this revision
+	gain    Sum       // over the table's sum
 	hash    uint32
 	layout  uint32
 	keyLen  uint8
 	present bool
 }
 
-func (v *version) key() []byte { return v.body[bodyHeader:][:v.keyLen:v.keyLen] }
+func (v *revision) key() []byte { return v.body[bodyHeader:][:v.keyLen:v.keyLen] }
 
-// entry is the latest version of a key.
+// entry is the latest revision of a key.
 type entry struct {
 	hash   uint32
-	latest *version
+	latest *revision
 }
 
 // Steps are some reads and writes of a draft. They last until it is reset or reverted.
 type Steps []step
 
 type step struct {
-	saw  *version
-	left *version // nil for a read
+	saw  *revision
+	left *revision // nil for a read
 	// A sweep's step has only this. It can be neither adopted nor reverted.
 	swept *stretch
 }
@@ -91,7 +91,7 @@ func (d *Draft) Reset() {
 	}
 	d.change.reset()
 	d.swept = d.swept[:0]
-	d.steps, d.entries, d.versions, d.arena = d.steps[:0], d.entries[:0], d.versions[:0], d.arena[:0]
+	d.steps, d.entries, d.revisions, d.arena = d.steps[:0], d.entries[:0], d.revisions[:0], d.arena[:0]
 }
 
 // Sum is like the table's.
@@ -135,7 +135,7 @@ func (d *Draft) Delete(key []byte) { d.write(Record{Key: key}, false) }
 
 func (d *Draft) write(r Record, present bool) {
 	e := d.entry(r.Key)
-	v := version{body: d.hold(r), stored: e.latest.stored, hash: e.hash, layout: r.Layout, keyLen: uint8(len(r.Key)), present: present}
+	v := revision{body: d.hold(r), stored: e.latest.stored, hash: e.hash, layout: r.Layout, keyLen: uint8(len(r.Key)), present: present}
 	if v.stored == nil {
 		v.stored = e.latest
 	}
@@ -239,7 +239,7 @@ func (d *Draft) entry(key []byte) *entry {
 	if e := d.find(hash, key); e != nil {
 		return e
 	}
-	v := version{hash: hash, keyLen: uint8(len(key))}
+	v := revision{hash: hash, keyLen: uint8(len(key))}
 	switch _, b := t.find(t.partition(hash), hash, key, &d.scratch); {
 	case b == nil:
 		v.body = d.hold(Record{Key: key})
@@ -257,9 +257,9 @@ func (d *Draft) hold(r Record) body {
 	return d.arena[start:len(d.arena):len(d.arena)]
 }
 
-func (d *Draft) keep(v version) *version {
-	d.versions = append(d.versions, v)
-	return &d.versions[len(d.versions)-1]
+func (d *Draft) keep(v revision) *revision {
+	d.revisions = append(d.revisions, v)
+	return &d.revisions[len(d.revisions)-1]
 }
 
 // home returns where the search for a hash starts. The low bits vary even within a partition.
@@ -276,7 +276,7 @@ func (d *Draft) find(hash uint32, key []byte) *entry {
 	return nil
 }
 
-func (d *Draft) add(v *version) *entry {
+func (d *Draft) add(v *revision) *entry {
 	if 2*len(d.entries) >= len(d.index) {
 		d.index = make([]int32, 2*len(d.index))
 		for i := range d.entries {

@@ -25,10 +25,10 @@ func (t *Table) Store(d *Draft) {
 	d.Reset()
 }
 
-func (v *version) replaces() bool { return v.present && v.stored != nil && v.stored.present }
+func (v *revision) replaces() bool { return v.present && v.stored != nil && v.stored.present }
 
 // replace is Put without the hashing, which the draft has done.
-func (t *Table) replace(v *version) {
+func (t *Table) replace(v *revision) {
 	p := t.writable(v.hash)
 	pos, _ := t.find(p, v.hash, v.key(), &t.scratch)
 	t.overwrite(p, pos, v.body)

@@ -21,8 +21,8 @@ func (t *tally) count(layout uint32, size, sign int) {
 	t.countLayout(layout, uint64(sign))
 }
 
-// change follows a key from one version to another.
-func (t *tally) change(from, to *version) {
+// change follows a key from one revision to another.
+func (t *tally) change(from, to *revision) {
 	t.sum = t.sum.Plus(to.gain).Minus(from.gain)
 	if from.present && to.present && from.layout == to.layout {
 		t.bytes += uint64(len(to.body) - len(from.body))
