@@ -20,8 +20,8 @@ const (
 	opI32Store, opI64Store, opI32Store8, opLastStore    = 0x36, 0x37, 0x3a, 0x3e
 	opMemorySize, opMemoryGrow                          = 0x3f, 0x40
 	opI32Const, opI64Const, opF32Const, opF64Const      = 0x41, 0x42, 0x43, 0x44
-	opI32Eqz, opI32Eq, opI32Ne, opI32LtU                = 0x45, 0x46, 0x47, 0x49
-	opI32GtU, opI32LeU, opI32GeU, opI64LtS              = 0x4b, 0x4d, 0x4f, 0x53
+	opI32Eqz, opI32LtU                                  = 0x45, 0x49
+	opI32GtU, opI32GeU, opI64LtS                        = 0x4b, 0x4f, 0x53
 	opF32Eq, opF64Eq                                    = 0x5b, 0x61
 	opI32Add, opI32Sub, opI32And, opI32Or, opI32ShrU    = 0x6a, 0x6b, 0x71, 0x72, 0x76
 	opI64Add, opI64Sub, opI64Mul, opI64Or               = 0x7c, 0x7d, 0x7e, 0x84
