@@ -75,7 +75,11 @@ The fixes changed six tests. Someone who had not written them compared each with
 ## What is left
 
 - **A caller can exhaust a replica's memory.** The limits are for each connection. Eight connections that sent most of 128 messages each held 1 GB, and still did after 25 s.
-  One that sent unknown methods on eight streams, and read nothing, held 0.7 GB. A cure needs one budget inside gRPC's transport.
+  One that sent unknown methods on eight streams, and read nothing, held 0.7 GB. We looked for one simple budget, found none, and built none of these:
+  - *Setting aside what each call may hold.* That is a message and a window, 2 MiB, so 4,000 ordinary streams would be given 8 GiB before any was refused.
+  - *Counting what gRPC holds.* Its transport grants a connection more room as bytes arrive, and tells us nothing of half a message, or of bytes that it drops.
+    We would have to parse HTTP/2 a second time. HTTP bodies, open commands and unread replies to single calls would each need a count too.
+  - *Closing connections when the heap is large.* A compilation also makes it large, and without that count we cannot tell whom to close.
 - **An observer that lies** can still call any method, and read every record. By our reading it can also mislead the observers that it feeds, pass for another observer,
   and hold a snapshot open. We did not try those, nor a voter that lies in well-formed packets.
 - **A module that misses the cache** still holds a replica for [30 to 35 ms](sandbox.md#fuel). A dearer load or a smaller memory would cost every honest rule.
