@@ -1,0 +1,26 @@
+# Reading it afresh
+
+Someone who had written none of it followed one command and one upgrade, from the client to the table and back, and reshaped what got in the way.
+No result was meant to change. After the largest step, the replica's, 16 simulated fleets gave the same counts of every event as before.
+
+## What we reshaped
+
+| What a reader met | Now |
+|---|---|
+| `replica` had no map. A voter's role lay in three files, and `health.go`, `snapshot.go`, `fork.go` and `peers.go` each held two or three subjects | A file for each subject, and [a map](../internal/replica/doc.go) in the order of a command's way |
+| Five refusal codes were spelled in `api`, and again as bare strings in `replica` and `node`, which may not import it | They are spelled in `protocol`, and `api` keeps its names for them |
+| The SDK and `schema` each had the rule that names a field. Had they drifted, a caller's struct would no longer have fitted its rules | Package `snake`. We gave up that the SDK imports nothing of ours |
+| *Helper* meant a worker, and also a process of the drill's. *Version* also meant what a draft holds of a key, *neighbour* a peer, and *stage* where a call is | Worker, sidecar, revision, peer and state |
+| Files had outgrown their subjects in `node`, `client` and `cli` | The loop, its queue, the configuration, versions and the roster have their own |
+| The transport could send a frame in parts, and dial in two ways. `RoleOf` was said to be what the server asks | Only tests used them, so they went |
+| The architecture did not mention `bypass` | It does, and a test requires every package |
+
+`deadcode -test` named only four functions, which `compare` uses from its own module. We found the dead code by listing what no file but a test refers to.
+
+## What we left
+
+- **`replica` is still one package.** Nearly every part reads the others' fields, so smaller packages would need wide interfaces between them.
+- **`internal` is still flat.** The table in [the architecture](../ARCHITECTURE.md#packages) groups it. Folders would too, but a new project's kit and the planted bugs name its paths.
+- **One word is still two.** A voter's word on a module is a *verdict* in `replica`, and a `Vote` in the machine and the API, where a `Verdict` is a probation's. Those names are public.
+- **A version's JSON is declared twice,** in `server` and in `client`, and the two differ in how they leave out a probation.
+- **`replica` and `machine` each have a small reader of fields.** One could serve both, but they lie on every command's way, and the machine's decides replicated results.
