@@ -109,4 +109,4 @@ The slowest of seven sets the pace, and that is nearly always the one writing a 
 None meets 50 ms, and the last three differ by less than one machine's bad minute. We kept four workers since they use less processor time.
 At this rate the machine lane of the slower machines is over 90% busy. More than half of that is serial: storing records, compacting partitions,
 keeping receipts and hashing. **That is the limit now, and it is ours, not the hardware's:** a third of each machine is idle.
-Two things are left to try. Conversions could run well ahead on idle cores, since a record in the old layout cannot change. And compaction could leave the lane.
+Two things are left to try. Conversions could run well ahead on idle cores, since a record in the old layout cannot change. And compaction could leave the lane. We [did both](converting-ahead.md).
