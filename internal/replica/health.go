@@ -98,7 +98,7 @@ func (r *Replica) checkCurrent() {
 	}
 	released := r.released().Index
 	if r.goalTicks++; released >= r.goal {
-		r.current = r.current || r.goalTicks <= currentTicks+r.slack
+		r.current = r.current || r.goalTicks <= currentTicks+r.slack && !r.unprepared()
 		r.goal, r.goalTicks = max(r.goal, furthest), 0
 	}
 	if r.goalTicks > behindTicks+2*r.slack || furthest > released+farBehind {

@@ -12,6 +12,7 @@ const nudgeEvery = 500 * time.Millisecond
 // prospects prepares for the changes of version that no client starts.
 type prospects struct {
 	warmed    protocol.Hash // the fallback, once it has been sent to the compiler
+	warming   int           // fallbacks that the compiler has yet to finish
 	nextNudge time.Duration
 }
 
@@ -28,12 +29,23 @@ func (r *Replica) warmFallback() {
 		return
 	}
 	r.warmed = v.Module
+	r.warming++
 	r.World.Do(CompileLane, func() func() {
 		if _, err := r.Programs.Load(v.Module, c.Module(v.Number)); err != nil {
 			r.Log.Warn("cannot run the previous rules, and would halt at a rollback", "version", v.Number, "error", err)
 		}
-		return nil
+		return func() { r.warming-- }
 	})
+}
+
+// unprepared reports whether the very next command might bring back rules that are not compiled.
+// A replica that began to serve then would stand still for the compiler, and soon refuse.
+func (r *Replica) unprepared() bool {
+	if r.head().catalog.Active().Probation.Verdict != protocol.ProbationRunning {
+		return false
+	}
+	r.warmFallback()
+	return r.warming > 0
 }
 
 // nudge orders a ping when a schedule is due, since only a command moves the logged time.
