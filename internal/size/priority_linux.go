@@ -2,9 +2,6 @@ package size
 
 import "golang.org/x/sys/unix"
 
-// niceness leaves the thread about a tenth of a core that others want.
-const niceness = 10
-
-func lowerPriority() {
+func lowerPriority(niceness int) {
 	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), niceness) // if it fails, commands only wait longer
 }
