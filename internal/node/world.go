@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -26,12 +27,7 @@ func newWorld(events *queue[func()], m *metrics) *world {
 	for i := range w.lanes {
 		wake := make(chan struct{}, 1)
 		w.lanes[i] = newQueue[func() func()](wake)
-		work := func() { w.work(replica.Lane(i), wake, events) }
-		if replica.Lane(i) == replica.MachineLane {
-			w.running.Go(func() { size.BehindPackets(work) })
-		} else {
-			w.running.Go(work)
-		}
+		w.running.Go(func() { w.work(replica.Lane(i), wake, events) })
 	}
 	return w
 }
@@ -43,6 +39,9 @@ func (w *world) work(lane replica.Lane, wake <-chan struct{}, events *queue[func
 		case <-w.quit:
 			return
 		case <-wake:
+		}
+		if lane == replica.MachineLane && size.Small() {
+			runtime.Gosched() // the loop's packets and the log's sync would otherwise wait for the job
 		}
 		jobs = w.lanes[lane].take(jobs)
 		for _, job := range jobs {

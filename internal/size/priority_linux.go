@@ -2,6 +2,9 @@ package size
 
 import "golang.org/x/sys/unix"
 
-func lowerPriority(niceness int) {
+// niceness leaves the thread about a tenth of a core that others want.
+const niceness = 10
+
+func lowerPriority() {
 	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), niceness) // if it fails, commands only wait longer
 }

@@ -3,4 +3,4 @@
 package size
 
 // Only Linux gives each thread a niceness of its own.
-func lowerPriority(int) {}
+func lowerPriority() {}

@@ -54,17 +54,6 @@ var yielding struct {
 // processor for 10 ms at a time, at every step of a command's way. So there it
 // gets a thread of its own with a low priority, which the kernel interrupts at once.
 func Yielding(work func()) {
-	yield(slowWork, work)
-}
-
-// BehindPackets runs the work of executing commands. On one core it gives way to
-// passing packets on, so that a busy replica does not hold up the others.
-func BehindPackets(work func()) { yield(execution, work) }
-
-// These are nicenesses. Each 10 leaves a thread about a tenth of a core that others want.
-const execution, slowWork = 8, 16
-
-func yield(niceness int, work func()) {
 	if !Small() {
 		work()
 		return
@@ -75,7 +64,7 @@ func yield(niceness int, work func()) {
 	go func() {
 		defer close(done)
 		runtime.LockOSThread() // never unlocked, so the thread ends here
-		lowerPriority(niceness)
+		lowerPriority()
 		work()
 	}()
 	<-done
