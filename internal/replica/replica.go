@@ -107,11 +107,11 @@ func New(cfg Config) *Replica {
 		r.who = cfg.Observer
 		o := newObserving(r, log)
 		r.role, r.ordered = o, o.follower
-		r.feeder = r.newFeeder(tree.ObserverFanout, feedGap/4)
+		r.feeder = r.newFeeder(r.pace.observerFanout, feedGap/4)
 	} else {
 		r.who, r.raft = cfg.File.Voter(cfg.Self), consensus.New(log)
 		r.role, r.ordered = &voting{r, -tree.Never}, r.raft
-		r.feeder = r.newFeeder(tree.VoterFanout, feedGap)
+		r.feeder = r.newFeeder(r.pace.voterFanout, feedGap)
 	}
 	r.noteSnapshot()
 	r.checkHealth()
