@@ -10,23 +10,23 @@ import (
 // pace holds the settings that follow from the machine's size. None changes a
 // result, so replicas of one cluster need not agree on them.
 type pace struct {
-	batchGap, parcelGap         time.Duration
-	busyTarget                  float64
-	slowestSweep, steadySweep   float64
-	snapshotRate                float64
-	voterFanout, observerFanout int
-	leastSlack                  int // ticks
+	batchGap, parcelGap       time.Duration
+	busyTarget                float64
+	slowestSweep, steadySweep float64
+	snapshotRate              float64
+	observerFanout            int
+	leastSlack                int // ticks
 }
 
 func paceOf(small bool) pace {
 	if !small {
-		return pace{batchGap, parcelGap, busyTarget, slowestSweep, steadySweep, snapshotRate, tree.VoterFanout, tree.ObserverFanout, 0}
+		return pace{batchGap, parcelGap, busyTarget, slowestSweep, steadySweep, snapshotRate, tree.ObserverFanout, 0}
 	}
 	// One core pays for every packet, sync and snapshot out of the time that it has for commands.
 	return pace{
-		batchGap: 8 * time.Millisecond, parcelGap: 4 * time.Millisecond, snapshotRate: 8 << 20, leastSlack: 10,
+		batchGap: 10 * time.Millisecond, parcelGap: 5 * time.Millisecond, snapshotRate: 8 << 20, leastSlack: 10,
 		// Eight children would fill it, and every further level costs their clients a few milliseconds.
-		voterFanout: 3, observerFanout: 5,
+		observerFanout: 6,
 		// Its sweep is often at the floor, which must rewrite what fits in its memory within five minutes.
 		busyTarget: 0.4, slowestSweep: 20_000,
 	}

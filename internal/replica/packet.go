@@ -21,6 +21,15 @@ type Packet struct {
 	Note        *Note
 }
 
+// Routine reports whether no command waits for the packet. Answers wait for attestations, and not for Raft's commit.
+func (p *Packet) Routine() bool {
+	if p.Raft == nil {
+		return p.Note != nil && p.Note.Report != nil
+	}
+	kind := p.Raft.GetType()
+	return kind == raftpb.MsgHeartbeat || kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgAppResp && !p.Raft.GetReject()
+}
+
 // Parcel carries commands to the leader of one term.
 type Parcel struct {
 	Term uint64

@@ -111,7 +111,7 @@ func New(cfg Config) *Replica {
 	} else {
 		r.who, r.raft = cfg.File.Voter(cfg.Self), consensus.New(log)
 		r.role, r.ordered = &voting{r, -tree.Never}, r.raft
-		r.feeder = r.newFeeder(r.pace.voterFanout, feedGap)
+		r.feeder = r.newFeeder(tree.VoterFanout, feedGap)
 	}
 	r.noteSnapshot()
 	r.checkHealth()

@@ -16,11 +16,12 @@ const frameCost = 64
 // outbox holds the frames waiting for one peer. It takes none while the peer is
 // not connected, so a new connection never starts with old news.
 type outbox struct {
-	mu      sync.Mutex
-	open    bool
-	waiting queue
-	bytes   int // of waiting, and of the queue being written
-	filled  chan struct{}
+	mu        sync.Mutex
+	open      bool
+	waiting   queue
+	bytes     int // of waiting, and of the queue being written
+	filled    chan struct{}
+	unhurried *time.Timer // wakes the writer for frames that could wait
 }
 
 // queue is a run of frames.
@@ -29,22 +30,30 @@ type queue struct {
 	bytes  int
 }
 
-func (o *outbox) put(frame []byte) bool {
+// put queues a frame, which may wait so long for another to travel with.
+func (o *outbox) put(frame []byte, within time.Duration) bool {
 	cost := len(frame) + frameCost
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	if !o.open || len(frame) > MaxFrame || o.bytes+cost > maxQueued {
-		o.mu.Unlock()
 		return false
 	}
 	o.waiting.frames = append(o.waiting.frames, frame)
 	o.waiting.bytes += cost
 	o.bytes += cost
-	o.mu.Unlock()
+	if within == 0 {
+		o.wake()
+	} else if o.unhurried == nil {
+		o.unhurried = time.AfterFunc(within, o.wake)
+	}
+	return true
+}
+
+func (o *outbox) wake() {
 	select {
 	case o.filled <- struct{}{}:
 	default:
 	}
-	return true
 }
 
 // take returns what is waiting, and reuses the queue that it returned last.
@@ -52,6 +61,10 @@ func (o *outbox) take(written queue) queue {
 	clear(written.frames)
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.unhurried != nil {
+		o.unhurried.Stop()
+		o.unhurried = nil
+	}
 	o.bytes -= written.bytes
 	next := o.waiting
 	o.waiting = queue{frames: written.frames[:0]}
