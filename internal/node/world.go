@@ -63,17 +63,6 @@ func (w *world) Elapsed() time.Duration                   { return time.Since(w.
 func (w *world) Wall() time.Time                          { return time.Now() }
 func (w *world) Do(lane replica.Lane, work func() func()) { w.lanes[lane].put(work) }
 
-// routineWait lets routine packets travel with the next batch or attestation, on one core.
-// Packets take half of such a voter's time.
-const routineWait = 15 * time.Millisecond
-
-func (w *world) Send(p replica.Packet) {
-	if size.Small() && p.Routine() {
-		w.mesh.SendWithin(p.To, p.Marshal(), routineWait)
-	} else {
-		w.mesh.Send(p.To, p.Marshal())
-	}
-}
-
+func (w *world) Send(p replica.Packet)                { w.mesh.SendWithin(p.To, p.Marshal(), p.Within) }
 func (w *world) SendUp(to cluster.Replica, u tree.Up) { w.mesh.SendUp(to, u.Marshal()) }
 func (w *world) SendDown(to string, d tree.Down)      { w.mesh.SendDown(to, d.Marshal()) }

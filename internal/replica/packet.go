@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -19,15 +20,8 @@ type Packet struct {
 	Attestation attest.Attestation
 	Parcel      Parcel
 	Note        *Note
-}
-
-// Routine reports whether no command waits for the packet. Answers wait for attestations, and not for Raft's commit.
-func (p *Packet) Routine() bool {
-	if p.Raft == nil {
-		return p.Note != nil && p.Note.Report != nil
-	}
-	kind := p.Raft.GetType()
-	return kind == raftpb.MsgHeartbeat || kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgAppResp && !p.Raft.GetReject()
+	// Within is how long it may wait to travel with a later packet. It is not sent.
+	Within time.Duration
 }
 
 // Parcel carries commands to the leader of one term.
