@@ -61,8 +61,8 @@ func (w *world) stop() {
 
 func (w *world) Elapsed() time.Duration                   { return time.Since(w.began) }
 func (w *world) Wall() time.Time                          { return time.Now() }
+func (w *world) Send(p replica.Packet)                    { w.mesh.Send(p.To, p.Marshal()) }
 func (w *world) Do(lane replica.Lane, work func() func()) { w.lanes[lane].put(work) }
 
-func (w *world) Send(p replica.Packet)                { w.mesh.SendWithin(p.To, p.Marshal(), p.Within) }
 func (w *world) SendUp(to cluster.Replica, u tree.Up) { w.mesh.SendUp(to, u.Marshal()) }
 func (w *world) SendDown(to string, d tree.Down)      { w.mesh.SendDown(to, d.Marshal()) }

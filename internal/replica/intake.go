@@ -127,11 +127,7 @@ func (r *Replica) forward(now time.Duration) (wait time.Duration) {
 	if now < r.nextSend && !here {
 		return r.nextSend - now
 	}
-	gap := parcelGap // a small voter's parcels are gathered as they wait for a ride
-	if r.Self == 0 {
-		gap = r.pace.parcelGap
-	}
-	r.unsent, r.nextSend = false, now+stretched(gap, r.own.Busy)
+	r.unsent, r.nextSend = false, now+stretched(r.pace.parcelGap, r.own.Busy)
 	out := Parcel{Term: term}
 	if r.carried.Term == term {
 		out = r.carried

@@ -5,14 +5,12 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/tree"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // pace holds the settings that follow from the machine's size. None changes a
 // result, so replicas of one cluster need not agree on them.
 type pace struct {
 	batchGap, parcelGap       time.Duration
-	ride                      time.Duration // how long a packet may wait for another that must go anyway
 	busyTarget                float64
 	slowestSweep, steadySweep float64
 	snapshotRate              float64
@@ -22,32 +20,16 @@ type pace struct {
 
 func paceOf(small bool) pace {
 	if !small {
-		return pace{batchGap, parcelGap, 0, busyTarget, slowestSweep, steadySweep, snapshotRate, tree.ObserverFanout, 0}
+		return pace{batchGap, parcelGap, busyTarget, slowestSweep, steadySweep, snapshotRate, tree.ObserverFanout, 0}
 	}
 	// One core pays for every packet, sync and snapshot out of the time that it has for commands.
 	return pace{
-		batchGap: 10 * time.Millisecond, parcelGap: 5 * time.Millisecond, ride: 12 * time.Millisecond,
-		snapshotRate: 8 << 20, leastSlack: 10,
+		batchGap: 10 * time.Millisecond, parcelGap: 5 * time.Millisecond, snapshotRate: 8 << 20, leastSlack: 10,
 		// Eight children would fill it, and every further level costs their clients a few milliseconds.
 		observerFanout: 6,
 		// Its sweep is often at the floor, which must rewrite what fits in its memory within five minutes.
 		busyTarget: 0.4, slowestSweep: 20_000,
 	}
-}
-
-// post sends a packet. Packets take half of a small voter's time, so there each
-// batch makes just one trip each way, and all that can rides along with it.
-func (r *Replica) post(p Packet) {
-	switch kind := p.Raft.GetType(); {
-	case p.Raft != nil:
-		// Answers wait for attestations, and not for Raft's commit.
-		if kind == raftpb.MsgHeartbeat || kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgAppResp && !p.Raft.GetReject() {
-			p.Within = r.pace.ride
-		}
-	case p.Note != nil || p.Parcel.Term != 0 || r.raft.Leads(): // a majority can attest without the leader
-		p.Within = r.pace.ride
-	}
-	r.World.Send(p)
 }
 
 // pressure returns the highest share of time spent executing, and the longest

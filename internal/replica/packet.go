@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -20,8 +19,6 @@ type Packet struct {
 	Attestation attest.Attestation
 	Parcel      Parcel
 	Note        *Note
-	// Within is how long it may wait to travel with a later packet. It is not sent.
-	Within time.Duration
 }
 
 // Parcel carries commands to the leader of one term.

@@ -100,7 +100,7 @@ func New(cfg Config) *Replica {
 	r.peers = make([]peer, r.voters()+1)
 	log := consensus.Config{
 		Self: cfg.Self, Voters: r.voters(), Boot: r.boot, Saved: cfg.Disk.Saved(),
-		Send:    func(p consensus.Packet) { r.post(Packet{Packet: p}) },
+		Send:    func(p consensus.Packet) { cfg.World.Send(Packet{Packet: p}) },
 		ReadLog: r.readLog, CacheBytes: cfg.Sizes.LogCache, Rand: cfg.Rand, Log: cfg.Log, Name: r.name,
 	}
 	if cfg.Self == 0 {
@@ -231,7 +231,7 @@ func (r *Replica) name(voter int) string { return r.File.Voter(voter).Name }
 // send stamps a packet for one voter, and sends it.
 func (r *Replica) send(to int, p Packet) {
 	p.Packet = r.raft.Envelope(to)
-	r.post(p)
+	r.World.Send(p)
 }
 
 // haltBecause ends execution for good. The replica goes on saving the log and voting.

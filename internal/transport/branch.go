@@ -65,7 +65,7 @@ func (m *Mesh) SendUp(to cluster.Replica, frame []byte) {
 		})
 	}
 	if b != nil {
-		b.put(frame, 0)
+		b.put(frame)
 	}
 }
 
@@ -74,7 +74,7 @@ func (m *Mesh) SendDown(name string, frame []byte) {
 	m.down.mu.Lock()
 	defer m.down.mu.Unlock()
 	if b := m.down.byName[name]; b != nil {
-		b.put(frame, 0)
+		b.put(frame)
 	}
 }
 

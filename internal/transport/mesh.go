@@ -102,11 +102,8 @@ func Start(c Config) *Mesh {
 // Send queues a frame, and never blocks. It must not be
 // modified afterwards. It returns false if it dropped the frame: the peer is not
 // connected, its queue is full, or the frame is larger than MaxFrame.
-func (m *Mesh) Send(to int, frame []byte) bool { return m.SendWithin(to, frame, 0) }
-
-// SendWithin is like Send, but the frame may wait so long to share a packet with a later one.
-func (m *Mesh) SendWithin(to int, frame []byte, wait time.Duration) bool {
-	return m.isPeer(to) && m.outboxes[to].put(frame, wait)
+func (m *Mesh) Send(to int, frame []byte) bool {
+	return m.isPeer(to) && m.outboxes[to].put(frame)
 }
 
 // Dial opens a separate stream to a voter or an observer, so that bulk data delays no frames.

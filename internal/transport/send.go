@@ -16,12 +16,11 @@ const frameCost = 64
 // outbox holds the frames waiting for one peer. It takes none while the peer is
 // not connected, so a new connection never starts with old news.
 type outbox struct {
-	mu        sync.Mutex
-	open      bool
-	waiting   queue
-	bytes     int // of waiting, and of the queue being written
-	filled    chan struct{}
-	unhurried *time.Timer // wakes the writer for frames that could wait
+	mu      sync.Mutex
+	open    bool
+	waiting queue
+	bytes   int // of waiting, and of the queue being written
+	filled  chan struct{}
 }
 
 // queue is a run of frames.
@@ -30,30 +29,22 @@ type queue struct {
 	bytes  int
 }
 
-// put queues a frame, which may wait so long for another to travel with.
-func (o *outbox) put(frame []byte, within time.Duration) bool {
+func (o *outbox) put(frame []byte) bool {
 	cost := len(frame) + frameCost
 	o.mu.Lock()
-	defer o.mu.Unlock()
 	if !o.open || len(frame) > MaxFrame || o.bytes+cost > maxQueued {
+		o.mu.Unlock()
 		return false
 	}
 	o.waiting.frames = append(o.waiting.frames, frame)
 	o.waiting.bytes += cost
 	o.bytes += cost
-	if within == 0 {
-		o.wake()
-	} else if o.unhurried == nil {
-		o.unhurried = time.AfterFunc(within, o.wake)
-	}
-	return true
-}
-
-func (o *outbox) wake() {
+	o.mu.Unlock()
 	select {
 	case o.filled <- struct{}{}:
 	default:
 	}
+	return true
 }
 
 // take returns what is waiting, and reuses the queue that it returned last.
@@ -61,10 +52,6 @@ func (o *outbox) take(written queue) queue {
 	clear(written.frames)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.unhurried != nil {
-		o.unhurried.Stop()
-		o.unhurried = nil
-	}
 	o.bytes -= written.bytes
 	next := o.waiting
 	o.waiting = queue{frames: written.frames[:0]}

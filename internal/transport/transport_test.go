@@ -250,19 +250,3 @@ func BenchmarkHealing(b *testing.B) {
 	}
 	b.ReportMetric(worst.Seconds()*1000, "worst-ms")
 }
-
-func TestAFrameThatMayWaitLeavesWithTheNextOrAlone(t *testing.T) {
-	w := newWorld(t, 2, true)
-	from, to := w.start(1), w.start(2)
-	from.send(2, []byte("first"))
-	from.SendWithin(2, []byte("patient"), time.Hour)
-	from.send(2, []byte("urgent"))
-	for _, want := range []string{"first", "patient", "urgent", "alone"} {
-		if want == "alone" {
-			from.SendWithin(2, []byte(want), time.Millisecond)
-		}
-		if d := <-to.frames; string(d.frame) != want {
-			t.Fatalf("got %q, want %q", d.frame, want)
-		}
-	}
-}
