@@ -58,7 +58,7 @@ An observer that is still compiling at the activation holds up its clients. So a
 ## One core
 
 Go lets a goroutine keep the processor for 10 ms, and a command passes through several goroutines on several machines. So on one core compiling and
-writing a snapshot run on threads of their own at niceness 10 (`size.Yielding`). The rest is in `replica/pace.go`. We chose these values by reckoning,
+writing a snapshot run on threads of their own at niceness 10 (`node/yield.go`). The rest is in `replica/pace.go`. We chose these values by reckoning,
 and had no quiet core to tune them on.
 
 Seven voters and three observers, each confined to a core that other work also used, with 5 million accounts at 10,000 commands/s, through two upgrades and the leader's death:

@@ -71,7 +71,7 @@ func (d *disk) ReadSnapshot() (io.ReadCloser, error) { return d.Disk.ReadSnapsho
 func (d *disk) DiscardSnapshot() error               { return d.Disk.DiscardSnapshot(d.latest()) }
 
 func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) (err error) {
-	size.Yielding(func() { _, err = d.Disk.WriteSnapshot(d.ctx, meta, patient{state}) })
+	yielding(func() { _, err = d.Disk.WriteSnapshot(d.ctx, meta, patient{state}) })
 	d.metrics.noteSnapshot(err, "written", "write_failed")
 	return err
 }
@@ -79,7 +79,7 @@ func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) (er
 // patient leaves a snapshot's cores to the compiler, since an upgrade waits for the slowest replica.
 type patient struct{ state io.WriterTo }
 
-func (p patient) WriteTo(w io.Writer) (int64, error) { return p.state.WriteTo(size.Patient{Writer: w}) }
+func (p patient) WriteTo(w io.Writer) (int64, error) { return p.state.WriteTo(patientWriter{w}) }
 
 func (d *disk) FetchSnapshot(from cluster.Replica) (err error) {
 	defer func() { d.metrics.noteSnapshot(err, "fetched", "fetch_failed") }()

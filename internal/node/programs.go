@@ -7,7 +7,6 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/size"
 )
 
 // programs compiles each module once, whichever lane asks first.
@@ -35,7 +34,7 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 	ps.mu.Unlock()
 	if !started {
 		options := sandbox.Options{Spares: workers(), Workers: workers()}
-		size.Beside(options.Workers, func() { p.Program, p.err = sandbox.Load(wasm, options) })
+		beside(options.Workers, func() { p.Program, p.err = sandbox.Load(wasm, options) })
 		if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
 			ps.mu.Lock()
 			delete(ps.byHash, h) // the host's trouble may pass

@@ -30,7 +30,7 @@ func (n *Node) Rehearse(ctx context.Context, cue machine.ID, attend func(*rehear
 	}
 	loader := rehearsalLoader{n.replica.Programs, n.programs}
 	defer loader.release()
-	host := rehearsal.Host{Name: n.name, Loader: loader, Cores: size.Cores(), Workers: workers(), Aside: size.Yielding}
+	host := rehearsal.Host{Name: n.name, Loader: loader, Cores: size.Cores(), Workers: workers(), Aside: yielding}
 	seat := rehearsal.NewSeat(ctx, host, cue)
 	defer seat.Leave()
 	if closed := n.ask(func() { err = n.replica.Admit(seat) }); closed != nil || err != nil {

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package size
+package node
 
 // Only Linux gives each thread a niceness of its own.
 func lowerPriority() {}

@@ -1,4 +1,4 @@
-package size
+package node
 
 import (
 	"bytes"
@@ -14,7 +14,7 @@ func TestAPatientWriterWaitsButNotForEver(t *testing.T) {
 		var written bytes.Buffer
 		var writing sync.WaitGroup
 		began := time.Now()
-		writing.Go(func() { Patient{&written}.Write([]byte("state")) })
+		writing.Go(func() { patientWriter{&written}.Write([]byte("state")) })
 		if writing.Wait(); written.Len() == 0 || time.Since(began) < longestPostponement {
 			t.Errorf("it wrote %q after %v", &written, time.Since(began))
 		}

@@ -1,4 +1,4 @@
-package size
+package node
 
 import "golang.org/x/sys/unix"
 

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"io"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/rulebook/internal/size"
+)
+
+// yielding runs work that may take seconds. On one core Go would let it keep the
+// processor for 10 ms at a time, at every step of a command's way. So there it
+// gets a thread of its own with a low priority, which the kernel interrupts at once.
+func yielding(work func()) {
+	if !size.Small() {
+		work()
+		return
+	}
+	lendThreads(1)
+	defer lendThreads(-1)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		runtime.LockOSThread() // never unlocked, so the thread ends here
+		lowerPriority()
+		work()
+	}()
+	<-done
+}
+
+// beside runs work that keeps some goroutines busy for a second or so, and makes
+// much garbage. They get threads of their own, since the kernel lets a command in
+// sooner than Go does, and the collector and any patientWriter wait until they have finished.
+func beside(goroutines int, work func()) {
+	if !size.Small() {
+		lendThreads(goroutines)
+		defer lendThreads(-goroutines)
+		defer postponeCollection()()
+	}
+	yielding(work)
+}
+
+// lent counts the threads that slow work has beyond the cores.
+var lent struct {
+	sync.Mutex
+	count int
+}
+
+func lendThreads(n int) {
+	lent.Lock()
+	defer lent.Unlock()
+	lent.count += n
+	runtime.GOMAXPROCS(size.Cores() + lent.count)
+}
+
+// longestPostponement bounds the garbage. The memory limit still holds meanwhile.
+const longestPostponement = 2 * time.Second
+
+var postponed atomic.Bool
+
+func postponeCollection() (resume func()) {
+	if postponed.Swap(true) {
+		return func() {}
+	}
+	percent := debug.SetGCPercent(-1)
+	resume = sync.OnceFunc(func() {
+		debug.SetGCPercent(percent)
+		postponed.Store(false)
+	})
+	time.AfterFunc(longestPostponement, resume)
+	return resume
+}
+
+// patientWriter is for a long write that nobody waits for. It stands still during the work of beside.
+type patientWriter struct{ io.Writer }
+
+func (p patientWriter) Write(b []byte) (int, error) {
+	for postponed.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return p.Writer.Write(b)
+}
