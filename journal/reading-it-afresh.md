@@ -11,6 +11,7 @@ No result was meant to change. After the largest step, the replica's, 16 simulat
 | Five refusal codes were spelled in `api`, and again as bare strings in `replica` and `node`, which may not import it | They are spelled in `protocol`, and `api` keeps its names for them |
 | The SDK and `schema` each had the rule that names a field. Had they drifted, a caller's struct would no longer have fitted its rules | Package `snake`. We gave up that the SDK imports nothing of ours |
 | *Helper* meant a worker, and also a process of the drill's. *Version* also meant what a draft holds of a key, *neighbour* a peer, and *stage* where a call is | Worker, sidecar, revision, peer and state |
+| `size` knew the machine, and also kept slow work out of the way | That is in `node`, its only user |
 | Files had outgrown their subjects in `node`, `client` and `cli` | The loop, its queue, the configuration, versions and the roster have their own |
 | The transport could send a frame in parts, and dial in two ways. `RoleOf` was said to be what the server asks | Only tests used them, so they went |
 | The architecture did not mention `bypass` | It does, and a test requires every package |
