@@ -37,7 +37,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | An old disk caught up more slowly than an empty one, compiling every module ever staged | The audit | Open |
 | On [one overloaded machine](one-machine.md), almost nothing was answered while the leader was paused | The drill, `failover` at its full rate | Open |
 | `backup` gave up at the first replica that was catching up | The audit | 3f2d0c8 |
-| A replica that had just restarted refused a call as `joining` when probation brought back the previous rules, probably since it had yet to compile them | `probation.txtar`, once, on busy cores | Open |
+| A replica that had just restarted refused a call as `joining` when probation brought back the previous rules, since it had yet to compile them, we believe. It now does that before it serves | `probation.txtar`, once, on busy cores | 362aca0 |
 | **Said something untrue or unclear** | | |
 | With four voters halted, the other three said that they served | Review | a589859 |
 | After a split, some said only that they were catching up | The story `wrong-choice` | a589859 |

@@ -57,3 +57,18 @@ At full size, the leader was killed while it was the last replica of its site, a
 Our reading is that every client had by then dialled every replica, and the handshakes competed with the backlog for the same cores.
 So a client now keeps a connection to another site as well as [one to a neighbour](separate-machines.md#stalls-that-were-not-ours),
 and a search gives open connections 300 ms before it dials any other. It costs three connections a client instead of one.
+
+## A replica that is only slow
+
+The standby was tried only when answers stopped. A replica on a slow host goes on answering, 30 or 500 ms late, and the client's idea of the usual wait rose with it.
+On [machines of one core](one-core.md) that kept clients waiting for seconds beside an idle neighbour.
+
+So a client also remembers its shortest wait of the last 5 to 10 s. When the usual one is 15 ms above that, it pings the standby, and moves if that is a quarter faster.
+The pings thin out to one in 3 s, so a cluster that is slow everywhere gets few. The old connection stays open, and the client returns only when that replica is as fast again.
+
+We then ran a separate probe between ten machines, beside a drill. About every half minute, one way between two or three of them stood still for 80 ms to 1 s, and lost nothing.
+Once that was the way from one site's clients to both of its replicas, and they waited 536 ms for a search. So there is now a standby at each of two other sites, tried when a stall lasts.
+
+We considered sending the overdue command itself as the probe, which saves a round trip. By arithmetic that moves under 0.1% of a window's commands, so we kept the ping, which costs the cluster nothing twice.
+
+**Stopping a leader** cost its own clients the election and then their move, since it refused them first. It now hands over, waits for its successor to order a batch, and then refuses (80cf9cf).

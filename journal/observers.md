@@ -21,7 +21,7 @@ Parcels keep the term that their sender chose, so the rule that a parcel reaches
 
 ## The tree
 
-A voter feeds 2 observers of its site, the leader none if a neighbour can, and an observer 8. Each may also feed one guest from a site
+A voter feeds 2 observers of its site, the leader none if a neighbour can, and an observer 8, or 6 on one core. Each may also feed one guest from a site
 without a working voter, and sends that site's other observers to the guest. We did not gossip a list of observers:
 it costs the square of their number, and `status` can walk the tree. One number, the age of the last word from a serving voter,
 detects a dead parent, a slow one, a cut-off site and a cycle alike.
@@ -53,7 +53,7 @@ no violation, nothing unanswered, and 93 of 93 agreed. The tree was 2 deep, and 
 The worst wait of that run, 3.2 s, came while 100 replicas compiled the module at once on those cores. The load generator was itself 2.2 s late.
 In an earlier run it was 7.1 s: the observers took themselves for one-core machines, compiled at a low priority, and were not ready at the activation.
 
-An observer that is still compiling at the activation holds up its clients. So a voter holds its own verdict for up to 3 s while any observer beneath it compiles.
+An observer that is still compiling at the activation holds up its clients. So a voter holds its own verdict for up to 10 s while any observer beneath it compiles.
 
 ## One core
 
@@ -71,7 +71,7 @@ Seven voters and three observers, each confined to a core that other work also u
 | Worst window's p99 | 1,020 ms, which says more of the shared cores than of us |
 | The rewrite under load | 15,000 records a second, which would take 330 s |
 
-We had guessed that the sweep would rise above its floor. It never did, so a small machine's floor is now 20,000 records a second. We have not run that again.
+We had guessed that the sweep would rise above its floor. It never did, so a small machine's floor is now 20,000 records a second. [Real machines](one-core.md) then changed several of those values.
 
 ## 900 clients
 
