@@ -8,13 +8,14 @@ import (
 
 // copyRate, in bytes of state a second, covers both copying a snapshot and loading
 // it. Loading is about a third of that. One core does both three times slower.
-const copyRate = 150 << 20
+const copyRate = 80 << 20
 
 // shortcut leaves the log for a snapshot, where that is the quicker way to catch up.
 // What a stretch of the log costs depends on its upgrades and sweeps, so it is timed.
 type shortcut struct {
 	replayedFrom uint64 // batch; 0 unless the replica is catching up
 	replayTook   time.Duration
+	tried        bool // a copy that proved no use would not be of more the next time
 }
 
 func (r *Replica) weighShortcut() {
@@ -44,8 +45,9 @@ func (r *Replica) weighShortcut() {
 		return
 	}
 	needed := r.replayReaches(cost) + 1
-	if _, ok := r.role.sourceOf(needed); ok {
+	if _, ok := r.role.sourceOf(needed); ok && !r.tried {
 		r.fetch(needed)
+		r.tried = r.copying
 	}
 }
 
