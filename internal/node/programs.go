@@ -7,6 +7,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/size"
 )
 
 // programs compiles each module once, whichever lane asks first.
@@ -33,7 +34,8 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 	}
 	ps.mu.Unlock()
 	if !started {
-		options := sandbox.Options{Spares: workers(), Workers: workers()}
+		// Half of the cores, rounded down: each compiler more shows in the waits.
+		options := sandbox.Options{Spares: workers(), Workers: min(max(size.Cores()/2, 1), 4)}
 		beside(options.Workers, func() { p.Program, p.err = sandbox.Load(wasm, options) })
 		if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
 			ps.mu.Lock()
