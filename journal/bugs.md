@@ -34,8 +34,8 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | In an idle cluster, a late packet from a voter's earlier boot could keep the new one from being trusted | Seed 130189 | 526c4d9 |
 | After a power loss, a leader whose snapshot was damaged kept the lead, though a voter could not catch up from its log | Seed 176925 | 9ac2bc2 |
 | A halted replica never trimmed its log | Review | 7dd8c00 |
-| An old disk caught up more slowly than an empty one, compiling every module ever staged | The audit | Open |
-| On [one overloaded machine](one-machine.md), almost nothing was answered while the leader was paused | The drill, `failover` at its full rate | Open |
+| An old disk caught up more slowly than an empty one, compiling every module ever staged | The audit | 501621a |
+| On [one overloaded machine](one-machine.md), almost nothing was answered while the leader was paused | The drill, `failover` at its full rate | cdcc426 |
 | `backup` gave up at the first replica that was catching up | The audit | 3f2d0c8 |
 | A replica that had just restarted refused a call as `joining` when probation brought back the previous rules, since it had yet to compile them, we believe. It now does that before it serves | `probation.txtar`, once, on busy cores | 362aca0 |
 | **Said something untrue or unclear** | | |
@@ -45,7 +45,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A refused upgrade [said that it may have run](client-failover.md#a-refusal-after-a-failover) | The audit, `hostile` | 3a6f17e |
 | The evidence of a fork with no majority could be empty | The audit | 7dd8c00 |
 | A replica with no snapshot to copy said that it was loading | Review | 292aa1b |
-| The loser of two racing rollbacks was refused, and told that it may have run | The audit | Open |
+| The loser of two racing rollbacks was refused, and told that it may have run | The audit | 00f821f |
 | Logs called the leader by a number | The audit | c405953 |
 | Go rules that ran out of memory [failed as `out_of_fuel`](sandbox.md#fuel) | Hostile rules, in a test | dd4f6b7 |
 | `dev` [said that it was ready too soon](command-line.md) | `TestReadme`, on two busy cores | 0a53a95 |

@@ -1,75 +1,83 @@
 # Making it fast on one machine
 
 **The problem.** Seven replicas, 1,000 clients and the network share 32 cores. [The baseline](baseline.md) collapsed there at 60,000
-commands a second. That no longer happens, but **we still miss this column of [the targets](../docs/targets.md).**
+commands a second. That no longer happens, but **we still miss part of this column of [the targets](../docs/targets.md):** see [the figures](../docs/performance.md#one-machine).
 
-All figures are from virtual machines with 32 AMD cores and nothing else to run. Their hosts took up to 7 cores away at times,
-and that moved the waits more than most of our changes did.
+All figures are from virtual machines with 32 AMD cores and nothing else to run. Their hosts took up to 7 cores away at times, and that moved the waits
+more than many of our changes did. The *short workload* is `rewrite-5m.json` with a million accounts, for 15 or 20 s. Its figures are single runs unless we list several.
 
-## Where it stands, at 34684b1
+## The first round
 
-`go run ./cmd/drill workloads/rewrite-5m.json`, **one run**, with no violation and no election:
-
-| | Measured | Target |
-|---|---|---|
-| Worst-window p99 | 90 ms | 70 ms |
-| Slowest command | 152 ms | 400 ms |
-| Refused | 0 | 0 |
-| Rewrite | 66.5 s | 50 s |
-| Price change | 1.8 s | 1 s |
-| A replica's memory, and disk | 3.0 GiB, 2.6 GiB | 4 GiB, 6 GiB |
-
-The replicas used 17 cores and the drill 6. The generator's lag had a p99 of 15 ms. We did not run the control:
-the last two windows, after the rewrite, had 42 and 55 ms, so it probably misses its 40.
-
-**120,000 a second overloads this machine.** In one run of `failover.json` it answered about 110,000 a second, and the longest waits grew to 55 s and more.
-While the leader was paused for 5 s, it answered almost nothing. Both rewrites ended, and the replicas caught up once the load had stopped.
-Our time limit ended the run while it checked, so its answers are unchecked and it has no gaps to report.
-
-Against the baseline, alternately. The *short workload* is `rewrite-5m.json` with a million accounts, for 20 s, with v2 at 6 s and v3 at 10 s.
-Here it ran at half its rate, which the baseline survives. No run had a refusal or a violation.
-
-| | 81eb110 | 34684b1 |
-|---|---|---|
-| p50, ms | 36, 38, 33 | 21, 23, 21 |
-| Worst-window p99, ms | 122, 91, 118 | 53, 69, 47 |
-| Rewrite, s | 16.5, 16.2, 16.4 | 9.2, 10.5, 9.6 |
-| Price change, s | 1.5, 1.2, 1.0 | 1.2, 1.2, 1.4 |
-| Cores | 23, 22, 23 | 18, 19, 19 |
-
-## What we tried
-
-The short workload at 60,000 a second, one run each. Cores are those in use before the upgrades.
+At half the short workload's rate, alternately, worst windows went from 122, 91 and 118 ms (81eb110) to 53, 69 and 47 (34684b1), and the rewrite from 16 s to 10. At the full rate:
 
 | | Cores | Taken by the host | Worst-window p99, ms | |
 |---|---|---|---|---|
 | As it was, under the profiler | all | 7.4 | 2,236 | |
-| Each process told of its share of the cores (4 for a replica) | 20 | 3.6 | 133 | |
+| Each process told of its share of the cores | 20 | 3.6 | 133 | |
 | Fewer wake-ups: the generator on a 1 ms beat, and commands do not wake a loop that waits to send | 25 | 0.9 | 178 | |
 | Both | 20 | 0.1 | 94 | kept |
 | Both, with a framed pipe in place of gRPC's stream (f90b21a) | 17.5 | 0.1 | 77 | removed |
-| The pipe, 8 cores a replica, and longer gaps between batches | 17 | 1.1 | 181 | |
 
-The pipe saved about a tenth of the processor time at 60,000, and did not rescue 120,000. It needed a second connection, and so a handshake
-at every failover, which the standby connections exist to avoid. A client test failed on that too.
+The pipe needed a second connection, and so a handshake at every failover. Pinning replicas to cores (245 ms) and slower snapshots (216) were no better than their control (229).
 
-Pinning replicas to cores (245 ms) and slower snapshots (216) were no better than their control (229), but the host took 2 to 5 cores in those runs.
-With the disks in memory and a calm host it was 78. With one worker in the machine, and with longer gaps, replicas used a quarter less, and the sweep fell far behind.
+## The tail was the drill's own
 
-**Compiling** makes the worst window of a short run. With 100,000 accounts and the pipe, two runs of two upgrades each:
+`rewrite-5m.json` then had a worst window of 90 ms, and 88 in a second run. We blamed the replicas' processor time, **and were wrong.** We took away one thing at a time (9d682f8):
 
-| | p99 of each upgrade's window, ms | Submitted to active, s | |
+| Short workload | p99 before the upgrade, ms | Mid-rewrite | The generator's lag, p99 |
+|---|--:|--:|--:|
+| As it was, twice | 85, 61 | 78, 72 | 22, 19 |
+| No snapshots | 62 | 60 | 14 |
+| Disks in memory | 58 | 64 | 18 |
+| One worker | 68 | 78 | 19 |
+| Twice the gap between batches | 69 | 80 | 17 |
+| 99 clients | 30 | 41 | 2 |
+| **No garbage collection in the drill** | **34** | 61 | **3** |
+
+A thousand clients shared one collector, which real ones do not. The drill now leaves room for the whole load's garbage (fb98b17). That corrects the measurement, and makes the system no faster.
+
+## Past gRPC, on its own connection
+
+A client's commands are 8 to 17 ms apart, so they cannot share a write, and gRPC hands each from goroutine to goroutine. Now gRPC opens and ends the stream,
+and its messages travel in frames beside gRPC's (507dc75). There is still one handshake. `BenchmarkOffer` at 60,000 a second went from 6.0 cores to 4.7.
+In the short workload, the p99 at 120,000 a second before any upgrade went from 82 ms to 49, though the first of those runs had a fresh machine, which is slower.
+
+With that, a rewrite at 120,000 was limited by the machine's two workers. Three cut its p50 from 339 ms to 43, and four gave 51. So a replica's share is rounded up, to five cores and three workers.
+
+## A pause that stopped everything
+
+In `failover.json`, almost nothing was answered while the leader was paused. We suspected a slow election, or the clients' patience. **Neither:** the election took 0.3 s.
+Three voters had been cut off a minute before, and had never caught up, since under overload the others execute as fast as they do. The pause took the fourth.
+
+A snapshot cannot close such a gap, as it is as old by the time that it is loaded. So a bare majority that is overloaded now rests for a third of its time,
+while that helps another voter gain (cdcc426). Answers during the pause went from 6,589 a second to 160,708. The price was about 90,000 a second for 34 s.
+
+A replica that catches up also compiles only what its log runs, and times its replay, to take a snapshot where that is quicker (501621a).
+Under lasting overload, one took three snapshots in turn and still stayed behind.
+
+## Compiling is what is left
+
+A load takes 1.05 s of processor time, so seven at once need more than the nine idle cores. It makes the worst window of nearly every run.
+
+| Goroutines that compile | Submitted to active, s | p99 of that window, ms | |
 |---|---|---|---|
-| Two goroutines | 98, 75, 60, 46 | 1.2 to 1.7 | |
-| Two, on extra threads, with the collector put off | 46, 46, 53, 43 | 1.2 to 1.3 | kept |
-| Four, likewise | 204, 73, 82, 77 | 0.95 to 1.1 | |
+| One, with 5 million accounts | 2.0, 1.9 | 39, 41 | |
+| Two, with 5 million | 1.4, 1.6, 1.4, 1.3 | 57, 78, 39, 43 | kept |
+| Two, and snapshots do not stand still meanwhile; four cores and two workers | 1.4, 1.5, 1.4, 1.4 | 55, 82, 64, 59 | |
+| Two, short workload | 1.3 | 44 | |
+| Two, with eight chunks in flight, not three | 1.2 | 62 | |
+| Three, in six runs | 1.2 to 1.4 | 81 to 235 | |
+| Four | 1.05 | 121 | |
+| Four, with twelve chunks in flight | 0.94 | 96 | |
 
-We chose the waits over the second.
+We chose the waits over the second. Three came in **by mistake,** with the third worker, and spoiled our comparison. Alternately, in the short workload:
 
-## Wrong guesses, and what is left
+| | 9d682f8 | a7e03a1, compiling on three |
+|---|---|---|
+| p99 before any upgrade, ms | 70, 62, 67 | 42, 31, 33 |
+| p99 in the last window | 59, 74, 85 | 49, 37, 39 |
+| Worst-window p99 | 71, 74, 85 | **120, 74, 94** |
+| Rewrite, s | 11.3, 12.1, 12.4 | 10.4, 9.0, 9.3 |
 
-We thought that gRPC's hand-offs were most of a command's cost. With them gone, the kernel's work for one small TCP write remained,
-about 15 µs, and each command needs two. A client sends every 8 to 17 ms, so its commands cannot share one.
-
-At 120,000 a second the seven replicas spend 7 cores on executing, and each one's lane is about 70% busy before any upgrade.
-Converting on touch then fills it. That lane, and the packets, are the bottleneck.
+**What we did not build.** The engine starts its own goroutines, so we cannot lower their priority. Cutting Go's collector and tracer out of a module would save about a fifth of its code,
+but a wrong guess at what can run would fail commands. Two thirds of a snapshot's cost is compression, at 564 MB/s for 28% of its size. MinLZ's fastest level gave 834 MB/s for 24%, too little for a new format.
