@@ -45,7 +45,8 @@ func (r *Replica) weighShortcut() {
 		return
 	}
 	needed := r.replayReaches(cost) + 1
-	if _, ok := r.role.sourceOf(needed); ok && !r.tried {
+	// A view would have to wait for the whole copy, and keep all that the replay changes meanwhile.
+	if _, ok := r.role.sourceOf(needed); ok && !r.tried && r.view == nil && !r.viewDue {
 		r.fetch(needed)
 		r.tried = r.copying
 	}

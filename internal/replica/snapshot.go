@@ -96,6 +96,9 @@ func (r *Replica) scheduleSnapshot() {
 	if r.grantWishes(nil); len(r.wishes) > 0 {
 		r.viewDue = true
 	}
+	if !r.current && r.head().catalog.Sweeping() {
+		return // a sweep that is replayed overtakes a snapshot, which then keeps the records twice
+	}
 	period := r.Sizes.SnapshotEvery
 	for usage := r.head().usage; (2*period).Seconds()*r.pace.snapshotRate <= float64(usage.Bytes+usage.ReceiptBytes); {
 		period *= 2
