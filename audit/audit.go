@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +28,8 @@ type audit struct {
 	highest  atomic.Uint64 // index answered
 	stopPoll func()
 	backup   backup
+	excuses  map[excuse]bool
+	logsRead map[*rig.Replica]int // bytes
 
 	mu         sync.Mutex
 	history    history.History
@@ -42,7 +43,7 @@ func newAudit(binary string) *audit {
 	a := &audit{
 		Rig: must(rig.New(binary)), random: rand.New(rand.NewPCG(*seed, 0)), began: time.Now(),
 		template: must(os.ReadFile(filepath.Join(*dir, "rules.wasm"))),
-		modules:  map[string]*module{}, faults: map[string]int{},
+		modules:  map[string]*module{}, faults: map[string]int{}, excuses: map[excuse]bool{}, logsRead: map[*rig.Replica]int{},
 	}
 	if *upgrades > 0 {
 		observers, members = nil, voters
@@ -102,19 +103,17 @@ func (a *audit) finish() {
 	a.stopPoll()
 	a.history.Versions = a.checkVersions()
 	a.checkDownloads()
+	a.checkIndexes()
 	a.save()
 	a.checkHistory("", &a.history)
-	old := a.replicas
+	a.checkLogs()
 	if a.backup.File != "" {
+		old := a.replicas
 		a.restore()
+		a.checkLogsOf(old)
+		a.checkLogs()
 	}
 	a.kill(members...)
-	crash := regexp.MustCompile(`(?m)^(panic:|fatal error:|unexpected fault).*`)
-	for _, r := range old {
-		if line := crash.Find(must(os.ReadFile(r.Log()))); line != nil {
-			a.fail("crash", "%s: %s", r.Log(), line)
-		}
-	}
 }
 
 func (a *audit) checkHistory(prefix string, h *history.History) {

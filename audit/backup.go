@@ -66,6 +66,7 @@ func (a *audit) restore() {
 	check(a.replicas[2].ReplaceDisk(old[2].Data()))
 	a.start(2)
 	a.did("old members", 0, 1, 2)
+	a.excuse(exits, 2)
 	end := a.silent(0, 1, 2)
 	a.readAll(accountKeys()[:200])
 	for until := time.Now().Add(5 * time.Second); time.Now().Before(until); time.Sleep(200 * time.Millisecond) {

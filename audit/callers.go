@@ -46,7 +46,7 @@ func connect(r *rig.Rig, home string) *callers {
 	for i := range c.stubs {
 		c.stubs[i] = stub(r.Address(i), config)
 	}
-	for _, site := range []string{"A", "B", "C", "D"} {
+	for _, site := range sites {
 		c.clients = append(c.clients, goClient(filepath.Join(home, "caller"), site))
 	}
 	c.operator = goClient(filepath.Join(home, "operator"), "A")
@@ -156,13 +156,17 @@ func refusal(err error) history.Attempt {
 
 // viaClient is one call of the Go client, which fails over and resends by itself.
 func (k *callers) viaClient(pick int, c *history.Command, deadline time.Time) history.Attempt {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	return fromClient(k.clients[pick%len(k.clients)].Do(ctx, forClient(c, deadline)))
+}
+
+func forClient(c *history.Command, deadline time.Time) client.Command {
 	command := client.Command{Method: c.Method, Args: c.Args}
 	if keyed(c) {
 		command.ID, command.Deadline = idOf(c), deadline
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-	defer cancel()
-	return fromClient(k.clients[pick%len(k.clients)].Do(ctx, command))
+	return command
 }
 
 func fromClient(got client.Answer, err error) history.Attempt {
@@ -174,6 +178,16 @@ func fromClient(got client.Answer, err error) history.Attempt {
 		return history.Attempt{Code: "malformed", Message: err.Error(), Unknown: true}
 	}
 	return history.Attempt{Replica: got.Replica, Answer: answer}
+}
+
+// get returns the HTTP status of a page, or 0 if there is no reply.
+func (k *callers) get(replica int, path string) int {
+	response, err := k.peek.Get("https://" + k.rig.Address(replica) + path)
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	return response.StatusCode
 }
 
 // status returns a replica's account of itself, which is empty if it gives none.

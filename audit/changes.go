@@ -123,16 +123,29 @@ func (a *audit) outdate(old, doors []int) {
 	first, end := a.active().First, a.silent(old...)
 	a.mustServe("a minority cannot run the version")
 	a.mustAnswer("old hosts have halted", doors...)
-	for _, i := range old {
-		if !eventually(patience/3, func() bool { return a.status(i).State == "halted" }) {
-			a.fail("halt", "an old host has not halted: %+v", a.status(i))
-		}
-	}
+	a.mustHalt(old...)
 	a.kill(old[0]) // a restart must not get it past the activation either
 	a.start(old[0])
 	time.Sleep(3 * time.Second)
 	a.kill(old...)
 	end()
+	a.mustStayBefore(first, old...)
+	undo()
+	a.start(old...)
+}
+
+// mustHalt requires old hosts to say that they have halted, and their probes to agree.
+func (a *audit) mustHalt(old ...int) {
+	for _, i := range old {
+		if !eventually(patience/3, func() bool { return a.status(i).State == "halted" }) {
+			a.fail("halt", "an old host has not halted: %+v", a.status(i))
+		}
+	}
+	a.mustBeUnready(old...)
+}
+
+// mustStayBefore requires that old hosts have never reported the first index of a version.
+func (a *audit) mustStayBefore(first uint64, old ...int) {
 	a.mu.Lock()
 	at := slices.IndexFunc(a.history.Statuses, func(s history.Status) bool { return s.Index >= first && slices.Contains(names(old), s.Name) })
 	seen := a.history.Statuses
@@ -140,6 +153,4 @@ func (a *audit) outdate(old, doors []int) {
 	if at >= 0 {
 		a.fail("halt", "the version starts at %d, and an old host reports %+v", first, seen[at])
 	}
-	undo()
-	a.start(old...)
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -36,7 +35,7 @@ func (a *audit) pour(through *client.Client, count int, gap time.Duration) (wait
 				if a.keep(c, got) > 1 {
 					a.fail("once", "token %d ended twice: %+v", c.Args.Token, got)
 				}
-				if got.Answer == nil && !got.Retryable && !got.Unknown {
+				if got.Answer == nil && !got.Retryable && got.Code != "deadline_passed" {
 					a.fail("retryable", "token %d: %+v", c.Args.Token, got)
 				}
 				ended.Add(1)
@@ -71,13 +70,24 @@ func (a *audit) shed() {
 	choking.Wait()
 }
 
+// mustLeave requires a client to get an answer from another replica.
+func (a *audit) mustLeave(through *client.Client, replica int) {
+	if !eventually(patience/2, func() bool {
+		c := a.command("read", history.Args{Account: "a0"})
+		got := a.record(c, func() history.Attempt { return fromClient(through.Do(context.Background(), forClient(c, a.deadline))) })
+		return got.Answer != nil && got.Replica != rig.Names[replica]
+	}) {
+		a.fail("client", "it does not leave %s", rig.Names[replica])
+	}
+}
+
 // standby makes a client's replica slow, and then still, so that its commands are under way at two replicas at once.
 func (a *audit) standby() {
 	hasty := a.hasty()
 	wait := a.pour(hasty, 6000, time.Millisecond)
 	for range 3 {
 		a.linger(time.Second)
-		i := max(slices.Index(rig.Names[:], hasty.Current()), 0)
+		i := place(hasty.Current())
 		a.did("lag", i)
 		for _, voter := range voters {
 			a.Net.Lag(i, voter, time.Duration(50+a.random.IntN(300))*time.Millisecond)
@@ -85,6 +95,7 @@ func (a *audit) standby() {
 		a.linger(time.Second)
 		a.signal("pause", syscall.SIGSTOP, i)
 		a.linger(2500 * time.Millisecond) // at times beyond the commands' deadlines
+		a.mustLeave(hasty, i)
 		for _, voter := range voters {
 			a.Net.Mend(i, voter)
 		}

@@ -51,7 +51,7 @@ func (a *audit) amnesia() {
 	} else {
 		heal = func() { a.start(witness) }
 	}
-	a.Net.Break()
+	a.Net.Break(members...)
 	end := a.silent(members...)
 	a.start(others([]int{witness})...)
 	time.Sleep(6 * time.Second)
@@ -115,6 +115,7 @@ func (a *audit) damage() {
 	a.kill(three...)
 	for _, i := range three {
 		a.did("damage", i)
+		a.excuse(exits, i)
 		a.say("  %s", must(a.replicas[i].Damage(a.random)))
 	}
 	a.start(three...)
@@ -197,6 +198,8 @@ func (a *audit) spoil(fault string, replicas ...int) (alarmed func(replica int) 
 	for _, i := range replicas {
 		before[i] = a.status(i).Alarms
 	}
+	a.excuse(forks, replicas...)
+	a.excuse(disputes, members...)
 	a.flip(fault, replicas...)
 	for _, i := range replicas {
 		eventually(patience, func() bool { _, err := os.Stat(a.replicas[i].Switch(fault)); return err != nil })

@@ -27,6 +27,9 @@ var episodes = map[string]func(*audit){
 	"probation": (*audit).probation, "phantom": (*audit).phantom, "noreturn": (*audit).noReturn, "stepback": (*audit).stepBack,
 	"schedule": (*audit).schedule, "cancel": (*audit).cancel, "lapse": (*audit).lapse, "queue": (*audit).queue,
 	"rehearse": (*audit).rehearse, "crowd": (*audit).crowd, "downgrade": (*audit).downgrade,
+	"flap": (*audit).flap, "limp": (*audit).limp, "handover": (*audit).handover, "feeder": (*audit).feeder,
+	"sweep": (*audit).sweep, "unsweep": (*audit).unsweep, "mend": (*audit).mend, "leap": (*audit).leap,
+	"bare": (*audit).bare, "usurp": (*audit).usurp, "probes": (*audit).probes,
 }
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.
@@ -50,6 +53,7 @@ func (a *audit) runEpisodes(list []string, length time.Duration) {
 			a.say("episode %s", list[i])
 			episodes[list[i]](a)
 			a.mustRecover(list[i])
+			a.checkLogs()
 			if length > 0 && time.Now().After(until) {
 				return
 			}
@@ -121,7 +125,7 @@ func (a *audit) tangle() {
 		}
 		a.did("tangle", others(core)...)
 		if round == 2 {
-			a.Net.Break()
+			a.Net.Break(members...)
 		}
 		a.linger(2 * time.Second)
 		a.mustServe("four replicas are joined, and the other links are cut at random")
@@ -135,13 +139,7 @@ func (a *audit) tangle() {
 func (a *audit) rolling() {
 	order := a.lineup()
 	for _, group := range [][]int{order[:1], order[1:3], voters} {
-		a.signal("stop", syscall.SIGTERM, group...)
-		for _, i := range group {
-			if !a.replicas[i].Gone(patience) {
-				a.fail("stop", "%s ignores SIGTERM", rig.Names[i])
-				a.kill(i)
-			}
-		}
+		a.terminate(group...)
 		a.start(group...)
 		a.mustRecover("a graceful stop")
 	}

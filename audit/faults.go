@@ -72,6 +72,16 @@ func (a *audit) kill(replicas ...int) {
 	}
 }
 
+func (a *audit) terminate(replicas ...int) {
+	a.signal("stop", syscall.SIGTERM, replicas...)
+	for _, i := range replicas {
+		if !a.replicas[i].Gone(patience) {
+			a.fail("stop", "%s ignores SIGTERM", rig.Names[i])
+			a.kill(i)
+		}
+	}
+}
+
 func (a *audit) wipe(replicas ...int) {
 	a.did("wipe", replicas...)
 	for _, i := range replicas {

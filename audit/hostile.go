@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -64,9 +63,8 @@ func (a *audit) hostile() {
 		a.say("  %s: %v", name, err)
 		if err == nil || ctx.Err() != nil || a.active().Number != before.Number {
 			a.fail("hostile", "%s was not refused: %v", name, err)
-		} else if e, _ := errors.AsType[*client.Error](err); e == nil || e.Unknown || e.Retryable {
-			a.fail("hostile", "%s was not refused for certain and for good: %#v", name, err)
 		}
+		a.mustRefuse("hostile", name, err)
 		cancel()
 	}
 	for i, r := range a.replicas {

@@ -67,7 +67,7 @@ func (a *audit) attempt(c *history.Command, replica int, direct bool) history.At
 	}
 	return a.record(c, func() (got history.Attempt) {
 		switch {
-		case c.Args.Token%5 == 0 && (*upgrades == 0 || !keyed(c)): // a key's receipt takes memory for a day
+		case c.Args.Token%5 == 0 && !c.Guest && (*upgrades == 0 || !keyed(c)): // a key's receipt takes memory for a day
 			got = a.viaHTTP(a.web, replica, c)
 			got.Via, got.Replica = "http", rig.Names[replica]
 		case direct:
@@ -105,7 +105,11 @@ func (a *audit) keep(c *history.Command, got history.Attempt) int {
 
 // insist sends a command until it is answered, and reports whether it was.
 func (a *audit) insist(c *history.Command, limit time.Duration) bool {
-	return eventually(limit, func() bool { return a.attempt(c, rand.IntN(len(members)), rand.IntN(2) == 0).Answer != nil })
+	return a.insistOn(members, c, limit)
+}
+
+func (a *audit) insistOn(replicas []int, c *history.Command, limit time.Duration) bool {
+	return eventually(limit, func() bool { return a.attempt(c, replicas[rand.IntN(len(replicas))], rand.IntN(2) == 0).Answer != nil })
 }
 
 // send plays one caller. Some race two copies, and some give up at a refusal, which must then have changed nothing.
@@ -149,12 +153,14 @@ func (a *audit) startLoad() (stop func()) {
 }
 
 // insistAll gets an answer to every command. The run cannot be judged without them.
-func (a *audit) insistAll(commands []*history.Command) {
+func (a *audit) insistAll(commands []*history.Command) { a.insistAt(members, commands) }
+
+func (a *audit) insistAt(replicas []int, commands []*history.Command) {
 	var group errgroup.Group
 	group.SetLimit(300)
 	for _, c := range commands {
 		group.Go(func() error {
-			if !a.insist(c, patience) {
+			if !a.insistOn(replicas, c, patience) {
 				log := fmt.Errorf("token %d gets no answer: %+v", c.Args.Token, c.Attempts[len(c.Attempts)-1])
 				a.report()
 				check(log)

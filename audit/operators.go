@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"path/filepath"
 	"slices"
 	"time"
@@ -66,12 +64,11 @@ func (a *audit) staging() {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	folder := filepath.Join(a.home, "operator")
-	s, before := stub(a.Address(a.random.IntN(rig.Members)), tlsConfig(folder, folder)), a.active()
+	s, before := stub(a.Address(a.random.IntN(rig.Size)), tlsConfig(folder, folder)), a.active()
 	var m *module
 	for range 20 {
 		m = a.next(0, "none")
-		sum := sha256.Sum256(m.code)
-		hash, size := hex.EncodeToString(sum[:]), uint32(len(m.code))
+		hash, size := hashOf(m.code), uint32(len(m.code))
 		a.did("spoiled upload")
 		for _, offset := range []uint32{1 << 16, 1, size, 1<<32 - 1<<16} {
 			_, _ = s.Stage(ctx, &api.Chunk{Module: hash, Size: size, Offset: offset, Data: make([]byte, 1<<16)}) // it may refuse them

@@ -14,7 +14,7 @@ func (a *audit) plan(m *module, delay time.Duration) (due time.Time) {
 	_, _ = a.operator.Rehearse(context.Background(), m.code, client.UpgradeOptions{}, nil) // only to stage it
 	due = time.Now().Add(delay)
 	a.mustSucceed(a.submit(m, client.UpgradeOptions{At: due}, client.Scheduled))
-	m.waits = m.waits || time.Now().After(due)
+	m.planned = m.progress.Index
 	return due
 }
 
@@ -71,9 +71,10 @@ func (a *audit) lapse() {
 	a.strike(a.lineup())
 	time.Sleep(time.Until(due) + time.Second)
 	a.mustRecover("a fault before a lapse")
-	if s := a.outlook().Schedule; s == nil || s.Lapsed == "" || len(a.status(0).Alarms) == 0 {
-		a.fail("schedule", "%+v should have lapsed, with an alarm: %+v", s, a.status(0))
+	if s := a.outlook().Schedule; s == nil || s.Lapsed == "" {
+		a.fail("schedule", "%+v should have lapsed", s)
 	}
+	a.mustAllWarn("schedule", fmt.Sprintf("f%06d was refused when due", m.Fee))
 	if err := a.operator.CancelSchedule(context.Background()); err != nil {
 		a.fail("schedule", "a lapsed schedule cannot be canceled: %v", err)
 	}
@@ -85,7 +86,6 @@ func (a *audit) queue() {
 	a.did("pause the sweep")
 	paused := a.operator.PauseSweep(context.Background()) == nil // unless it has already ended
 	m, version := a.next(1, "none"), a.active().Number
-	m.waits = paused
 	time.Sleep(time.Until(a.plan(m, 2*time.Second)))
 	a.strike(a.lineup())
 	a.mustRecover("a fault with the sweep paused")
@@ -104,9 +104,8 @@ func (a *audit) crowd() {
 	a.plan(a.next(0, "none"), 10*time.Second)
 	for i := range 40 {
 		a.did("hostile module")
-		if _, err := a.operator.Upgrade(context.Background(), tiny(sections{0: sized(fmt.Sprint(version, i))}), client.UpgradeOptions{}, nil); err == nil {
-			a.fail("hostile", "a module without rules was not refused")
-		}
+		_, err := a.operator.Upgrade(context.Background(), tiny(sections{0: sized(fmt.Sprint(version, i))}), client.UpgradeOptions{}, nil)
+		a.mustRefuse("hostile", "a module without rules", err)
 	}
 	a.startSnapshots(voters...)()
 	a.kill(blank...)
@@ -130,10 +129,14 @@ func (a *audit) downgrade() {
 	end := a.silent(members...)
 	time.Sleep(3 * time.Second)
 	end()
+	end = a.silent(old...)
 	a.start(lost)
 	a.mustServe("four voters can run the scheduled version")
 	a.mustFollow("schedule", version)
+	a.mustHalt(old...)
 	a.kill(old...)
+	end()
+	a.mustStayBefore(a.active().First, old...)
 	undo()
 	a.start(old...)
 }

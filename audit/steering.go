@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -65,6 +68,15 @@ func (a *audit) mustSettle() {
 	}
 }
 
+// mustAllWarn requires every member to list an alarm with these words.
+func (a *audit) mustAllWarn(check, words string) {
+	for _, i := range members {
+		if !eventually(patience/9, func() bool { return strings.Contains(strings.Join(a.status(i).Alarms, "\n"), words) }) {
+			a.fail(check, "no alarm says %q: %+v", words, a.status(i))
+		}
+	}
+}
+
 // probation activates rules that fail one call in twenty, and strikes while the failures are counted.
 // The second time that lasts long enough for the count to come from snapshots.
 func (a *audit) probation() {
@@ -117,16 +129,12 @@ func (a *audit) noReturn() {
 	before := a.outlook()
 	a.strike(a.lineup())
 	a.mustRecover("a fault after a failed probation")
-	if a.rollBack(before.Active.Number) == nil {
-		a.fail("rollback", "rules returned across a change of layout")
-	}
+	a.mustRefuse("rollback", "a return across a change of layout", a.rollBack(before.Active.Number))
 	after := a.outlook()
 	if after.Active.Number != m.progress.Version || before.Migration != nil && (after.Migration == nil || !after.Migration.Paused) {
 		a.fail("probation", "%+v and %+v became %+v and %+v", m.progress, before.Migration, after.Active, after.Migration)
 	}
-	if s := a.status(0); len(s.Alarms) == 0 {
-		a.fail("probation", "no alarm: %+v", s)
-	}
+	a.mustAllWarn("probation", fmt.Sprintf("version %d failed", m.progress.Version))
 	wait := a.submit(a.next(0, "none"), client.UpgradeOptions{}, client.Active)
 	a.say("  resume: %v", a.operator.ResumeSweep(context.Background()))
 	a.mustSucceed(wait)
@@ -145,9 +153,11 @@ func (a *audit) stepBack() {
 	}
 	a.linger(30 * time.Millisecond)
 	a.strike(order)
-	if one, other := <-results, <-results; (one == nil) == (other == nil) {
+	one, other := <-results, <-results
+	if (one == nil) == (other == nil) {
 		a.fail("rollback", "exactly one rival should win: %v, %v", one, other)
 	}
+	a.mustRefuse("rollback", "the loser", cmp.Or(one, other))
 	if err := a.rollBack(version + 1); err != nil {
 		a.fail("rollback", "a second step back failed: %v", err)
 	}

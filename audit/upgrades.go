@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -26,7 +27,7 @@ type module struct {
 	again    *module // a later submission of the same code
 	terms    client.Terms
 	due      time.Time // if it was scheduled
-	waits    bool      // for a migration, beyond that time
+	planned  uint64    // an index by which that schedule was in place
 	dropped  bool      // its schedule was canceled, or must lapse
 }
 
@@ -40,9 +41,13 @@ func (a *audit) module(layout int64, flaw string) *module {
 	m := &module{Settings: history.Settings{Fee: int64(len(a.modules) + 1), Layout: layout, Flaw: flaw}}
 	settings := fmt.Sprintf("AUDIT-SETTINGS %06d %06d %s", m.Fee, layout, flaw+strings.Repeat(".", 8-len(flaw)))
 	m.code = bytes.Replace(a.template, []byte("AUDIT-SETTINGS 000001 000001 none...."), []byte(settings), 1)
-	sum := sha256.Sum256(m.code)
-	a.modules[hex.EncodeToString(sum[:])] = m
+	a.modules[hashOf(m.code)] = m
 	return m
+}
+
+func hashOf(code []byte) string {
+	sum := sha256.Sum256(code)
+	return hex.EncodeToString(sum[:])
 }
 
 func (m *module) file() string {
@@ -102,6 +107,13 @@ func (a *audit) mustSucceed(wait func() error) {
 	}
 }
 
+// mustRefuse requires an error that leaves no doubt, and asks for no second try.
+func (a *audit) mustRefuse(check, what string, err error) {
+	if e, _ := errors.AsType[*client.Error](err); e == nil || e.Unknown || e.Retryable {
+		a.fail(check, "%s was not refused for certain and for good: %#v", what, err)
+	}
+}
+
 func (a *audit) upgrade(raise int64) {
 	a.mustSucceed(a.submit(a.next(raise, "none"), client.UpgradeOptions{}, client.Done))
 }
@@ -125,9 +137,9 @@ func (a *audit) checkVersions() (versions []history.Version) {
 		if v.Restores == 0 {
 			seen[m] = true
 			a.checkActivation(v, m)
-			entry.Window, entry.Allowed, entry.Waits = m.terms.Window, m.terms.Allowed, m.waits
+			entry.Window, entry.Allowed = m.terms.Window, m.terms.Allowed
 			if !m.due.IsZero() {
-				entry.Due = m.due.UnixNano()
+				entry.Due, entry.Held = m.due.UnixNano(), max(m.planned, heldUntil(list[:i], v))
 			}
 		}
 		if v.Probation.Terms != (client.Terms{Window: entry.Window, Allowed: entry.Allowed}) {
@@ -142,6 +154,17 @@ func (a *audit) checkVersions() (versions []history.Version) {
 	}
 	a.checkRollbacks(list)
 	return versions
+}
+
+// heldUntil returns the index at which the migrations ended that a version had to wait for.
+func heldUntil(earlier []client.Version, v client.Version) (index uint64) {
+	if v.Layout == earlier[len(earlier)-1].Layout {
+		return 0
+	}
+	for _, e := range earlier {
+		index = max(index, e.Migrated)
+	}
+	return index
 }
 
 func (a *audit) checkActivation(v client.Version, m *module) {
@@ -163,8 +186,22 @@ func (a *audit) checkDownloads() {
 	list := a.versions()
 	for _, v := range []client.Version{list[0], list[len(list)/3], list[len(list)/2], list[len(list)-1]} {
 		code, err := a.operator.Download(context.Background(), v.Number)
-		if sum := sha256.Sum256(code); err != nil || hex.EncodeToString(sum[:]) != v.Module {
+		if err != nil || hashOf(code) != v.Module {
 			a.fail("download", "version %d: %d bytes, %v", v.Number, len(code), err)
+		}
+	}
+}
+
+// checkIndexes requires the first and the last index of every version to be described as its own.
+func (a *audit) checkIndexes() {
+	for _, v := range a.versions() {
+		for _, index := range []uint64{v.First, v.Last} {
+			if index < v.First { // it is active, or never ran a command
+				continue
+			}
+			if _, number, err := a.operator.DescribeAt(context.Background(), index); number != v.Number {
+				a.fail("version", "index %d is described as version %d, with error %v, but belongs to %+v", index, number, err, v)
+			}
 		}
 	}
 }

@@ -163,10 +163,10 @@ func (c *checker) statuses() {
 			c.fail("digest", "%+v differs from %+v", s, other)
 		}
 		digests[s.Digest.Index] = s
-		if s.Digest.Index%10_000 != 0 || s.State == "serving" && s.Index >= s.Digest.Index+20_000 {
+		if s.Digest.Index%10_000 != 0 || s.State == "serving" && s.Index > s.Digest.Index+10_000 {
 			c.fail("digest", "not one in 10,000: %+v", s)
 		}
-		if other, seen := states[s.Index]; seen && !maps.Equal(other.Layouts, s.Layouts) {
+		if other, seen := states[s.Index]; seen && (!maps.Equal(other.Layouts, s.Layouts) || other.Migration != s.Migration) {
 			c.fail("state", "%+v differs from %+v", s, other)
 		}
 		states[s.Index] = s

@@ -59,6 +59,15 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		{"service without a digest", "placeholder", func(h *History, _, _ *Answer) { h.Statuses = []Status{{State: "serving", Version: 1}} }},
 		{"a schedule came early", "schedule", func(h *History, _, _ *Answer) { h.Versions[1].Due = 31 }},
 		{"a schedule came late", "schedule", func(h *History, _, _ *Answer) { h.Versions[1].Due = 20 }},
+		{"a schedule outwaited its migration", "schedule", func(h *History, _, _ *Answer) { h.Versions[1].Due, h.Versions[1].Held = 10, 19 }},
+		{"a digest was left out", "digest", func(h *History, _, _ *Answer) {
+			h.Statuses = []Status{status("x")}
+			h.Statuses[0].State, h.Statuses[0].Index = "serving", 10_001
+		}},
+		{"sweeps differ", "state", func(h *History, _, _ *Answer) {
+			h.Statuses = []Status{status("x"), status("x")}
+			h.Statuses[1].Migration.Converted = 1
+		}},
 		{"rules returned for no failure", "probation", func(h *History, _, _ *Answer) { h.Versions[1].Why = "probation" }},
 		{"other rules returned", "rollback", func(h *History, _, _ *Answer) { h.Versions[1].Why = "rollback" }},
 		{"failing rules stayed", "probation", func(h *History, charge, _ *Answer) {

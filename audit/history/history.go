@@ -61,7 +61,9 @@ type Command struct {
 	Made   time.Duration
 	// Loose is set for a top-up that is never resent. It has an account of its own,
 	// so not knowing its fate leaves every other command checkable.
-	Loose    bool `json:",omitempty"`
+	Loose bool `json:",omitempty"`
+	// Guest is set if it is sent with an id from the first, so that it may not be resent by HTTP, whose ids differ.
+	Guest    bool `json:",omitempty"`
 	Attempts []Attempt
 }
 
@@ -104,7 +106,7 @@ type Version struct {
 	Why, Verdict    string
 	Window, Allowed uint32
 	Due             int64
-	Waits           bool // for a migration, beyond that time
+	Held            uint64 // up to this index it could not come, although due
 }
 
 // Status is a replica's account of itself.
@@ -117,9 +119,16 @@ type Status struct {
 		Index uint64
 		Value string
 	}
-	Layouts map[string]uint64
-	Alarms  []string
-	Feeds   []struct{ Name string } `json:",omitempty"`
+	Layouts   map[string]uint64
+	Migration Migration `json:",omitzero"`
+	Alarms    []string
+	Feeds     []struct{ Name string } `json:",omitempty"`
+}
+
+// Migration is the progress of a change of layout. It is zero when there is none.
+type Migration struct {
+	Total, Converted, Stuck uint64
+	Paused                  bool
 }
 
 // Cut is a time in which a replica must not answer a new request.

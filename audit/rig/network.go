@@ -2,19 +2,20 @@ package rig
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// Network is a proxy from each replica to each voter. Observers reach one another directly.
+// Network is a proxy from each replica to each voter, and from the Guest to each member. Observers reach one another directly.
 // Bytes that meet a cut wait, as they would in TCP, so they arrive late when it heals.
 type Network struct {
-	links [Members][Members]struct {
+	links [Members + 1][Members + 1]struct {
 		cut atomic.Bool
 		lag atomic.Int64
 	}
-	open sync.Map // of net.Conn
+	open sync.Map // from a net.Conn to who dialled it
 }
 
 // proxy returns the address at which from reaches to.
@@ -41,7 +42,7 @@ func (n *Network) connect(near net.Conn, from, to int, target string) {
 		near.Close()
 		return
 	}
-	n.open.Store(near, nil)
+	n.open.Store(near, from)
 	defer n.open.Delete(near)
 	go n.carry(near, far, from, to)
 	n.carry(far, near, to, from)
@@ -74,9 +75,11 @@ func (n *Network) Mend(from, to int) {
 	n.Lag(from, to, 0)
 }
 
-// Break closes every connection.
-func (n *Network) Break() {
-	for conn := range n.open.Range {
-		conn.(net.Conn).Close()
+// Break closes the connections that these have dialled.
+func (n *Network) Break(dialers ...int) {
+	for conn, from := range n.open.Range {
+		if slices.Contains(dialers, from.(int)) {
+			conn.(net.Conn).Close()
+		}
 	}
 }

@@ -16,6 +16,9 @@ import (
 // Size is the number of voters. Members counts the observers too, which come after them.
 const Size, Members = 7, 12
 
+// Guest is the end of a link at which clients are.
+const Guest = Members
+
 // Names start with the replica's site. Site D has no voter, so its observers must feed one another.
 var Names = [Members]string{"a1", "a2", "a3", "b1", "b2", "c1", "c2", "ao", "co", "do1", "do2", "do3"}
 
@@ -25,6 +28,7 @@ type Rig struct {
 	Net    Network
 	port   int
 	routes [Members][Size]string
+	doors  [Members]string
 }
 
 // New finds free ports, below those that the system gives to outgoing connections.
@@ -38,6 +42,11 @@ func New(binary string) (r *Rig, err error) {
 			if r.routes[from][to], err = r.Net.proxy(from, to, r.Peer(to)); err != nil {
 				return nil, err
 			}
+		}
+	}
+	for to := range Members {
+		if r.doors[to], err = r.Net.proxy(Guest, to, r.Address(to)); err != nil {
+			return nil, err
 		}
 	}
 	for i := range Size {
@@ -59,6 +68,9 @@ func (r *Rig) portsFree() bool {
 
 // Address is where replica i serves clients.
 func (r *Rig) Address(i int) string { return fmt.Sprintf("127.0.0.1:%d", r.port+i) }
+
+// Door is where the Guest reaches replica i.
+func (r *Rig) Door(i int) string { return r.doors[i] }
 
 // Peer is where replica i listens for the others.
 func (r *Rig) Peer(i int) string { return r.Address(Members + i) }

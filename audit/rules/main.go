@@ -130,7 +130,11 @@ func convert(key string, old *Account, activated int64) Account {
 	if flaw == "stuck" && strings.HasSuffix(key, "77") && key[0] == 'a' {
 		panic("stuck")
 	}
-	for range 4000 { // slow enough for a fault to land inside the migration
+	work := 4000 // slow enough for a fault to land inside the migration
+	if flaw == "slow" {
+		work *= 6 // and for several
+	}
+	for range work {
 		calls += calls>>3 + 1
 	}
 	was := layout - 1
