@@ -1,8 +1,8 @@
 # The audit's runs
 
-[The audit](../audit/README.md) was written by one auditor, and then reviewed and extended by a second. Neither had read the system's code.
+[The audit](../audit/README.md) was written by one auditor, and then reviewed and extended by a second and a third. None had read the system's code.
 This is every run, with the failed and the void. All were on a shared machine, at load averages up to 180 on 32 cores, so no wait here is a benchmark.
-No run has shown a wrong, lost or repeated answer, leaving aside the void one.
+No run has shown a wrong, lost or repeated answer, leaving aside the void one, and two in which the audit itself resent commands under other ids.
 
 ## The first auditor's runs
 
@@ -84,4 +84,47 @@ Their connections closed before they were resumed, a stopped `sleep` died the sa
 We let the run go on, and did not repeat it for a pass. A replica's log now says how its process ended.
 
 A second run of 300 upgrades (seed 302) began on this commit. We stopped it unjudged after 58, since it starved the others and could not end in time.
-So promise 29 was last checked on 212e3fd. Nobody has reviewed the second auditor's own checks.
+So promise 29 was last checked on 212e3fd.
+
+## The third auditor's runs
+
+It listed the promises afresh, which added numbers 57 to 65 and 11 episodes. The largest gap was that **a healthy replica could have forked unnoticed**:
+it would have mended itself, and no answer would have shown it. Now the logs are read after every episode.
+
+| The review of the earlier checks | Now |
+|---|---|
+| Any alarm, even an old one, at one replica, passed for that of a lapse or a failed probation | Every member must give the right words |
+| A schedule that had to wait might come at any later time | It must come with the first command after the migration's end |
+| `downgrade` never looked whether its old hosts had halted | They must say so, answer nothing, and never report the new version's first index |
+| Any error passed for a refusal in `noreturn`, `crowd` and `stepback` | It must be certain and final |
+| `standby` would have passed with no answer at all, and so would a malformed reply there | The client must leave the paused replica, and a malformed reply fails |
+| `staging` could pick an observer, which refuses uploads, and test nothing | It picks a voter |
+| A digest might trail by 20,000 commands, and statuses were not compared on the migration | 10,000, and they are |
+| A restored cluster's logs were not searched for panics, nor any log for a process that ended unasked | They are |
+
+| Seed | Commit | What | Commands | Verdict |
+|--:|---|---|--:|---|
+| 30, 31 | e1a41ca | 4 and 5 old episodes, before the review | 88,711 and 113,185 | Passed |
+| 32, 33 | e1a41ca | The 11 new episodes | 519,575 and 537,554 | **Failed** `once` and `replay`, by our own mistake |
+| 34 | 12ff946 | 6 episodes | 404,963 | Passed |
+| 35 | 12ff946 | 11 episodes | 268,575 | **Failed** `innocent` twice, by our own mistake |
+| 41 | b54dff9 | All 62 episodes: part 1 | 950,724 | **Failed** `upgrade` once: see below. Every other check passed |
+| 41 | b54dff9 | Part 2 | 1,079,852 | Passed |
+| 42 to 47 | b54dff9 | `oldmajority` alone, on 4 to 12 cores, to reproduce that | 32,556 to 58,067 | Passed, so it is not reproduced. Three had a loop that would have retried the upgrade, and never needed it |
+
+We changed three things after failed runs, and nobody has reviewed them yet:
+
+- In seeds 32 and 33, commands that had been sent with an id were resent by HTTP, whose ids differ, and rightly ran again: 204 and 132 of them.
+  With those resends counted as commands of their own, both histories pass every check. They are now resent by id.
+- In seed 35, two sound replicas logged a fork in a dispute of three against one, where none can know who is wrong. Such a line is now allowed
+  in an episode that spoils somebody. Being outvoted is still allowed only to the spoiled.
+- `bare` first required three voters to catch up under overload, which passed in seed 32, but took 44 s of its 45 for one. Only a fifth voter is promised.
+  It now requires one within 90 s, kills a veteran, and does that three times.
+
+### A refusal outlives the host that gave it
+
+In `oldmajority`, four old hosts refuse a module, and are mended and restarted in pairs. Once all answered again, the same upgrade failed within 10 ms, and for good:
+"4 of 7 voters cannot run the module ... install a newer rulebook". No old host was left. The first pair had been up for 4.6 s, and their first verdicts had taken 8 to 10 s.
+So we guess that a verdict stands until the restarted voter has compiled the module again. No answer was wrong, and nothing changed.
+
+We stopped there to have it mended. Promise 29 was not checked again, and `bare`, `leap` and the rest have run at 20,000 accounts only.
