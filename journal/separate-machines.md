@@ -109,4 +109,29 @@ The slowest of seven sets the pace, and that is nearly always the one writing a 
 None meets 50 ms, and the last three differ by less than one machine's bad minute. We kept four workers since they use less processor time.
 At this rate the machine lane of the slower machines is over 90% busy. More than half of that is serial: storing records, compacting partitions,
 keeping receipts and hashing. **That is the limit now, and it is ours, not the hardware's:** a third of each machine is idle.
-Two things are left to try. Conversions could run well ahead on idle cores, since a record in the old layout cannot change. And compaction could leave the lane. We [did both](converting-ahead.md).
+Two things were left to try. Conversions could run well ahead on idle cores, since a record in the old layout cannot change. And compaction could leave the lane. We [did both](converting-ahead.md).
+
+## The second round
+
+We did the first of those, which also did away with compacting after the sweep: see [converting ahead](converting-ahead.md). Then we logged every wait above 45 ms, with its replica and its lag, and probed the network beside the drill.
+
+| What the long waits were | What we did |
+|---|---|
+| The load generator's collector, every 3 s, making commands 20 to 35 ms late | [Put it off](one-machine.md#the-tail-was-the-drills-own). That corrects the measurement, and is no gain for the system |
+| One replica on a slow host, answering steadily but late | [Clients leave it](client-failover.md#a-replica-that-is-only-slow) |
+| One way between two machines standing still, for 80 ms to 1 s | Standbys at other sites too. Nothing helps if it is the leader's way to a majority |
+
+| 30 million accounts, 60,000 a second | Worst window, ms | Rewrite, s | The control's p99, ms |
+|---|--:|--:|--:|
+| Before (ab9a6c9) | 36, 73, 76 | 119, 183, 268 | 28 |
+| After (8920103) | 47, 42, 52 | 129, 100, 109 | 33, 37, 35 |
+
+The sets did not alternate, and we do not know each change's share. The later machines were slower: their hosts took up to a third of some replicas' time,
+and the controls' own worst windows were 45, 46 and 47 ms. So on those machines a rewrite no longer shows above what they do anyway.
+
+**At 120,000 a second a slow replica held the sweep at 75,000 records a second,** for a minute at a time, and the rewrite took 277 s. Giving way did not help it, since commands were now nearly all of its work.
+So the floor is what would end the migration in 270 s (221eb3f).
+
+**Losing the leader cost more than before:** 971 ms when it was frozen, against 482. The election still took 270 ms, so we suspected the standbys' pings, of which a stall now sets off up to seven a client.
+We froze the leader five times in each of three runs, on those same machines with 3 million accounts. With one ping the longest waits were 553 to 633 ms, with three 580 to 875, and with seven about 570 to 610.
+So it was not the pings. We believe that it is the backlog, which slow machines in mid-sweep take longer to clear, but did not show that.
