@@ -53,15 +53,7 @@ func (r *Replica) paceSweep() {
 	if backlog > allowed || r.sweepSteps >= mostSweepSteps {
 		change = min(change, 0.9)
 	}
-	usage := r.head().usage
-	r.sweepRate = max(min(r.sweepRate*change, mostSweep(usage)), r.leastSweep(usage))
-}
-
-// leastSweep ends a migration in time, even beside a slow replica. Commands are
-// most of what keeps that one waiting, so giving way further would not help it.
-func (r *Replica) leastSweep(usage machine.Usage) float64 {
-	const within = 270 * time.Second
-	return max(min(float64(usage.Records)/within.Seconds(), r.pace.steadySweep), r.pace.slowestSweep)
+	r.sweepRate = max(min(r.sweepRate*change, mostSweep(r.head().usage)), r.pace.slowestSweep)
 }
 
 // mostSweep keeps the sweep slower than a snapshot is written. A snapshot
