@@ -50,6 +50,7 @@ func (u *upgrade) stage(ctx context.Context) error {
 // awaitVotes stages the module if need be, and returns once the votes decide its fate.
 func (u *upgrade) awaitVotes(ctx context.Context) (*api.ProgressReply, error) {
 	var majorityAt time.Time
+	inherited := true // the votes are from an earlier attempt
 	for began := time.Now(); ; sleep(ctx, votePoll) {
 		state, err := u.look(ctx)
 		if err != nil {
@@ -60,7 +61,7 @@ func (u *upgrade) awaitVotes(ctx context.Context) (*api.ProgressReply, error) {
 			if err := u.stage(ctx); err != nil {
 				return nil, err
 			}
-			began = time.Now()
+			began, inherited = time.Now(), false
 			continue
 		}
 		ready, against := tally(state.Staged.Votes)
@@ -73,6 +74,8 @@ func (u *upgrade) awaitVotes(ctx context.Context) (*api.ProgressReply, error) {
 			majorityAt = time.Now()
 		}
 		switch {
+		case u.Voters-against < majority && inherited && time.Since(began) < u.options.Grace && mendable(state.Staged.Votes):
+			// Those hosts may have been mended since, and then vote again once they have compiled.
 		case u.Voters-against < majority:
 			return state, nil
 		case ready >= majority && (!slices.ContainsFunc(state.Staged.Votes, awaited) || time.Since(majorityAt) >= u.options.Grace):
@@ -85,6 +88,17 @@ func (u *upgrade) awaitVotes(ctx context.Context) (*api.ProgressReply, error) {
 
 func awaited(vote *api.Vote) bool {
 	return !vote.Ready && vote.Refusal == "" && !vote.Incapable && !vote.Away
+}
+
+// mendable reports whether a majority could be ready, if the hosts that cannot run the module were mended.
+func mendable(votes []*api.Vote) bool {
+	refusals := 0
+	for _, vote := range votes {
+		if vote.Refusal != "" && !vote.Incapable {
+			refusals++
+		}
+	}
+	return len(votes)-refusals > len(votes)/2
 }
 
 func tally(votes []*api.Vote) (ready, against int) {

@@ -39,7 +39,8 @@ type UpgradeOptions struct {
 	// At, unless zero, only schedules the activation, for this time on the cluster's clock.
 	At time.Time
 	// Grace is how long to wait for the other serving voters once a majority has
-	// compiled the module. One that is late delays its own clients. The default is 15 s.
+	// compiled the module. One that is late delays its own clients. It is also how long
+	// hosts get to take back an earlier word that they cannot run it. The default is 15 s.
 	Grace time.Duration
 }
 

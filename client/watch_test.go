@@ -98,3 +98,10 @@ func TestASlowReplicaIsComparedLessAndLessOften(t *testing.T) {
 		t.Errorf("it would return to the wrong replica, with %+v", w)
 	}
 }
+
+func TestOnlyAHostsInabilityIsWorthWaitingOut(t *testing.T) {
+	old, refusing, ready := &api.Vote{Refusal: "level", Incapable: true}, &api.Vote{Refusal: "malformed"}, &api.Vote{Ready: true}
+	if !mendable([]*api.Vote{old, old, refusing}) || mendable([]*api.Vote{refusing, refusing, ready}) {
+		t.Error("a module's own fault was taken for a host's, or the other way round")
+	}
+}
