@@ -235,7 +235,7 @@ func (a *audit) bare() {
 	a.start(order[4:]...)
 	behind := slices.Clone(order[4:])
 	for n, veteran := range order[:3] {
-		if !eventually(patience, func() bool { behind = slices.DeleteFunc(behind, a.answers); return len(behind) < 3-n }) {
+		if !eventually(45*time.Second, func() bool { behind = slices.DeleteFunc(behind, a.answers); return len(behind) < 3-n }) {
 			a.fail("recovery", "none of %v catches up with an overloaded bare majority", names(behind))
 			break
 		}

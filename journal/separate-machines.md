@@ -129,8 +129,9 @@ We did the first of those, which also did away with compacting after the sweep: 
 The sets did not alternate, and we do not know each change's share. The later machines were slower: their hosts took up to a third of some replicas' time,
 and the controls' own worst windows were 45, 46 and 47 ms. So on those machines a rewrite no longer shows above what they do anyway.
 
-**At 120,000 a second a slow replica held the sweep at 75,000 records a second,** for a minute at a time, and the rewrite took 277 s. Giving way did not help it, since commands were now nearly all of its work.
-So the floor is what would end the migration in 270 s (221eb3f).
+**At 120,000 a second a slow replica held the sweep at 75,000 records a second,** for a minute at a time, and the rewrite took 277 s. We thought that giving way could not help it, since commands were now nearly all of its work.
+So we tried a floor that ends a migration in 270 s (221eb3f). **That seems to have been wrong.** On other machines the rewrite took 205 s, but a replica on a slow host fell out of service,
+the worst window was 690 ms, and 1,309 commands were refused. One run of each does not prove the cause, but the waits matter more than the minutes, so we removed the floor (88e5973).
 
 **Losing the leader cost more than before:** 971 ms when it was frozen, against 482. The election still took 270 ms, so we suspected the standbys' pings, of which a stall now sets off up to seven a client.
 We froze the leader five times in each of three runs, on those same machines with 3 million accounts. With one ping the longest waits were 553 to 633 ms, with three 580 to 875, and with seven about 570 to 610.
