@@ -61,7 +61,7 @@ So the leader now holds the sweep to 200 MB/s, where 30 million went from 10.8 t
 | A table of varint sizes | No difference |
 | Reading ahead before a draft is stored | No difference: storing took 1.06 to 1.63 s of a run, against 1.29 to 1.70 |
 | One more worker for each 100 calls, and not 40 | At 60,000 a second, 47 to 57% busy against 27 to 31%, to save a tenth of the CPU time |
-| Helpers locked to their threads, to keep their caches | Worse: 67 to 72% busy at 250,000 a second, against 46 to 63% |
+| Workers locked to their threads, to keep their caches | Worse: 67 to 72% busy at 250,000 a second, against 46 to 63% |
 
 ## Wrong guesses
 
@@ -72,4 +72,4 @@ So the leader now holds the sweep to 200 MB/s, where 30 million went from 10.8 t
 ## Where the limit is
 
 Calls are as they were. At 500,000 a second with no sweep, the goroutine was 87 to 105% busy in five runs, and storing records was the largest serial part.
-With 500,000 records a second beside, it does not keep up: 147 and 164%, on nearly seven cores. It also still waits for a helper that loses its core in the middle of a call.
+With 500,000 records a second beside, it does not keep up: 147 and 164%, on nearly seven cores. It also still waits for a worker that loses its core in the middle of a call.
