@@ -57,7 +57,7 @@ Under lasting overload, one took three snapshots in turn and still stayed behind
 
 ## Compiling is what is left
 
-A load takes 1.05 s of processor time, so seven at once need more than the nine idle cores. It makes the worst window of nearly every run.
+A load takes 1.05 s of processor time, so seven at once need more than the nine idle cores. It made the worst window of nearly every run in this table.
 
 | Goroutines that compile | Submitted to active, s | p99 of that window, ms | |
 |---|---|---|---|
@@ -70,7 +70,7 @@ A load takes 1.05 s of processor time, so seven at once need more than the nine 
 | Four | 1.05 | 121 | |
 | Four, with twelve chunks in flight | 0.94 | 96 | |
 
-We chose the waits over the second. Three came in **by mistake,** with the third worker, and spoiled our comparison. Alternately, in the short workload:
+We chose the waits over the second. Three came in **by mistake,** with the third worker, and was there for this comparison. Alternately, in the short workload:
 
 | | 9d682f8 | a7e03a1, compiling on three |
 |---|---|---|
@@ -78,6 +78,41 @@ We chose the waits over the second. Three came in **by mistake,** with the third
 | p99 in the last window | 59, 74, 85 | 49, 37, 39 |
 | Worst-window p99 | 71, 74, 85 | **120, 74, 94** |
 | Rewrite, s | 11.3, 12.1, 12.4 | 10.4, 9.0, 9.3 |
+
+We blamed the third compiler for those worst windows, **which was too quick:** with two again, three short runs gave 83, 147 and 104 ms.
+On three, `rewrite-5m.json` had given 84 and 276.
+
+## One compiler, or two
+
+The first table made one look better than two, so we tried it again (12ff946), alternately with its parent and with a new seed for each pair.
+
+| `rewrite-5m.json` | Two (e1a41ca), kept | One (12ff946), removed |
+|---|---|---|
+| Worst-window p99, ms | 94, 76, 106 | 259, 62, 298 |
+| The worse of the two windows with a compile | 75, 59, 65 | 77, 62, 148 |
+| Slowest command | 149, 118, 179 | 415, 113, 464 |
+| Refused | 0, 0, 0 | 0, 0, 268 |
+| Price change, s | 1.4, 1.6, 1.5 | 2.6, 1.9, 2.1 |
+| Rewrite, s | 48, 34, 41 | 82, 34, 41 |
+| Cores taken by the host, on average | 1.5, 0.2, 0.6 | 2.5, 0.0, 1.5 |
+
+**One gained nothing that we could measure, and added about 0.7 s to a price change.** Nor does this show that its waits are worse: its two bad runs lost more to the host,
+and had their worst windows over 40 s after the last compile. In five runs of the six, the worst window had no compile in it. So compiling is not all that is left.
+
+On a quieter machine we ran both again, in turn with the baseline: the short workload at half its rate, for 20 s, with the price change at 2 s and the rewrite at 5.
+
+| | Baseline (81eb110) | Two | One |
+|---|---|---|---|
+| Worst-window p99, ms | 86, 91, 89 | 36, 46, 34 | 46, 35, 39 |
+| p50 | 34, 33, 36 | 17, 17, 17 | 17, 17, 19 |
+| Slowest command | 260, 178, 177 | 84, 94, 60 | 90, 65, 78 |
+| Price change, s | 1.1, 1.0, 1.1 | 1.2, 1.2, 1.3 | 1.9, 1.9, 2.1 |
+| Rewrite, s | 19, 20, 20 | 6.4, 6.5, 6.4 | 7.4, 7.1, 7.6 |
+| Memory, GiB | 0.7, 0.7, 0.7 | 1.0, 1.0, 1.0 | 1.0, 1.0, 1.0 |
+| The generator's lag, p99, ms | 9.4, 7.2, 7.4 | 2.1, 2.0, 2.2 | 2.1, 1.8, 3.1 |
+
+Again the waits do not tell one from two. Against the baseline, waits are halved and a rewrite takes a third of the time, but a price change is slower and a replica needs more memory.
+Each commit ran its own drill, so some of the gain in waits is [the drill's](#the-tail-was-the-drills-own).
 
 **What we did not build.** The engine starts its own goroutines, so we cannot lower their priority. Cutting Go's collector and tracer out of a module would save about a fifth of its code,
 but a wrong guess at what can run would fail commands. Two thirds of a snapshot's cost is compression, at 564 MB/s for 28% of its size. MinLZ's fastest level gave 834 MB/s for 24%, too little for a new format.
