@@ -34,8 +34,8 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 	}
 	ps.mu.Unlock()
 	if !started {
-		// Commands keep four cores to themselves: each compiler on those shows in the waits.
-		options := sandbox.Options{Spares: workers(), Workers: min(max(size.Cores()-4, 1), 4)}
+		// Half of the cores, rounded down: each compiler more shows in the waits.
+		options := sandbox.Options{Spares: workers(), Workers: min(max(size.Cores()/2, 1), 4)}
 		beside(options.Workers, func() { p.Program, p.err = sandbox.Load(wasm, options) })
 		if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
 			ps.mu.Lock()
