@@ -127,4 +127,5 @@ In `oldmajority`, four old hosts refuse a module, and are mended and restarted i
 "4 of 7 voters cannot run the module ... install a newer rulebook". No old host was left. The first pair had been up for 4.6 s, and their first verdicts had taken 8 to 10 s.
 So we guess that a verdict stands until the restarted voter has compiled the module again. No answer was wrong, and nothing changed.
 
-We stopped there to have it mended. Promise 29 was not checked again, and `bare`, `leap` and the rest have run at 20,000 accounts only.
+The client now gives such hosts 15 s to vote again (c13b11d). On that commit the whole audit passed with the same seed, 41: 1,075,256 and 1,118,460 commands.
+The failure had not been reproduced, so that pass does not prove the cure. Promise 29 was not checked again, and `bare`, `leap` and the rest have run at 20,000 accounts only.
