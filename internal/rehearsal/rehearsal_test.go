@@ -121,7 +121,7 @@ func (l *ledger) trade(batches int) {
 
 func (l *ledger) seat(t *testing.T) (s *Seat, since uint64) {
 	s = NewSeat(t.Context(), Host{Name: "test", Loader: loader{}, Cores: 8, Workers: 1, Aside: func(work func()) { work() }}, machine.ID{1})
-	s.expiry.Stop() // some tests go past Rehearse, and compile for longer than a seat would wait for it
+	s.expiry.Stop() // some tests go past Run, and compile for longer than a seat would wait for it
 	t.Cleanup(s.Leave)
 	s.Show(l.memory.Scene(l.Machine, s.Cue()))
 	_, since, err := s.Await()
