@@ -112,7 +112,7 @@ it would have mended itself, and no answer would have shown it. Now the logs are
 | 41 | b54dff9 | Part 2 | 1,079,852 | Passed |
 | 42 to 47 | b54dff9 | `oldmajority` alone, on 4 to 12 cores, to reproduce that | 32,556 to 58,067 | Passed, so it is not reproduced. Three had a loop that would have retried the upgrade, and never needed it |
 
-We changed three things after failed runs. Someone else reviewed them: the first two are sound, and the third had doubled a limit, which is now 45 s again.
+We changed three things after failed runs. Someone else reviewed them: the first two are sound, and the third had doubled a limit, which is now 45 s again. It passed with that (seed 48).
 
 - In seeds 32 and 33, commands that had been sent with an id were resent by HTTP, whose ids differ, and rightly ran again: 204 and 132 of them.
   With those resends counted as commands of their own, both histories pass every check. They are now resent by id.
