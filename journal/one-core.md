@@ -41,7 +41,7 @@ and stopped each run before its checks. **These machines were much slower,** and
 
 The seventh run had a site cut off after 70 s, and its worst window is from before that.
 
-**We kept 10 ms and 5 ms, and six children.** Fewer children was the one clear gain, and six keeps nine in ten of a site's 31 observers within two levels. We did not run six without the shared packets.
+**We kept 10 ms and 5 ms, and six children.** Fewer children was the one clear gain, and six keeps nine in ten of a site's 31 observers within two levels. On yet other machines, that had a p50 of 56 ms and a worst window of 157, at 10,000 a second (20da442).
 
 - Executing at a low priority lets a busy replica pass packets on at once. But it starved the leader's own execution, and the lead changed hands four times. Removed in c2a8070.
 - Sharing packets should take away over half of the leader's. It was still full, and the wait for a ride cost what was saved. Removed in 8920103.
