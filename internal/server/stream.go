@@ -2,8 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
-	"io"
 	"sync"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/traffic"
 )
 
 const (
@@ -24,11 +21,7 @@ const (
 	unreadPerStream = 8 << 20
 	unreadLittle    = 256 << 10
 	unreadInAll     = 256 << 20
-	// A client that takes nothing for this long loses its connection.
-	readWithin = 20 * time.Second
-
-	answersBytes   = 256 << 10 // a message closes once it holds this much
-	answerOverhead = 64
+	// While the window is full, the client gets a pulse this often.
 	fullPulseEvery = 100 * time.Millisecond
 )
 
@@ -40,9 +33,9 @@ var unread = &api.Refusal{
 // stream is one client's pipeline. Its reader submits commands, the replica's
 // loop puts their results in the outbox, and its writer sends whatever has
 // gathered there: many at once under load, and none waits for a timer.
+// This file holds what the three share: see also reader.go and writer.go.
 type stream struct {
 	*Server
-	send      func(*api.Answers) error
 	ctx       context.Context
 	conn      *conn
 	forbidden *api.Refusal
@@ -57,12 +50,6 @@ type stream struct {
 	wantPulse   bool
 	ending      bool  // no more commands will be taken
 	cause       error // why, unless the client has simply finished
-
-	// The writer's own.
-	described map[uint32]bool
-	answers   []api.Answer
-	message   api.Answers
-	ended     []traffic.Call
 }
 
 // ticket is what a stream remembers of a command.
@@ -87,20 +74,21 @@ func (s *service) Stream(rpc api.Rulebook_StreamServer) error {
 		return refusal.Status(codes.ResourceExhausted)
 	}
 	st := &stream{
-		Server: s.Server, send: rpc.Send, ctx: rpc.Context(), conn: conn, forbidden: mayCall(conn.member),
-		wake: make(chan struct{}, 1), room: make(chan struct{}, 1), described: map[uint32]bool{},
+		Server: s.Server, ctx: rpc.Context(), conn: conn, forbidden: mayCall(conn.member),
+		wake: make(chan struct{}, 1), room: make(chan struct{}, 1),
 	}
 	defer context.AfterFunc(s.stopping, func() { st.end(grpcError(stopping)) })()
 	defer st.discard()
+	send := rpc.Send
 	if conn.bypass != nil && conn.bypassed.CompareAndSwap(nil, st) {
-		st.send = func(answers *api.Answers) error { return conn.bypass.Send(answers) }
+		send = func(answers *api.Answers) error { return conn.bypass.Send(answers) }
 		if err := rpc.SendHeader(nil); err != nil {
 			return err
 		}
 	} else {
 		go st.read(rpc)
 	}
-	return st.write()
+	return newWriter(st, send).run()
 }
 
 func signal(c chan struct{}) {
@@ -118,38 +106,6 @@ func (st *stream) end(cause error) {
 		st.ending, st.cause = true, cause
 	}
 	signal(st.wake)
-}
-
-func (st *stream) read(rpc api.Rulebook_StreamServer) {
-	message := new(api.Commands)
-	err := rpc.RecvMsg(message)
-	for err == nil && st.take(message) {
-		err = rpc.RecvMsg(message)
-	}
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	st.end(err)
-}
-
-// take submits a message's commands, and reports whether the stream goes on.
-func (st *stream) take(message *api.Commands) bool {
-	if len(message.Commands) > api.MaxMessageCommands {
-		st.end(grpcError(refuse(api.CodeTooLarge, "a message carries at most %d commands", api.MaxMessageCommands)))
-		return false
-	}
-	if message.WantPulse {
-		st.pulse()
-	}
-	catalog, now := st.backend.Catalog(), time.Since(st.began)
-	for _, c := range message.Commands {
-		t := ticket{tag: c.Tag, size: len(c.Method) + len(c.Arguments) + len(c.Json), arrived: now}
-		if !st.reserve(t.size) {
-			return false
-		}
-		st.submit(c, t, catalog)
-	}
-	return true
 }
 
 func (st *stream) pulse() {
@@ -178,38 +134,6 @@ func (st *stream) reserve(size int) bool {
 			st.pulse() // The client's requests for one are stuck behind its commands.
 		}
 	}
-}
-
-func (st *stream) submit(c *api.Command, t ticket, catalog *machine.Catalog) {
-	if st.forbidden != nil {
-		st.forward(t, nil, st.forbidden)
-		return
-	}
-	if c.Json != "" {
-		t.jsonMethod = c.Method
-	}
-	command, refusal, doubtful := st.encode(c, catalog)
-	if doubtful {
-		go st.submitAfterPing(c, t)
-		return
-	}
-	st.forward(t, command, refusal)
-}
-
-func (st *stream) submitAfterPing(c *api.Command, t ticket) {
-	command, refusal := st.encodeAfterPing(st.ctx, c)
-	st.forward(t, command, refusal)
-}
-
-// forward passes on a command to the replica, or its refusal to the client.
-func (st *stream) forward(t ticket, command []byte, refusal *api.Refusal) {
-	if refusal != nil {
-		st.deliver(result{ticket: t, refusal: refusal})
-		return
-	}
-	st.backend.Submit(command, func(receipt machine.Receipt, err error) {
-		st.deliver(result{ticket: t, receipt: receipt, refusal: refusalOf(&receipt, err)})
-	})
 }
 
 // deliver runs on the replica's loop. The lock is never held across a wait.
@@ -241,99 +165,6 @@ func (st *stream) discard() {
 	st.outbox, st.wake, st.ending = nil, nil, true
 }
 
-func (st *stream) write() error {
-	unresponsive := time.AfterFunc(readWithin, func() {
-		st.log.Warn("closing a connection that reads no answers", "from", st.conn.RemoteAddr(), "member", st.conn.member.Name)
-		st.conn.raw.Close()
-	})
-	defer unresponsive.Stop()
-	var results []result
-	for {
-		unresponsive.Stop()
-		select {
-		case <-st.wake:
-		case <-st.ctx.Done():
-			return st.ctx.Err()
-		}
-		st.mu.Lock()
-		results, st.outbox = st.outbox, results[:0]
-		pulse, last, cause := st.wantPulse, st.ending && st.open == len(results), st.cause
-		st.wantPulse = false
-		st.mu.Unlock()
-
-		for rest := results; len(rest) > 0 || pulse; pulse = false {
-			n := st.compose(rest, pulse)
-			unresponsive.Reset(readWithin)
-			if err := st.send(&st.message); err != nil {
-				return err
-			}
-			st.release(rest[:n])
-			rest = rest[n:]
-		}
-		if last {
-			return cause
-		}
-	}
-}
-
-// compose puts some of the results into the next message, and says how many.
-func (st *stream) compose(results []result, pulse bool) int {
-	n := 0
-	for size := 0; n < len(results) && size < answersBytes; n++ {
-		r := &results[n]
-		size += answerOverhead + len(r.receipt.Reply) + len(r.receipt.Reason) + len(r.refusal.GetMessage())
-	}
-	if n > len(st.answers) {
-		st.answers = make([]api.Answer, 2*n)
-	}
-	st.message = api.Answers{Answers: st.message.Answers[:0]}
-	st.ended = st.ended[:0]
-	ordered, now := false, time.Since(st.began)
-	for i := range n {
-		a, r := &st.answers[i], &results[i]
-		refusal := r.refusal
-		if refusal == nil {
-			refusal = st.answer(a, r)
-		}
-		if refusal != nil {
-			*a = api.Answer{Refusal: refusal}
-		}
-		a.Tag, ordered = r.tag, ordered || r.receipt.Index != 0
-		st.message.Answers = append(st.message.Answers, a)
-		st.ended = append(st.ended, ending(a, refusal, now-r.arrived))
-	}
-	clock := st.backend.Now()
-	st.traffic.Count(clock, st.ended...)
-	// Refusals count, or a client whose deadlines are all past would never learn the time.
-	if ordered {
-		st.message.Time = clock.UnixNano()
-	}
-	if pulse {
-		st.message.Pulse = &api.Pulse{Index: st.backend.Index()}
-	}
-	return n
-}
-
-// answer fills in a, and makes sure that the client will be able to read its reply.
-func (st *stream) answer(a *api.Answer, r *result) *api.Refusal {
-	fillAnswer(a, &r.receipt)
-	if r.jsonMethod != "" {
-		return st.replyAsJSON(st.ctx, a, r.jsonMethod)
-	}
-	if st.described[a.Version] {
-		return nil
-	}
-	version, refusal := st.version(st.ctx, a.Version)
-	if refusal != nil {
-		return undescribed(a, refusal)
-	}
-	if st.message.Descriptions == nil {
-		st.message.Descriptions = map[uint32][]byte{}
-	}
-	st.message.Descriptions[a.Version], st.described[a.Version] = version.Description.Bytes(), true
-	return nil
-}
-
 // release gives back the room of results that have been sent.
 func (st *stream) release(results []result) {
 	size, replies := 0, 0
@@ -342,7 +173,6 @@ func (st *stream) release(results []result) {
 		replies += len(results[i].receipt.Reply)
 	}
 	clear(results)
-	clear(st.answers[:len(results)])
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.open -= len(results)

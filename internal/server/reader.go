@@ -1,0 +1,75 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+)
+
+// read takes a stream's messages from gRPC. A bypass brings them to take itself.
+func (st *stream) read(rpc api.Rulebook_StreamServer) {
+	message := new(api.Commands)
+	err := rpc.RecvMsg(message)
+	for err == nil && st.take(message) {
+		err = rpc.RecvMsg(message)
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	st.end(err)
+}
+
+// take submits a message's commands, and reports whether the stream goes on.
+func (st *stream) take(message *api.Commands) bool {
+	if len(message.Commands) > api.MaxMessageCommands {
+		st.end(grpcError(refuse(api.CodeTooLarge, "a message carries at most %d commands", api.MaxMessageCommands)))
+		return false
+	}
+	if message.WantPulse {
+		st.pulse()
+	}
+	catalog, now := st.backend.Catalog(), time.Since(st.began)
+	for _, c := range message.Commands {
+		t := ticket{tag: c.Tag, size: len(c.Method) + len(c.Arguments) + len(c.Json), arrived: now}
+		if !st.reserve(t.size) {
+			return false
+		}
+		st.submit(c, t, catalog)
+	}
+	return true
+}
+
+func (st *stream) submit(c *api.Command, t ticket, catalog *machine.Catalog) {
+	if st.forbidden != nil {
+		st.forward(t, nil, st.forbidden)
+		return
+	}
+	if c.Json != "" {
+		t.jsonMethod = c.Method
+	}
+	command, refusal, doubtful := st.encode(c, catalog)
+	if doubtful {
+		go st.submitAfterPing(c, t)
+		return
+	}
+	st.forward(t, command, refusal)
+}
+
+func (st *stream) submitAfterPing(c *api.Command, t ticket) {
+	command, refusal := st.encodeAfterPing(st.ctx, c)
+	st.forward(t, command, refusal)
+}
+
+// forward passes on a command to the replica, or its refusal to the client.
+func (st *stream) forward(t ticket, command []byte, refusal *api.Refusal) {
+	if refusal != nil {
+		st.deliver(result{ticket: t, refusal: refusal})
+		return
+	}
+	st.backend.Submit(command, func(receipt machine.Receipt, err error) {
+		st.deliver(result{ticket: t, receipt: receipt, refusal: refusalOf(&receipt, err)})
+	})
+}

@@ -1,0 +1,127 @@
+package server
+
+import (
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/traffic"
+)
+
+const (
+	// A client that takes nothing for this long loses its connection.
+	readWithin = 20 * time.Second
+
+	answersBytes   = 256 << 10 // a message closes once it holds this much
+	answerOverhead = 64
+)
+
+// writer turns the results in a stream's outbox into messages. One goroutine uses it.
+type writer struct {
+	*stream
+	send      func(*api.Answers) error
+	described map[uint32]bool // the versions that the client has been told about
+
+	// Reused from one message to the next.
+	answers []api.Answer
+	message api.Answers
+	ended   []traffic.Call
+}
+
+func newWriter(st *stream, send func(*api.Answers) error) *writer {
+	return &writer{stream: st, send: send, described: map[uint32]bool{}}
+}
+
+// run returns when the stream has ended.
+func (w *writer) run() error {
+	unresponsive := time.AfterFunc(readWithin, func() {
+		w.log.Warn("closing a connection that reads no answers", "from", w.conn.RemoteAddr(), "member", w.conn.member.Name)
+		w.conn.raw.Close()
+	})
+	defer unresponsive.Stop()
+	var results []result
+	for {
+		unresponsive.Stop()
+		select {
+		case <-w.wake:
+		case <-w.ctx.Done():
+			return w.ctx.Err()
+		}
+		w.mu.Lock()
+		results, w.outbox = w.outbox, results[:0]
+		pulse, last, cause := w.wantPulse, w.ending && w.open == len(results), w.cause
+		w.wantPulse = false
+		w.mu.Unlock()
+
+		for rest := results; len(rest) > 0 || pulse; pulse = false {
+			n := w.compose(rest, pulse)
+			unresponsive.Reset(readWithin)
+			if err := w.send(&w.message); err != nil {
+				return err
+			}
+			clear(w.answers[:n])
+			w.release(rest[:n])
+			rest = rest[n:]
+		}
+		if last {
+			return cause
+		}
+	}
+}
+
+// compose puts some of the results into the next message, and says how many.
+func (w *writer) compose(results []result, pulse bool) int {
+	n := 0
+	for size := 0; n < len(results) && size < answersBytes; n++ {
+		r := &results[n]
+		size += answerOverhead + len(r.receipt.Reply) + len(r.receipt.Reason) + len(r.refusal.GetMessage())
+	}
+	if n > len(w.answers) {
+		w.answers = make([]api.Answer, 2*n)
+	}
+	w.message = api.Answers{Answers: w.message.Answers[:0]}
+	w.ended = w.ended[:0]
+	ordered, now := false, time.Since(w.began)
+	for i := range n {
+		a, r := &w.answers[i], &results[i]
+		refusal := r.refusal
+		if refusal == nil {
+			refusal = w.answer(a, r)
+		}
+		if refusal != nil {
+			*a = api.Answer{Refusal: refusal}
+		}
+		a.Tag, ordered = r.tag, ordered || r.receipt.Index != 0
+		w.message.Answers = append(w.message.Answers, a)
+		w.ended = append(w.ended, ending(a, refusal, now-r.arrived))
+	}
+	clock := w.backend.Now()
+	w.traffic.Count(clock, w.ended...)
+	// Refusals count, or a client whose deadlines are all past would never learn the time.
+	if ordered {
+		w.message.Time = clock.UnixNano()
+	}
+	if pulse {
+		w.message.Pulse = &api.Pulse{Index: w.backend.Index()}
+	}
+	return n
+}
+
+// answer fills in a, and makes sure that the client will be able to read its reply.
+func (w *writer) answer(a *api.Answer, r *result) *api.Refusal {
+	fillAnswer(a, &r.receipt)
+	if r.jsonMethod != "" {
+		return w.replyAsJSON(w.ctx, a, r.jsonMethod)
+	}
+	if w.described[a.Version] {
+		return nil
+	}
+	version, refusal := w.version(w.ctx, a.Version)
+	if refusal != nil {
+		return undescribed(a, refusal)
+	}
+	if w.message.Descriptions == nil {
+		w.message.Descriptions = map[uint32][]byte{}
+	}
+	w.message.Descriptions[a.Version], w.described[a.Version] = version.Description.Bytes(), true
+	return nil
+}
