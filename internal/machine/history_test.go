@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -26,6 +27,7 @@ type author struct {
 	*rand.Rand
 	t       testing.TB
 	m       *Machine
+	keys    int // how many it uses; 0 means 100
 	now     int64
 	history []moment // by index; the first is genesis
 	calls   []Command
@@ -62,7 +64,7 @@ func (a *author) apply(c Command) {
 
 func text(r *Receipt) string { return fmt.Sprintf("%+v", *r) }
 
-func (a *author) key() string { return "k" + strconv.Itoa(a.IntN(100)) }
+func (a *author) key() string { return "k" + strconv.Itoa(a.IntN(cmp.Or(a.keys, 100))) }
 
 func (a *author) call() {
 	if len(a.calls) > 0 && a.IntN(8) == 0 {

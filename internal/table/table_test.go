@@ -297,6 +297,16 @@ func (tr *trial) revert(t *rapid.T) {
 	tr.model, tr.marks = maps.Clone(tr.marks[i].model), tr.marks[:i+1]
 }
 
+// settle forgets how to undo some changes, which frees the chains that a sweep has replaced.
+func (tr *trial) settle(t *rapid.T) {
+	tr.mark(t)
+	i := rapid.IntRange(1, len(tr.marks)-1).Draw(t, "mark")
+	for _, m := range tr.marks[:i] {
+		m.undo.Reset()
+	}
+	tr.marks = tr.marks[i:]
+}
+
 func (tr *trial) view(t *rapid.T) {
 	i := rapid.IntRange(0, min(len(tr.writings), 2)).Draw(t, "view")
 	if i == len(tr.writings) {
@@ -309,6 +319,36 @@ func (tr *trial) view(t *rapid.T) {
 	}
 }
 
+// countPages lets go of all but the table. Every page must then be a partition's or free, and only one of the two.
+func (tr *trial) countPages(t *rapid.T) {
+	for _, m := range tr.marks {
+		m.undo.Reset()
+	}
+	for _, w := range tr.writings {
+		w.advance(t, 1<<20)
+		w.close()
+	}
+	tr.writings = nil
+	table, pool := tr.table, tr.table.pool
+	table.reclaim()
+	counted := 0
+	for next := uint64(0); next <= lastHash; {
+		p := table.partition(uint32(next))
+		counted, next = counted+1+(int(p.used)+pages.Size-1)/pages.Size, next+p.Span().Size()
+	}
+	for memory := pool.Bytes(); ; counted++ {
+		id := pool.Take()
+		if pool.Bytes() > memory {
+			if counted != int(id)-1 {
+				t.Fatalf("%d pages are in use or free, of %d", counted, id-1)
+			}
+			break
+		}
+		clear(pages.As[[pages.Size]byte](pool, id)[:])
+	}
+	tr.model.check(t, table)
+}
+
 func TestAgainstAModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		bits := rapid.SampledFrom([]int{0, 0, 3, 9}).Draw(t, "partition bits")
@@ -318,10 +358,13 @@ func TestAgainstAModel(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"put": tr.put, "put more": tr.put, "delete": tr.delete,
 			"step": tr.step, "step more": tr.step, "stumble": tr.stumble, "prepare": tr.prepare, "sweep afresh": tr.sweepAfresh,
-			"mark": tr.mark, "revert": tr.revert, "view": tr.view, "view more": tr.view,
+			"mark": tr.mark, "revert": tr.revert, "settle": tr.settle, "view": tr.view, "view more": tr.view,
 			"": func(t *rapid.T) { tr.model.check(t, tr.table) },
 		})
 		tr.sweep.End()
+		if rapid.Bool().Draw(t, "count pages") {
+			tr.countPages(t)
+		}
 		tr.table.Close() // views outlive their table
 		for _, w := range tr.writings {
 			w.advance(t, 1<<20)
