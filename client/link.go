@@ -205,7 +205,8 @@ func (l *link) fill(message *api.Commands) {
 	message.Commands, message.WantPulse, l.wantPulse = message.Commands[:0], l.wantPulse, false
 	taken := 0
 	for size := 0; taken < len(l.queue) && size < messageBytes; taken++ {
-		if k := l.queue[taken]; k.link == l {
+		// A call that has left and come back is in the queue twice.
+		if k := l.queue[taken]; k.link == l && k.state == queued {
 			k.state = sent
 			message.Commands = append(message.Commands, &k.message)
 			size += sizeOf(&k.message)

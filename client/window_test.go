@@ -111,3 +111,15 @@ func TestPatienceFollowsTheCluster(t *testing.T) {
 		t.Error("a replica that only refuses is a reason to search")
 	}
 }
+
+// A call leaves a link whose writer is held up, and comes back to it. If it then went out twice, one copy
+// could be refused and the other run, and the caller would be told that it certainly had not.
+func TestACallThatComesBackIsSentOnce(t *testing.T) {
+	d := newDesk(t)
+	d.offer(1)
+	d.cutOff(d.calls[1], &Error{Code: CodeStalled})
+	d.dispatch(d.calls[1])
+	if served, refused := d.round(0); len(served)+len(refused) != 1 {
+		t.Errorf("it was sent %d times", len(served)+len(refused))
+	}
+}
