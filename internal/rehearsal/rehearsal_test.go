@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
@@ -219,5 +221,35 @@ func TestEnginesThatDisagreeBlock(t *testing.T) {
 	judged := plan.Judge([]*plan.Plan{must(c.perform())})
 	if !slices.ContainsFunc(judged.Blocks, func(b plan.Block) bool { return b.Code == plan.Disagreement }) {
 		t.Errorf("got %+v", judged)
+	}
+}
+
+// stalled is a host that compiles until its seat is abandoned.
+type stalled struct{ *Seat }
+
+func (l stalled) Load(protocol.Hash, []byte) (*sandbox.Program, error) {
+	<-l.ctx.Done()
+	return nil, l.ctx.Err()
+}
+
+// The other tests stop the seat's clock. This one has a clock of its own, which no busy machine can hurry.
+func TestASeatLastsJustSoLong(t *testing.T) {
+	l := newLedger(t, "v1", 0, 1<<20)
+	request := Request{Module: l.stage("v2"), Replaces: 1, Since: l.Index()}
+	for want, runs := range map[time.Duration]bool{30 * time.Second: false, 29*time.Second + 10*time.Minute: true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := NewSeat(t.Context(), Host{Aside: func(work func()) { work() }}, machine.ID{1})
+			s.host.Loader = stalled{s}
+			defer s.Leave()
+			began := time.Now()
+			s.Show(l.memory.Scene(l.Machine, s.Cue()))
+			s.Await()
+			if time.Sleep(29 * time.Second); runs {
+				s.Run(request)
+			}
+			if <-s.Context().Done(); time.Since(began) != want {
+				t.Errorf("it lasted %v, and not %v", time.Since(began), want)
+			}
+		})
 	}
 }
