@@ -9,8 +9,12 @@ import (
 	"example.com/rulebook/internal/machine"
 )
 
-// jobBytes keeps one turn of the machine lane to a few milliseconds.
-const jobBytes = 64 << 10
+const (
+	// jobBytes keeps one turn of the machine lane to a few milliseconds.
+	jobBytes = 64 << 10
+	// A batch of a few bytes may hold a sweep step, and what that replaces stays in memory until a later turn settles it.
+	jobBatches = 64
+)
 
 // execution is the loop's view of the state machine.
 type execution struct {
@@ -50,7 +54,7 @@ func (r *Replica) execute(now time.Duration) (wait time.Duration) {
 	// It runs ahead of the commit, while the batches are still being saved. A
 	// state from a snapshot can be ahead of the log too, and must wait for it.
 	if last := r.ordered.Last(); head.Index < last && r.ordered.Holds(head.Position) {
-		j.batches = r.ordered.Batches(head.Index+1, last+1, jobBytes)
+		j.batches = r.ordered.Batches(head.Index+1, min(last, head.Index+jobBatches)+1, jobBytes)
 	}
 	if len(j.batches) == 0 && !rewound && !j.view && j.keep == nil {
 		return 0

@@ -126,3 +126,21 @@ func TestTheTreeHealsWithinASecond(t *testing.T) {
 		})
 	}
 }
+
+// What a turn of the machine lane replaces stays in memory until the next, and even the smallest batch may hold a sweep step.
+func TestABacklogOfSmallBatchesIsExecutedInManyTurns(t *testing.T) {
+	inFairWeather(t, 0, func(w *world) {
+		h := w.machines[w.lastLeader%7+1]
+		h.executesIn = time.Second // of a thousand commands, in 500 batches
+		w.runFor(100 * time.Millisecond)
+		h.executesIn = 10 * time.Millisecond
+		index, most := h.boot.replica.Index(), uint64(0)
+		for range 2000 {
+			w.runFor(time.Millisecond)
+			index, most = h.boot.replica.Index(), max(most, h.boot.replica.Index()-index)
+		}
+		if behind := w.machines[w.lastLeader].boot.replica.Index() - index; most > 300 || behind > 100 {
+			t.Errorf("one turn took %d commands, and the replica is still %d behind", most, behind)
+		}
+	})
+}
