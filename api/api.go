@@ -62,15 +62,18 @@ func KeyID(key string) [16]byte {
 	return [16]byte(sum[:])
 }
 
-// Plain returns the probation as it appears in JSON, or nil if there is none.
-func (p *Probation) Plain() *protocol.Probation {
-	if p == nil {
-		return nil
-	}
-	return &protocol.Probation{
-		Verdict: protocol.Verdict(p.Verdict),
-		Terms:   protocol.Terms{Window: p.Window, Allowed: p.Allowed},
-		Tally:   protocol.Tally{Calls: p.Calls, Failures: p.Failures},
+// Plain returns the version as it appears in JSON.
+func (v *Version) Plain() protocol.Version {
+	p := v.Probation
+	return protocol.Version{
+		Number: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
+		First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: Time(v.ActivatedAt), By: v.By,
+		Repair: v.Repair, Migrated: v.MigratedIndex, Rehearsal: v.Rehearsal, Why: v.Why, Restores: v.Restores,
+		Probation: protocol.Probation{
+			Verdict: protocol.Verdict(p.GetVerdict()),
+			Terms:   protocol.Terms{Window: p.GetWindow(), Allowed: p.GetAllowed()},
+			Tally:   protocol.Tally{Calls: p.GetCalls(), Failures: p.GetFailures()},
+		},
 	}
 }
 

@@ -1734,7 +1734,7 @@ func (x *Staged) GetVotes() []*Vote {
 	return nil
 }
 
-// Vote is a voter's verdict on a staged module. Until it has given one, it is
+// Vote is a voter's word on a staged module. Until it has voted, it is
 // neither ready nor has a refusal.
 type Vote struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1743,7 +1743,7 @@ type Vote struct {
 	Refusal string                 `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The fault lies with the voter's host, not with the module.
 	Incapable bool `protobuf:"varint,4,opt,name=incapable,proto3" json:"incapable,omitempty"`
-	// The voter is not serving, so no verdict is to be expected soon.
+	// The voter is not serving, so no vote is to be expected soon.
 	Away          bool `protobuf:"varint,5,opt,name=away,proto3" json:"away,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

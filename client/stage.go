@@ -138,7 +138,7 @@ func notReady(votes []*api.Vote) *Error {
 	message := "no majority has compiled the module, and nothing has changed"
 	for _, vote := range votes {
 		if !vote.Ready {
-			message += fmt.Sprintf("; %s: %s", vote.Replica, cmp.Or(vote.Refusal, "no verdict"))
+			message += fmt.Sprintf("; %s: %s", vote.Replica, cmp.Or(vote.Refusal, "no vote"))
 		}
 	}
 	return &Error{Code: protocol.NotReady, Message: message, Retryable: true}

@@ -49,9 +49,9 @@ func (c *Client) Outlook(ctx context.Context) (Outlook, error) {
 	if err != nil {
 		return Outlook{}, err
 	}
-	o := Outlook{Active: versionOf(state.Active), Obstacle: state.Obstacle}
+	o := Outlook{Active: state.Active.Plain(), Obstacle: state.Obstacle}
 	if state.Fallback != nil {
-		o.Fallback = new(versionOf(state.Fallback))
+		o.Fallback = new(state.Fallback.Plain())
 	}
 	if s := state.Schedule; s != nil {
 		o.Schedule = &Schedule{

@@ -1,5 +1,30 @@
 package protocol
 
+import "time"
+
+// Version is a module and the range of indexes that it ruled, as callers see them.
+type Version struct {
+	Number      uint32    `json:"version"`
+	Name        string    `json:"name"`
+	Label       string    `json:"label"`
+	Layout      uint32    `json:"layout"`
+	Module      string    `json:"module"` // its SHA-256
+	Size        uint32    `json:"size"`
+	First       uint64    `json:"first_index"`
+	Last        uint64    `json:"last_index"`            // 0 while it is active
+	ActivatedAt time.Time `json:"activated_at,omitzero"` // zero for version 1
+	By          string    `json:"by"`
+	Repair      bool      `json:"repair"`
+	// Migrated is the index at which the migration that it started or repaired ended, or 0.
+	Migrated uint64 `json:"migrated_index"`
+	// Rehearsal is what came of its rehearsal, in a line. It is empty if there was none.
+	Rehearsal string `json:"rehearsal"`
+	// Why is "genesis", "upgrade", "repair", "schedule", "rollback" or "probation".
+	Why       string    `json:"why"`
+	Restores  uint32    `json:"restores,omitempty"` // the version whose rules it brought back
+	Probation Probation `json:"probation,omitzero"`
+}
+
 // Why says what brought a version about.
 type Why string
 

@@ -59,7 +59,7 @@ func (m *Machine) complete(t *task) error {
 }
 
 // adopt takes over a task's attempt if it can. Beside its steps, a call depends on
-// whether the state is full, which no strand can know. So that verdict is never adopted.
+// whether the state is full, which no strand can know. So a refusal is never adopted.
 func (m *Machine) adopt(t *task) bool {
 	if t.strand == nil {
 		return false

@@ -64,14 +64,14 @@ type Staged struct {
 	Votes          []Vote // one for each voter; voter 1 comes first
 }
 
-// Vote is one voter's verdict on a staged module. It is zero until the voter has given one.
+// Vote is one voter's word on a staged module. It is zero until it is cast.
 type Vote struct {
 	Ready     bool
 	Refusal   string
 	Incapable bool
 }
 
-// Cast reports whether the voter has given a verdict.
+// Cast reports whether the voter has voted.
 func (v Vote) Cast() bool { return v != Vote{} }
 
 // MaxStuckKeys bounds the keys that a Migration lists.

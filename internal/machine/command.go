@@ -16,7 +16,7 @@ const (
 	Call     Kind = iota + 1 // runs a method of the rules
 	Ping                     // orders nothing but itself: a read barrier
 	Stage                    // uploads one chunk of a module
-	Ready                    // a voter's verdict on a staged module
+	Ready                    // a voter's vote on a staged module
 	Activate                 // makes a staged module the next version
 	Sweep                    // converts the next records of a migration
 	Rollback                 // brings back the previous rules, as the next version
@@ -64,7 +64,7 @@ type Command struct {
 	Size, Offset uint32
 	Chunk        []byte
 
-	// Ready. A voter's latest verdict replaces its earlier ones.
+	// Ready. A voter's latest vote replaces its earlier ones.
 	Voter     uint8  // from 1
 	Refusal   string // why the voter cannot run the module; empty if it can
 	Incapable bool   // the fault lies with the voter's host, not with the module

@@ -158,7 +158,7 @@ func clip(text string, n int) string {
 	return strings.Clone(strings.ToValidUTF8(text[:n], ""))
 }
 
-// vote records a voter's verdict on a staged module, in place of any earlier one.
+// vote records a voter's vote on a staged module, in place of any earlier one.
 func (m *Machine) vote(c *Command) {
 	if c.Voter == 0 || int(c.Voter) > m.voters {
 		m.refuse(protocol.UnknownVoter, "the voters are 1 to %d, and %d is none of them", m.voters, c.Voter)

@@ -33,13 +33,13 @@ type cast struct {
 
 func newCast(s *Seat, r Request) (*cast, error) {
 	c := &cast{Seat: s, request: r, catalog: s.scene.Catalog(), digest: xxh3.New()}
-	verdict, err := s.scene.Try(s.host.Loader, machine.Command{Kind: machine.Activate, Module: r.Module, Replaces: r.Replaces, Repair: r.Repair})
+	receipt, err := s.scene.Try(s.host.Loader, machine.Command{Kind: machine.Activate, Module: r.Module, Replaces: r.Replaces, Repair: r.Repair})
 	if err != nil {
 		return nil, err
 	}
 	g := c.catalog.Migration
-	if c.plan.Waits = verdict.Reason == protocol.MigrationRunning && !g.Swept; verdict.Outcome != machine.OK && !c.plan.Waits {
-		return nil, &Refused{verdict}
+	if c.plan.Waits = receipt.Reason == protocol.MigrationRunning && !g.Swept; receipt.Outcome != machine.OK && !c.plan.Waits {
+		return nil, &Refused{receipt}
 	}
 	load := func(h protocol.Hash) *sandbox.Program {
 		program, failure := s.host.Loader.Load(h, s.scene.Module(h))

@@ -18,7 +18,7 @@
 //
 // An upgrade also meets:
 //
-//	upgrade.go    compiles a staged module, and logs this voter's verdict
+//	upgrade.go    compiles a staged module, and logs this voter's vote on it
 //	rehearsal.go  pins a state to try it on
 //	sweep.go      the leader orders the migration's steps
 //	prospects.go  prepares for a rollback or a schedule

@@ -10,19 +10,19 @@ import (
 	"example.com/rulebook/internal/sandbox"
 )
 
-// A voter holds its verdict this long for the observers beneath it, whose
+// A voter holds its vote this long for the observers beneath it, whose
 // clients would otherwise wait at the activation until they had compiled.
 const observersGraceTicks = 1000
 
 // upgrades compiles staged modules, and says so in the log.
 type upgrades struct {
 	staged   map[protocol.Hash][]byte // the latest list, until compile has seen to it
-	verdicts map[protocol.Hash]*verdict
+	ownVotes map[protocol.Hash]*ownVote
 	inUse    [2]catalogShape // of the released and the executed catalog
 }
 
-// verdict is this host's word on a staged module.
-type verdict struct {
+// ownVote is this host's word on a staged module.
+type ownVote struct {
 	machine.Vote
 	sending bool
 	castAt  int // tick
@@ -45,17 +45,17 @@ func (r *Replica) compile(staged map[protocol.Hash][]byte) {
 		return
 	}
 	staged, r.staged = r.staged, nil
-	if r.verdicts == nil {
-		r.verdicts = map[protocol.Hash]*verdict{}
+	if r.ownVotes == nil {
+		r.ownVotes = map[protocol.Hash]*ownVote{}
 	}
-	maps.DeleteFunc(r.verdicts, func(h protocol.Hash, _ *verdict) bool { return staged[h] == nil })
+	maps.DeleteFunc(r.ownVotes, func(h protocol.Hash, _ *ownVote) bool { return staged[h] == nil })
 	for _, s := range r.head().catalog.Staged {
 		module := staged[s.Module]
-		if module == nil || r.hasRefused(s.Votes) || r.verdicts[s.Module] != nil {
+		if module == nil || r.hasRefused(s.Votes) || r.ownVotes[s.Module] != nil {
 			continue
 		}
-		v := new(verdict)
-		r.verdicts[s.Module] = v
+		v := new(ownVote)
+		r.ownVotes[s.Module] = v
 		r.World.Do(CompileLane, func() func() {
 			_, err := r.Programs.Load(s.Module, module)
 			return func() {
@@ -72,7 +72,7 @@ func (r *Replica) compile(staged map[protocol.Hash][]byte) {
 
 // compiling reports whether a serving replica has yet to finish with a staged module.
 func (r *Replica) compiling() bool {
-	for _, v := range r.verdicts {
+	for _, v := range r.ownVotes {
 		if !v.Cast() && r.refusal == nil {
 			return true
 		}
@@ -95,13 +95,13 @@ func judge(err error) machine.Vote {
 	return machine.Vote{Refusal: err.Error(), Incapable: true}
 }
 
-// vote logs each verdict that the state does not show yet. An observer keeps its verdicts to itself.
+// vote logs each vote that the state does not show yet. An observer keeps its votes to itself.
 func (r *Replica) vote() {
 	if r.Self == 0 || r.refusal != nil || r.tally == nil {
 		return
 	}
 	for _, s := range r.head().catalog.Staged {
-		v, logged := r.verdicts[s.Module], s.Votes[r.Self-1]
+		v, logged := r.ownVotes[s.Module], s.Votes[r.Self-1]
 		if v == nil || !v.Cast() || v.sending || logged.Cast() && logged.Ready == v.Ready {
 			continue
 		}

@@ -44,25 +44,6 @@ type errorBody struct {
 	Unknown   bool   `json:"unknown"`
 }
 
-type versionBody struct {
-	Version     uint32              `json:"version"`
-	Name        string              `json:"name"`
-	Label       string              `json:"label"`
-	Layout      uint32              `json:"layout"`
-	Module      string              `json:"module"`
-	Size        uint32              `json:"size"`
-	First       uint64              `json:"first_index"`
-	Last        uint64              `json:"last_index"`
-	ActivatedAt time.Time           `json:"activated_at,omitzero"`
-	By          string              `json:"by"`
-	Repair      bool                `json:"repair"`
-	Migrated    uint64              `json:"migrated_index"`
-	Rehearsal   string              `json:"rehearsal"`
-	Why         string              `json:"why"`
-	Restores    uint32              `json:"restores,omitempty"`
-	Probation   *protocol.Probation `json:"probation,omitempty"`
-}
-
 type connKey struct{}
 
 func (s *Server) newHTTP() *http.Server {
@@ -184,16 +165,11 @@ func (s *Server) getVersions(r *http.Request) (any, *api.Refusal) {
 		return nil, refusal
 	}
 	body := struct {
-		Index    uint64        `json:"index"`
-		Versions []versionBody `json:"versions"`
+		Index    uint64             `json:"index"`
+		Versions []protocol.Version `json:"versions"`
 	}{Index: list.Index}
 	for _, v := range list.Versions {
-		body.Versions = append(body.Versions, versionBody{
-			Version: v.Number, Name: v.Name, Label: v.Label, Layout: v.Layout, Module: v.Module, Size: v.Size,
-			First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: api.Time(v.ActivatedAt),
-			By: v.By, Repair: v.Repair, Migrated: v.MigratedIndex, Rehearsal: v.Rehearsal,
-			Why: v.Why, Restores: v.Restores, Probation: v.Probation.Plain(),
-		})
+		body.Versions = append(body.Versions, v.Plain())
 	}
 	return body, nil
 }
