@@ -40,7 +40,16 @@ func compile(ctx context.Context, folder string) ([]byte, error) {
 	defer os.RemoveAll(temp)
 
 	module := filepath.Join(temp, "rules.wasm")
-	output, err := goCommand(ctx, folder, "build", "-o", module, "-buildmode=c-shared", "-trimpath", "-ldflags=-s -w -buildid=").CombinedOutput()
+	t, err := findToolchain(ctx, folder).overlayable(temp)
+	if err != nil {
+		return nil, err
+	}
+	trim, err := t.trimRuntime(temp)
+	if err != nil {
+		return nil, err
+	}
+	flags := []string{"build", "-o", module, "-buildmode=c-shared", "-trimpath", "-ldflags=-s -w -buildid="}
+	output, err := t.command(ctx, folder, append(flags, trim...)...).CombinedOutput()
 	switch {
 	case err == nil:
 		return os.ReadFile(module)
@@ -59,11 +68,3 @@ func compile(ctx context.Context, folder string) ([]byte, error) {
 
 // noRules is what the go command says of a wrong folder.
 var noRules = regexp.MustCompile(`^(no Go files in|go: go.mod file not found|-buildmode=c-shared requires)`)
-
-// goCommand runs the go command on the package in a folder, for the sandbox's platform.
-func goCommand(ctx context.Context, folder string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, "go", append(args, "-buildvcs=false", "-race=false", "-cover=false", ".")...)
-	cmd.Dir = folder
-	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "GOWASM=", "CGO_ENABLED=0")
-	return cmd
-}

@@ -41,6 +41,36 @@ func TestTheSameSourcesGiveTheSameModule(t *testing.T) {
 	}
 }
 
+func TestADownloadedToolchainGivesTheSameModule(t *testing.T) {
+	rules := project(t, "package main\nfunc main() {}")
+	want, err := Module(t.Context(), rules)
+	if err != nil {
+		t.Fatal(err)
+	}
+	modules := t.TempDir()
+	root := filepath.Join(modules, "toolchain")
+	if err := os.Symlink(findToolchain(t.Context(), rules).GOROOT, root); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("GOMODCACHE", modules)
+	t.Setenv("GOROOT", root)
+	if got, err := Module(t.Context(), rules); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("got another module, or %v", err)
+	}
+}
+
+func TestARuntimeThatTheCutsDoNotFitIsLeftWhole(t *testing.T) {
+	root := findToolchain(t.Context(), ".").GOROOT
+	for _, other := range []toolchain{{}, {GOROOT: root, GOVERSION: "go1.99.1"}, {GOROOT: t.TempDir(), GOVERSION: trimmedGo}} {
+		if flags, err := other.trimRuntime(t.TempDir()); flags != nil || err != nil {
+			t.Errorf("%+v: got %q, %v", other, flags, err)
+		}
+	}
+	if _, ok := cut(filepath.Join(root, "src/runtime/mgc.go"), map[string]string{"GC": nothing, "renamed": nothing}); ok {
+		t.Error("a missing function went unnoticed")
+	}
+}
+
 func TestErrorsSayWhatToDo(t *testing.T) {
 	check := func(rules, want string) {
 		t.Helper()

@@ -23,7 +23,7 @@ type Package struct {
 
 // Sources lists the packages of the rules in a folder. Of a .wasm file there are none.
 func Sources(ctx context.Context, rules string) (packages []Package) {
-	listed, _ := goCommand(ctx, rules, "list", "-deps", "-json=Dir,GoFiles,Module,Standard").Output() // the build explains any trouble
+	listed, _ := toolchain{}.command(ctx, rules, "list", "-deps", "-json=Dir,GoFiles,Module,Standard").Output() // the build explains any trouble
 	for decoder := json.NewDecoder(bytes.NewReader(listed)); ; {
 		var p struct {
 			Package

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -157,6 +160,27 @@ func TestUnrulyRulesFailOneCommand(t *testing.T) {
 				t.Errorf("afterwards: %+v", r)
 			}
 		})
+	}
+}
+
+// Package build leaves parts out of Go's runtime. A module from a plain go build has them all.
+func TestAWholeRuntimeGivesTheSameResults(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "whole.wasm")
+	cmd := exec.CommandContext(t.Context(), "go", "build", "-o", file, "-buildmode=c-shared", "-race=false", "-ldflags=-s -w", "./testdata/unruly")
+	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm")
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	wasm := must(os.ReadFile(file))(t)
+	if got := len(unruly(t)); got > len(wasm)*3/4 {
+		t.Errorf("the module has %d bytes of %d: the cuts in package build do not fit this Go", got, len(wasm))
+	}
+	whole, trimmed := startInstance(t, wasm, Options{}), startInstance(t, unruly(t), Options{})
+	for _, deed := range slices.AppendSeq([]string{"nan", "grow", "climb", "rescue", "relay", "meddle"}, maps.Keys(misdeeds)) {
+		want, got := act(t, whole, deed), act(t, trimmed, deed)
+		if want.Reason != misdeeds[deed] || got.Reason != want.Reason || !bytes.Equal(got.Reply, want.Reply) {
+			t.Errorf("%s: got %q %v, want %q %v\n%s", deed, got.Reason, got.Reply, want.Reason, want.Reply, got.Printed)
+		}
 	}
 }
 

@@ -7,7 +7,9 @@ import (
 	"runtime"
 	"sync"
 	"time"
+	"unique"
 	"unsafe"
+	"weak"
 
 	"example.com/rulebook/sdk"
 )
@@ -63,6 +65,21 @@ func relay() (sum uint64) {
 	return sum
 }
 
+// meddle uses the parts of the runtime that border on those which a build leaves out.
+func meddle() uint64 {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	runtime.GOMAXPROCS(4)
+	var pool sync.Pool
+	n := new([4]uint64)
+	runtime.SetFinalizer(n, func(*[4]uint64) {})
+	runtime.AddCleanup(n, func(int) {}, 0)
+	pool.Put(weak.Make(n))
+	n[0] = relay() + uint64(runtime.Callers(0, make([]uintptr, 1)))
+	runtime.Gosched()
+	return pool.Get().(weak.Pointer[[4]uint64]).Value()[0] + unique.Make(n[0]).Value()
+}
+
 func act(_ sdk.Tx[Reply], r Request) (reply Reply, _ error) {
 	say := func(numbers ...uint64) { reply.Numbers = append(reply.Numbers, numbers...) }
 	switch calls++; r.Do {
@@ -88,6 +105,8 @@ func act(_ sdk.Tx[Reply], r Request) (reply Reply, _ error) {
 		say(rescue())
 	case "relay":
 		say(relay())
+	case "meddle":
+		say(meddle())
 	case "panic":
 		panic("the tariff has no such zone")
 	case "deadlock":
