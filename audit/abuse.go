@@ -108,7 +108,7 @@ func babble(address, trust, show string, noise []byte) {
 func (a *audit) misuse() {
 	expect := func(code string, send func(replica int) history.Attempt) {
 		var got history.Attempt
-		eventually(patience, func() bool { got = send(a.random.IntN(rig.Members)); return !got.Retryable })
+		eventually(patience, func() bool { got = send(a.random.IntN(len(members))); return !got.Retryable })
 		if got.Code != code || got.Unknown != (code == "deadline_passed") {
 			a.fail("errors", "want %s, got %+v", code, got)
 		}

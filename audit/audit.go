@@ -18,15 +18,17 @@ import (
 
 // audit is one run. Only the main goroutine uses random and the replicas.
 type audit struct {
-	*rig.Rig
+	*rig.Rig // nil if the cluster is remote
 	*callers
 	replicas []*rig.Replica
 	random   *rand.Rand
+	draws    *rand.Rand // the load's
 	began    time.Time
 	template []byte
 	tokens   atomic.Uint64
 	highest  atomic.Uint64 // index answered
 	stopPoll func()
+	stopLoad func()
 	backup   backup
 	excuses  map[excuse]bool
 	logsRead map[*rig.Replica]int // bytes
@@ -39,23 +41,34 @@ type audit struct {
 	faults     map[string]int
 }
 
-func newAudit(binary string) *audit {
-	a := &audit{
-		Rig: must(rig.New(binary)), random: rand.New(rand.NewPCG(*seed, 0)), began: time.Now(),
-		template: must(os.ReadFile(filepath.Join(*dir, "rules.wasm"))),
-		modules:  map[string]*module{}, faults: map[string]int{}, excuses: map[excuse]bool{}, logsRead: map[*rig.Replica]int{},
+func newAudit() *audit {
+	began := time.Now()
+	return &audit{
+		random: rand.New(rand.NewPCG(*seed, 0)), draws: rand.New(rand.NewPCG(*seed, 1)), began: began,
+		history: history.History{Began: began.UnixNano()},
+		modules: map[string]*module{}, faults: map[string]int{}, excuses: map[excuse]bool{}, logsRead: map[*rig.Replica]int{},
 	}
+}
+
+// launch starts a cluster on this machine.
+func (a *audit) launch(binary string) {
 	if *upgrades > 0 {
 		observers, members = nil, voters
 	}
+	a.Rig, a.template = must(rig.New(binary)), must(os.ReadFile(filepath.Join(*dir, "rules.wasm")))
 	a.replicas = must(a.Make(filepath.Join(*dir, "cluster"), len(members), "init", "--rules", a.module(1, "none").file()))
-	a.callers = connect(a.Rig, filepath.Join(*dir, "cluster"))
+	a.callers = connect(filepath.Join(*dir, "cluster"))
 	a.start(members...)
+}
+
+// begin opens the accounts, and starts the load.
+func (a *audit) begin() {
 	a.stopPoll = a.poll()
 	if !a.whole() {
 		log.Fatal("the cluster never served")
 	}
-	return a
+	a.openAccounts()
+	a.stopLoad = a.startLoad()
 }
 
 func (a *audit) now() time.Duration { return time.Since(a.began) }
@@ -91,6 +104,7 @@ func eventually(limit time.Duration, condition func() bool) bool {
 
 // finish reads everything back, and checks the record.
 func (a *audit) finish() {
+	a.stopLoad()
 	keys := accountKeys()
 	for _, c := range a.history.Commands {
 		if c.Loose {
@@ -100,12 +114,16 @@ func (a *audit) finish() {
 	a.say("resending old commands, and reading %d records", len(keys))
 	a.resendOld(a.history.Commands)
 	a.checkLayouts(a.readAll(keys))
+	a.checkAgreement()
 	a.stopPoll()
 	a.history.Versions = a.checkVersions()
 	a.checkDownloads()
 	a.checkIndexes()
 	a.save()
 	a.checkHistory("", &a.history)
+	if a.remote() {
+		return
+	}
 	a.checkLogs()
 	if a.backup.File != "" {
 		old := a.replicas
@@ -133,6 +151,7 @@ func (a *audit) save() {
 	lines := json.NewEncoder(out)
 	check(lines.Encode(a.history.Versions))
 	check(lines.Encode(a.history.Cuts))
+	check(lines.Encode(a.history.Remote))
 	for _, c := range a.history.Commands {
 		check(lines.Encode(c))
 	}

@@ -43,7 +43,7 @@ func (a *audit) restore() {
 	if versions[len(versions)-1].Number != a.backup.Version {
 		a.fail("backup", "%+v should name version %+v", a.backup, versions[len(versions)-1])
 	}
-	a.history = history.History{Versions: versions, Partial: true}
+	a.history = history.History{Began: whole.Began, Versions: versions, Partial: true}
 	for _, c := range whole.Commands {
 		if answer := c.Answer(); keyed(c) && answer != nil && answer.Index <= a.backup.Index {
 			kept := *c
@@ -54,7 +54,7 @@ func (a *audit) restore() {
 	home := filepath.Join(*dir, "restored")
 	a.replicas = must(a.Make(home, len(members), "restore", a.backup.File))
 	former := a.callers
-	a.callers = connect(a.Rig, home)
+	a.callers = connect(home)
 	a.deadline = deadline
 	a.start(members...)
 	a.mustRecover("a restore")

@@ -22,17 +22,16 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/audit/history"
-	"example.com/rulebook/audit/rig"
 	"example.com/rulebook/client"
 )
 
 // callers are the three ways into one cluster.
 type callers struct {
-	rig       *rig.Rig
+	places    []client.Replica
 	home      string
 	deadline  time.Time // of every id, so that any command can be resent at the end
 	web, peek *http.Client
-	stubs     [rig.Members]api.RulebookClient
+	stubs     []api.RulebookClient
 	clients   []*client.Client // one at each site
 	operator  *client.Client
 }
@@ -40,11 +39,11 @@ type callers struct {
 // codeBroken stands for any request that got no reply from the server.
 const codeBroken = "no_reply"
 
-func connect(r *rig.Rig, home string) *callers {
+func connect(home string) *callers {
 	config := tlsConfig(filepath.Join(home, "caller"), filepath.Join(home, "caller"))
-	c := &callers{rig: r, home: home, deadline: time.Now().Add(12 * time.Hour), web: webClient(config), peek: webClient(config)}
-	for i := range c.stubs {
-		c.stubs[i] = stub(r.Address(i), config)
+	c := &callers{places: must(client.Load(filepath.Join(home, "caller"))).Replicas, home: home, deadline: time.Now().Add(12 * time.Hour), web: webClient(config), peek: webClient(config)}
+	for _, place := range c.places {
+		c.stubs = append(c.stubs, stub(place.Address, config))
 	}
 	for _, site := range sites {
 		c.clients = append(c.clients, goClient(filepath.Join(home, "caller"), site))
@@ -94,7 +93,7 @@ func broken(err error) history.Attempt {
 }
 
 func (k *callers) viaHTTP(web *http.Client, replica int, c *history.Command) history.Attempt {
-	url := "https://" + k.rig.Address(replica) + "/v1/call/" + c.Method
+	url := "https://" + k.places[replica].Address + "/v1/call/" + c.Method
 	request := must(http.NewRequest("POST", url, bytes.NewReader(must(json.Marshal(c.Args)))))
 	request.GetBody = nil // or net/http would resend it unseen
 	if keyed(c) {
@@ -182,7 +181,7 @@ func fromClient(got client.Answer, err error) history.Attempt {
 
 // get returns the HTTP status of a page, or 0 if there is no reply.
 func (k *callers) get(replica int, path string) int {
-	response, err := k.peek.Get("https://" + k.rig.Address(replica) + path)
+	response, err := k.peek.Get("https://" + k.places[replica].Address + path)
 	if err != nil {
 		return 0
 	}
@@ -192,7 +191,7 @@ func (k *callers) get(replica int, path string) int {
 
 // status returns a replica's account of itself, which is empty if it gives none.
 func (k *callers) status(replica int) (s history.Status) {
-	response, err := k.peek.Get("https://" + k.rig.Address(replica) + "/v1/status")
+	response, err := k.peek.Get("https://" + k.places[replica].Address + "/v1/status")
 	if err != nil {
 		return s
 	}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -12,6 +14,9 @@ import (
 
 // strike does one random harm to replicas that were chosen beforehand, so that it lands at once.
 func (a *audit) strike(order []int) {
+	if a.remote() {
+		return
+	}
 	some := order[:1+a.random.IntN(3)]
 	switch a.random.IntN(6) {
 	case 0:
@@ -153,4 +158,79 @@ func (a *audit) mustStayBefore(first uint64, old ...int) {
 	if at >= 0 {
 		a.fail("halt", "the version starts at %d, and an old host reports %+v", first, seen[at])
 	}
+}
+
+// retire removes a method. Its old commands must keep their answers, even for a client that never knew it, and new ones be refused.
+func (a *audit) retire() {
+	a.upgrade(0)
+	gifts := make([]*history.Command, 100)
+	for i := range gifts {
+		gifts[i] = a.command("gift", history.Args{Account: "a3", Amount: 1})
+	}
+	a.insistAll(gifts)
+	a.mustSucceed(a.submit(a.next(a.random.Int64N(2), "lean"), client.UpgradeOptions{}, client.Done))
+	a.strike(a.lineup())
+	a.insistAll(gifts)
+
+	newcomer := goClient(filepath.Join(a.home, "caller"), sites[0])
+	defer newcomer.Close()
+	old := gifts[slices.IndexFunc(gifts, func(c *history.Command) bool { return c.Attempts[0].Via != "http" })]
+	fresh := a.loose()
+	fresh.Method = "gift"
+	for c, code := range map[*history.Command]string{old: "", fresh: "unknown_method"} {
+		got := a.record(c, func() history.Attempt { return fromClient(newcomer.Do(context.Background(), forClient(c, a.deadline))) })
+		if got.Code != code {
+			a.fail("once", "token %d, of a method that is gone, should get %q: %+v", c.Args.Token, code, got)
+		}
+	}
+	a.upgrade(0)
+}
+
+// abandon has the operator walk away from rewrites, at each phase. What it was told must be true,
+// and the cluster must finish by itself what has begun.
+func (a *audit) abandon() {
+	for _, phase := range []client.Phase{client.Staging, client.Compiling, client.Compiling, client.Active} {
+		a.walkAway(a.next(1, "none"), phase, time.Duration(a.random.IntN(1500))*time.Millisecond)
+		time.Sleep(time.Second) // for an activation that was under way
+		a.mustSettle()
+	}
+}
+
+// walkAway starts an upgrade, and closes the client a while after it has reached the phase.
+func (a *audit) walkAway(m *module, phase client.Phase, delay time.Duration) {
+	operator := goClient(filepath.Join(a.home, "operator"), sites[0])
+	defer operator.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	defer cancel()
+	a.did("abandon an upgrade")
+	m.terms = lenient
+	m.progress, m.err = operator.Upgrade(ctx, m.code, client.UpgradeOptions{Probation: &lenient}, func(p client.Progress) {
+		if p.Phase == phase {
+			time.AfterFunc(delay, cancel)
+		}
+	})
+	a.say("  %s, version %d, error %v", m.progress.Phase, m.progress.Version, m.err)
+}
+
+// idle leaves a rewrite to a cluster that has no callers and no operator, and crashes it. Only statuses are asked for until it has ended.
+// Then a scheduled time passes in silence, and the first command must meet the new version.
+func (a *audit) idle() {
+	a.stopLoad()
+	defer func() { a.stopLoad = a.startLoad() }()
+	m := a.next(1, "slow")
+	a.walkAway(m, client.Active, 0)
+	a.kill(members...)
+	a.forget(a.random.Perm(len(voters))[:3]...)
+	a.start(members...)
+	for _, i := range members {
+		if !eventually(patience, func() bool {
+			s := a.status(i)
+			return s.State == "serving" && s.Version == m.progress.Version && s.Migration == history.Migration{}
+		}) {
+			a.fail("layouts", "an idle replica does not finish the migration: %+v", a.status(i))
+		}
+	}
+	time.Sleep(time.Until(a.plan(a.next(0, "none"), 3*time.Second)) + time.Second)
+	a.mustServe("a scheduled time has passed in silence")
+	a.mustFollow("schedule", m.progress.Version)
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/rulebook/audit/history"
-	"example.com/rulebook/audit/rig"
 	"example.com/rulebook/client"
 )
 
@@ -75,9 +74,9 @@ func (a *audit) mustLeave(through *client.Client, replica int) {
 	if !eventually(patience/2, func() bool {
 		c := a.command("read", history.Args{Account: "a0"})
 		got := a.record(c, func() history.Attempt { return fromClient(through.Do(context.Background(), forClient(c, a.deadline))) })
-		return got.Answer != nil && got.Replica != rig.Names[replica]
+		return got.Answer != nil && got.Replica != roster[replica]
 	}) {
-		a.fail("client", "it does not leave %s", rig.Names[replica])
+		a.fail("client", "it does not leave %s", roster[replica])
 	}
 }
 

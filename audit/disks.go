@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/rulebook/audit/rig"
 	"example.com/rulebook/client"
 )
 
@@ -109,18 +108,23 @@ func (a *audit) ghosts() {
 	a.start(leader)
 }
 
-// damage spoils files. A replica may refuse such a disk, and is then given an empty one, as an operator would.
+// damage spoils files.
 func (a *audit) damage() {
 	three := a.lineup()[a.random.IntN(2):][:3]
 	a.kill(three...)
 	for _, i := range three {
 		a.did("damage", i)
-		a.excuse(exits, i)
 		a.say("  %s", must(a.replicas[i].Damage(a.random)))
 	}
-	a.start(three...)
-	a.mustServe("three disks are damaged")
-	for _, i := range three {
+	a.startDoubtful(three...)
+}
+
+// startDoubtful starts replicas that may refuse their disks. One that does is given an empty one, as an operator would.
+func (a *audit) startDoubtful(replicas ...int) {
+	a.excuse(exits, replicas...)
+	a.start(replicas...)
+	a.mustServe("a minority has bad disks")
+	for _, i := range replicas {
 		if eventually(patience, func() bool { return !a.replicas[i].Running() || a.answers(i) }) && !a.replicas[i].Running() {
 			a.did("refused its disk", i)
 			a.wipe(i)
@@ -160,7 +164,7 @@ func (a *audit) startSnapshots(replicas ...int) (wait func()) {
 		running.Go(func() {
 			ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
 			defer cancel()
-			_ = a.operator.Backup(ctx, rig.Names[i], io.Discard) // a fault may well interrupt it
+			_ = a.operator.Backup(ctx, roster[i], io.Discard) // a fault may well interrupt it
 		})
 	}
 	return running.Wait
@@ -214,7 +218,7 @@ func (a *audit) spoil(fault string, replicas ...int) (alarmed func(replica int) 
 			if s.At < from {
 				break
 			}
-			if s.Name == rig.Names[i] && slices.ContainsFunc(s.Alarms, fork) {
+			if s.Name == roster[i] && slices.ContainsFunc(s.Alarms, fork) {
 				return true
 			}
 		}
@@ -277,4 +281,40 @@ func (a *audit) rot() {
 	a.wipe(0)
 	a.start(0)
 	a.replaceHalted(1, 2)
+}
+
+// mixUp gives two voters one another's disks, and a third an observer's. Each must refuse its disk, or come to no harm by it.
+func (a *audit) mixUp() {
+	order, door := a.lineup(), a.feeders()[0]
+	three := order[a.random.IntN(2):][:3]
+	a.copyDisks(door)
+	a.kill(three...)
+	a.copyDisks(three[:2]...)
+	a.did("another's disk", three...)
+	for n, from := range []int{three[1], three[0], door} {
+		check(a.replicas[three[n]].ReplaceDisk(a.replicas[from].Dir + ".old"))
+	}
+	a.startDoubtful(three...)
+}
+
+// cramped fills the disks of replicas as they write and copy snapshots in a sweep, and kills them so. Then they are needed for a majority.
+func (a *audit) cramped() {
+	wait, order := a.rewrite(), a.lineup()
+	a.kill(order[6])
+	a.wipe(order[6])
+	a.start(order[6])
+	snapshots := a.startSnapshots(order[4:6]...)
+	a.excuse(exits, order[4:]...) // one may be starting
+	a.linger(400 * time.Millisecond)
+	undo := a.flip("full_disk", order[4:]...)
+	a.linger(2 * time.Second)
+	a.kill(order[4:]...)
+	undo()
+	a.start(order[4:]...)
+	snapshots()
+	a.mustRecover("full disks in a sweep")
+	a.kill(order[:3]...)
+	a.mustServe("three of the four replicas had full disks")
+	a.start(order[:3]...)
+	a.mustSucceed(wait)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log"
 	"maps"
@@ -30,6 +31,9 @@ var episodes = map[string]func(*audit){
 	"flap": (*audit).flap, "limp": (*audit).limp, "handover": (*audit).handover, "feeder": (*audit).feeder,
 	"sweep": (*audit).sweep, "unsweep": (*audit).unsweep, "mend": (*audit).mend, "leap": (*audit).leap,
 	"bare": (*audit).bare, "usurp": (*audit).usurp, "probes": (*audit).probes,
+	"rotate": (*audit).rotate, "retire": (*audit).retire, "abandon": (*audit).abandon, "idle": (*audit).idle,
+	"thirds": (*audit).thirds, "stammer": (*audit).stammer, "mixup": (*audit).mixUp, "survivors": (*audit).survivors,
+	"cramped": (*audit).cramped,
 }
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.
@@ -168,4 +172,61 @@ func (a *audit) vouch() {
 	}
 	a.mustServe("four replicas are vouched for")
 	a.start(order[4:]...)
+}
+
+// thirds splits the three sites in a sweep, so that none has a majority, and then joins each pair without the third.
+// Every majority must take over from one that it has only one site in common with.
+func (a *audit) thirds() {
+	var waits []func() error
+	bySite := [][]int{{0, 1, 2}, {3, 4}, {5, 6}}
+	for _, s := range a.random.Perm(len(bySite)) {
+		a.sweeping(&waits)
+		one, other := bySite[(s+1)%3], bySite[(s+2)%3]
+		heal := a.isolate("both", bySite[s]...)
+		between(one, other, a.Net.Cut)
+		a.did("split", slices.Concat(one, other)...)
+		end := a.silent(members...)
+		a.linger(3 * time.Second)
+		end()
+		between(one, other, a.Net.Mend)
+		a.mustServe("two sites are joined again")
+		a.linger(time.Second)
+		heal()
+	}
+	a.mustAllSucceed(waits)
+}
+
+// stammer kills voters again and again as they start, in a sweep: first three, and then any of the seven.
+func (a *audit) stammer() {
+	wait, order := a.rewrite(), a.lineup()
+	for _, among := range [][]int{order[:3], order} {
+		for range 15 {
+			a.random.Shuffle(len(among), func(i, j int) { among[i], among[j] = among[j], among[i] })
+			some := among[:1+a.random.IntN(len(among))]
+			a.kill(some...)
+			a.start(some...)
+			a.linger([]time.Duration{100, 500, 2000}[a.random.IntN(3)] * time.Millisecond)
+		}
+		a.mustRecover("crashes while starting")
+	}
+	a.mustSucceed(wait)
+}
+
+// survivors restarts four voters while the leader and two others live on, cut off. Once the four are vouched for,
+// they go on through a rewrite, and then the three return with all that they have run meanwhile.
+func (a *audit) survivors() {
+	wait, order := a.rewrite(), a.lineup()
+	a.kill(order[3:]...)
+	heal, end := a.isolate("both", order[:3]...), a.silent(members...)
+	a.start(order[3:]...)
+	time.Sleep(4 * time.Second)
+	end()
+	a.did("vouch", order[3:]...)
+	for _, i := range order[3:] {
+		eventually(patience/2, func() bool { return a.operator.Vouch(context.Background(), roster[i]) == nil || a.answers(i) })
+	}
+	a.mustServe("four are vouched for, and three live on apart")
+	a.linger(3 * time.Second)
+	heal()
+	a.mustSucceed(wait)
 }

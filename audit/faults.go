@@ -13,8 +13,9 @@ import (
 // patience is how long anything may take. It tells stuck from slow, and measures no speed.
 const patience = 90 * time.Second
 
-// Replicas go by their places in rig.Names. A run of upgrades has no observers.
+// Replicas go by their places in the roster. A run of upgrades has no observers, and a remote cluster brings its own.
 var (
+	roster    = rig.Names[:]
 	voters    = []int{0, 1, 2, 3, 4, 5, 6}
 	observers = []int{7, 8, 9, 10, 11}
 	members   = slices.Concat(voters, observers)
@@ -22,7 +23,7 @@ var (
 
 func names(replicas []int) (list []string) {
 	for _, i := range replicas {
-		list = append(list, rig.Names[i])
+		list = append(list, roster[i])
 	}
 	return list
 }
@@ -34,7 +35,7 @@ func others(replicas []int) []int {
 
 // lineup returns the voters in random order, but with the leader first.
 func (a *audit) lineup() []int {
-	order := a.random.Perm(rig.Size)
+	order := a.random.Perm(len(voters))
 	if at := slices.IndexFunc(order, func(i int) bool { return a.status(i).Role == "leader" }); at > 0 {
 		order[0], order[at] = order[at], order[0]
 	}
@@ -76,7 +77,7 @@ func (a *audit) terminate(replicas ...int) {
 	a.signal("stop", syscall.SIGTERM, replicas...)
 	for _, i := range replicas {
 		if !a.replicas[i].Gone(patience) {
-			a.fail("stop", "%s ignores SIGTERM", rig.Names[i])
+			a.fail("stop", "%s ignores SIGTERM", roster[i])
 			a.kill(i)
 		}
 	}
@@ -109,7 +110,7 @@ func (a *audit) silent(replicas ...int) (end func()) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		for _, i := range replicas {
-			a.history.Cuts = append(a.history.Cuts, history.Cut{Replica: rig.Names[i], From: from, To: a.now()})
+			a.history.Cuts = append(a.history.Cuts, history.Cut{Replica: roster[i], From: from, To: a.now()})
 		}
 	}
 }
@@ -150,8 +151,9 @@ func (a *audit) mustServe(while string) {
 }
 
 func (a *audit) showStatus() {
-	out, err := a.Run("status", "--credentials", a.home+"/operator")
-	a.say("%s %v", out, err)
+	for _, i := range members {
+		a.say("  %s: %+v", roster[i], a.status(i))
+	}
 }
 
 // whole waits until every member answers.
@@ -174,9 +176,22 @@ func (a *audit) mustRecover(after string) {
 	}
 	a.fail("recovery", "not all members answer after %s", after)
 	a.showStatus()
+	if a.remote() {
+		return
+	}
 	a.kill(members...)
 	a.start(members...)
 	if !a.whole() {
 		a.fail("recovery", "nor after a restart of all")
+	}
+}
+
+// between does something to the links between two groups, both ways.
+func between(one, other []int, do func(from, to int)) {
+	for _, i := range one {
+		for _, j := range other {
+			do(i, j)
+			do(j, i)
+		}
 	}
 }

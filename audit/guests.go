@@ -79,7 +79,7 @@ func (a *audit) visit(through *client.Client, c *history.Command, done func()) {
 }
 
 // place returns that of the named replica, or of the first.
-func place(name string) int { return max(slices.Index(rig.Names[:], name), 0) }
+func place(name string) int { return max(slices.Index(roster, name), 0) }
 
 // repeat does something again and again on a goroutine of its own, until stop is called.
 func (a *audit) repeat(do func(*rand.Rand)) (stop func()) {
@@ -200,7 +200,7 @@ func (a *audit) mustLeaveNoDoubt(replica int, since time.Duration) {
 	a.mu.Lock()
 	for _, c := range a.history.Commands {
 		for _, got := range c.Attempts {
-			if got.Sent > since && got.Replica == rig.Names[replica] && got.Unknown && got.Code != codeBroken {
+			if got.Sent > since && got.Replica == roster[replica] && got.Unknown && got.Code != codeBroken {
 				doubts = append(doubts, got)
 			}
 		}

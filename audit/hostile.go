@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/rulebook/audit/rig"
 	"example.com/rulebook/client"
 )
 
@@ -69,7 +68,7 @@ func (a *audit) hostile() {
 	}
 	for i, r := range a.replicas {
 		if !r.Running() {
-			a.fail("hostile", "%s died", rig.Names[i])
+			a.fail("hostile", "%s died", roster[i])
 		}
 	}
 	a.upgrade(0)

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/rulebook/audit/history"
-	"example.com/rulebook/audit/rig"
 )
 
 func accountKeys() []string {
@@ -69,10 +68,10 @@ func (a *audit) attempt(c *history.Command, replica int, direct bool) history.At
 		switch {
 		case c.Args.Token%5 == 0 && !c.Guest && (*upgrades == 0 || !keyed(c)): // a key's receipt takes memory for a day
 			got = a.viaHTTP(a.web, replica, c)
-			got.Via, got.Replica = "http", rig.Names[replica]
+			got.Via, got.Replica = "http", roster[replica]
 		case direct:
 			got = a.viaGRPC(replica, c, deadline)
-			got.Via, got.Replica = "grpc", rig.Names[replica]
+			got.Via, got.Replica = "grpc", roster[replica]
 		default:
 			got = a.viaClient(replica, c, deadline)
 			got.Via = "client"
@@ -140,7 +139,7 @@ func (a *audit) startLoad() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		random, room := rand.New(rand.NewPCG(*seed, 1)), make(chan struct{}, 4000)
+		random, room := a.draws, make(chan struct{}, 4000)
 		for tick := time.Tick(10 * time.Millisecond); ctx.Err() == nil; <-tick {
 			for range min(*rate/100, cap(room)-len(room)) {
 				room <- struct{}{}

@@ -19,6 +19,7 @@ var (
 	only     = flag.String("only", "", "run only these episodes, separated by commas")
 	part     = flag.String("part", "1/1", "run only this part of the episodes, so that several runs can share them")
 	upgrades = flag.Int("upgrades", 0, "in place of faults, run this many upgrades in a row")
+	cluster  = flag.String("cluster", "", "start and harm nothing: audit the running cluster whose caller/ and operator/ are in this folder")
 	rate     = flag.Int("rate", 1500, "commands a second")
 	accounts = flag.Int("accounts", 20_000, "accounts to open")
 	commit   = flag.String("commit", "HEAD", "the commit to build")
@@ -36,15 +37,21 @@ func main() {
 	check(os.MkdirAll(*dir, 0o755))
 	log.Printf("seed %d, in %s", *seed, *dir)
 
-	a := newAudit(build())
-	a.openAccounts()
-	stop := a.startLoad()
-	if *upgrades > 0 {
-		a.upgradeForYears(*upgrades)
+	a, length := newAudit(), time.Duration(*minutes*float64(time.Minute))
+	if *cluster != "" {
+		a.attach(*cluster)
 	} else {
-		a.runEpisodes(strings.FieldsFunc(*only, func(r rune) bool { return r == ',' }), time.Duration(*minutes*float64(time.Minute)))
+		a.launch(build())
 	}
-	stop()
+	a.begin()
+	switch {
+	case a.remote():
+		a.operate(length)
+	case *upgrades > 0:
+		a.upgradeForYears(*upgrades)
+	default:
+		a.runEpisodes(strings.FieldsFunc(*only, func(r rune) bool { return r == ',' }), length)
+	}
 	a.finish()
 	if !a.report() {
 		log.Fatalf("FAILED: the logs and the history are in %s", *dir)

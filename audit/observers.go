@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/rulebook/audit/history"
-	"example.com/rulebook/audit/rig"
 	"example.com/rulebook/client"
 )
 
@@ -126,7 +125,7 @@ func (a *audit) bystanders() {
 	for _, i := range observers {
 		c := a.command("topup", history.Args{Account: "a0", Amount: 1})
 		if a.attempt(c, i, true).Answer != nil {
-			a.fail("minority", "%s answered with three voters", rig.Names[i])
+			a.fail("minority", "%s answered with three voters", roster[i])
 		}
 	}
 	time.Sleep(3 * time.Second)

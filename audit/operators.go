@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/audit/history"
 	"example.com/rulebook/audit/rig"
 	"example.com/rulebook/client"
 )
@@ -18,7 +20,7 @@ func (a *audit) resolve() {
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 		defer cancel()
 		a.did("resolve wrongly", i)
-		a.say("  %v", a.operator.Resolve(ctx, rig.Names[i]))
+		a.say("  %v", a.operator.Resolve(ctx, roster[i]))
 	}
 	alarmed := a.spoil("diverge", order[1])
 	wrongly(order[1])
@@ -36,7 +38,7 @@ func (a *audit) resolve() {
 	a.did("resolve", right)
 	var err error
 	if !eventually(patience/3, func() bool {
-		_, err = a.Run("resolve", rig.Names[right], "--yes", "--timeout", "10s", "--credentials", a.home+"/operator")
+		_, err = a.Run("resolve", roster[right], "--yes", "--timeout", "10s", "--credentials", a.home+"/operator")
 		return err == nil || a.answers(right)
 	}) {
 		a.fail("resolve", "%v", err)
@@ -118,4 +120,50 @@ func (a *audit) oldMajority() {
 	}
 	m.code = code // their refusals must not outlive them
 	a.mustSucceed(a.submit(m, client.UpgradeOptions{}, client.Done))
+}
+
+// rotate replaces every credential under load, as the manual says, with a blackout in the middle of one step.
+// After that the old ones must be refused.
+func (a *audit) rotate() {
+	caller, former := filepath.Join(a.home, "caller"), filepath.Join(*dir, "former")
+	check(os.RemoveAll(former))
+	check(os.CopyFS(former, os.DirFS(caller)))
+	blackout := a.random.IntN(3)
+	for n, step := range []string{"trust", "switch", "retire"} {
+		a.did("rotate " + step)
+		must(a.Run("rotate", step, "--dir", a.home))
+		order := a.lineup()
+		for g, group := range [][]int{slices.Concat(order[:3], observers[:3]), slices.Concat(order[3:6], observers[3:]), order[6:]} {
+			if n == blackout && g == 2 {
+				group = voters
+			}
+			a.kill(group...)
+			a.start(group...)
+			a.mustRecover("a restart at the step " + step)
+		}
+		a.restartCallers()
+	}
+	for _, i := range members {
+		c := a.loose()
+		a.record(c, func() history.Attempt {
+			got := a.viaHTTP(webClient(tlsConfig(caller, former)), i, c)
+			if got.Unknown = false; got.Answer != nil {
+				a.fail("access", "%s takes retired credentials", roster[i])
+			}
+			return got
+		})
+	}
+}
+
+// restartCallers has them read their credentials again.
+func (a *audit) restartCallers() {
+	a.stopLoad()
+	a.stopPoll()
+	for _, c := range append(a.clients, a.operator) {
+		c.Close()
+	}
+	deadline := a.deadline
+	a.callers = connect(a.home)
+	a.deadline = deadline
+	a.stopPoll, a.stopLoad = a.poll(), a.startLoad()
 }

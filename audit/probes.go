@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/audit/rig"
 	"example.com/rulebook/client"
 )
@@ -16,7 +17,7 @@ import (
 func (a *audit) probes() {
 	for _, i := range members {
 		if !eventually(patience/2, func() bool { return a.get(i, "/readyz") == http.StatusOK }) {
-			a.fail("probes", "%s answers, but is not ready", rig.Names[i])
+			a.fail("probes", "%s answers, but is not ready", roster[i])
 		}
 	}
 	side := slices.Concat(a.lineup()[:3], observers)
@@ -25,7 +26,7 @@ func (a *audit) probes() {
 	for _, i := range side {
 		for _, path := range []string{"/v1/versions", "/v1/describe"} {
 			if a.get(i, path) == http.StatusOK {
-				a.fail("minority", "%s answered %s", rig.Names[i], path)
+				a.fail("minority", "%s answered %s", roster[i], path)
 			}
 		}
 	}
@@ -36,10 +37,10 @@ func (a *audit) probes() {
 func (a *audit) mustBeUnready(replicas ...int) {
 	for _, i := range replicas {
 		if !eventually(patience/3, func() bool { return a.get(i, "/readyz") == http.StatusServiceUnavailable }) {
-			a.fail("probes", "%s cannot answer, but is ready", rig.Names[i])
+			a.fail("probes", "%s cannot answer, but is ready", roster[i])
 		}
 		if code := a.get(i, "/livez"); code != http.StatusOK {
-			a.fail("probes", "%s says %d at /livez", rig.Names[i], code)
+			a.fail("probes", "%s says %d at /livez", roster[i], code)
 		}
 	}
 }
@@ -68,11 +69,31 @@ func (a *audit) usurp() {
 			"steer":     errorOf(s.Steer(ctx, &api.SteerRequest{Action: api.Action_ACTION_CANCEL})),
 		} {
 			if err == nil || refusal(err).Unknown {
-				a.fail("access", "an attempt to %s at %s got %v", what, rig.Names[i], err)
+				a.fail("access", "an attempt to %s at %s got %v", what, roster[i], err)
 			}
 		}
 	}
 	if o := a.outlook(); o.Active.Number != before.Number || o.Schedule != nil {
 		a.fail("access", "version %d became %+v", before.Number, o)
+	}
+}
+
+// checkAgreement requires every voter to have compared the last digest with every other.
+func (a *audit) checkAgreement() {
+	last := a.highest.Load() / 10_000 * 10_000
+	for _, i := range voters {
+		var s client.Status
+		if !eventually(patience/2, func() bool {
+			s, _ = a.operator.Status(context.Background(), roster[i])
+			agreed := 0
+			for _, p := range s.Peers {
+				if p.Name != s.Name && p.Digests == status.Agreed && p.DigestIndex >= last {
+					agreed++
+				}
+			}
+			return agreed == len(voters)-1 || last == 0
+		}) {
+			a.fail("digest", "%s has not compared the digest at %d with all the others: %+v", roster[i], last, s.Peers)
+		}
 	}
 }

@@ -37,10 +37,13 @@ var (
 	lenient = client.Terms{Window: 5000, Allowed: 4999}
 )
 
+// blankSettings are those of the rules as they are built.
+const blankSettings = "AUDIT-SETTINGS 000001 000001 none...."
+
 func (a *audit) module(layout int64, flaw string) *module {
 	m := &module{Settings: history.Settings{Fee: int64(len(a.modules) + 1), Layout: layout, Flaw: flaw}}
 	settings := fmt.Sprintf("AUDIT-SETTINGS %06d %06d %s", m.Fee, layout, flaw+strings.Repeat(".", 8-len(flaw)))
-	m.code = bytes.Replace(a.template, []byte("AUDIT-SETTINGS 000001 000001 none...."), []byte(settings), 1)
+	m.code = bytes.Replace(a.template, []byte(blankSettings), []byte(settings), 1)
 	a.modules[hashOf(m.code)] = m
 	return m
 }

@@ -29,6 +29,8 @@ func Check(h *History) []Violation {
 	c := &checker{History: h}
 	ran := c.executions()
 	c.order(ran)
+	c.clock(ran)
+	c.shown(ran)
 	c.replay(ran)
 	c.schedules(ran)
 	if !h.Partial {
@@ -36,6 +38,9 @@ func Check(h *History) []Violation {
 	}
 	c.minorities()
 	c.statuses()
+	if h.Remote != nil {
+		c.remote()
+	}
 	return c.violations
 }
 
@@ -91,6 +96,35 @@ func (c *checker) order(ran []execution) {
 		}
 		if e.from > latest.from {
 			latest = e
+		}
+	}
+}
+
+// drift is how far logged time may be from ours. It tells a wrong clock from a slow link.
+const drift = 30 * time.Second
+
+// clock checks that logged time is the true time, whatever a minority's clocks say.
+func (c *checker) clock(ran []execution) {
+	for _, e := range ran {
+		if at := time.Duration(e.answer.Time - c.Began); at < e.from-drift || at > e.to+drift {
+			c.fail("clock", "index %d ran between %v and %v, but was logged at %v", e.answer.Index, e.from, e.to, at)
+		}
+	}
+}
+
+// shown checks that an index is final once a status or a snapshot has shown it: no command sent later may get it, or a lower one.
+func (c *checker) shown(ran []execution) {
+	latest := slices.Clone(ran) // the last to be sent, up to each index
+	for i := 1; i < len(latest); i++ {
+		if latest[i].from < latest[i-1].from {
+			latest[i] = latest[i-1]
+		}
+	}
+	for _, s := range c.Statuses {
+		after := sort.Search(len(ran), func(i int) bool { return ran[i].answer.Index > max(s.Index, s.Snapshot.Index) })
+		if after > 0 && latest[after-1].from > s.At {
+			e := latest[after-1]
+			c.fail("shown", "token %d was sent at %v and got index %d, after %+v", e.Args.Token, e.from, e.answer.Index, s)
 		}
 	}
 }
@@ -170,9 +204,13 @@ func (c *checker) statuses() {
 			c.fail("state", "%+v differs from %+v", s, other)
 		}
 		states[s.Index] = s
-		// At an activation's own index, either version is true.
-		if s.Version != c.versionAt(s.Index).Number && s.Version != c.versionAt(s.Index+1).Number {
-			c.fail("version", "version %d ruled the index of %+v", c.versionAt(s.Index).Number, s)
+		if !c.ruled(s.Version, s.Index) || s.Snapshot.Index > 0 && !c.ruled(s.Snapshot.Version, s.Snapshot.Index) {
+			c.fail("version", "another version ruled the index, or the snapshot's, of %+v", s)
 		}
 	}
+}
+
+// ruled reports whether a state at the index may name the version. At an activation's own index, either is true.
+func (c *checker) ruled(version uint32, index uint64) bool {
+	return version == c.versionAt(index).Number || version == c.versionAt(index+1).Number
 }

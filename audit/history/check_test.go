@@ -15,7 +15,7 @@ func honest() *History {
 	m := newModel(h.Versions)
 	for i, method := range []string{"topup", "charge", "charge", "read"} {
 		at, v := 10*(i+1), h.Versions[i/2]
-		c := &Command{Method: method, Args: Args{Account: "a1", Amount: 100 >> (2 * i), Token: uint64(i + 1)}}
+		c := &Command{Method: method, Made: time.Duration(at), Args: Args{Account: "a1", Amount: 100 >> (2 * i), Token: uint64(i + 1)}}
 		answer := &Answer{Index: uint64(at), Version: v.Number, Time: int64(at)}
 		answer.Outcome, answer.Reply = m.run(c, v, answer.Time)
 		c.Attempts = []Attempt{{Replica: "a1", Sent: time.Duration(at), Ended: time.Duration(at + 5), Answer: answer}}
@@ -26,6 +26,8 @@ func honest() *History {
 
 func TestAnHonestHistoryPasses(t *testing.T) {
 	h := honest()
+	h.Statuses = []Status{{At: 26, Index: 29}}
+	h.Remote = &Remote{Load: Span{0, 50}, Duties: []Span{{29, 50}}, Members: []string{"a1"}}
 	if found := Check(h); found != nil {
 		t.Fatal(found)
 	}
@@ -73,6 +75,22 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		{"failing rules stayed", "probation", func(h *History, charge, _ *Answer) {
 			h.Versions[1].Layout, h.Versions[1].Window, h.Versions[1].Verdict, charge.Outcome = 1, 10, "failed", "failed"
 		}},
+		{"a status showed what was not final", "shown", func(h *History, _, _ *Answer) { h.Statuses = []Status{{At: 26, Index: 30}} }},
+		{"so did a snapshot", "shown", func(h *History, _, _ *Answer) {
+			h.Statuses = []Status{{At: 26}}
+			h.Statuses[0].Snapshot.Index = 35
+		}},
+		{"a snapshot named another version", "version", func(h *History, _, _ *Answer) {
+			h.Statuses = []Status{status("x")}
+			h.Statuses[0].Snapshot.Index, h.Statuses[0].Snapshot.Version = 20, 2
+		}},
+		{"a wrong clock won", "clock", func(h *History, _, _ *Answer) { h.Began = int64(time.Minute) }},
+		{"a majority was silent", "majority", func(h *History, _, _ *Answer) { h.Remote = &Remote{Duties: []Span{{31, 50}}} }},
+		{"an outage went on", "majority", func(h *History, _, _ *Answer) { h.Remote = &Remote{Load: Span{0, time.Minute}} }},
+		{"a member stayed away", "recovery", func(h *History, _, _ *Answer) {
+			h.Remote = &Remote{Load: Span{0, 2 * time.Minute}, Members: []string{"b1"}}
+		}},
+		{"a replica mended a fork", "innocent", func(h *History, _, _ *Answer) { h.Remote, h.Statuses = &Remote{}, []Status{{Forks: 1}} }},
 		{"a fork", "digest", func(h *History, _, _ *Answer) { h.Statuses = []Status{status("x"), status("y")} }},
 	} {
 		h := honest()

@@ -6,11 +6,13 @@ import "time"
 
 // History is everything seen from outside in one run. Times count from its start.
 type History struct {
+	Began    int64 // in Unix nanoseconds
 	Commands []*Command
 	Versions []Version
 	Statuses []Status
 	Cuts     []Cut
-	Partial  bool // the list of versions may describe more than the commands do, as after a restore
+	Remote   *Remote // nil unless someone else dealt the faults
+	Partial  bool    // the list of versions may describe more than the commands do, as after a restore
 }
 
 // Args are those of every method.
@@ -119,6 +121,13 @@ type Status struct {
 		Index uint64
 		Value string
 	}
+	Snapshot struct {
+		Index   uint64
+		Version uint32
+	} `json:",omitzero"`
+	Reason    string `json:",omitempty"`
+	PID       int
+	Forks     uint64 `json:",omitempty"`
 	Layouts   map[string]uint64
 	Migration Migration `json:",omitzero"`
 	Alarms    []string

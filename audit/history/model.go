@@ -53,7 +53,7 @@ func (m *model) run(c *Command, v Version, now int64) (string, Reply) {
 	case "erase":
 		delete(m.accounts, key)
 		return "ok", m.show(key, v, now)
-	case "topup":
+	case "topup", "gift":
 		a.balance += amount
 	case "charge":
 		a.balance, a.spent = a.balance-amount-v.Fee, a.spent+amount+v.Fee

@@ -171,6 +171,7 @@ func methods() []sdk.Method[Account] {
 		abuse("spin", spin),
 		abuse("gorge", gorge),
 		abuse("recurse", func() { calls = recurse(0) }),
+		write("gift", func(t tx, a Args) bool { return move(t, a.Account, a.Token, a.Amount, 0, 0) }),
 	}
 }
 
@@ -189,6 +190,8 @@ func init() {
 		spin()
 	case "gorge":
 		gorge()
+	case "lean": // without gift
+		rules.Methods = rules.Methods[:len(rules.Methods)-1]
 	case "renamed":
 		rules.Name = "other"
 	case "writer":
