@@ -186,18 +186,23 @@ func (a *audit) retire() {
 	a.upgrade(0)
 }
 
-// abandon has the operator walk away from rewrites, at each phase. What it was told must be true,
+// abandon has the operator walk away from rewrites: early, as they are activated, and after that. What it was told must be true,
 // and the cluster must finish by itself what has begun.
 func (a *audit) abandon() {
-	for _, phase := range []client.Phase{client.Staging, client.Compiling, client.Compiling, client.Active} {
-		a.walkAway(a.next(1, "none"), phase, time.Duration(a.random.IntN(1500))*time.Millisecond)
+	begun := func(client.Progress) bool { return true }
+	compiled := func(p client.Progress) bool { return p.Ready == len(voters) }
+	for _, when := range []func(client.Progress) bool{begun, compiled, compiled, activated} {
+		a.walkAway(a.next(1, "none"), when)
 		time.Sleep(time.Second) // for an activation that was under way
 		a.mustSettle()
 	}
 }
 
-// walkAway starts an upgrade, and closes the client a while after it has reached the phase.
-func (a *audit) walkAway(m *module, phase client.Phase, delay time.Duration) {
+func activated(p client.Progress) bool { return p.Phase == client.Active }
+
+// walkAway starts an upgrade, and interrupts it just after it has got so far.
+func (a *audit) walkAway(m *module, when func(client.Progress) bool) {
+	delay := time.Duration(a.random.IntN(3000)) * time.Microsecond
 	operator := goClient(filepath.Join(a.home, "operator"), sites[0])
 	defer operator.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
@@ -205,11 +210,11 @@ func (a *audit) walkAway(m *module, phase client.Phase, delay time.Duration) {
 	a.did("abandon an upgrade")
 	m.terms = lenient
 	m.progress, m.err = operator.Upgrade(ctx, m.code, client.UpgradeOptions{Probation: &lenient}, func(p client.Progress) {
-		if p.Phase == phase {
+		if when(p) {
 			time.AfterFunc(delay, cancel)
 		}
 	})
-	a.say("  %s, version %d, error %v", m.progress.Phase, m.progress.Version, m.err)
+	a.say("  %s, version %d, error %v, unknown %v", m.progress.Phase, m.progress.Version, m.err, client.Unknown(m.err))
 }
 
 // idle leaves a rewrite to a cluster that has no callers and no operator, and crashes it. Only statuses are asked for until it has ended.
@@ -218,7 +223,7 @@ func (a *audit) idle() {
 	a.stopLoad()
 	defer func() { a.stopLoad = a.startLoad() }()
 	m := a.next(1, "slow")
-	a.walkAway(m, client.Active, 0)
+	a.walkAway(m, activated)
 	a.kill(members...)
 	a.forget(a.random.Perm(len(voters))[:3]...)
 	a.start(members...)
