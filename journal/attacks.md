@@ -35,6 +35,47 @@ any replica. That made each observer's key as good as an operator's, and an obse
 instead, at the price of a new command format and certificates in the state machine. We gave up upgrades through observers: one refuses with `cannot`,
 and the Go client sends them to the voters by itself.
 
+## One budget for all clients
+
+The limits were for each connection, so a caller with many could hold any amount. At first we saw no simple bound, and left it open.
+
+| Option | Outcome |
+|---|---|
+| Set aside what each call may hold | Not built. That is a message and a window, 2 MiB, so 4,000 ordinary streams would be given 8 GiB |
+| Close connections when the heap is large | Not built. A compilation also makes it large, so an upgrade could close honest ones |
+| A deadline for a message that has begun | Not built. It bounds the time, and in 10 s a caller can send gigabytes |
+| Charge the socket's bytes, and give back each message's | Not built. Headers and pings are never given back, so every honest stream would creep up to the limit |
+| **The same, but by HTTP/2's frames** | Kept, as `internal/budget` |
+
+We had taken that to mean parsing HTTP/2 a second time. It needs only each frame's nine-byte header. Past the limit, the member that holds most loses its largest connection.
+
+We attacked one of three voters under TLS, with `GOMEMLIMIT` at 683 MiB as on a machine of 4 GiB, which makes the budget 228 MiB. It starts at 137 MiB.
+
+| Each connection sends | Connections | Peak MiB before | After, two runs | Closed |
+|---|--:|--:|--:|--:|
+| Most of 128 messages | 8 | 1,077 | 316, 367 | 7 |
+| | 64 | 8,156 | 375, 446 | 63 |
+| Unknown methods on eight streams, and reads nothing | 1 | 725 | 222, 246 | 1 |
+| | 16 | 2,489 | 626, 620 | 16 |
+| Most of a message, one byte to a frame | 40 | 633 | 212, 200 | 37 |
+| Most of a message, past gRPC | 3,000 | 3,274 | 719, 711 | 2,773 |
+| Most of an HTTP body | 3,000 | 3,668 | 700, 704 | 2,881 |
+
+The peaks pass the budget because Go lets garbage gather up to its limit. With the largest budget, 512 MiB, the second row took 741.
+
+Three things take far more memory than their bytes. gRPC keeps each frame of half a message apart, so tiny frames are charged extra. Its pool gave a reply of 100 kB a whole MiB,
+so we allocate replies ourselves. And a stream kept for ever the room that its largest burst took. Dropping that after every burst raised the garbage of a write from 1,610 to 2,470 bytes
+on one busy connection. Dropping it once few commands are open leaves 1,660 to 1,870.
+
+**What honest clients pay** is 1.1% of the processor or less, by a profile of `BenchmarkWrites`. Its rates could not show that, on six cores that others shared. These are medians of nine runs:
+
+| Connections | 1 | 48 | 1,000 |
+|---|--:|--:|--:|
+| Commands a second, before | 347,000 | 377,000 | 166,000 |
+| After | 346,000 | 355,000 | 139,000 |
+
+The last column worried us, so we ran both at the same moment on three cores each, six times. Before gave 67,000 to 122,000, with a median of 72,200, and after 68,000 to 87,000, with 73,200.
+
 ## Fuzzing
 
 Each target ran for ten minutes with one worker, on five cores that up to 14 of them shared. A star marks those that we added.
@@ -74,12 +115,9 @@ The fixes changed six tests. Someone who had not written them compared each with
 
 ## What is left
 
-- **A caller can exhaust a replica's memory.** The limits are for each connection. Eight connections that sent most of 128 messages each held 1 GB, and still did after 25 s.
-  One that sent unknown methods on eight streams, and read nothing, held 0.7 GB. We looked for one simple budget, found none, and built none of these:
-  - *Setting aside what each call may hold.* That is a message and a window, 2 MiB, so 4,000 ordinary streams would be given 8 GiB before any was refused.
-  - *Counting what gRPC holds.* Its transport grants a connection more room as bytes arrive, and tells us nothing of half a message, or of bytes that it drops.
-    We would have to parse HTTP/2 a second time. HTTP bodies, open commands and unread replies to single calls would each need a count too.
-  - *Closing connections when the heap is large.* A compilation also makes it large, and without that count we cannot tell whom to close.
+- **Replies that wait for a majority** are on no connection's account. Only the number of waiting commands bounds them, so rules with large replies are dear:
+  16,000 calls at once for 100 kB each took a replica to 1.4–1.6 GiB without the budget and 1.4–1.7 with it, and made it fall behind. Those replies go once they are released.
+- **A connection itself** is bounded by number, and is not charged. 6,000 idle ones took 0.4 GiB, and a machine of 4 GiB admits about 7,000. A caller can take them all.
 - **An observer that lies** can still call any method, and read every record. By our reading it can also mislead the observers that it feeds, pass for another observer,
   and hold a snapshot open. We did not try those, nor a voter that lies in well-formed packets.
 - **A module that misses the cache** still holds a replica for [30 to 35 ms](sandbox.md#fuel). A dearer load or a smaller memory would cost every honest rule.

@@ -15,7 +15,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | **Stopped or slowed a replica, or the cluster** | | |
 | An observer's key [could halt every voter](attacks.md#what-got-through), or silence one | Attacking it | 7a75414 |
 | Strangers could use up a replica's connections and files, and empty commands its memory | Attacking it | 7044822 |
-| A caller with many connections [can exhaust a replica's memory](attacks.md#what-is-left) | Attacking it | Open |
+| A caller with many connections [could exhaust a replica's memory](attacks.md#one-budget-for-all-clients) | Attacking it | See there |
 | The log was trimmed past what Raft had applied: a panic | The simulator, seed 219 | 7cade9a |
 | A snapshot that proved damaged was never replaced | The simulator, seed 1515 | b2bc4ac |
 | A dispute about a released batch counted as open | Review | a589859 |

@@ -37,6 +37,10 @@ const (
 // Conn is the connection as gRPC sees it.
 type Conn struct {
 	net.Conn
+	// Hold, if it is set before the first Read, is told a message's size before
+	// room is made for it, and the opposite once the message has been taken.
+	Hold func(bytes int)
+
 	limit int
 	take  func([]byte) error
 
@@ -79,6 +83,10 @@ func (c *Conn) nextFrame() error {
 	case kind == grpcBytes:
 		c.unread = int(length)
 		return nil
+	}
+	if c.Hold != nil {
+		c.Hold(int(length))
+		defer c.Hold(-int(length))
 	}
 	payload := slices.Grow(c.in[:0], int(length))[:length]
 	if cap(payload) <= keptBytes {

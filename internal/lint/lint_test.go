@@ -19,7 +19,7 @@ var layers = []string{
 	"internal/cluster",
 	"internal/consensus", "internal/attest", "internal/tree", "internal/replica",
 	"internal/size", "internal/storage", "internal/transport", "internal/node",
-	"api", "internal/bypass", "internal/traffic", "internal/console", "internal/server", "client",
+	"api", "internal/bypass", "internal/budget", "internal/traffic", "internal/console", "internal/server", "client",
 	"internal/cli", "cmd/rulebook",
 	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running",
 	"internal/replay", "internal/sim", "internal/drill", "cmd/drill", "audit", "compare",

@@ -16,6 +16,12 @@ const commandsField = 1
 // bytes on the wire can make a command, which takes over a hundred in memory.
 type frugal struct{ encoding.CodecV2 }
 
+// Marshal takes only the room that is charged. gRPC's pool would give 33 KiB a whole MiB.
+func (frugal) Marshal(v any) (mem.BufferSlice, error) {
+	data, err := proto.Marshal(v.(proto.Message))
+	return mem.BufferSlice{mem.SliceBuffer(data)}, err
+}
+
 func (f frugal) Unmarshal(data mem.BufferSlice, v any) error {
 	commands, ok := v.(*api.Commands)
 	if !ok || data.Len() <= 2*api.MaxMessageCommands {

@@ -11,6 +11,13 @@ import (
 	"example.com/rulebook/api"
 )
 
+func TestAReplyTakesLittleMoreThanItsSize(t *testing.T) {
+	data, err := frugal{encoding.GetCodecV2("proto")}.Marshal(&api.Answer{Reply: make([]byte, 40_000)})
+	if err != nil || cap(data[0].ReadOnlyData()) > 50_000 {
+		t.Errorf("it takes %d bytes, and %v", cap(data[0].ReadOnlyData()), err)
+	}
+}
+
 // FuzzCodec repeats a piece of a message, and checks that the codec reads what
 // Protobuf does, but never more than one command too many.
 func FuzzCodec(f *testing.F) {

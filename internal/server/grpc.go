@@ -18,6 +18,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/budget"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/size"
 )
@@ -31,6 +32,7 @@ func (s *Server) newGRPC() *grpc.Server {
 	server := grpc.NewServer(
 		grpc.Creds(greeted{insecure.NewCredentials()}),
 		grpc.ForceServerCodecV2(frugal{encoding.GetCodecV2(proto.Name)}),
+		grpc.StatsHandler(budget.Messages(func(ctx context.Context) *budget.Account { return connOf(ctx).account })),
 		grpc.StaticStreamWindowSize(api.WindowBytes),
 		grpc.StaticConnWindowSize(api.WindowBytes),
 		grpc.MaxRecvMsgSize(api.MaxMessageBytes),

@@ -47,6 +47,12 @@ func (s *Server) Monitor() *http.Server {
 func (s *Server) newMonitor(metrics prometheus.Gatherer) http.Handler {
 	own := prometheus.NewRegistry()
 	own.MustRegister(&s.traffic)
+	own.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "rulebook_client_bytes", Help: "Memory that clients hold, in calls, requests and unread replies."},
+		func() float64 { return float64(s.budget.Held()) }))
+	own.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "rulebook_evictions_total", Help: "The connections closed because clients held too much."},
+		func() float64 { return float64(s.budget.Evictions()) }))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{metrics, own}, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	mux.Handle("GET /livez", endpoint(s.getLiveness))

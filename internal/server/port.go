@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/internal/budget"
 	"example.com/rulebook/internal/bypass"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/size"
 )
 
 const (
-	maxConnections = 16384
-	greetWithin    = 10 * time.Second
+	greetWithin = 10 * time.Second
 	// http2Start begins an HTTP/2 connection, and no HTTP/1 request.
 	http2Start = "PRI"
 )
@@ -37,11 +37,13 @@ type port struct {
 	tls        *tls.Config
 	grpc, http *side
 	room       *room
+	warnedAt   atomic.Int64 // of an eviction, in Unix seconds
 }
 
 func newPort(s *Server, listener net.Listener) *port {
 	p := &port{server: s, listener: listener, grpc: newSide(listener.Addr()), http: newSide(listener.Addr())}
-	p.room = newRoom(min(maxConnections, size.Files()*3/4)) // the disk and the peers need files too
+	// A stream on every connection takes half the budget. The disk and the peers need files too.
+	p.room = newRoom(min(int(s.budget.Limit()/2/budget.CallBytes), size.Files()*3/4))
 	if s.credentials != nil {
 		p.tls = s.credentials.ServerTLS()
 		p.tls.NextProtos = []string{"http/1.1", "h2"}
@@ -60,7 +62,7 @@ func (p *port) accept() error {
 		switch {
 		case err == nil:
 			if p.room.enter(raw) {
-				go p.admit(&conn{Conn: raw, raw: raw, room: p.room})
+				go p.admit(&conn{Conn: raw, raw: raw, plain: raw, room: p.room})
 			}
 		case p.server.stopping.Err() != nil:
 			return nil
@@ -76,21 +78,26 @@ func (p *port) accept() error {
 func (p *port) admit(c *conn) {
 	c.raw.SetDeadline(time.Now().Add(greetWithin))
 	keep := context.AfterFunc(p.server.stopping, func() { c.raw.Close() })
-	err := p.greet(c)
+	first, err := p.greet(c)
 	if keep(); err != nil {
 		p.server.log.Debug("turned a connection away", "from", c.RemoteAddr(), "error", err)
-		c.Close()
+		p.room.leave(c.raw)
+		c.plain.Close()
 		return
 	}
 	p.room.welcome(c.raw)
 	c.raw.SetDeadline(time.Time{})
-	to := p.http
-	switch string(c.peeked) {
+	c.account = p.server.budget.Open(c.member.Name, func(held int64) { go p.evict(c, held) })
+	to := p.grpc
+	switch string(first) {
 	case bypass.Preface:
-		c.bypass = bypass.New(c.Conn, api.MaxMessageBytes, c.take)
-		c.Conn, c.peeked, to = c.bypass, nil, p.grpc
+		c.bypass = bypass.New(c.plain, api.MaxMessageBytes, c.take)
+		c.bypass.Hold = c.account.Hold
+		c.Conn = c.account.GRPC(c.bypass)
 	case http2Start:
-		to = p.grpc
+		c.Conn = c.account.GRPC(&peeked{c.plain, first})
+	default:
+		c.Conn, to = c.account.HTTP1(&peeked{c.plain, first}), p.http
 	}
 	select {
 	case to.conns <- c:
@@ -99,8 +106,16 @@ func (p *port) admit(c *conn) {
 	}
 }
 
+func (p *port) evict(c *conn, held int64) {
+	c.raw.Close()
+	if now := time.Now().Unix(); p.warnedAt.Swap(now) != now {
+		p.server.log.Warn("clients hold too much memory, so the connections that hold most are being closed",
+			"from", c.raw.RemoteAddr(), "member", c.member.Name, "bytes", held)
+	}
+}
+
 // greet learns who is at the other end, and reads enough to tell what they speak.
-func (p *port) greet(c *conn) (err error) {
+func (p *port) greet(c *conn) (first []byte, err error) {
 	c.member = developer
 	if p.tls != nil {
 		secure := tls.Server(c.raw, p.tls)
@@ -108,16 +123,16 @@ func (p *port) greet(c *conn) (err error) {
 			if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 				explainTLS(plain.Conn)
 			}
-			return err
+			return nil, err
 		}
-		c.Conn = secure
+		c.plain = secure
 		if c.member, err = p.server.credentials.MemberOf(secure.ConnectionState()); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	c.peeked = make([]byte, len(http2Start))
-	_, err = io.ReadFull(c.Conn, c.peeked)
-	return err
+	first = make([]byte, len(http2Start))
+	_, err = io.ReadFull(c.plain, first)
+	return first, err
 }
 
 // explainTLS answers someone who spoke in the clear, most likely with curl.
@@ -135,8 +150,9 @@ func explainTLS(c net.Conn) {
 type conn struct {
 	net.Conn
 	raw     net.Conn // beneath any TLS; closing it never waits
+	plain   net.Conn // above it
 	member  cluster.Member
-	peeked  []byte
+	account *budget.Account
 	streams atomic.Int32
 	room    *room
 
@@ -157,26 +173,33 @@ func (c *conn) take(message []byte) error {
 	return nil
 }
 
-func (c *conn) Read(b []byte) (int, error) {
-	if len(c.peeked) == 0 {
-		return c.Conn.Read(b)
-	}
-	n := copy(b, c.peeked)
-	c.peeked = c.peeked[n:]
-	return n, nil
-}
-
 func (c *conn) Close() error {
 	c.room.leave(c.raw)
+	c.account.Close()
 	return c.Conn.Close()
 }
 
 // CloseWrite lets net/http finish an answer to a request that it has not read to the end.
 func (c *conn) CloseWrite() error {
-	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+	if half, ok := c.plain.(interface{ CloseWrite() error }); ok {
 		return half.CloseWrite()
 	}
 	return nil
+}
+
+// peeked gives back the bytes that were read to tell what a client speaks.
+type peeked struct {
+	net.Conn
+	first []byte
+}
+
+func (p *peeked) Read(b []byte) (int, error) {
+	if len(p.first) == 0 {
+		return p.Conn.Read(b)
+	}
+	n := copy(b, p.first)
+	p.first = p.first[n:]
+	return n, nil
 }
 
 // side is the listener that one of the two servers sees.

@@ -14,6 +14,7 @@ func (st *stream) read(rpc api.Rulebook_StreamServer) {
 	message := new(api.Commands)
 	err := rpc.RecvMsg(message)
 	for err == nil && st.take(message) {
+		message.Reset()
 		err = rpc.RecvMsg(message)
 	}
 	if errors.Is(err, io.EOF) {
@@ -31,9 +32,16 @@ func (st *stream) take(message *api.Commands) bool {
 	if message.WantPulse {
 		st.pulse()
 	}
+	bytes := 0
+	for _, c := range message.Commands {
+		bytes += commandBytes + sizeOf(c)
+	}
+	st.mu.Lock()
+	st.hold(bytes)
+	st.mu.Unlock()
 	catalog, now := st.backend.Catalog(), time.Since(st.began)
 	for _, c := range message.Commands {
-		t := ticket{tag: c.Tag, size: len(c.Method) + len(c.Arguments) + len(c.Json), arrived: now}
+		t := ticket{tag: c.Tag, size: sizeOf(c), arrived: now}
 		if !st.reserve(t.size) {
 			return false
 		}
@@ -52,6 +60,7 @@ func (st *stream) submit(c *api.Command, t ticket, catalog *machine.Catalog) {
 	}
 	command, refusal, doubtful := st.encode(c, catalog)
 	if doubtful {
+		st.conn.account.Hold(pingBytes)
 		go st.submitAfterPing(c, t)
 		return
 	}
@@ -59,6 +68,7 @@ func (st *stream) submit(c *api.Command, t ticket, catalog *machine.Catalog) {
 }
 
 func (st *stream) submitAfterPing(c *api.Command, t ticket) {
+	defer st.conn.account.Hold(-pingBytes)
 	command, refusal := st.encodeAfterPing(st.ctx, c)
 	st.forward(t, command, refusal)
 }

@@ -6,6 +6,7 @@
 //
 // The replica's loop never waits for a client: a receipt goes into a bounded
 // outbox or a buffered channel, and the client's own goroutine does the rest.
+// What all clients hold together is bounded by a budget.
 package server
 
 import (
@@ -15,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +29,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/budget"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/console"
 	"example.com/rulebook/internal/machine"
@@ -36,6 +39,8 @@ import (
 const (
 	healthEvery = 250 * time.Millisecond
 	stopWithin  = 2 * time.Second
+
+	leastBudget, mostBudget = 128 << 20, 512 << 20
 )
 
 // Backend is a running replica.
@@ -64,6 +69,9 @@ type Config struct {
 	Log         *slog.Logger
 	// Metrics is served at /metrics. The default is Prometheus's own registry.
 	Metrics prometheus.Gatherer
+	// Budget is the bytes that all clients together may hold. The default is a
+	// third of Go's memory limit, but between 128 and 512 MiB.
+	Budget int64
 }
 
 // Server serves one replica's clients.
@@ -86,7 +94,7 @@ type Server struct {
 
 	stopping context.Context // ends when Stop begins
 	stop     context.CancelFunc
-	unread   atomic.Int64 // bytes of replies in all streams' outboxes
+	budget   *budget.Budget
 
 	staging  sync.Mutex
 	lastPlan atomic.Pointer[plan.Plan]
@@ -103,6 +111,7 @@ func New(config Config) *Server {
 		health:      health.NewServer(),
 		began:       time.Now(),
 		surveyor:    console.NewSurveyor(config.Credentials),
+		budget:      budget.New(cmp.Or(config.Budget, min(max(debug.SetMemoryLimit(-1)/3, leastBudget), mostBudget))),
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.grpc = s.newGRPC()

@@ -16,13 +16,15 @@ const (
 	// A stream is read no further while this much of it is unanswered.
 	windowCommands = 16384
 	windowBytes    = 4 << 20
-	// A reply is dropped if its stream holds this much unread, or holds more than
-	// a little while all streams together hold too much.
+	// A reply is dropped if its stream holds this much unread.
 	unreadPerStream = 8 << 20
-	unreadLittle    = 256 << 10
-	unreadInAll     = 256 << 20
 	// While the window is full, the client gets a pulse this often.
 	fullPulseEvery = 100 * time.Millisecond
+
+	// The budget is charged this much for a command, beside its bytes, and for a goroutine that waits for a ping.
+	commandBytes, pingBytes = 512, 8 << 10
+	// keptResults is the most for which an idle stream keeps room, which is not charged.
+	keptResults = 64
 )
 
 var unread = &api.Refusal{
@@ -47,6 +49,7 @@ type stream struct {
 	open        int // commands taken, and not yet answered on the wire
 	openBytes   int
 	unreadBytes int
+	held        int // of the connection's account
 	wantPulse   bool
 	ending      bool  // no more commands will be taken
 	cause       error // why, unless the client has simply finished
@@ -60,11 +63,18 @@ type ticket struct {
 	jsonMethod string        // set if the reply is wanted as JSON
 }
 
+func sizeOf(c *api.Command) int {
+	return len(c.Id) + len(c.Method) + len(c.Arguments) + len(c.Json) + len(c.ProtoReflect().GetUnknown())
+}
+
 type result struct {
 	ticket
 	receipt machine.Receipt
 	refusal *api.Refusal
 }
+
+// unread is what a result adds to its command.
+func (r *result) unread() int { return len(r.receipt.Reply) + len(r.refusal.GetMessage()) }
 
 func (s *service) Stream(rpc api.Rulebook_StreamServer) error {
 	conn := connOf(rpc.Context())
@@ -119,7 +129,7 @@ func (st *stream) pulse() {
 func (st *stream) reserve(size int) bool {
 	for {
 		st.mu.Lock()
-		ending, fits := st.ending, st.open < windowCommands && st.openBytes < windowBytes
+		ending, fits := st.ending || st.conn.account.Closed(), st.open < windowCommands && st.openBytes < windowBytes
 		if fits && !ending {
 			st.open++
 			st.openBytes += size
@@ -143,40 +153,46 @@ func (st *stream) deliver(r result) {
 	if st.wake == nil {
 		return
 	}
-	if st.unreadBytes > unreadPerStream || st.unreadBytes > unreadLittle && st.Server.unread.Load() > unreadInAll {
+	if st.unreadBytes > unreadPerStream {
 		r = result{ticket: r.ticket, refusal: unread}
 	}
-	st.holdUnread(len(r.receipt.Reply))
+	st.unreadBytes += len(r.receipt.Reply)
+	st.hold(r.unread())
 	if st.outbox = append(st.outbox, r); len(st.outbox) == 1 {
 		signal(st.wake)
 	}
 }
 
-func (st *stream) holdUnread(bytes int) {
-	st.unreadBytes += bytes
-	st.Server.unread.Add(int64(bytes))
+// hold charges the connection's account, until the stream is discarded. The caller has the lock.
+func (st *stream) hold(bytes int) {
+	if st.wake != nil {
+		st.held += bytes
+		st.conn.account.Hold(bytes)
+	}
 }
 
 // discard lets go of everything once the writer has gone.
 func (st *stream) discard() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	st.holdUnread(-st.unreadBytes)
+	st.hold(-st.held)
 	st.outbox, st.wake, st.ending = nil, nil, true
 }
 
 // release gives back the room of results that have been sent.
 func (st *stream) release(results []result) {
-	size, replies := 0, 0
+	size, replies, held := 0, 0, 0
 	for i := range results {
 		size += results[i].size
 		replies += len(results[i].receipt.Reply)
+		held += commandBytes + results[i].size + results[i].unread()
 	}
 	clear(results)
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.open -= len(results)
 	st.openBytes -= size
-	st.holdUnread(-replies)
+	st.unreadBytes -= replies
+	st.hold(-held)
 	signal(st.room)
 }

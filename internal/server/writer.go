@@ -65,7 +65,19 @@ func (w *writer) run() error {
 		if last {
 			return cause
 		}
+		results = w.trim(results)
 	}
+}
+
+// trim lets go of the room that a burst took, once too few commands are open to pay for it.
+func (w *writer) trim(spare []result) []result {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if max(cap(spare), cap(w.outbox), len(w.answers)) <= keptResults+4*w.open {
+		return spare
+	}
+	w.outbox, w.answers, w.ended, w.message = append([]result(nil), w.outbox...), nil, nil, api.Answers{}
+	return nil
 }
 
 // compose puts some of the results into the next message, and says how many.

@@ -122,6 +122,15 @@ func (c *Cluster) Credentials(t testing.TB, name string) *cluster.Credentials {
 	return credentials
 }
 
+// Frugal starts a second server for a replica, with a budget of so many bytes, and returns its address.
+func (c *Cluster) Frugal(t testing.TB, r *Replica, budget int64) string {
+	s := server.New(server.Config{Backend: r.Node, Credentials: c.Credentials(t, r.Name), Log: slog.New(slog.DiscardHandler), Budget: budget})
+	listener := listen(t)
+	go s.Serve(listener)
+	t.Cleanup(s.Stop)
+	return listener.Addr().String()
+}
+
 // Named returns a replica.
 func (c *Cluster) Named(name string) *Replica {
 	number, _ := c.File.Number(name)

@@ -1,0 +1,147 @@
+package budget
+
+import (
+	"context"
+	"encoding/binary"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/stats"
+
+	"example.com/rulebook/api"
+)
+
+const (
+	// CallBytes is the charge for an open gRPC call: its goroutine, and its headers.
+	CallBytes = 16 << 10
+	// gRPC keeps each frame of half a message apart. One under crumbSize takes far more than its length.
+	crumbSize, crumbBytes = 16, 64
+)
+
+// GRPC watches a server's frames go by, since gRPC tells nothing of half a message,
+// nor of a reply that waits for the client. The server must also be given Messages.
+//
+//	           is charged when    and given back when
+//	a call     its headers come   its trailers leave, or either end resets it
+//	a request  its bytes come     Messages hears that it is used
+//	a reply    Messages hears it  its bytes leave
+func (a *Account) GRPC(conn net.Conn) net.Conn {
+	return &grpcConn{Conn: conn, account: a, in: frames{skip: len(http2.ClientPreface)}, calls: map[uint32]bool{}}
+}
+
+type grpcConn struct {
+	net.Conn
+	account *Account
+
+	// mu is held throughout a write. So a client that takes nothing from the socket is
+	// read no further, and cannot have gRPC queue an acknowledgement for each frame.
+	mu      sync.Mutex
+	in, out frames
+	calls   map[uint32]bool // by stream
+	crumbs  int             // the most that gRPC can still hold
+}
+
+func (c *grpcConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	before, data := c.overhead(), 0
+	c.in.scan(b[:n], func(frame http2.FrameHeader) {
+		switch frame.Type {
+		case http2.FrameData:
+			if data += int(frame.Length); frame.Length < crumbSize {
+				c.crumbs++
+			}
+		case http2.FrameHeaders:
+			c.calls[frame.StreamID] = true
+		case http2.FrameRSTStream:
+			delete(c.calls, frame.StreamID)
+		}
+	})
+	c.account.holdRequests(data)
+	c.crumbs = min(c.crumbs, int(c.account.requests.Load()))
+	c.account.Hold(c.overhead() - before)
+	return n, err
+}
+
+func (c *grpcConn) overhead() int { return len(c.calls)*CallBytes + c.crumbs*crumbBytes }
+
+func (c *grpcConn) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n, err := c.Conn.Write(b)
+	before, data := c.overhead(), 0
+	c.out.scan(b[:n], func(frame http2.FrameHeader) {
+		switch {
+		case frame.Type == http2.FrameData:
+			data += int(frame.Length)
+		case frame.Type == http2.FrameRSTStream, frame.Type == http2.FrameHeaders && frame.Flags.Has(http2.FlagHeadersEndStream):
+			delete(c.calls, frame.StreamID)
+		}
+	})
+	c.account.Hold(c.overhead() - before - data)
+	return n, err
+}
+
+// frames finds the headers in one direction of HTTP/2, however its bytes are cut up.
+type frames struct {
+	skip   int // bytes before the next header
+	header [9]byte
+	have   int
+}
+
+func (f *frames) scan(b []byte, found func(http2.FrameHeader)) {
+	for len(b) > f.skip {
+		n := copy(f.header[f.have:], b[f.skip:])
+		b, f.skip, f.have = b[f.skip+n:], 0, f.have+n
+		if f.have == len(f.header) {
+			frame := http2.FrameHeader{
+				Length: binary.BigEndian.Uint32(f.header[:]) >> 8, Type: http2.FrameType(f.header[3]),
+				Flags: http2.Flags(f.header[4]), StreamID: binary.BigEndian.Uint32(f.header[5:]) &^ (1 << 31),
+			}
+			found(frame)
+			f.skip, f.have = int(frame.Length), 0
+		}
+	}
+	f.skip -= len(b)
+}
+
+// Messages is a stats.Handler. It finds the account of a call's connection.
+type Messages func(context.Context) *Account
+
+type callKey struct{}
+
+type call struct {
+	account  *Account
+	requests atomic.Int64 // bytes that its handler may still hold
+}
+
+// TagRPC begins a call.
+func (m Messages) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
+	return context.WithValue(ctx, callKey{}, &call{account: m(ctx)})
+}
+
+// HandleRPC keeps a request charged until its call ends. A stream of commands may never end, and charges for them itself.
+func (Messages) HandleRPC(ctx context.Context, event stats.RPCStats) {
+	c := ctx.Value(callKey{}).(*call)
+	switch event := event.(type) {
+	case *stats.InPayload:
+		if _, streamed := event.Payload.(*api.Commands); streamed {
+			c.account.holdRequests(-event.WireLength)
+		} else {
+			c.requests.Add(int64(event.WireLength))
+		}
+	case *stats.OutPayload:
+		c.account.Hold(event.WireLength)
+	case *stats.End:
+		c.account.holdRequests(-int(c.requests.Load()))
+	}
+}
+
+// TagConn has nothing to add.
+func (Messages) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
+
+// HandleConn has nothing to do.
+func (Messages) HandleConn(context.Context, stats.ConnStats) {}

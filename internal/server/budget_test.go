@@ -1,0 +1,193 @@
+package server_test
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/budget"
+	"example.com/rulebook/internal/bypass"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+// rude speaks gRPC, but leaves no room for a reply.
+type rude struct {
+	*http2.Framer
+	stream uint32
+}
+
+func newRude(w io.Writer) *rude {
+	io.WriteString(w, http2.ClientPreface)
+	r := &rude{Framer: http2.NewFramer(w, nil)}
+	r.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+	return r
+}
+
+// call opens one, and sends bytes in frames of a size.
+func (r *rude) call(method string, data []byte, frameSize int, end bool) {
+	var headers bytes.Buffer
+	encoder := hpack.NewEncoder(&headers)
+	for field := range slices.Chunk([]string{
+		":method", "POST", ":scheme", "https", ":authority", "a", ":path", "/rulebook.v1.Rulebook/" + method, "content-type", "application/grpc",
+	}, 2) {
+		encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
+	}
+	r.stream = (r.stream + 1) | 1
+	r.WriteHeaders(http2.HeadersFrameParam{StreamID: r.stream, BlockFragment: headers.Bytes(), EndHeaders: true})
+	for frame := range slices.Chunk(data, frameSize) {
+		r.WriteData(r.stream, false, frame)
+	}
+	if end {
+		r.WriteData(r.stream, true, nil)
+	}
+}
+
+// framed puts a kind and a length in front, as gRPC and the bypass both do.
+func framed(kind byte, payload []byte) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{kind}, uint32(len(payload))), payload...)
+}
+
+func encoded(m proto.Message) []byte {
+	payload, _ := proto.Marshal(m)
+	return framed(0, payload)
+}
+
+func calls(n int, method string, data []byte, frameSize int, end bool) func(io.Writer) {
+	return func(w io.Writer) {
+		r := newRude(w)
+		for range n {
+			r.call(method, data, frameSize, end)
+		}
+	}
+}
+
+const fullFrame = 16 << 10
+
+// hoards are the ways of making a replica hold memory. Each takes at least a MiB, and is within the limits for one connection.
+func hoards() map[string]func(io.Writer) {
+	large := make([]byte, api.MaxMessageBytes)
+	most := framed(0, large)[:1_000_000]
+	unknown := &api.Commands{Commands: slices.Repeat([]*api.Command{{Method: "nope", Json: "{}"}}, api.MaxMessageCommands)}
+	return map[string]func(io.Writer){
+		"half messages":   calls(128, "Call", most, fullFrame, false),
+		"crumbs":          calls(1, "Call", most[:100_000], 1, false),
+		"empty calls":     calls(128, "Call", nil, fullFrame, false),
+		"unknown methods": calls(8, "Stream", bytes.Repeat(encoded(unknown), 3), fullFrame, false),
+		"unread replies":  calls(32, "Call", encoded(&api.Command{Method: "pad", Json: `{"amount": 100000}`}), fullFrame, true),
+		"half a bypass":   func(w io.Writer) { w.Write(append([]byte(bypass.Preface), framed(1, large)[:1_000_000]...)) },
+		"half a body": func(w io.Writer) {
+			fmt.Fprintf(w, "POST /v1/call/add HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(large), most)
+		},
+	}
+}
+
+// hoard sends its bytes, and closes its channel when the replica closes the connection.
+func hoard(conn net.Conn, send func(io.Writer)) <-chan struct{} {
+	closed := make(chan struct{})
+	go func() {
+		io.Copy(io.Discard, conn)
+		close(closed)
+	}()
+	w := bufio.NewWriter(conn)
+	send(w)
+	w.Flush()
+	return closed
+}
+
+func metric(t *testing.T, c curl, name string) int {
+	metrics := c.want(t, name, "GET /metrics", "")
+	value, err := strconv.ParseFloat(regexp.MustCompile(`\n` + name + ` (.*)`).FindStringSubmatch(metrics)[1], 64)
+	must(t, err)
+	return int(value)
+}
+
+// oneRequest is more than it takes to ask what is held.
+const oneRequest = 1 << 10
+
+func TestACallerCannotExhaustMemory(t *testing.T) {
+	const limit, connections, fit = 4 << 20, 12, 4
+	cluster := servertest.Start(t, true, "a")
+	config := cluster.Credentials(t, "caller").ClientTLS("")
+	for name, send := range hoards() {
+		t.Run(name, func(t *testing.T) {
+			address := cluster.Frugal(t, cluster.Replicas[0], limit)
+			operator := newCurl(t, address, cluster.Credentials(t, "operator").ClientTLS(""))
+			var conns []net.Conn
+			var closings []<-chan struct{}
+			for range connections {
+				conn, err := tls.Dial("tcp", address, config)
+				must(t, err)
+				defer conn.Close()
+				conns, closings = append(conns, conn), append(closings, hoard(conn, send))
+			}
+			servertest.Eventually(t, "the budget has closed all that do not fit", func() bool {
+				closings = slices.DeleteFunc(closings, isClosed)
+				return len(closings) <= fit && metric(t, operator, "rulebook_evictions_total") >= connections-fit
+			})
+			for _, conn := range conns {
+				conn.Close()
+			}
+			servertest.Eventually(t, "nothing is held", func() bool { return metric(t, operator, "rulebook_client_bytes") < oneRequest })
+		})
+	}
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// A count that crept up would in the end close honest connections.
+func TestHonestClientsGetBackAllThatTheyHeld(t *testing.T) {
+	cluster := servertest.Start(t, true, "a")
+	replica, ctx := cluster.Replicas[0], t.Context()
+	operator, err := client.Load(filepath.Join(cluster.Dir, "operator"))
+	must(t, err)
+	web := newCurl(t, replica.Client, operator.Credentials.ClientTLS(""))
+	rpc := api.NewRulebookClient(dial(t, cluster, "caller"))
+	stream := open(t, rpc)
+	c, err := client.New(operator)
+	must(t, err)
+	defer c.Close()
+
+	for _, command := range []*api.Command{
+		{Method: "add", Json: `{"account": "ann", "amount": 1}`},
+		{Method: "pad", Json: `{"amount": 100000}`},
+		{Method: "nope", Json: "{}" + strings.Repeat(" ", 100_000)},
+	} {
+		for range 20 {
+			rpc.Call(ctx, command)
+			web.do("POST /v1/call/"+command.Method, command.Json)
+			must(t, stream.Send(&api.Commands{Commands: []*api.Command{command}}))
+			_, err := stream.Recv()
+			must(t, err)
+			_, err = c.Do(ctx, client.Command{Method: "add", Args: &servertest.Change{Account: "ann", Amount: 1}})
+			must(t, err)
+		}
+	}
+	_, err = c.Upgrade(ctx, servertest.Module(t, "v2"), client.UpgradeOptions{}, nil)
+	must(t, err)
+	servertest.Eventually(t, "only the two streams are held", func() bool {
+		return metric(t, web, "rulebook_client_bytes") < 2*budget.CallBytes+oneRequest
+	})
+}
