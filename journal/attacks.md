@@ -26,7 +26,7 @@ the code, attacked again, and fuzzed every decoder. Memory is a replica's reside
 | It makes up 100,000 boots | The leader grew to 0.59 GB | At 8,192 the leader hands over: 0.19 GB |
 | **A stranger** opens 17,000 idle connections to the client port | No new caller got in | The oldest stranger makes way. A call took 5 ms |
 | A stranger opens 22,000 to `--monitor` | The replica ran out of files: no new callers, and a snapshot failed | 128 at most, in the same way |
-| **A web page** points its own name at 127.0.0.1 | It could read a `dev` cluster, and call its methods | `dev` answers only under loopback's names |
+| **A web page** points its own name at 127.0.0.1 | It could read a `dev` cluster, and call its methods, or read any replica's metrics and profiles | `dev`, `--pprof` and a `--monitor` on loopback answer only under loopback's names |
 | **A caller** sends 64 messages at a time, each of 500,000 empty commands | 5.9 GB | Decoding stops at the first command too many: 0.43 GB |
 | **A module** has terminal escapes in a method's text | `describe` printed them | The command line replaces control characters |
 
@@ -121,4 +121,3 @@ The fixes changed six tests. Someone who had not written them compared each with
 - **An observer that lies** can still call any method, and read every record. By our reading it can also mislead the observers that it feeds, pass for another observer,
   and hold a snapshot open. We did not try those, nor a voter that lies in well-formed packets.
 - **A module that misses the cache** still holds a replica for [30 to 35 ms](sandbox.md#fuel). A dearer load or a smaller memory would cost every honest rule.
-- `--monitor` and `--pprof` answer under any host name, so a web page on the same machine could read metrics and profiles.

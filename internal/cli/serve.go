@@ -99,8 +99,7 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 	defer s.Stop()
 	failed := make(chan error, 2)
 	if monitor != "" {
-		plain := s.Monitor()
-		plain.Addr = monitor
+		plain := s.Monitor(monitor)
 		defer plain.Close()
 		go func() { failed <- fmt.Errorf("--monitor: %w", plain.ListenAndServe()) }()
 	}
@@ -138,7 +137,7 @@ func serveProfiles(port uint16) error {
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	go http.Serve(listener, mux)
+	go http.Serve(listener, server.OnlyAsLoopback(mux))
 	return nil
 }
 

@@ -71,7 +71,7 @@ func (s *Server) newHTTP() *http.Server {
 	}))
 	handler := origins.Handler(http.MaxBytesHandler(mux, api.MaxMessageBytes))
 	if s.credentials == nil {
-		handler = onlyAsLoopback(handler)
+		handler = OnlyAsLoopback(handler)
 	}
 	return &http.Server{
 		Handler:        handler,
@@ -84,19 +84,24 @@ func (s *Server) newHTTP() *http.Server {
 	}
 }
 
-// onlyAsLoopback refuses a page whose own name has been pointed at loopback, which
+// OnlyAsLoopback refuses a page whose own name has been pointed at loopback, which
 // a browser takes for the same site. Under TLS the certificate's names do that.
-func onlyAsLoopback(next http.Handler) http.Handler {
+func OnlyAsLoopback(next http.Handler) http.Handler {
 	stranger := endpoint(func(r *http.Request) (any, *api.Refusal) {
 		return nil, refuse(api.CodeForbidden, "without credentials, a replica answers only to localhost or 127.0.0.1, and not to %q", r.Host)
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if host := (&url.URL{Host: r.Host}).Hostname(); host == "localhost" || net.ParseIP(host).IsLoopback() {
+		if namesLoopback(r.Host) {
 			next.ServeHTTP(w, r)
 		} else {
 			stranger.ServeHTTP(w, r)
 		}
 	})
+}
+
+func namesLoopback(address string) bool {
+	host := (&url.URL{Host: address}).Hostname()
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 // endpoint answers with JSON, whether it succeeds or not.

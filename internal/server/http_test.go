@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -205,8 +206,18 @@ func TestAPageCannotBorrowLoopbackUnderItsOwnName(t *testing.T) {
 	}
 }
 
+func TestOnlyAMonitorOnLoopbackMindsItsName(t *testing.T) {
+	s := servertest.Start(t, true, "a").Replicas[0].Server
+	for address, want := range map[string]int{"127.0.0.1:7300": 403, "localhost:7300": 403, "[::1]:7300": 403, ":7300": 200, "10.0.1.1:7300": 200} {
+		got := httptest.NewRecorder()
+		if s.Monitor(address).Handler.ServeHTTP(got, httptest.NewRequest("GET", "http://example.net:7300/metrics", nil)); got.Code != want {
+			t.Errorf("at %s it answers %d, want %d", address, got.Code, want)
+		}
+	}
+}
+
 func TestIdleStrangersMakeWayAtTheMonitor(t *testing.T) {
-	monitor := servertest.Start(t, true, "a").Replicas[0].Server.Monitor()
+	monitor := servertest.Start(t, true, "a").Replicas[0].Server.Monitor("127.0.0.1:0")
 	monitor.ReadTimeout = 0
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)

@@ -29,10 +29,14 @@ var monitorPaths = []string{"GET /metrics", "GET /livez", "GET /readyz"}
 
 // Monitor serves /metrics, /livez and /readyz, and nothing else. They show no
 // record and change nothing, so it may be served without credentials.
-func (s *Server) Monitor() *http.Server {
-	room := newRoom(maxMonitors)
+// An address on loopback is meant for this machine alone, and not for the pages that it shows.
+func (s *Server) Monitor(address string) *http.Server {
+	room, handler := newRoom(maxMonitors), s.monitor
+	if namesLoopback(address) {
+		handler = OnlyAsLoopback(handler)
+	}
 	return &http.Server{
-		Handler: s.monitor, ReadTimeout: time.Minute, WriteTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes,
+		Addr: address, Handler: handler, ReadTimeout: time.Minute, WriteTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes,
 		ConnState: func(c net.Conn, state http.ConnState) {
 			switch state {
 			case http.StateNew:

@@ -228,6 +228,7 @@ func curl(ts *testscript.TestScript, negated bool, args []string) {
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	if name, value, ok := strings.Cut(*header, ": "); ok {
 		request.Header.Set(name, value)
+		request.Host = request.Header.Get("Host")
 	}
 	security := &tls.Config{RootCAs: x509.NewCertPool()}
 	if *authority != "" {
