@@ -49,7 +49,6 @@ The warning reads the author's own source, so it misses a use inside a library, 
 
 - What rules print is lost unless the command fails, in a test too. That is now documented.
 - Upgrading to the active rules makes a new version. The plan says so.
-- `status` exits with 0 when replicas answer and none serves. `--wait` is for scripts.
 - The client finds that a reply is not a pointer only after the command has run, and leaves a misspelt field of it zero.
 - The first Ctrl-C does not stop a backup that is being verified.
 - `go doc` gives the kit's packages an import path below the project's own, which is not the one to use.

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -20,7 +21,7 @@ type statusCommand struct {
 }
 
 func (*statusCommand) Help() string {
-	return `It asks every replica, and needs no majority. It exits with 0 if any of them answers, so a script that needs them to serve passes --wait.
+	return `It asks every replica, and needs no majority. It prints what they say, and then fails unless one of them serves, which takes a majority. A script that needs them all to serve passes --wait.
 
 Replicas record a digest at every 10,000th command; the last column compares each replica's with the leader's. Observers follow, as the tree in which they are fed.
 
@@ -41,7 +42,7 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 			return err
 		}
 		cluster.Close()
-		return out.result(own, nil)
+		return cmp.Or(out.result(own, nil), roster{{Name: own.Name, Status: &own}}.outage())
 	}
 	config, members, err := c.survey(ctx)
 	if err != nil {
@@ -50,7 +51,17 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 	if members, err = c.withObservers(ctx, config, members); err != nil {
 		return err
 	}
-	return out.result(members.report(), members.show)
+	return cmp.Or(out.result(members.report(), members.show), members.outage())
+}
+
+// outage is nil if a member serves, or hears from a voter that does. None can without a majority.
+func (r roster) outage() error {
+	for _, m := range r {
+		if m.is(status.Serving) || m.Status != nil && slices.ContainsFunc(m.Status.Peers, func(p status.Peer) bool { return p.State == status.Serving }) {
+			return nil
+		}
+	}
+	return errors.New("no majority serves. Start any voters that are down, and do what the reasons above say")
 }
 
 // await returns once every voter serves, if that was asked for.
