@@ -57,6 +57,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A replica that was catching up at full size copied three snapshots and loaded none. One of its own waited behind them, through a whole sweep, and it took 21 GiB | A run at full size | 11f4865, e1a41ca |
 | An upgrade was refused at once on the old word of hosts that had since been mended, and were still compiling. The client now gives them 15 s | The third audit | c13b11d |
 | `status` exited with 0 when nothing served | A new user | @status |
+| When a partition healed, a replica said for one tick that it served, on reports from before the partition. It now waits for fresh ones from a majority | Review, and then the story `serving-after-a-partition` | @heal |
 | **In the checks themselves** | | |
 | `TestReplayRepeatsHistory` had to compile within a seat's 30 s, which it missed under the race detector on busy cores | All of CI, beside the audit | Its seat no longer expires |
 | `FuzzPacket` expected one parcel to a packet, and `dev.txtar` an index below 1,000 | Running them, on busy cores | 7a75414, d3a3604 |

@@ -87,8 +87,23 @@ func (r *voting) obstacle() *Unserved {
 	case heard-len(stopped) < r.majority():
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: too many voters have halted. Their status says why",
 			strings.Join(append(stopped, silent...), ", ")))
+	case r.refusal != nil && !r.informed():
+		return r.unserved(protocol.Joining, "is catching up; try another replica")
 	}
 	return nil
+}
+
+// informed reports whether a majority has reported lately. When a partition heals, any packet
+// makes a voter reachable again, by an old report that says neither whom it hears nor how far it is.
+func (r *voting) informed() bool {
+	fresh := 1
+	for voter := range r.peers {
+		// The echo dates a report by our clock, however long it was on its way.
+		if p := &r.peers[voter]; r.reachable(voter) && r.World.Elapsed()-p.report.Echo < p.roundTrip()+silenceTicks*consensus.TickInterval+r.slackTime() {
+			fresh++
+		}
+	}
+	return fresh >= r.majority()
 }
 
 // roster returns each voter's standing, and the names of those out of reach.
