@@ -15,7 +15,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | **Stopped or slowed a replica, or the cluster** | | |
 | An observer's key [could halt every voter](attacks.md#what-got-through), or silence one | Attacking it | 7a75414 |
 | Strangers could use up a replica's connections and files, and empty commands its memory | Attacking it | 7044822 |
-| A caller with many connections [could exhaust a replica's memory](attacks.md#one-budget-for-all-clients) | Attacking it | See there |
+| A caller with many connections [could exhaust a replica's memory](attacks.md#one-budget-for-all-clients) | Attacking it | afed3b8 |
 | The log was trimmed past what Raft had applied: a panic | The simulator, seed 219 | 7cade9a |
 | A snapshot that proved damaged was never replaced | The simulator, seed 1515 | b2bc4ac |
 | A dispute about a released batch counted as open | Review | a589859 |
@@ -56,8 +56,8 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | `rotate retire` claimed to shut out an authority that was still in force, `-o` replaced any file, [and more](new-user.md) | A new user | 51c946f |
 | A replica that was catching up at full size copied three snapshots and loaded none. One of its own waited behind them, through a whole sweep, and it took 21 GiB | A run at full size | 11f4865, e1a41ca |
 | An upgrade was refused at once on the old word of hosts that had since been mended, and were still compiling. The client now gives them 15 s | The third audit | c13b11d |
-| `status` exited with 0 when nothing served | A new user | @status |
-| When a partition healed, a replica said for one tick that it served, on reports from before the partition. It now waits for fresh ones from a majority | Review, and then the story `serving-after-a-partition` | @heal |
+| `status` exited with 0 when nothing served | A new user | 63a4f1e |
+| When a partition healed, a replica said for one tick that it served, on reports from before the partition. It now waits for fresh ones from a majority | Review, and then the story `serving-after-a-partition` | c4c774f |
 | **In the checks themselves** | | |
 | `TestReplayRepeatsHistory` had to compile within a seat's 30 s, which it missed under the race detector on busy cores | All of CI, beside the audit | Its seat no longer expires |
 | `FuzzPacket` expected one parcel to a packet, and `dev.txtar` an index below 1,000 | Running them, on busy cores | 7a75414, d3a3604 |
