@@ -108,37 +108,9 @@ func (bs *branches) forget(b *branch, name string, to Branches) {
 func (b *branch) run(c *conn, name string, to Branches) {
 	group, ctx := errgroup.WithContext(b.ctx)
 	context.AfterFunc(ctx, c.abandon)
-	group.Go(func() error { return b.write(ctx, bufio.NewWriterSize(c, branchBuffer)) })
+	group.Go(func() error { return b.write(ctx, bufio.NewWriterSize(c, branchBuffer), nil) })
 	group.Go(func() error {
-		for frames := bufio.NewReaderSize(patientReader{c}, branchBuffer); ; {
-			frame, err := readFrame(frames, MaxFrame)
-			if err != nil {
-				return err
-			}
-			to.OnMessage(name, frame)
-		}
+		return readFrames(bufio.NewReaderSize(patientReader{c, branchSilence}, branchBuffer), func(frame []byte) { to.OnMessage(name, frame) })
 	})
 	group.Wait()
-}
-
-func (b *branch) write(ctx context.Context, w *bufio.Writer) error {
-	for q := (queue{}); ; {
-		q = b.take(q)
-		q.writeTo(w)
-		if err := w.Flush(); err != nil {
-			return err
-		}
-		select {
-		case <-b.filled:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-}
-
-type patientReader struct{ *conn }
-
-func (r patientReader) Read(p []byte) (int, error) {
-	r.SetReadDeadline(time.Now().Add(branchSilence))
-	return r.conn.Read(p)
 }

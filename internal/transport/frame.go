@@ -42,3 +42,16 @@ func readFrame(r io.Reader, limit uint32) ([]byte, error) {
 	}
 	return frame, nil
 }
+
+// readFrames delivers frames until a read fails.
+func readFrames(r io.Reader, deliver func([]byte)) error {
+	for {
+		frame, err := readFrame(r, MaxFrame)
+		if err != nil {
+			return err
+		}
+		if frame != nil {
+			deliver(frame)
+		}
+	}
+}

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	protocol    = 1
+	protocol    = 2
 	maxGreeting = 1 << 10
 	// maxWaiting bounds the connections that have yet to prove themselves.
 	maxWaiting = 256
@@ -109,7 +109,7 @@ func (m *Mesh) serve(c *conn) {
 			m.complain("refused a connection to the peer port", "from", c.RemoteAddr().String(), "error", err)
 		}
 	case g.Purpose == "":
-		m.receive(g.From, c)
+		m.acceptLink(g.From, c)
 	case g.Purpose == branchPurpose:
 		m.serveBranch(m.memberAt(c).Name, c)
 	default:

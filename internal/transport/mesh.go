@@ -1,8 +1,8 @@
 // Package transport carries frames between the voters of one cluster.
 //
-// Each replica dials every other and sends on that connection alone, so there
-// is one for each peer and direction. A peer's frames arrive whole, in order and
-// at most once, but any may be lost: the protocol above sends again what matters.
+// Two voters share one connection, which the lower number dials (link.go).
+// A peer's frames arrive whole, in order and at most once, but any may be lost:
+// the protocol above sends again what matters.
 // That freedom keeps everything bounded and fresh. A full queue drops frames, and
 // a connection that falls silent is replaced, with all that was waiting in it.
 //
@@ -54,8 +54,8 @@ type Config struct {
 
 	// OnMessage owns frame. It may block, which holds back that peer only.
 	OnMessage func(from int, frame []byte)
-	// OnDown hints that a peer has died: it closed or reset the connection that
-	// it was sending on. Mere silence is not reported. It may be nil.
+	// OnDown hints that a peer has died: it closed or reset the connection.
+	// Mere silence is not reported. It may be nil.
 	OnDown func(peer int)
 	// OnStream receives the other end of a peer's Dial, and must close it. It
 	// runs on a goroutine of its own. If it is nil, streams are refused. An
@@ -74,8 +74,7 @@ type Mesh struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	outboxes []outbox // by voter number
-	inboxes  []inbox  // by voter number
+	links    []link // by voter number
 	up, down branches
 	lobby    lobby
 }
@@ -86,13 +85,13 @@ func Start(c Config) *Mesh {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
 	size := len(c.File.Replicas) + 1
-	m := &Mesh{config: c, outboxes: make([]outbox, size), inboxes: make([]inbox, size)}
+	m := &Mesh{config: c, links: make([]link, size)}
 	m.up.byName, m.down.byName = map[string]*branch{}, map[string]*branch{}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	for peer := range size {
-		if m.isPeer(peer) && c.Self != 0 {
-			m.outboxes[peer].filled = make(chan struct{}, 1)
-			m.running.Go(func() { m.keepSending(peer) })
+		m.links[peer].filled = make(chan struct{}, 1)
+		if c.Self != 0 && peer > c.Self {
+			m.running.Go(func() { m.keepLinked(peer) })
 		}
 	}
 	m.running.Go(m.accept)
@@ -103,7 +102,7 @@ func Start(c Config) *Mesh {
 // modified afterwards. It returns false if it dropped the frame: the peer is not
 // connected, its queue is full, or the frame is larger than MaxFrame.
 func (m *Mesh) Send(to int, frame []byte) bool {
-	return m.isPeer(to) && m.outboxes[to].put(frame)
+	return m.isPeer(to) && m.links[to].put(frame)
 }
 
 // Dial opens a separate stream to a voter or an observer, so that bulk data delays no frames.
@@ -158,4 +157,15 @@ func (c *conn) abandon() {
 		tcp.SetLinger(0)
 	}
 	c.Close()
+}
+
+// patientReader fails a read that meets a silence. Time spent between reads does not count.
+type patientReader struct {
+	*conn
+	silence time.Duration
+}
+
+func (r patientReader) Read(p []byte) (int, error) {
+	r.SetReadDeadline(time.Now().Add(r.silence))
+	return r.conn.Read(p)
 }
