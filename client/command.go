@@ -110,7 +110,7 @@ func (a Answer) JSON() (json.RawMessage, error) {
 func (a Answer) Description() *Description { return a.description }
 
 func (a Answer) described() (*Method, error) {
-	if method := methodOf(a.description, a.method); method != nil {
+	if method := a.description.Find(a.method); method != nil {
 		return method, nil
 	}
 	return nil, fmt.Errorf("the replica did not describe method %q of version %d", a.method, a.Version)

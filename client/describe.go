@@ -71,22 +71,13 @@ func (d *descriptions) add(version uint32, encoded []byte) (*Description, error)
 	return added.description, nil
 }
 
-func methodOf(d *Description, name string) *Method {
-	if d != nil {
-		if i, ok := d.Method(name); ok {
-			return &d.Methods[i]
-		}
-	}
-	return nil
-}
-
 // encode fills in a call's message, but for its tag and deadline. Any version
 // that takes the arguments will do, since an argument never changes its number
 // or its kind. If none does, the error is the newest one's.
 func (d *descriptions) encode(k *call) *Error {
 	var failure *Error
 	for _, known := range d.all() {
-		if method := methodOf(known.description, k.command.Method); method != nil {
+		if method := known.description.Find(k.command.Method); method != nil {
 			err := k.encode(method)
 			if err == nil {
 				return nil

@@ -174,11 +174,11 @@ func (d *drill) describe(ctx context.Context, versions []client.Version) ([]chec
 
 func decoderOf(description *client.Description) func(string, []byte, any) error {
 	return func(method string, reply []byte, into any) error {
-		i, ok := description.Method(method)
-		if !ok {
+		m := description.Find(method)
+		if m == nil {
 			return fmt.Errorf("%s has no method %q", description.Label, method)
 		}
-		return description.Methods[i].Reply.Unmarshal(reply, into)
+		return m.Reply.Unmarshal(reply, into)
 	}
 }
 

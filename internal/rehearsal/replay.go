@@ -151,8 +151,8 @@ func (c *cast) newComparison(name string) *comparison {
 }
 
 func methodOf(p *sandbox.Program, name string) schema.Method {
-	if i, ok := p.Description().Method(name); ok {
-		return p.Description().Methods[i]
+	if m := p.Description().Find(name); m != nil {
+		return *m
 	}
 	return schema.Method{}
 }

@@ -16,11 +16,10 @@ func SameRecord(old, new *Type) error { return compare(old, new, false) }
 // method stays so, since its commands carry no id and may be ordered twice.
 func KeepsArguments(old, new *Description) error {
 	for _, before := range old.Methods {
-		i, ok := new.Method(before.Name)
-		if !ok {
+		after := new.Find(before.Name)
+		if after == nil {
 			continue
 		}
-		after := new.Methods[i]
 		if before.ReadOnly && !after.ReadOnly {
 			return fmt.Errorf("method %s was read-only and now writes: give the new method a new name", before.Name)
 		}

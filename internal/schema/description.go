@@ -78,6 +78,16 @@ func (d *Description) Method(name string) (index int, ok bool) {
 	return index, ok
 }
 
+// Find returns the method with this name, or nil. A nil description has none.
+func (d *Description) Find(name string) *Method {
+	if d != nil {
+		if i, ok := d.indexes[name]; ok {
+			return &d.Methods[i]
+		}
+	}
+	return nil
+}
+
 func (d *Description) prepare() error {
 	switch {
 	case !validName(d.Name):

@@ -9,7 +9,6 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/schema"
 )
 
 const (
@@ -140,7 +139,7 @@ func (s *Server) identify(command *machine.Command, id []byte, deadline int64) *
 func (s *Server) fromJSON(c *api.Command, catalog *machine.Catalog) ([]byte, *api.Refusal) {
 	var refusal *api.Refusal
 	for _, v := range slices.Backward(catalog.Versions) {
-		if method := methodOf(v.Description, c.Method); method != nil {
+		if method := v.Description.Find(c.Method); method != nil {
 			args, err := method.Args.FromJSON(nil, []byte(c.Json))
 			if err == nil {
 				return args, nil
@@ -167,13 +166,6 @@ func unknownMethod(v *machine.Version, name string) *api.Refusal {
 	return refuse(protocol.UnknownMethod, "version %d has no method %q; it has %s", v.Number, name, strings.Join(names, ", "))
 }
 
-func methodOf(d *schema.Description, name string) *schema.Method {
-	if i, ok := d.Method(name); ok {
-		return &d.Methods[i]
-	}
-	return nil
-}
-
 func fillAnswer(a *api.Answer, r *machine.Receipt) {
 	a.Index, a.Version, a.Time = r.Index, r.Version, r.Time
 	a.Outcome, a.Reason, a.Reply = outcomes[r.Outcome], text(r.Reason), r.Reply
@@ -190,7 +182,7 @@ func (s *Server) replyAsJSON(ctx context.Context, a *api.Answer, method string) 
 	if refusal != nil {
 		return undescribed(a, refusal)
 	}
-	described := methodOf(version.Description, method)
+	described := version.Description.Find(method)
 	if described == nil {
 		return undescribed(a, unknownMethod(version, method))
 	}

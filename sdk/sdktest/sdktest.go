@@ -65,11 +65,10 @@ func (b *Book) Advance(d time.Duration) {
 func (b *Book) Call(method string, args any) Answer {
 	b.t.Helper()
 	active := b.machine.Catalog().Active()
-	i, ok := active.Description.Method(method)
-	if !ok {
+	m := active.Description.Find(method)
+	if m == nil {
 		b.t.Fatalf("version %d has no method %q", active.Number, method)
 	}
-	m := active.Description.Methods[i]
 	wire, err := encode(m.Args, args)
 	if err != nil {
 		b.t.Fatalf("the arguments of %s: %v", method, err)
