@@ -98,7 +98,7 @@ func (t *Table) compact(p *partition) {
 
 // gather moves some of a writable partition's records to its chain.
 func (t *Table) gather(p *partition, slots *pages.Slots) {
-	t.prefetch(slots[:], t.usualCell())
+	prefetch(t.pool, slots[:])
 	for pos, s := range slots {
 		if s != 0 {
 			p.Slots[pos] = t.move(s, p)
@@ -110,7 +110,7 @@ func (t *Table) gather(p *partition, slots *pages.Slots) {
 func (t *Table) split(p *partition) {
 	t.recall(p.Span().First)
 	id := t.directory.Find(p.Span().First)
-	t.prefetch(p.Slots[:], t.usualCell())
+	prefetch(t.pool, p.Slots[:])
 	lowSpan, highSpan := p.Span().Halves()
 	low, high := t.newPartition(lowSpan), t.newPartition(highSpan)
 	for _, s := range &p.Slots {

@@ -37,18 +37,22 @@ func (t *Table) prefetchHashes(hashes []uint32) {
 		}
 		slots[i] = p.Slots[pos]
 	}
-	t.prefetch(slots[:len(hashes)], t.usualCell())
+	prefetch(t.pool, slots[:len(hashes)])
 }
 
-// usualCell is the size of an average record's cell. Reading a record's own size would mean waiting for it.
-func (t *Table) usualCell() int { return cellSize(bodyHeader + int(t.bytes/max(t.records, 1))) }
-
-// prefetch draws the first bytes of some slots' cells into the cache.
-func (t *Table) prefetch(slots []pages.Slot, bytes int) {
+// prefetch draws some slots' cells into the cache: first their sizes, and then the rest.
+// It reads nothing beside them, where a sweep may be writing.
+func prefetch(pool *pages.Pool, slots []pages.Slot) {
 	var seen byte
 	for _, s := range slots {
 		if s != 0 {
-			seen += t.pool.Prefetch(cellOf(s), bytes)
+			seen += pool.Prefetch(cellOf(s), unit)
+		}
+	}
+	for _, s := range slots {
+		if s != 0 {
+			room, _ := peek(pool, s)
+			seen += pool.Prefetch(cellOf(s), max(room, unit))
 		}
 	}
 	runtime.KeepAlive(seen)

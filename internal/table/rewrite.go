@@ -2,7 +2,6 @@ package table
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -143,17 +142,13 @@ func (r *rewrite) write(it *item, old body, record Record) {
 	it.gain, it.growth = Hash(b, r.seed).Minus(Hash(old, r.seed)), int32(len(b)-len(old))
 }
 
-// prefetch draws some items' records into the cache. It reads nothing beside them, which might be changing.
+// prefetch takes at most prefetchRun items.
 func (r *rewrite) prefetch(items []item) {
-	var seen byte
+	var slots [prefetchRun]pages.Slot
 	for i := range items {
-		seen += r.pool.Prefetch(cellOf(items[i].slot), unit)
+		slots[i] = items[i].slot
 	}
-	for i := range items {
-		room, _ := peek(r.pool, items[i].slot)
-		seen += r.pool.Prefetch(cellOf(items[i].slot), max(room, unit))
-	}
-	runtime.KeepAlive(seen)
+	prefetch(r.pool, slots[:len(items)])
 }
 
 // adopt leads a writable partition to the new cells of some items.

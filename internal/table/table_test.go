@@ -467,6 +467,24 @@ func TestSweepsArePreparedBesideChanges(t *testing.T) {
 	}
 }
 
+// Workers prefetch while a step adds to the very page that holds their records. The race detector checks that they keep to those.
+func TestPrefetchingKeepsOutOfAStepsWay(t *testing.T) {
+	table := New(seed, 0)
+	defer table.Close()
+	fill(table, 100, 300, 1)
+	keys, s := ordered(table), table.BeginSweep(1, 2)
+	for _, after := range keys {
+		var worker sync.WaitGroup
+		worker.Go(func() { table.Prefetch(keys) })
+		d := table.NewDraft()
+		if _, err := s.Step(d, after, growBy(-200), func(Passed) bool { return false }); err != nil {
+			t.Fatal(err)
+		}
+		worker.Wait()
+		table.Store(d)
+	}
+}
+
 // Records grow, by commands and by sweeps, while views are written a little faster than a sweep goes.
 func TestMemoryStaysInProportion(t *testing.T) {
 	table := New(seed, 0)
