@@ -113,6 +113,20 @@ The fixes changed six tests. Someone who had not written them compared each with
 | `FuzzPacket` takes several parcels | No: it passed for 490,000 executions with a parser that kept only a batch's last parcel | Each parcel is compared with a separate reading, and that parser fails on a seed |
 | `FuzzHTTP` takes an empty body for JSON | No: only `HEAD` may get one | It says so |
 
+A third person then reviewed those repairs, and one later change, by planting the fault that each test is there for.
+
+| Test | Planted | Caught? |
+|---|---|---|
+| `observers.txtar` | The refused upgrade takes effect all the same (in the script, through a voter) | Yes |
+| `TestAnObserverHasOnlyACallersRights` | A voter takes an observer's vote on a module | Yes |
+| `dev.txtar` | An index is printed as commas alone | Yes |
+| `FuzzPacket` | A batch keeps only its last parcel; or each one twice | Both, by its seeds |
+| `FuzzHTTP` | A `GET` has an empty body | Yes, by its seeds |
+| The rehearsal's tests, since 870988c stopped their seat's clock | A seat waits 30 ms for its caller, and not 30 s | **No,** though the tests before it did |
+
+Stopping that clock was right, since it timed the compiler. But no test of the package then held the limit. `TestASeatLastsJustSoLong` (e46817e) holds both of a seat's
+limits exactly, on a simulated clock. It catches that fault, and a seat that is not given more time once it runs. We only read the change to the simulator, and agree with it.
+
 ## What is left
 
 - **Replies that wait for a majority** are on no connection's account. Only the number of waiting commands bounds them, so rules with large replies are dear:

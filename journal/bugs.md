@@ -12,6 +12,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A deposed leader could seal a batch that its log lacked | Review | a589859 |
 | Another product's rules were accepted as an upgrade, if the records matched | The audit, `hostile` | 332c8a0 |
 | An observer's key [could change the rules](attacks.md#what-got-through), and a web page could call a `dev` cluster | Attacking it | 7a75414, 7044822 |
+| The Go client could send a call twice in one attempt, if it left a link and came back while that link's writer was held up. One copy could be refused and the other run, and the caller be told that it certainly had not. No run has shown it | Review, then `TestACallThatComesBackIsSentOnce` | 21f7e5e |
 | **Stopped or slowed a replica, or the cluster** | | |
 | An observer's key [could halt every voter](attacks.md#what-got-through), or silence one | Attacking it | 7a75414 |
 | Strangers could use up a replica's connections and files, and empty commands its memory | Attacking it | 7044822 |
@@ -38,6 +39,8 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | On [one overloaded machine](one-machine.md), almost nothing was answered while the leader was paused | The drill, `failover` at its full rate | cdcc426 |
 | `backup` gave up at the first replica that was catching up | The audit | 3f2d0c8 |
 | A replica that had just restarted refused a call as `joining` when probation brought back the previous rules, since it had yet to compile them, we believe. It now does that before it serves | `probation.txtar`, once, on busy cores | 362aca0 |
+| A worker's prefetch [raced with a sweep step](converting-ahead.md#a-review-and-a-replay-that-held-the-records-twice), for bytes that it threw away | `TestScoutsChangeNothing`, under the race detector | f2f9e28 |
+| A replica that replayed a quiet cluster's sweep [took 400 to 630 MiB more, beside 1,500](converting-ahead.md#a-review-and-a-replay-that-held-the-records-twice) | Review, then measuring | 1857430 |
 | **Said something untrue or unclear** | | |
 | With four voters halted, the other three said that they served | Review | a589859 |
 | After a split, some said only that they were catching up | The story `wrong-choice` | a589859 |
@@ -60,6 +63,8 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | When a partition healed, a replica said for one tick that it served, on reports from before the partition. It now waits for fresh ones from a majority | Review, and then the story `serving-after-a-partition` | c4c774f |
 | **In the checks themselves** | | |
 | `TestReplayRepeatsHistory` had to compile within a seat's 30 s, which it missed under the race detector on busy cores | All of CI, beside the audit | Its seat no longer expires |
+| Stopping that seat's clock left [no test of the seat's 30 s](attacks.md#the-tests-that-changed) | Review, and a planted fault | e46817e |
+| No test of the table freed a chain that a sweep had replaced, or noticed lost pages | Review, and a planted leak | 01f10a0 |
 | `FuzzPacket` expected one parcel to a packet, and `dev.txtar` an index below 1,000 | Running them, on busy cores | 7a75414, d3a3604 |
 | On two busy cores, [the command's stories ran out of time, and `TestEveryFault` failed beside them](new-user.md) | A new user | df7540f |
 | [Three mistakes in the simulator's weather, and a judge that was too kind](simulator.md#corrections-to-the-simulator) | Failed seeds, and review | See there |

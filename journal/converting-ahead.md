@@ -51,6 +51,27 @@ Both came to the same digests, and to the same chains, traces and reported failu
 A snapshot keeps every page that the sweep replaces ahead of it. At a million records a second, beside a snapshot of 200 MB/s, 8 million accounts went from 3.0 to 4.3 GiB.
 So the leader now holds the sweep to 200 MB/s, where 30 million went from 10.8 to 11.3 GiB. That does not hold back a replica that is catching up, nor help one whose disk is slower still.
 
+## A review, and a replay that held the records twice
+
+Someone who had not written this read it for ways to lose a record or to fork, and found none. The tests had gaps, though. The table's model never settled an undo log,
+so it never freed an old chain, and nothing counted pages: a planted leak passed. Both are mended. A new history in the machine puts a failed probation, a repair, a rollback, a pause and a schedule
+in the midst of sweeps, beside real scouts, rewinds, snapshots and restores. With every freed page overwritten, it passed 100 seeds, and the table's model 2,500 runs.
+
+Under the race detector, that history found a data race in two runs of three. A worker prefetched as many bytes as an average record has, and so could read past its record, where a step was appending.
+It threw those bytes away, so no result was at risk. We could have hidden the read from the detector. Instead it now reads each cell's size first (f2f9e28), which has a price:
+on one core and a million accounts, side by side, a command under v3 went from 4.42, 4.44 and 4.44 µs to 4.57, 4.54 and 4.58. Under v1 there was no difference.
+
+The larger fault lay outside. The undo log holds the old chains until a later turn of executing settles them, and a turn was bounded only by 64 KiB of the log. Under load that is a few batches.
+In a quiet cluster a batch is a sweep step and little else, so a replica that replayed them took seconds of the sweep in one turn. The pool never gives that memory back.
+Now a turn also takes at most 64 batches (1857430). Counting steps would be more exact, but the loop would have to parse batches, and there is about one step to each.
+
+| Three replicas on four cores, 3 million accounts, no load: peak MiB | Before | After |
+|---|---|---|
+| One is paused through a rewrite, and catches up | 1,909, 2,129, 1,998 | 1,474, 1,502, 1,508 |
+| The other two, in those runs | 1,448 to 1,506 | 1,450 to 1,502 |
+| Its seconds to catch up | 5.3, 5.1, 4.9 | 4.9, 4.9, 4.7 |
+| All three are killed just after a rewrite, and restart (one run) | 1,687 to 1,746 | 1,363 to 1,385 |
+
 ## What else we tried
 
 | Option | Result |

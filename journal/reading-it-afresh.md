@@ -16,12 +16,21 @@ No result was meant to change. After the largest step, the replica's, 16 simulat
 | The transport could send a frame in parts, and dial in two ways. `RoleOf` was said to be what the server asks | Only tests used them, so they went |
 | The architecture did not mention `bypass` | It does, and a test requires every package |
 
+A second reader took up what the first had left:
+
+| What a reader met | Now |
+|---|---|
+| A voter's word on a module was a *verdict* in `replica`, and a `Vote` in the machine and the API | It is a vote. A verdict is what came of a probation or a rehearsal. No public name changed |
+| A version's JSON was declared in `server` and again in `client` | Once, in `protocol`. The JSON is the same |
+| One file held a stream's reader, its writer, and what they share | Three do, and the writer has a type for what is its own |
+| Six places found a method by its name, each in its own way | `Description.Find` |
+
+A search for repeated runs of six lines gave 48 pairs. The ones that we read were generated code, imports, tables of the same shape, or the independent model, which follows its specification line by line.
+
 `deadcode -test` named only four functions, which `compare` uses from its own module. We found the dead code by listing what no file but a test refers to.
 
 ## What we left
 
 - **`replica` is still one package.** Nearly every part reads the others' fields, so smaller packages would need wide interfaces between them.
 - **`internal` is still flat.** The table in [the architecture](../ARCHITECTURE.md#packages) groups it. Folders would too, but a new project's kit and the planted bugs name its paths.
-- **One word is still two.** A voter's word on a module is a *verdict* in `replica`, and a `Vote` in the machine and the API, where a `Verdict` is a probation's. Those names are public.
-- **A version's JSON is declared twice,** in `server` and in `client`, and the two differ in how they leave out a probation.
 - **`replica` and `machine` each have a small reader of fields.** One could serve both, but they lie on every command's way, and the machine's decides replicated results.
