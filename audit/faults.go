@@ -142,7 +142,7 @@ func (a *audit) isolate(how string, replicas ...int) (heal func()) {
 // mustServe requires a new write to be answered.
 func (a *audit) mustServe(while string) {
 	from := a.now()
-	if a.insist(a.command("topup", history.Args{Account: "a0", Amount: 1}), patience/2) {
+	if a.insist(a.probe("topup", 1), patience/2) {
 		a.say("  answered after %v", (a.now() - from).Round(time.Millisecond))
 		return
 	}
@@ -166,7 +166,7 @@ func (a *audit) whole() bool {
 }
 
 func (a *audit) answers(replica int) bool {
-	return a.attempt(a.command("read", history.Args{Account: "a0"}), replica, true).Answer != nil
+	return a.attempt(a.probe("read", 0), replica, true).Answer != nil
 }
 
 // mustRecover requires every member to answer again, with no help. If they do not, it restarts them so that the run can go on.

@@ -30,6 +30,13 @@ func (a *audit) command(method string, args history.Args) *history.Command {
 	return c
 }
 
+// probe makes a command that asks whether a replica serves.
+func (a *audit) probe(method string, amount int64) *history.Command {
+	c := a.command(method, history.Args{Account: "a0", Amount: amount})
+	c.Probe = true
+	return c
+}
+
 // loose makes a top-up that is sent once, without an id.
 func (a *audit) loose() *history.Command {
 	c := a.command("topup", history.Args{Amount: 7})
@@ -60,14 +67,17 @@ func (a *audit) draw(random *rand.Rand) *history.Command {
 // attempt sends a command once. Its token decides between HTTP and the other two ways,
 // which share their ids, so that a resend may change from JSON to wire bytes.
 func (a *audit) attempt(c *history.Command, replica int, direct bool) history.Attempt {
-	deadline := a.deadline
+	deadline, web := a.deadline, a.web
+	if c.Probe {
+		web = a.peek
+	}
 	if *upgrades > 0 {
 		deadline = a.began.Add(c.Made + patience)
 	}
 	return a.record(c, func() (got history.Attempt) {
 		switch {
 		case c.Args.Token%5 == 0 && !c.Guest && (*upgrades == 0 || !keyed(c)): // a key's receipt takes memory for a day
-			got = a.viaHTTP(a.web, replica, c)
+			got = a.viaHTTP(web, replica, c)
 			got.Via, got.Replica = "http", roster[replica]
 		case direct:
 			got = a.viaGRPC(replica, c, deadline)

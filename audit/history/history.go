@@ -65,7 +65,9 @@ type Command struct {
 	// so not knowing its fate leaves every other command checkable.
 	Loose bool `json:",omitempty"`
 	// Guest is set if it is sent with an id from the first, so that it may not be resent by HTTP, whose ids differ.
-	Guest    bool `json:",omitempty"`
+	Guest bool `json:",omitempty"`
+	// Probe is set if it asks whether a replica serves, so that it must not wait behind the load for one of our own connections.
+	Probe    bool `json:",omitempty"`
 	Attempts []Attempt
 }
 
