@@ -112,9 +112,23 @@ func (c *Client) decide(ctx context.Context, id *[]byte, deadline *int64, send r
 	if err := c.Connect(ctx); err != nil { // which learns the cluster's time
 		return err
 	}
-	fresh := NewID()
-	*id, *deadline = fresh[:], c.Now().Add(c.config.Timeout).UnixNano()
-	return c.voters().invoke(ctx, true, send)
+	copies := 0
+	attempt := func() error {
+		fresh := NewID()
+		*id, *deadline = fresh[:], c.Now().Add(c.config.Timeout).UnixNano()
+		return c.voters().invoke(ctx, true, func(ctx context.Context, rpc api.RulebookClient) error {
+			copies++
+			return send(ctx, rpc)
+		})
+	}
+	err := attempt()
+	if refusal, ok := errors.AsType[*Error](err); ok && (refusal.Code == protocol.DeadlinePassed || refusal.Code == protocol.DeadlineTooFar) {
+		// Our idea of the time was wrong, and only a ping tells it. If this was the only copy, none has run.
+		if c.voters().invoke(ctx, false, c.justPing) == nil && copies == 1 {
+			return attempt()
+		}
+	}
+	return err
 }
 
 // nanoseconds returns 0 for the zero time.

@@ -93,6 +93,24 @@ func TestARefusedRollbackIsCertainAfterAFailover(t *testing.T) {
 	}
 }
 
+func TestAnOperatorLearnsThatTheTimeHasMoved(t *testing.T) {
+	c := connect(t, servertest.Start(t, true, "a"), "a")
+	c.SkewClock(-time.Hour)
+	_, err := c.Upgrade(t.Context(), servertest.Module(t, "v2"), client.UpgradeOptions{}, nil)
+	must(t, err)
+	c.SkewClock(365 * 24 * time.Hour)
+	_, err = c.Rollback(t.Context(), 2)
+	must(t, err)
+}
+
+func TestADecisionIsNotRepeatedIfACopyMayHaveRun(t *testing.T) {
+	cluster := servertest.Start(t, true, "a", "b", "c")
+	c := connect(t, cluster, "a")
+	c.SkewClock(-time.Hour)
+	cluster.Named("a1").Clients.Shut() // so the first answer is lost
+	wantError(t, c.CancelSchedule(t.Context()), "deadline_passed", true)
+}
+
 func renamed(t *testing.T) []byte {
 	return bytes.ReplaceAll(servertest.Module(t, "v2"), []byte("bank"), []byte("tank"))
 }

@@ -42,6 +42,10 @@ Deadlines are in the cluster's time, which the client learns from answers. At fi
 did not. A client whose clock had fallen a minute behind, as after a laptop's sleep, would get every write refused as too
 late, and so never learn better. Now everything that was ordered tells the time.
 
+That mended only the stream. Upgrades and rollbacks are single requests, whose replies the client took no time from, and the audit saw eight in a row refused after the time had jumped.
+Such a refusal is now followed by a ping, and by one more try if only one copy had been sent, since then none can have run.
+We first pinged before every such request. That costs a round trip each time, and would have met the failovers that two tests mean for the request itself.
+
 ## A refusal after a failover
 
 The audit saw refused upgrades end with "the command may have run", on a starved machine with no fault injected. On quiet cores it never happened.
