@@ -94,6 +94,7 @@ Each is a small edit to the source, built through an overlay, so production code
 | `replay-from-mid-migration` | replay-under-the-wrong-version: a sound replica is outvoted |
 | `snapshot-from-a-later-term` | ignore-decided: a log from a later term than its leader's |
 | `wrong-clock` | own-clock: a receipt is lost |
+| `wrong-clocks-at-one-site` | median-of-those-heard, time-forgotten-at-a-restart: a wrong time |
 | `commits-stall`, `cost-of-a-restart`, `lost-attestations`, `lost-snapshots` | no-watchdog, no-reelection, no-repeat, no-new-snapshot: no progress |
 | `four-empty-disks` | count-blank: a leader is elected that may lack a write |
 | `chosen-replays-wrongly` | forget-own-answers: a wrong snapshot is offered |

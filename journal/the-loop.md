@@ -29,7 +29,25 @@ Nobody configures the best site. Each voter reports its round trips, and the lea
 
 ## Time
 
-The leader stamps a batch with the median of the clocks that it hears. Our first rule took the lower of two middle clocks, on the reasoning that
+At first the leader stamped a batch with the median of the clocks that it heard. Our first rule took the lower of two middle clocks, on the reasoning that
 an early time expires nothing. The simulator's seed 355 logged a time a year early that way, with one of three voters away, and whatever was
-bought then would have expired when the time jumped back. Now the middle clock nearer to the last known time wins, and with no time known yet the
+bought then would have expired when the time jumped back. So we took the middle clock nearer to the last known time, and with no time known yet the
 replica waits. For the same reason genesis has no time: it would come from one machine.
+
+That was still wrong. The audit set the three clocks of site A an hour fast, as one bad time server would, and then lost site B. Three of the five
+that were left made the median, and within a second logged time was an hour ahead, for good. The simulator had never had more than one wrong clock.
+
+Ahead is for ever and behind heals, so the choice is lopsided. We weighed these, and built only the last:
+
+1. **Never pass a time that four clocks have reached.** In a bare majority that is the slowest clock. One that is a year behind would stop the time,
+   no receipt would expire, and once they filled their quota no write would be taken.
+2. **Follow the clock nearest to the last known time.** It follows a clock that slews away slowly, and one late report from the only right clock hands the time to a fast one.
+3. **Reckon by elapsed time, between two bounds:** the time that four clocks have reached, and the time that four have not passed. Each four include a right clock,
+   so the truth lies between. With all seven heard, both bounds are the median.
+
+The third needed two additions. A time server slews the timer along with the clock, so any clock that is less than a second behind holds the reckoning back,
+by at most an eighth, which lets a stopped clock drop out. And a restarted voter has only the last logged time, which may be hours old, so reports carry each voter's reckoning.
+It is adopted only across a gap of over a second: reports are always a little late, and voters that kept copying each other would run slow.
+
+The audit's two runs now pass, with 108,712 and 110,475 commands, and so do 4,000 seeds. One gap is left: a voter that is cut off while its timer runs fast
+comes back ahead. The others' reckonings correct it, unless most of those that it hears were cut off with it, and some voter is still away.

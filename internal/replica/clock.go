@@ -4,9 +4,24 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"example.com/rulebook/internal/consensus"
+)
+
+const (
+	// closeBy is how far apart two ideas of the time may be, and still count as one.
+	closeBy = int64(time.Second)
+	// mostDrag is how far a clock may hold the time back in a tick. That undoes the
+	// fastest slewing, a twelfth, and soon leaves behind a clock that has stopped.
+	mostDrag = int64(consensus.TickInterval / 8)
 )
 
 // clock is the cluster's time, which any goroutine may read.
+//
+// Logged time never goes back, so running ahead is for good, and lagging heals. But standing
+// still is no refuge: no receipt would expire. So each voter reckons the time by how much of it
+// has elapsed, and only a majority of all the voters' clocks can make that reckoning jump.
+// With every voter heard, it is their median.
 type clock struct {
 	agreed atomic.Int64 // the time at which Elapsed was 0; 0 until a majority is heard
 	floor  atomic.Int64 // the last logged time
@@ -25,28 +40,58 @@ func (r *Replica) Now() time.Time {
 	return time.Unix(0, max(r.clock.agreedAt(r.World.Elapsed()), r.clock.floor.Load()))
 }
 
-// setClock takes the median of a majority's clocks, so that one wrong clock
-// moves nothing. Between two middle ones, it takes the one nearer to the time
-// that it last knew.
+// setClock corrects the reckoning by what the voters have reported.
 func (r *Replica) setClock() {
-	now := int64(r.World.Elapsed())
-	clocks := append(make([]int64, 0, 16), r.World.Wall().UnixNano()-now)
+	now := r.World.Elapsed()
+	walls, reckonings := append(make([]int64, 0, 16), r.World.Wall().UnixNano()), make([]int64, 0, 16)
 	for voter, p := range r.peers {
 		if r.heardWithin(voter, silenceTicks) {
-			clocks = append(clocks, p.report.Wall-int64(p.reportedAt))
+			age := int64(now - p.reportedAt)
+			walls = append(walls, p.report.Wall+age)
+			// The echo dates a report, however long it was on its way.
+			if p.report.Time != 0 && int64(p.reportedAt-p.report.Echo) < closeBy {
+				reckonings = append(reckonings, p.report.Time+age)
+			}
 		}
 	}
-	if len(clocks) < r.majority() {
-		return
+	known := max(fallIn(r.clock.agreedAt(now), reckonings), r.clock.floor.Load())
+	if t, ok := correct(known, walls, r.majority()); ok {
+		r.clock.agreed.Store(t - int64(now))
 	}
-	slices.Sort(clocks)
-	low, high, known := clocks[(len(clocks)-1)/2], clocks[len(clocks)/2], r.Now().UnixNano()
-	switch {
-	case known == 0 && high-low > int64(time.Minute):
-		// There is no telling which is right.
-	case known-now-low > high-(known-now):
-		r.clock.agreed.Store(high)
-	default:
-		r.clock.agreed.Store(low)
+}
+
+// fallIn returns a voter's own reckoning, unless it has none or the median is far from it.
+// So one that restarts gets the time from those that stayed up. It ignores a small
+// difference, or the voters would pass the network's delay round and round.
+func fallIn(own int64, others []int64) int64 {
+	if own != 0 {
+		others = append(others, own)
 	}
+	if len(others) == 0 {
+		return 0
+	}
+	slices.Sort(others)
+	if median := others[(len(others)-1)/2]; max(median-own, own-median) > closeBy {
+		return median
+	}
+	return own
+}
+
+// correct returns the time, given what was known of it, or 0, and the clocks that are heard.
+func correct(known int64, walls []int64, majority int) (t int64, ok bool) {
+	if len(walls) < majority {
+		return 0, false
+	}
+	// A majority has reached the earliest, and a majority has not passed the latest.
+	// Each holds a right clock, so the true time lies between.
+	slices.Sort(walls)
+	earliest, latest := walls[len(walls)-majority], walls[majority-1]
+	if known == 0 && latest-earliest > int64(time.Minute) {
+		return 0, false // there is no telling which is right
+	}
+	// Elapsed time may itself run fast, so any clock that is just behind holds it back.
+	if i, _ := slices.BinarySearch(walls, known-closeBy); i < len(walls) && walls[i] < known {
+		known = max(walls[i], known-mostDrag)
+	}
+	return min(max(known, earliest), latest), true
 }

@@ -17,15 +17,15 @@ const (
 )
 
 // Report is what each replica keeps telling the others about itself. Reports
-// steer and inform. No promise rests on one.
+// steer and inform. Only the logged time rests on them.
 type Report struct {
 	State         status.State
 	Fit           bool    // to lead
 	Split, Chosen bool    // a fork holds it up; an operator chose its results
 	Busy          float64 // the share of its time spent executing
 	Backlog       uint64  // the most batches that have lately waited for a turn to be executed
-	Wall          int64
-	Index         uint64 // the last command released
+	Wall, Time    int64   // by its own clock; the cluster's as it reckons it, or 0
+	Index         uint64  // the last command released
 	Checkpoint    machine.Checkpoint
 
 	Released, Last, Snapshot uint64 // batches
@@ -78,7 +78,8 @@ func (r *Replica) sendReports() {
 	backlog := r.backlog
 	r.busyBefore, r.backlog = r.busy, 0
 	r.own = Report{
-		State: r.state(), Fit: r.fit(), Busy: (r.own.Busy + min(busy, 1.5)) / 2, Wall: r.World.Wall().UnixNano(),
+		State: r.state(), Fit: r.fit(), Busy: (r.own.Busy + min(busy, 1.5)) / 2,
+		Wall: r.World.Wall().UnixNano(), Time: r.clock.agreedAt(now),
 		Backlog: backlog, Index: r.shown.command, Checkpoint: r.shown.checkpoint, Split: r.split(), Chosen: r.chosen,
 		Released: r.shown.Index, Last: r.raft.Last(), Snapshot: r.snapshot.Index,
 		Vacancy:    r.feeder.Room(r.role.stock()),

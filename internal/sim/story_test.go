@@ -198,6 +198,19 @@ var hostVerbs = map[string]func(*story, *host, line){
 	"log":      (*story).checkLog,
 
 	"scheduled": (*story).checkSchedule,
+	"on-time":   (*story).checkTime,
+}
+
+// checkTime wants a host's idea of the time, and that of the last payment, to be right.
+func (s *story) checkTime(h *host, _ line) {
+	const tolerance = 200 * time.Millisecond
+	if off := h.boot.replica.Now().Sub(epoch) - s.now; off.Abs() > tolerance {
+		s.fail("wrong time", "%s is %v out", h.name(), off)
+	}
+	r := s.requests[len(s.requests)-1]
+	if logged := time.Unix(0, r.receipt.Time).Sub(epoch); logged < r.sentAt-tolerance || logged > r.answeredAt {
+		s.fail("wrong time", "a command that was sent at %v was logged at %v", r.sentAt, logged)
+	}
 }
 
 func (s *story) giveWrongProgram(h *host, l line) {
