@@ -8,6 +8,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | **Could have lost or falsified an answer** | | |
 | A parcel could be logged twice, so [a refused command could still run](attested-answers.md) | Reading a failed seed's trace | 7cade9a |
 | [Logged time could be a year early](the-loop.md#time) | The simulator, seed 355 | 7cade9a |
+| With other voters away, [three fast clocks moved logged time](the-loop.md#time), for good | The audit, `clock` | b4dde6d |
 | [Three in `resolve`](simulator.md#bugs-in-the-replica-and-what-found-them), such as a chosen replica that contradicted an answer | Review | a589859 |
 | A deposed leader could seal a batch that its log lacked | Review | a589859 |
 | Another product's rules were accepted as an upgrade, if the records matched | The audit, `hostile` | 332c8a0 |
@@ -28,6 +29,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | The observers' tree [grew 9 deep](observers.md) at a site with no voter | Not recorded | 94e4dab |
 | On one core, [the sweep never rose above a floor that was too slow](observers.md) | The drill, with observers | 2643d9b |
 | A client whose clock had fallen behind [was refused for ever](client-failover.md#a-mistake) | Not recorded | 18839c0 |
+| So was [an operator's client](client-failover.md#a-mistake), after the cluster's time had jumped | The audit | 01b8570 |
 | The lead moved to a replica that was catching up, and then bounced | The drill, `failover` | a589859 |
 | A leader that was starved by its compiler was deposed | The drill, `smoke` on two cores | a589859 |
 | On a machine with no core to spare, [overload lasted as long as the load](overload.md) | The drill, `rewrite-5m` | 3e72fcc |
