@@ -57,9 +57,23 @@ it from a fault in the host by its type, and a fault is an error.
 | Multiplies subnormal numbers | 3.2 to 3.7 | 3.2 |
 | **Chases pointers through 16 MiB that it shuffled while starting** | **30 to 35** | **31 to 35** |
 
-The last row misses our aim of 5 ms. Each load waits about 180 ns for the one before. Pricing a load at 36 instead
-of 6 would cure it, but every honest rule would pay, and its budget is already only about 0.2 ms of work. It takes
-bytecode written for the purpose, by someone who may upgrade the rules, and the next upgrade removes it.
+The last row misses our aim of 5 ms. Each load waits about 180 ns for the one before. We tried each simple cure, on that
+guest (the median of 15 calls) and on Lanterna's dearest command, a `provision` of 32 accounts under v5:
+
+| Change | The chase, ms | `provision`, as a share of its fuel |
+|---|--:|--:|
+| None | 31, and 30 again | 73% |
+| 900,000 fuel | 27 | 81% |
+| 150,000 fuel | 5.3 | 489% |
+| A load costs 12, not 6 | 15 | 87% |
+| A load costs 36 | 5.2 | 141% |
+| The chase keeps to 4 MiB | 20 | |
+
+Whatever comes near the aim fails honest rules, whose budget is already only about 0.2 ms of work. A load at 12 halves the time, but new prices would make
+old logs replay differently, so they need a new host level. We did not build a charge for each distinct chunk that is read: only stores are marked now, and every
+load would then need a mark too. So we changed nothing. The chase takes bytecode written for the purpose, by someone who may upgrade the rules, and the next upgrade removes it.
+
+A load at 12 first seemed to meet the aim, at 4.1 to 5.7 ms. But the benchmark repeats one path, and half of it fitted in the cache. For the table we emptied the cache before each call.
 
 Our first code for a Go guest that ran out of memory was `out_of_fuel`: the runtime spent the rest on printing every
 goroutine. Now any failure after memory was denied is `out_of_memory`.
