@@ -144,6 +144,10 @@ func TestACallerCannotExhaustMemory(t *testing.T) {
 				conn.Close()
 			}
 			servertest.Eventually(t, "nothing is held", func() bool { return metric(t, operator, "rulebook_client_bytes") < oneRequest })
+			servertest.Eventually(t, "the replica has got over it", func() bool {
+				answer, _ := operator.do("POST /v1/call/get", "{}")
+				return strings.HasPrefix(answer, "200")
+			})
 		})
 	}
 }
