@@ -14,22 +14,28 @@ const spareTicks = 300
 // majority, the loss of any would stop the cluster. So they rest for a third of their time.
 type spare struct {
 	refused   bool   // for overload, since the last review
+	worked    int    // ticks since then at which the machine lane had a job
 	spareGap  uint64 // at the last review
 	resting   bool
 	restUntil time.Duration
 }
 
 func (r *Replica) reviewSpare() {
+	if r.working {
+		r.worked++
+	}
 	if r.ticks%spareTicks != 0 {
 		return
 	}
+	// Clients that wait for their answers can take all its time, and never be refused.
+	overloaded := r.refused || r.worked > spareTicks*9/10
 	gap, before, rested := r.gapToSpare(), r.spareGap, r.resting
 	if rested {
 		r.resting = gap != 0 && gap < before // otherwise it is no help
 	} else {
-		r.resting = r.refused && before != 0 && gap > before*9/10
+		r.resting = overloaded && before != 0 && gap > before*9/10
 	}
-	if r.spareGap, r.refused = gap, false; r.resting && !rested {
+	if r.spareGap, r.refused, r.worked = gap, false, 0; r.resting && !rested {
 		r.Log.Warn("slowing down, so that another voter can catch up", "commands_behind", gap)
 	}
 }
