@@ -1,8 +1,8 @@
 # The audit's runs
 
-[The audit](../audit/README.md) was written by one auditor, and then reviewed and extended by a second and a third. None had read the system's code.
-This is every run, with the failed and the void. All were on a shared machine, at load averages up to 180 on 32 cores, so no wait here is a benchmark.
-No run has shown a wrong, lost or repeated answer, leaving aside the void one, and two in which the audit itself resent commands under other ids.
+[The audit](../audit/README.md) was written by one auditor, and then reviewed and extended by three more. None had read the system's code.
+This is every run, with the failed and the void. All but those on separate machines were on a shared one, at load averages up to 180 on 32 cores, so no wait here is a benchmark.
+No run has shown a wrong, lost or repeated answer, leaving aside the void one, a planted loss, and two in which the audit itself resent commands under other ids.
 
 ## The first auditor's runs
 
@@ -129,3 +129,51 @@ So we guess that a verdict stands until the restarted voter has compiled the mod
 
 The client now gives such hosts 15 s to vote again (c13b11d). On that commit the whole audit passed with the same seed, 41: 1,075,256 and 1,118,460 commands.
 The failure had not been reproduced, so that pass does not prove the cure. Promise 29 was not checked again, and `bare`, `leap` and the rest have run at 20,000 accounts only.
+
+## The fourth auditor's runs
+
+It listed the promises afresh, which added numbers 66 to 70, and 9 episodes. No earlier run had rotated credentials, removed a method, interrupted an upgrade, or left a
+migration without load. Nobody had checked logged time against the true time, the version in a snapshot's status, or that an index stays final once a status has shown it.
+It also added `-cluster`, for separate machines.
+
+| Seed | Commit | What | Commands | Verdict |
+|--:|---|---|--:|---|
+| 303 | e3999cf | `-upgrades 300 -rate 500 -accounts 5000` | 383,425 | Passed |
+| 51 | e3999cf | The 9 new episodes | 338,087 | Passed |
+| 55 | e3999cf | The same, for 12 minutes | 995,109 | Passed |
+| 60 | ad90dc7 | All 71 episodes: part 1 | 1,318,191 | Passed |
+| 60 | ad90dc7 | Part 2 | 1,232,786 | **Failed** `recovery` once, in `bare`: see below |
+| 61 | ad90dc7 | `bare`, 6 times | 1,432,929 | **Failed** `majority` twice, by our own mistake |
+| 62 | ad90dc7 | `bare`, 7 times | 1,544,392 | **Failed** `recovery` once |
+| 61 | ad90dc7 | `bare`, 8 times, with that mistake mended | 1,359,832 | **Failed** `recovery` once |
+| 63 | 3744f49 | 18 episodes, mostly of the network | 634,725 | Passed |
+
+In seed 303, from the 60th upgrade to the 300th, a replica's memory went from 593 to 880 MiB, its disk from 110 to 566 MiB, and the p99 from 58 to 61 ms.
+
+**Our mistake in seed 61.** One probe in five goes by HTTP, and shared 32 connections to each replica with the load. Under overload both such probes timed out 4 s at a time, for 45 s,
+while the cluster answered over 2,800 commands a second. HTTP calls took 3.4 to 3.7 s at the median, and gRPC calls 0.6 to 0.9 s.
+Probes now use the connections that carry statuses (3744f49). No limit changed.
+
+**A voter that trailed for ever.** Four overloaded voters are meant to slow down for a fifth. In 3 of 22 episodes one stayed `joining` for all 45 s.
+In the two that we looked into, it was 7,000 to 42,000 commands behind, and the four kept their pace.
+
+### Proving `-cluster` on loopback
+
+A shell script ran seven voters and three observers, and dealt the faults. The replicas were of e3999cf, with 20,000 accounts and 1,000 commands a second.
+
+| Seed | Faults | Commands | Verdict |
+|--:|---|--:|---|
+| 52, 53 | None: two of the ports were taken | | Never began |
+| 52 | **A planted loss:** every disk is put back by 1.5 s | 81,139 | Caught, by `replay` (5,776 times), `order`, `shown`, `once`, `digest` and `state` |
+| 53 | **Planted cuts:** one noted that was not made, and one that hid the pause of a majority | 66,809 | Caught, by `minority` and `majority` |
+| 54 | Four times: three killed, all seven killed, two paused | 354,039 | Passed |
+| 56 | Site A's clocks an hour fast, and restarts | 96,893 | Passed |
+| 57 | The same clocks, and site B killed | | **Failed** `retryable`, `upgrade` and more. Stopped before the end |
+| 58 | The same, and restarts | 109,270 | **Failed** `clock` (81,898 times), `upgrade` and `stuck` |
+| 59 | As 58, but an hour slow | 104,901 | Passed |
+
+For wrong clocks on one machine, we built the replicas with `go build -overlay`, and a `time.Now` that adds an offset.
+
+**Three wrong clocks of seven moved logged time.** Once site B was gone they were three of five, and it jumped an hour ahead, from where it cannot return.
+**The operator's client did not learn the new time,** so its upgrades and rollbacks went on failing with `deadline_passed`.
+Seed 54 also showed that a second rollback in a row stopped all answers for 2.1 and 2.5 s.
