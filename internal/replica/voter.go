@@ -176,8 +176,8 @@ func (r *voting) sourceOf(needed uint64) (from cluster.Replica, ok bool) {
 }
 
 // snapshotSource returns the nearest voter whose snapshot reaches the needed
-// batch, or 0. It prefers one that every log follows on from, and spares the
-// leader. A source that keeps failing gives way to the next.
+// batch, or 0. It prefers one that every log follows on from, then one that
+// serves, and spares the leader. A source that keeps failing gives way to the next.
 func (r *Replica) snapshotSource(needed uint64) int {
 	var sources []int
 	var base uint64
@@ -196,6 +196,9 @@ func (r *Replica) snapshotSource(needed uint64) int {
 		cost := p.roundTrip().Round(2 * time.Millisecond)
 		if voter == r.raft.Leader() {
 			cost += time.Second
+		}
+		if p.report.State != status.Serving {
+			cost += 2 * time.Second // it is behind itself, and its snapshot further still
 		}
 		if p.report.Snapshot < base {
 			cost += time.Minute
