@@ -24,8 +24,8 @@ type instrumenter struct {
 	body      buf
 }
 
-// rewrite adds one function.
-func (w *instrumenter) rewrite(to *rewritten, body []byte, signature Signature) {
+// rewrite adds a function to a share.
+func (w *instrumenter) rewrite(to *share, body []byte, signature Signature) {
 	f := w.validator.validate(body, signature)
 	f.code, w.spare = straighten(w.spare[:0], f), f.code
 	f.code, w.spare = unroll(w.spare[:0], f), f.code

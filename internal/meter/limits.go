@@ -70,13 +70,13 @@ func effort(f *function, globals int) int64 {
 	return e
 }
 
-// rewritten is the code of the functions so far.
-type rewritten struct {
+// A share is the rewritten code of some functions.
+type share struct {
 	code   buf
 	effort int64
 }
 
-func (s *rewritten) check() {
+func (s *share) check() {
 	if len(s.code) > maxRewrittenCode {
 		refuse("its code is too long once it is metered: the limit is %d bytes", maxRewrittenCode)
 	}

@@ -1,8 +1,11 @@
 package meter
 
 import (
+	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 )
 
 // A rewriter assembles the new module.
@@ -70,16 +73,43 @@ func (w *rewriter) rewriteCode() {
 	w.sections[secType], w.sections[secFunction], w.sections[secCode] = types.bytes(), functions.bytes(), code.bytes()
 }
 
-// usualGrowth leaves room for Go's code, which doubles.
-const usualGrowth = 3
-
+// rewriteBodies works on a fixed number of shares at once, because an upgrade waits for it. The
+// shares are joined in order, so neither the code nor a refusal depends on which finishes first.
 func (w *rewriter) rewriteBodies() *vector {
-	in := &instrumenter{additions: w.additions, validator: validator{source: w.source}}
-	all := rewritten{code: make(buf, 0, min(usualGrowth*len(w.sections[secCode]), maxRewrittenCode))}
-	for i, body := range w.bodies {
-		in.rewrite(&all, body, w.functions[len(w.imports)+i])
+	var (
+		shares [4]share
+		errs   [len(shares)]error
+		done   sync.WaitGroup
+	)
+	for i := range shares {
+		rewrite := func() {
+			defer catch(&errs[i])
+			shares[i] = w.rewriteShare(len(w.bodies)*i/len(shares), len(w.bodies)*(i+1)/len(shares))
+		}
+		if runtime.NumCPU() == 1 {
+			rewrite() // at the caller's low priority, which other goroutines would not have
+		} else {
+			done.Go(rewrite)
+		}
 	}
+	done.Wait()
+	if err := cmp.Or(errs[:]...); err != nil {
+		panic(refusal{err})
+	}
+	var all share
+	for _, s := range shares {
+		all = share{append(all.code, s.code...), all.effort + s.effort}
+	}
+	all.check()
 	return &vector{uint32(len(w.bodies)), all.code}
+}
+
+func (w *rewriter) rewriteShare(from, to int) (s share) {
+	in := &instrumenter{additions: w.additions, validator: validator{source: w.source}}
+	for i := from; i < to; i++ {
+		in.rewrite(&s, w.bodies[i], w.functions[len(w.imports)+i])
+	}
+	return s
 }
 
 // rewriteExports adds the counters, and exports all that a host must set or restore.
