@@ -39,6 +39,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A halted replica never trimmed its log | Review | 7dd8c00 |
 | An old disk caught up more slowly than an empty one, compiling every module ever staged | The audit | 501621a |
 | On [one overloaded machine](one-machine.md), almost nothing was answered while the leader was paused | The drill, `failover` at its full rate | cdcc426 |
+| A bare majority that had no time left, but refused nothing, [did not slow down for a fifth voter](one-machine.md#a-pause-that-stopped-everything) | The audit, `bare` | d90ef49 |
 | `backup` gave up at the first replica that was catching up | The audit | 3f2d0c8 |
 | A replica that had just restarted refused a call as `joining` when probation brought back the previous rules, since it had yet to compile them, we believe. It now does that before it serves | `probation.txtar`, once, on busy cores | 362aca0 |
 | A worker's prefetch [raced with a sweep step](converting-ahead.md#a-review-and-a-replay-that-held-the-records-twice), for bytes that it threw away | `TestScoutsChangeNothing`, under the race detector | f2f9e28 |

@@ -53,7 +53,7 @@ A snapshot cannot close such a gap, as it is as old by the time that it is loade
 while that helps another voter gain (cdcc426). Answers during the pause went from 6,589 a second to 160,708. The price was about 90,000 a second for 34 s.
 
 At first a voter took itself for overloaded only if it had refused a command. The audit's clients wait for their answers, 3,000 at a time over several replicas, so often none was refused,
-and in 3 of 22 episodes a fifth voter trailed for the whole 45 s. Logging each review showed voters with a job at 300 ticks of 300, and no refusal. Now nine ticks in ten count as overload too.
+and in 3 of 22 episodes a fifth voter trailed for the whole 45 s. Logging each review showed voters with a job at 300 ticks of 300, and no refusal. Now nine ticks in ten count as overload too, and 20 episodes of 20 passed.
 
 A replica that catches up also compiles only what its log runs, and times its replay, to take a snapshot where that is quicker (501621a).
 Under lasting overload, one took three snapshots in turn and still stayed behind.
