@@ -44,6 +44,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A replica that had just restarted refused a call as `joining` when probation brought back the previous rules, since it had yet to compile them, we believe. It now does that before it serves | `probation.txtar`, once, on busy cores | 362aca0 |
 | A worker's prefetch [raced with a sweep step](converting-ahead.md#a-review-and-a-replay-that-held-the-records-twice), for bytes that it threw away | `TestScoutsChangeNothing`, under the race detector | f2f9e28 |
 | A replica that replayed a quiet cluster's sweep [took 400 to 630 MiB more, beside 1,500](converting-ahead.md#a-review-and-a-replay-that-held-the-records-twice) | Review, then measuring | 1857430 |
+| An empty replica [copied the old snapshot of a neighbour that was itself catching up](one-machine.md#catching-up), and then had to copy another | `catch-up.json` | 844d334 |
 | **Said something untrue or unclear** | | |
 | With four voters halted, the other three said that they served | Review | a589859 |
 | After a split, some said only that they were catching up | The story `wrong-choice` | a589859 |

@@ -52,4 +52,4 @@ did not spread over cores. With four workers a load takes 0.38 to 0.51 s. Seven 
 that other work already kept busy, and we have no figure for an idle machine.
 
 We did not stub out unused functions. Go puts every function in the table, and computes the index from values in
-memory, so none can be proved unused. Its linker has already dropped what it can.
+memory, so none can be proved unused. Later we [let the linker drop more](a-smaller-runtime.md).

@@ -117,5 +117,54 @@ On a quieter machine we ran both again, in turn with the baseline: the short wor
 Again the waits do not tell one from two. Against the baseline, waits are halved and a rewrite takes a third of the time, but a price change is slower and a replica needs more memory.
 Each commit ran its own drill, so some of the gain in waits is [the drill's](#the-tail-was-the-drills-own).
 
-**What we did not build.** The engine starts its own goroutines, so we cannot lower their priority. Cutting Go's collector and tracer out of a module would save about a fifth of its code,
-but a wrong guess at what can run would fail commands. Two thirds of a snapshot's cost is compression, at 564 MB/s for 28% of its size. MinLZ's fastest level gave 834 MB/s for 24%, too little for a new format.
+**What we did not build.** The engine starts its own goroutines, so we cannot lower their priority. We put off cutting Go's collector and tracer out of a module, guessing that it would save a fifth of its code.
+[It saved nearly two fifths](a-smaller-runtime.md). Two thirds of a snapshot's cost is compression, at 564 MB/s for 28% of its size. MinLZ's fastest level gave 834 MB/s for 24%, too little for a new format.
+
+## Where a rewrite's time goes
+
+`perf` over the whole machine for 12 s, early in a rewrite of 5 million accounts (1f4622c), once at each rate. At 120,000 the cluster was overloaded, and its sweep at the floor.
+
+| Cores | 60,000/s | 120,000/s |
+|---|--:|--:|
+| Calls, with their conversions, storing and receipts, but for the guest's code | 5.5 | 9.9 |
+| Scouts, likewise | 2.4 | under 0.1 |
+| The guest's code | 2.3 | 2.6 |
+| Snapshots, of which compressing | 2.4, 1.4 | 1.2, 0.9 |
+| The replicas' connections to clients | 2.7 | 2.8 |
+| The rest of the replicas | 3.2 | 2.7 |
+| The drill, of which its delays | 5.0, 0.4 | 5.9, 0.4 |
+| Idle | 8.3 | 6.8 |
+
+**We found no large part to avoid.** A call costs about three times what it does in a benchmark. We believe that is cold caches and cores shared by two threads, but did not show it.
+At 120,000 the machine's goroutine spends 2.5 cores of the seven replicas' 4.9 on storing (1.4), receipts (0.4), the undo log (0.3), adopting and hashing. No function there is above 0.3, and we left them.
+Resetting the sandbox is 11% of a call, and half of that would be 2% of the machine.
+
+Runs differ by more than such changes do. So we tried five settings in one run, a second at a time in shuffled order, with the sweep fixed at 110,000 records a second:
+
+| Each for 17 or 18 s | p50, ms | The median second's p99 |
+|---|--:|--:|
+| As it is | 21 | 36 |
+| Three more threads for each replica | 22 | 37 |
+| Snapshots not compressed | 21 | 35 |
+| Snapshots standing still | 19 | 34 |
+| Almost no sweep | 19 | 33 |
+
+We had expected the snapshots and the sweep to starve the network's goroutines. **They cost 2 or 3 ms each.** That run's two bad windows, of 87 and 78 ms, were the two with [a compile](a-smaller-runtime.md#the-second-in-which-seven-compile).
+
+## Catching up
+
+`catch-up.json` kills a follower until it is 2 million commands and two upgrades behind, then wipes its neighbour, then kills all seven. No run had a violation.
+
+| | 1f4622c | 47ddf9a, with probes | 112ea12 |
+|---|--:|--:|--:|
+| Cores taken by the host | 2.4 | 5.6 | 0.6 |
+| The killed replica, from regaining its index, s | 61 | 178 | 36 |
+| The wiped one, s | not before all were killed | not before all were killed | 41 |
+| No answer, once all were killed, s | 15 | 46 | 20 |
+| Unanswered | 0 | 558,573 | 0 |
+
+In the second run the machine was overloaded throughout. It also showed the wiped replica copying from its neighbour, which was still catching up, a snapshot 4.5 million commands older than its own had been.
+Now a voter that serves comes first (844d334). We have not measured what that gains.
+
+**Both kinds of catching up miss their 30 s.** A replica replays about 175,000 commands a second, while 60,000 more arrive, and the nearest snapshot can be 40 s old. In the third run it was 27 s old.
+With one that was 8 s old, and no upgrade before, a wiped replica took 13 s. Copying the newest snapshot would help, but over the links between sites, which commands need. We did not try it.
