@@ -47,12 +47,37 @@ The seventh run had a site cut off after 70 s, and its worst window is from befo
 - Sharing packets should take away over half of the leader's. It was still full, and the wait for a ride cost what was saved. Removed in 8920103.
 - A third child for each voter broke the simulator's limit on a voter's load, so we took it back.
 
+## One connection for two voters
+
+TCP's bare acknowledgements were two packets in five between voters. On [a shared connection](peer-connections.md) they ride with the frames, and are one in seven.
+Old and new ran alternately on the same 133 machines, with a million accounts for 60 s at 10,000 a second. Each was stopped before its checks.
+
+| | Two connections (e3999cf) | One (be629b0), kept |
+|---|---|---|
+| p50, ms | 67, 79, 79 | 59, 71, 75 |
+| Worst-window p99 | 193, 216, 187 | 134, 174, 169 |
+| Slowest command | 365, 552, 452 | 259, 359, 266 |
+
+The machines grew slower as we went on, so compare each with its pair. The leader was still full: 2 to 18% idle, and stopped by its host for 6 to 14% of the time.
+Two more trials on those machines, between the first pair and the second, gained nothing:
+
+| | p50 | Worst window |
+|---|--:|--:|
+| Two threads for Go on the one core, so that the kernel can interrupt a batch for a packet | 72 | 167 |
+| An eighth of the snapshots, and the sweep at its floor | 64 | 143 |
+
+So background work is not what is left. In the second of those, three in five waits above 90 ms began in the quarter of the time that follows the machines' common stall,
+which lasted 40 ms here. A nearly full leader takes long to work that off. The profile is flat: executing is 43% of the process, and system calls 13%.
+
+**Observers are not a luxury on such machines.** With 10 of them the worst window was 1,030 ms, and with none waits reached 9 s, as a client's command is a packet each way.
+In that overload the lead was handed over ten times in a minute, for slow syncs and for round trips that queues had stretched. No leader was deposed, but each handover costs a pause.
+
 ## Wrong guesses
 
+- **That the acknowledgements were the leader's trouble.** Taking two in three of them away lowered its packets, the tunnel's included, by only a few percent, and it is still full.
 - **That a profile would find it.** The profile saw 30% of a core where the machine was 70% busy. The rest was the kernel, the tunnel and the host.
 - **That longer gaps would help a full machine.** A command waits for a parcel at every level of the tree, and a batch is executed twice before its answer, by the voters and then by the observer.
   All of that grows with the gaps.
 - **That 30 observers would stand for 93.** They make a tree of the same depth, but its first level has two children each, not eight.
 
-**Left to try.** One connection between two voters, not one each way, would carry TCP's acknowledgements for free: they are two packets in five.
-And an observer could execute a batch while the voters do.
+**Left to try.** An observer could execute a batch while the voters do. We expect only about 3 ms, since the seal would still have to come down the tree, in packets of its own.
