@@ -72,6 +72,12 @@ which lasted 40 ms here. A nearly full leader takes long to work that off. The p
 **Observers are not a luxury on such machines.** With 10 of them the worst window was 1,030 ms, and with none waits reached 9 s, as a client's command is a packet each way.
 In that overload the lead was handed over ten times in a minute, for slow syncs and for round trips that queues had stretched. No leader was deposed, but each handover costs a pause.
 
+## A thousand machines, which we never had
+
+The first request was refused after 21 minutes. The second time we grew a running fleet of 133, to risk less. It had not finished after 28 minutes, and was closed,
+having used over half of all the machine time that we had for the fleet. **Growing in steps of a hundred would have been wiser,** and would have found the limit.
+What was left paid for 200 machines for three runs. So the 900 clients had 900 connections, but never 900 machines, and the replicas' side is the only one measured at its full size.
+
 ## Wrong guesses
 
 - **That the acknowledgements were the leader's trouble.** Taking two in three of them away lowered its packets, the tunnel's included, by only a few percent, and it is still full.
