@@ -37,7 +37,7 @@ Leaving out the runtime's own bounds checks made the module 2% smaller, and its 
 **That is 38% less, and not the half that we wanted.** The windows follow the host, and show no gain.
 
 **What it costs.** The cuts rest on our reading of one release, so they apply to Go 1.26 alone, and only if every function is found. Any other Go builds the whole runtime.
-`runtime.GC` now does nothing. It used to take a command's whole fuel.
+`runtime.GC` now does nothing. It used to take about all of a command's fuel.
 
 **One reading was wrong.** We thought that nothing could sweep without a collection, but the runtime allocates before it has marked its sweep as done. The first module threw at its start.
 So we ran Go's own tests of 42 packages under the cuts. All passed in 38. In `reflect`, `time`, `unique` and `sync` some failed or hung, and each that we looked at waits for garbage to be collected.

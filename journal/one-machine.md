@@ -122,7 +122,7 @@ Each commit ran its own drill, so some of the gain in waits is [the drill's](#th
 
 ## Where a rewrite's time goes
 
-`perf` over the whole machine for 12 s, early in a rewrite of 5 million accounts (1f4622c), once at each rate. At 120,000 the cluster was overloaded, and its sweep at the floor.
+`perf` over the whole machine for 12 s, early in a rewrite of 5 million accounts (1f4622c), once at each rate. At 120,000 the cluster was overloaded, with almost no sweep.
 
 | Cores | 60,000/s | 120,000/s |
 |---|--:|--:|
@@ -136,7 +136,7 @@ Each commit ran its own drill, so some of the gain in waits is [the drill's](#th
 | Idle | 8.3 | 6.8 |
 
 **We found no large part to avoid.** A call costs about three times what it does in a benchmark. We believe that is cold caches and cores shared by two threads, but did not show it.
-At 120,000 the machine's goroutine spends 2.5 cores of the seven replicas' 4.9 on storing (1.4), receipts (0.4), the undo log (0.3), adopting and hashing. No function there is above 0.3, and we left them.
+At 120,000 the machine's goroutine spends 2.4 cores of the seven replicas' 4.9 on storing (1.4), receipts (0.4), the undo log (0.3), adopting and hashing. That is spread over many functions, and we left them.
 Resetting the sandbox is 11% of a call, and half of that would be 2% of the machine.
 
 Runs differ by more than such changes do. So we tried five settings in one run, a second at a time in shuffled order, with the sweep fixed at 110,000 records a second:
