@@ -2,7 +2,7 @@
 
 [The audit](../audit/README.md) was written by one auditor, and then reviewed and extended by three more. None had read the system's code.
 This is every run, with the failed and the void. All but those on separate machines were on a shared one, at load averages up to 180 on 32 cores, so no wait here is a benchmark.
-No run has shown a wrong, lost or repeated answer, leaving aside the void one, a planted loss, and two in which the audit itself resent commands under other ids.
+No run has shown a lost or repeated answer, or a wrong one but for its logged time, leaving aside the void one, a planted loss, and two in which the audit itself resent commands under other ids.
 
 ## The first auditor's runs
 
@@ -177,3 +177,55 @@ For wrong clocks on one machine, we built the replicas with `go build -overlay`,
 **Three wrong clocks of seven moved logged time.** Once site B was gone they were three of five, and it jumped an hour ahead, from where it cannot return.
 **The operator's client did not learn the new time,** so its upgrades and rollbacks went on failing with `deadline_passed`.
 Seed 54 also showed that a second rollback in a row stopped all answers for 2.1 and 2.5 s.
+
+### After the cures
+
+Logged time now jumps only on four clocks (b4dde6d), the client learns the time from a refusal (01b8570), and a bare majority slows down when its time is full (d90ef49).
+The wait after a second rollback is documented, and stays. We repeated the failed runs of 57, 58 and 61 on d90ef49.
+
+| Seed | What | Commands | Verdict |
+|--:|---|--:|---|
+| 57, 58, 59 | The same wrong clocks and faults | 101,836, 103,844 and 102,448 | Passed |
+| 64 | As 57, but an hour slow | 101,270 | Passed |
+| 65 | **Planted:** a fourth fast clock, so that time must jump | 97,281 | Caught by `clock`, and by nothing else: every upgrade after the jump succeeded |
+| 61 | `bare`, 11 times | 1,438,291 | Passed. It had failed 3 times in 22, so this alone would happen by luck one time in five |
+
+## The final code: commit a6f26fe
+
+    go run ./audit -seed 70 -part 1/2 -commit a6f26fe
+    go run ./audit -seed 70 -part 2/2 -commit a6f26fe
+
+All 71 episodes **passed,** with 750,778 and 1,424,229 commands, 69 changes of version, 396 kills, and a restore. The run of 300 upgrades was not repeated after e3999cf.
+
+### On separate machines, with real power loss
+
+Seven voters and three observers had a virtual machine of 2 cores each, at three sites with round trips of 10, 20 and 30 ms. They ran the ordinary build.
+The audit had a machine of its own, with no delay to any. A power loss killed a replica without closing its connections, and dropped all that its disk had not synced.
+
+    audit -cluster prod -dir run -seed 71 -accounts 150000 -rate 2000
+
+| Run | Under faults | Commands | Verdict |
+|---|--:|--:|---|
+| The first: steps 1 to 6 below | 2 min | 646,364 | **Failed** `clock`, and `retryable` 6 times, by a mistake in our faults. Every other check passed |
+| The second: the same seed, and all the steps | 13 min | 1,886,698 | **Passed** |
+
+**The mistake.** In the first run, step 6 set site A's three fast clocks back and b1's two days ahead, all at once on separate machines. So four clocks could be fast for a moment,
+which is outside the promise. Within that half second logged time jumped by an hour, which is what the fourth fastest clock would have said. We could not see which clock changed first.
+The second run sets site A's back before it touches the others. No check changed.
+
+1. All seven lose power. Site A's clocks go an hour ahead.
+2. Site B is cut off. Then c1 loses power, and then c2, and both restart.
+3. Site A can hear but not send, and loses power in that state.
+4. All seven lose power on slow disks. Six start, and must wait for the seventh.
+5. Site A is paused, and wakes up deaf.
+6. From here on a3's clock is 3 hours slow, c2's 20 minutes slow, and b1's two days fast.
+7. Packets are lost, repeated and reordered, and one voter at each site loses power.
+8. The three sites are split. Site B loses power, and A and C are joined without it.
+9. All ten lose power. Four voters start, and are vouched for.
+10. All seven lose power three times in a row, and after the first, three disks are wiped.
+11. Three leaders in a row lose power, in one migration.
+12. For seven minutes, 38 faults are drawn at random: power losses, partitions, pauses, slow disks and 8% packet loss.
+
+In the second run all seven lost power 11 times. Of the 134 restarts, 117 came in a migration, 17 were of the leader, and 12 found a half-written snapshot on disk.
+There were 38 changes of version. No log has a fork, a halt or a panic. The longest time without an answer was 12.4 s, in step 4, where the seventh voter was kept away for about 10 s.
+Only the cuts of steps 1 to 11 were noted for `minority`.
