@@ -187,7 +187,7 @@ The wait after a second rollback is documented, and stays. We repeated the faile
 |--:|---|--:|---|
 | 57, 58, 59 | The same wrong clocks and faults | 101,836, 103,844 and 102,448 | Passed |
 | 64 | As 57, but an hour slow | 101,270 | Passed |
-| 65 | **Planted:** a fourth fast clock, so that time must jump | 97,281 | Caught by `clock`, and by nothing else: every upgrade after the jump succeeded |
+| 65 | **Planted:** a fourth fast clock, so that time must jump | 97,281 | Caught by `clock`, and by nothing else: the upgrades after the jump went as they should |
 | 61 | `bare`, 11 times | 1,438,291 | Passed. It had failed 3 times in 22, so this alone would happen by luck one time in five |
 
 ## The final code: commit a6f26fe
