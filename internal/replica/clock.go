@@ -44,9 +44,9 @@ func (r *Replica) Now() time.Time {
 func (r *Replica) setClock() {
 	now := r.World.Elapsed()
 	walls, reckonings := append(make([]int64, 0, 16), r.World.Wall().UnixNano()), make([]int64, 0, 16)
-	for voter, p := range r.peers {
-		if r.heardWithin(voter, silenceTicks) {
-			age := int64(now - p.reportedAt)
+	for _, p := range r.peers {
+		// Hearing from a voter again does not revive its old report: its clock may have been set since.
+		if age := int64(now - p.reportedAt); p.report != nil && age <= int64(silenceTicks*consensus.TickInterval) {
 			walls = append(walls, p.report.Wall+age)
 			// The echo dates a report, however long it was on its way.
 			if p.report.Time != 0 && int64(p.reportedAt-p.report.Echo) < closeBy {

@@ -25,6 +25,7 @@ var kinds = map[string]func(*replica.Packet) bool{
 	"everything":    func(*replica.Packet) bool { return true },
 	"raft":          func(p *replica.Packet) bool { return p.Raft != nil },
 	"attestations":  func(p *replica.Packet) bool { return p.Attestation.Index != 0 && p.Note == nil },
+	"reports":       func(p *replica.Packet) bool { return p.Note != nil && p.Note.Report != nil },
 	"appends":       raftKind(raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap),
 	"campaigns":     raftKind(raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow),
 	"hand-overs":    raftKind(raftpb.MsgTimeoutNow),
