@@ -213,6 +213,10 @@ The audit had a machine of its own, with no delay to any. A power loss killed a 
 which is outside the promise. Within that half second logged time jumped by an hour, which is what the fourth fastest clock would have said. We could not see which clock changed first.
 The second run sets site A's back before it touches the others. No check changed.
 
+Someone else reviewed that correction and the one to the probes, and found both sound: only four fast clocks give that hour, and the second run still has three wrong at a time.
+But asking how long a clock that has been set right still counts **found a bug beside it.** A voter's last report came back to life with any packet from it, however old the report was.
+A story with never more than three wrong clocks then logged a time a year ahead. A report now counts for 300 ms from its arrival (3f75344).
+
 1. All seven lose power. Site A's clocks go an hour ahead.
 2. Site B is cut off. Then c1 loses power, and then c2, and both restart.
 3. Site A can hear but not send, and loses power in that state.
