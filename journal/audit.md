@@ -190,7 +190,7 @@ The wait after a second rollback is documented, and stays. We repeated the faile
 | 65 | **Planted:** a fourth fast clock, so that time must jump | 97,281 | Caught by `clock`, and by nothing else: the upgrades after the jump went as they should |
 | 61 | `bare`, 11 times | 1,438,291 | Passed. It had failed 3 times in 22, so this alone would happen by luck one time in five |
 
-## The final code: commit a6f26fe
+## Commit a6f26fe
 
     go run ./audit -seed 70 -part 1/2 -commit a6f26fe
     go run ./audit -seed 70 -part 2/2 -commit a6f26fe
@@ -233,3 +233,15 @@ A story with never more than three wrong clocks then logged a time a year ahead.
 In the second run all seven lost power 11 times. Of the 134 restarts, 117 came in a migration, 17 were of the leader, and 12 found a half-written snapshot on disk.
 There were 38 changes of version. No log has a fork, a halt or a panic. The longest time without an answer was 12.4 s, in step 4, where the seventh voter was kept away for about 10 s.
 Only the cuts of steps 1 to 11 were noted for `minority`.
+
+## The final code: commit 3f75344
+
+After that last fix, a fifth auditor repeated both with new seeds, and a schedule of its own. Each ran once.
+
+| Seed | Where | Commands | Faults | Verdict |
+|--:|---|--:|---|---|
+| 80 | One machine, in two parts | 1,220,003 and 958,213 | All 71 episodes, with 442 kills | Passed |
+| 81 | Eleven machines, as above | 1,277,915 | 7 minutes, and 22 changes of version | Passed |
+
+Eleven times, three fast clocks were set right while their voters were away, and others went wrong before they returned. All seven lost power three times, each in a migration and with three clocks fast.
+We did not deal these faults to the code before the fix, so only the simulator's story shows that it cures anything. That run had no slow or wiped disks, lost packets or vouching.
