@@ -39,6 +39,7 @@ type link struct {
 	waiting   int // calls and requests that could go elsewhere
 	lent      int // requests that are for this replica alone
 	usedAt    time.Time
+	dropped   *Error // why, once it has been
 	health
 }
 
@@ -228,6 +229,7 @@ func (c *Client) drop(l *link, why *Error) {
 	if c.links[l.replica.Name] != l || c.ctx.Err() != nil {
 		return
 	}
+	l.dropped = why
 	l.close()
 	delete(c.links, l.replica.Name)
 	if l == c.current {

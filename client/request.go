@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -112,8 +113,10 @@ func (c *Client) explain(ctx context.Context, l *link, failure error) *Error {
 	case code == codes.Unimplemented || code == codes.ResourceExhausted:
 		return &Error{Code: api.CodeBadRequest, Message: l.unreachable(failure).Message}
 	default:
-		c.drop(l, l.unreachable(failure))
-		err = l.unreachable(failure)
+		// Dropping a link ends its requests, and those know only that it was closed.
+		why := cmp.Or(l.dropped, l.unreachable(failure))
+		c.drop(l, why)
+		err = new(*why)
 	}
 	err.Unknown = true
 	return err
