@@ -8,7 +8,7 @@ import "embed"
 // project. It is declared here because a package can embed only what lies below it.
 //
 //go:embed go.mod go.sum api/protocol/*.go sdk/*.go sdk/sdktest/*.go sdk/example/*.go
-//go:embed internal/build/*.go internal/crew/*.go internal/kept/*.go internal/machine/*.go internal/meter/*.go
-//go:embed internal/pages/*.go internal/sandbox/*.go internal/schema/*.go internal/snake/*.go internal/table/*.go
+//go:embed internal/schema/*.go internal/schema/snake/*.go internal/sandbox/*.go internal/sandbox/meter/*.go internal/build/*.go
+//go:embed internal/machine/*.go internal/machine/crew/*.go internal/machine/kept/*.go internal/machine/pages/*.go internal/machine/table/*.go
 //go:embed client/*.go api/*.go api/*.proto api/plan/*.go api/status/*.go internal/bypass/*.go internal/cluster/*.go
 var Sources embed.FS

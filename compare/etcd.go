@@ -15,8 +15,8 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/rulebook/internal/drill/local"
-	"example.com/rulebook/internal/drill/workload"
+	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/drill/workload"
 )
 
 // etcd runs no logic, so a client reads and then swaps. Clients at three sites would

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"text/tabwriter"
 
-	"example.com/rulebook/internal/drill/report"
+	"example.com/rulebook/internal/proof/drill/report"
 )
 
 // findings are the results of every repeat, by label.

@@ -9,11 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/rulebook/examples/lanterna/model"
-	"example.com/rulebook/internal/drill/clock"
-	"example.com/rulebook/internal/drill/figures"
-	"example.com/rulebook/internal/drill/local"
-	"example.com/rulebook/internal/drill/report"
-	"example.com/rulebook/internal/drill/workload"
+	"example.com/rulebook/internal/proof/drill/clock"
+	"example.com/rulebook/internal/proof/drill/figures"
+	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/drill/workload"
 )
 
 // A style is how clients reach a system.

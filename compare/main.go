@@ -15,8 +15,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/rulebook/internal/drill/local"
-	"example.com/rulebook/internal/drill/workload"
+	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/drill/workload"
 )
 
 type commands struct {

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/rulebook/internal/drill/clock"
-	"example.com/rulebook/internal/drill/local"
+	"example.com/rulebook/internal/proof/drill/clock"
+	"example.com/rulebook/internal/proof/drill/local"
 )
 
 // members are the seven processes of another system. The first leads.

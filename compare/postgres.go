@@ -20,8 +20,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/rulebook/internal/drill/local"
-	"example.com/rulebook/internal/drill/workload"
+	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/drill/workload"
 )
 
 var postgresStyles = []style{

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"example.com/rulebook/internal/drill"
-	"example.com/rulebook/internal/drill/report"
-	"example.com/rulebook/internal/drill/workload"
+	"example.com/rulebook/internal/proof/drill"
+	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/drill/workload"
 )
 
 // Rulebook's clients batch nothing themselves. They send each command when it is due, without waiting for the last.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"example.com/rulebook/internal/drill/report"
+	"example.com/rulebook/internal/proof/drill/report"
 )
 
 // A trial is how a system did at one rate.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/rulebook/internal/drill/report"
+	"example.com/rulebook/internal/proof/drill/report"
 )
 
 func TestHighestClosesInFromEitherSide(t *testing.T) {

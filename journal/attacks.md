@@ -45,7 +45,7 @@ The limits were for each connection, so a caller with many could hold any amount
 | Close connections when the heap is large | Not built. A compilation also makes it large, so an upgrade could close honest ones |
 | A deadline for a message that has begun | Not built. It bounds the time, and in 10 s a caller can send gigabytes |
 | Charge the socket's bytes, and give back each message's | Not built. Headers and pings are never given back, so every honest stream would creep up to the limit |
-| **The same, but by HTTP/2's frames** | Kept, as `internal/budget` |
+| **The same, but by HTTP/2's frames** | Kept, as `internal/server/budget` |
 
 We had taken that to mean parsing HTTP/2 a second time. It needs only each frame's nine-byte header. Past the limit, the member that holds most loses its largest connection.
 

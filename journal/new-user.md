@@ -10,7 +10,7 @@ Most mistakes in rules were already explained well: a map or a `time.Time` in a 
 
 Other work kept the machine's 32 cores at a load of 35 to 56, so these times are long. The demo took 2 min 29 s and 2 min 31 s with an empty build cache, where the README said about a minute.
 
-| `go test ./...` on two cores, one run each | `cmd/rulebook` | `internal/drill` | All |
+| `go test ./...` on two cores, one run each | `cmd/rulebook` | `internal/proof/drill` | All |
 |---|--:|--:|--:|
 | As it was | failed: out of time at 542 s | failed at 530 s | 13 min 38 s |
 | With the stories in two packages (df7540f) | 257 s and 313 s | 356 s | 13 min 38 s |

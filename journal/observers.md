@@ -36,7 +36,7 @@ In the simulator:
 | The same, after the leader dies | 303 ms |
 | 1,000 observers, 10 seeds with about 150 faults on observers each | All passed. Voters sent 13 to 28 snapshots |
 
-    go test ./internal/sim -run 'Fleet$' -observers 1000 -fleets 1      # about 4 GiB
+    go test ./internal/proof/sim -run 'Fleet$' -observers 1000 -fleets 1      # about 4 GiB
 
 Our first tree grew 9 deep at a site with no voter, because only voters announced free places. Guests now do too, and the simulator requires 5 or less.
 

@@ -107,6 +107,6 @@ A hot pooled account gains little. Its commands depend on each other, and its re
 
 ## How we know that it changes nothing
 
-`internal/replay` replays one history on 1, 2, 4 and 8 workers, with rewinds and restores, also under the race detector.
+`internal/proof/replay` replays one history on 1, 2, 4 and 8 workers, with rewinds and restores, also under the race detector.
 `TestWorkersChangeNothing` does so with stuck records and steps that run out of fuel, and compares the failures reported.
 Other tests fill the state and halt in the middle of a run. The simulator uses one worker, which starts no goroutine.

@@ -29,8 +29,19 @@ A search for repeated runs of six lines gave 48 pairs. The ones that we read wer
 
 `deadcode -test` named only four functions, which `compare` uses from its own module. We found the dead code by listing what no file but a test refers to.
 
+## The folders
+
+`internal` had 32 packages side by side, and only a table in the architecture said which belonged together. Both readers left it so, because a new project's kit
+and the planted bugs name its paths. That was a poor reason: a script moved them all.
+
+| Option | |
+|---|---|
+| A folder for each layer, such as `core` and `world` | Five new words that name no package, and every path changes |
+| **Each part inside the package that it serves** | Kept. `machine/table` and `replica/attest` say whose they are. Thirteen names remain, and `proof` holds what does not ship |
+
+The price is that a part is not private: `node/storage` imports `replica/consensus`, whose log it keeps. The lint still orders every package.
+
 ## What we left
 
 - **`replica` is still one package.** Nearly every part reads the others' fields, so smaller packages would need wide interfaces between them.
-- **`internal` is still flat.** The table in [the architecture](../ARCHITECTURE.md#packages) groups it. Folders would too, but a new project's kit and the planted bugs name its paths.
 - **`replica` and `machine` each have a small reader of fields.** One could serve both, but they lie on every command's way, and the machine's decides replicated results.

@@ -3,7 +3,7 @@
 **The problem.** Replicas differ in all that is local: batches, engine, partitions, what they ran and undid, and when they were restored.
 None of that may reach a receipt or a digest. And replicas that agree can all be wrong, so agreement is not enough.
 
-**The test** is `internal/replay`. It records a history of 44,655 commands through all ten modules, one command at a time, and holds every
+**The test** is `internal/proof/replay`. It records a history of 44,655 commands through all ten modules, one command at a time, and holds every
 receipt to the independent model. The history has resends, senseless arguments, and pauses of up to 20 days. The test fails unless it met a listed
 set of decline reasons and rare states, such as a full pool. Each replay must then match every receipt, and the digest and chain at every boundary.
 A rewind first runs a batch that never happened, with a later time. A snapshot is written after the machine has moved on, and some must fall inside a migration.

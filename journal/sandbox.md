@@ -4,7 +4,7 @@
 where a runaway command is cut off. A timer cannot decide that, and neither can an engine's own stack or fuel: they
 differ between versions, processors, and wazero's compiler and interpreter.
 
-**What we chose.** WebAssembly on wazero, which is pure Go, with our own rewriter (`internal/meter`) that puts fuel,
+**What we chose.** WebAssembly on wazero, which is pure Go, with our own rewriter (`internal/sandbox/meter`) that puts fuel,
 stack depth, the memory limit and the bits of NaNs into the module. We wrote it by hand: wabin, the one library that
 we could try, neither decodes instructions nor validates.
 

@@ -1,14 +1,14 @@
 # The simulator
 
 Faults on real processes are slow, and do not come again on request. So a replica does no I/O, and
-[internal/sim](../internal/sim) runs whole clusters of it, with the real state machine and sandbox, in
-one goroutine. A seed decides the weather and replays exactly. A [story](../internal/sim/stories)
+[internal/proof/sim](../internal/proof/sim) runs whole clusters of it, with the real state machine and sandbox, in
+one goroutine. A seed decides the weather and replays exactly. A [story](../internal/proof/sim/stories)
 stages one case by hand on the same machinery, since random search missed two real flaws in
 spikes/protocol at 7852344.
 
-    go test ./internal/sim -run Seeds -seeds 10000
-    go test ./internal/sim -run Stories/figure-8 -logs
-    go test ./internal/sim -tags mutants -run Mutants -v
+    go test ./internal/proof/sim -run Seeds -seeds 10000
+    go test ./internal/proof/sim -run Stories/figure-8 -logs
+    go test ./internal/proof/sim -tags mutants -run Mutants -v
 
 It does not run the real storage, transport or server, and flips no bits in memory. Those have their
 own tests, and the drill.

@@ -15,7 +15,7 @@ The numbers here are from spikes/protocol at 7852344.
 | The floor without the fence | Lost a result within 304 and 483 seeds. |
 | Distrust every boot until a committed roll names it | No violation in 187,270 seeds. |
 
-We chose the last. Its rules head [trust.go](../internal/consensus/trust.go). It has one path for warm
+We chose the last. Its rules head [trust.go](../internal/replica/consensus/trust.go). It has one path for warm
 and cold starts, and leaves the Raft library unmodified. A restart on a true disk costs no election,
 and one on an old or empty disk at most one (the story `cost-of-a-restart`).
 
@@ -34,7 +34,7 @@ may vouch for disks at their own risk. Allowing one old disk would have let five
 
 Random search missed two real flaws in the spike, so we do not rest on seeds alone.
 
-- [Stories](../internal/sim/stories) stage each known attack on the production code, with seven voters.
+- [Stories](../internal/proof/sim/stories) stage each known attack on the production code, with seven voters.
   Removing the rule that stops one loses a write in that story: see [the simulator](simulator.md).
 - [Spin](../spec/README.md) checks rules 3 to 7 for three voters exhaustively, in up to 7.4 million
   states. Removing any of them gives a counterexample.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strconv"
 
-	"example.com/rulebook/internal/snake"
+	"example.com/rulebook/internal/schema/snake"
 )
 
 // A describer writes a module's description as JSON. It reports only the mistakes that need Go's

@@ -1,5 +1,5 @@
 /*
- * Rules 3 to 7 of internal/consensus/trust.go, on top of Raft, for three voters.
+ * Rules 3 to 7 of internal/replica/consensus/trust.go, on top of Raft, for three voters.
  * Voter 0's disk may be old or empty. README.md says what is left out, and why.
  */
 

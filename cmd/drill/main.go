@@ -17,10 +17,10 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/drill"
-	"example.com/rulebook/internal/drill/local"
-	"example.com/rulebook/internal/drill/report"
-	"example.com/rulebook/internal/drill/workload"
+	"example.com/rulebook/internal/proof/drill"
+	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/size"
 	"example.com/rulebook/workloads"
 )

@@ -6,7 +6,7 @@ import (
 	"io"
 	"path/filepath"
 
-	"example.com/rulebook/internal/project"
+	"example.com/rulebook/internal/cli/project"
 )
 
 type newCommand struct {

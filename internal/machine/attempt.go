@@ -1,6 +1,6 @@
 package machine
 
-import "example.com/rulebook/internal/table"
+import "example.com/rulebook/internal/machine/table"
 
 // Commands are applied a run at a time, in four parts.
 //

@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/table"
 )
 
 // call completes a call, and answers it.

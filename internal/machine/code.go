@@ -6,8 +6,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"example.com/rulebook/internal/pages"
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/pages"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // code is a module's bytes. Every module is kept for ever, so the first snapshot

@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // decoder reads fields from bytes that it does not trust. After a bad field

@@ -2,8 +2,8 @@ package machine
 
 import (
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/schema"
-	"example.com/rulebook/internal/table"
 )
 
 // The digest and a snapshot use these same encodings, so neither can leave out

@@ -5,7 +5,7 @@ package machine
 import (
 	"sync/atomic"
 
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/table"
 )
 
 type faults struct{ miscompute atomic.Bool }

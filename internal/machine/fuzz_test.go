@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/table"
 )
 
 // anyLoader runs the same program for every module, so that modules can be a few bytes long.

@@ -3,8 +3,8 @@ package machine
 import (
 	"fmt"
 
-	"example.com/rulebook/internal/kept"
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/kept"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // Limits bound what the state may hold and what a command may do. They are

@@ -27,10 +27,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/crew"
-	"example.com/rulebook/internal/kept"
+	"example.com/rulebook/internal/machine/crew"
+	"example.com/rulebook/internal/machine/kept"
+	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/table"
 )
 
 // Loader compiles modules. It blocks, caches, and owns the programs. It may close

@@ -2,7 +2,7 @@ package machine
 
 import (
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // A Pin is the records and the rules as they were at one index, to try other

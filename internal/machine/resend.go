@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/kept"
+	"example.com/rulebook/internal/machine/kept"
 )
 
 // resent answers a command whose id has a kept receipt, and reports whether it had.

@@ -3,7 +3,7 @@ package machine
 import (
 	"slices"
 
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // Batch is some encoded commands with one logged time.

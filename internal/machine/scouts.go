@@ -3,9 +3,9 @@ package machine
 import (
 	"runtime"
 
-	"example.com/rulebook/internal/crew"
+	"example.com/rulebook/internal/machine/crew"
+	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/table"
 )
 
 // scouts convert records ahead of the sweep. Unlike the workers they are not tied to a run,

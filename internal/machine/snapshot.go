@@ -10,8 +10,8 @@ import (
 	"sync"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/kept"
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/kept"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // A snapshot is this line, and then:

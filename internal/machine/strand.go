@@ -8,7 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/table"
 )
 
 const (

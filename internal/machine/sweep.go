@@ -1,7 +1,7 @@
 package machine
 
 import (
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // Beside the replicated limits, these bound a sweep step. Changing them changes results.

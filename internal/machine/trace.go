@@ -3,7 +3,7 @@ package machine
 import (
 	"slices"
 
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // trace is a ring of the latest commands. It is local, and in no digest or snapshot.

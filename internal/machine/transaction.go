@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // limitError stops rules that go beyond a limit.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/rulebook/internal/kept"
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/kept"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // undo is what it takes to undo one batch.

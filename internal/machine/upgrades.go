@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // blob is bytes that never change, with the hash that stands for them in the digest.

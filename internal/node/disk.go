@@ -16,11 +16,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/node/storage"
+	"example.com/rulebook/internal/node/transport"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/size"
-	"example.com/rulebook/internal/storage"
-	"example.com/rulebook/internal/transport"
 )
 
 const snapshotStream = "snapshot"

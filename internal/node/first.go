@@ -13,9 +13,9 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/storage"
+	"example.com/rulebook/internal/node/storage"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // CreateDisks writes the first disks of a new cluster, whose version 1 is module.

@@ -13,9 +13,9 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/node/storage/faultfs"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/storage/faultfs"
 )
 
 // hooks make the fault build misbehave. Its unsynced writes die with the

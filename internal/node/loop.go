@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/node/transport"
 	"example.com/rulebook/internal/replica"
-	"example.com/rulebook/internal/transport"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // hushWithin is how soon the loop must be due for commands not to wake it. It is

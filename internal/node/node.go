@@ -18,12 +18,12 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/node/transport"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/tree"
 	"example.com/rulebook/internal/size"
-	"example.com/rulebook/internal/transport"
-	"example.com/rulebook/internal/tree"
 )
 
 // Config says which replica to run, and where.

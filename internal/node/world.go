@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/node/transport"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/tree"
 	"example.com/rulebook/internal/size"
-	"example.com/rulebook/internal/transport"
-	"example.com/rulebook/internal/tree"
 )
 
 // world is the real replica.World, with a goroutine for each lane.

@@ -16,7 +16,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/past"
+	"example.com/rulebook/internal/rehearsal/past"
 	"example.com/rulebook/internal/sandbox"
 )
 

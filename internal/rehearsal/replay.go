@@ -14,7 +14,7 @@ import (
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/past"
+	"example.com/rulebook/internal/rehearsal/past"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/schema"
 )

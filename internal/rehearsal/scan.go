@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"example.com/rulebook/api/plan"
-	"example.com/rulebook/internal/table"
+	"example.com/rulebook/internal/machine/table"
 )
 
 const (

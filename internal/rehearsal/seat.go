@@ -9,7 +9,7 @@ import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/past"
+	"example.com/rulebook/internal/rehearsal/past"
 )
 
 // A caller that falls silent must not make a replica hold a scene for long.

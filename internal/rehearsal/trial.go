@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/rulebook/api/plan"
+	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/table"
 )
 
 // A tally is what came of some records.

@@ -9,10 +9,10 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/past"
+	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/rehearsal/past"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/schema"
-	"example.com/rulebook/internal/table"
 )
 
 // A world is one version of the rules, and the records as its calls have left them.

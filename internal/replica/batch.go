@@ -7,7 +7,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"example.com/rulebook/internal/attest"
+	"example.com/rulebook/internal/replica/attest"
 )
 
 // A batch is one entry of the log:

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/tree"
+	"example.com/rulebook/internal/replica/tree"
 )
 
 // Any replica may feed a few observers. Their parcels join its own, so the

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // The simulator's clocks only jump. These drift, in a bare majority of seven, for an hour.

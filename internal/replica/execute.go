@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/rulebook/internal/attest"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/attest"
 )
 
 const (

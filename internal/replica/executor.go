@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/attest"
-	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/past"
+	"example.com/rulebook/internal/rehearsal/past"
+	"example.com/rulebook/internal/replica/attest"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // executor owns the state machine. Only the machine lane touches it.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // A replica whose results differ from the majority's has released none of

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/rulebook/internal/attest"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/attest"
 )
 
 const fetchRetryTicks = 20

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/tree"
+	"example.com/rulebook/internal/replica/tree"
 )
 
 // pace holds the settings that follow from the machine's size. None changes a

@@ -8,9 +8,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"example.com/rulebook/internal/attest"
-	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/attest"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // Packet is what one replica sends to another. Any part may be missing.

@@ -11,9 +11,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"example.com/rulebook/internal/attest"
-	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/attest"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // FuzzPacket checks that whatever parses is encoded stably, and that a leader

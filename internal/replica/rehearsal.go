@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 
-	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/past"
+	"example.com/rulebook/internal/rehearsal/past"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // Audience is a rehearsal, as the replica sees it. Its methods run on the loop, and must be quick.

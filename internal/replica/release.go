@@ -3,8 +3,8 @@ package replica
 import (
 	"sync/atomic"
 
-	"example.com/rulebook/internal/attest"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/attest"
 )
 
 const mostCheckpoints = 64

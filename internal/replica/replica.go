@@ -8,10 +8,10 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/past"
-	"example.com/rulebook/internal/tree"
+	"example.com/rulebook/internal/rehearsal/past"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/tree"
 )
 
 // Config is what a replica starts from.

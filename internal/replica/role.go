@@ -5,8 +5,8 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/consensus"
-	"example.com/rulebook/internal/tree"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/tree"
 )
 
 // orderedLog is the batches that a replica executes: a voter's *consensus.Node,

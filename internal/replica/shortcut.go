@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // copyRate, in bytes of state a second, covers both copying a snapshot and loading

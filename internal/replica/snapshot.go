@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 const (

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/consensus"
-	"example.com/rulebook/internal/tree"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/tree"
 )
 
 // voting is the role of a voter.

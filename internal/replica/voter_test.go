@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/consensus"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 func TestASnapshotComesFromTheNearestVoterThatServes(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/consensus"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/tree"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/tree"
 )
 
 // Lane is a queue of slow work that runs in order, beside the loop.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tetratelabs/wazero/api"
 
-	"example.com/rulebook/internal/meter"
+	"example.com/rulebook/internal/sandbox/meter"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/tetratelabs/wazero/api"
 	"github.com/tetratelabs/wazero/experimental"
 
-	"example.com/rulebook/internal/meter"
+	"example.com/rulebook/internal/sandbox/meter"
 )
 
 // The fixed codes of a call that failed. They are replicated, so they never change.

@@ -8,7 +8,7 @@ import (
 	"github.com/tetratelabs/wazero/experimental"
 	"golang.org/x/sys/unix"
 
-	"example.com/rulebook/internal/meter"
+	"example.com/rulebook/internal/sandbox/meter"
 )
 
 // An image is the state that every call starts from.

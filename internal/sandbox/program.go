@@ -20,7 +20,7 @@ import (
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/experimental"
 
-	"example.com/rulebook/internal/meter"
+	"example.com/rulebook/internal/sandbox/meter"
 )
 
 // HostLevel names everything about this host that can change a result: the limits below, the

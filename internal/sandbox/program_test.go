@@ -11,7 +11,7 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/rulebook/internal/meter"
+	"example.com/rulebook/internal/sandbox/meter"
 )
 
 func TestLoadRefusesWithTheReason(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/rulebook/internal/snake"
+	"example.com/rulebook/internal/schema/snake"
 )
 
 // Marshal appends the wire form of v, a Go struct or a pointer to one, matching fields by JSON name.

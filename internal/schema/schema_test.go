@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/rulebook/internal/snake"
+	"example.com/rulebook/internal/schema/snake"
 )
 
 // typeOf describes a Go type as the SDK does. A 64-bit host lays it out as a guest would.

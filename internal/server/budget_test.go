@@ -21,8 +21,8 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/budget"
 	"example.com/rulebook/internal/bypass"
+	"example.com/rulebook/internal/server/budget"
 	"example.com/rulebook/internal/server/servertest"
 )
 

@@ -18,8 +18,8 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/budget"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/server/budget"
 	"example.com/rulebook/internal/size"
 )
 

@@ -17,7 +17,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/console"
+	"example.com/rulebook/internal/server/console"
 )
 
 const requestWithin = 10 * time.Second

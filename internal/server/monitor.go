@@ -13,9 +13,9 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/console"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/traffic"
+	"example.com/rulebook/internal/server/console"
+	"example.com/rulebook/internal/server/traffic"
 )
 
 const (

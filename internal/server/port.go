@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/budget"
 	"example.com/rulebook/internal/bypass"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/server/budget"
 	"example.com/rulebook/internal/size"
 )
 

@@ -29,11 +29,11 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/budget"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/console"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/traffic"
+	"example.com/rulebook/internal/server/budget"
+	"example.com/rulebook/internal/server/console"
+	"example.com/rulebook/internal/server/traffic"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/traffic"
+	"example.com/rulebook/internal/server/traffic"
 )
 
 const (

@@ -1,0 +1,76 @@
+package kept
+
+import (
+	"encoding/binary"
+	"math"
+
+	"example.com/rulebook/internal/machine/pages"
+)
+
+// Receipt is what is kept of a command's answer.
+type Receipt struct {
+	ID [16]byte
+	// Fingerprint tells a resend from another command that reuses the id.
+	Fingerprint   uint32
+	Outcome       uint8
+	Index         uint64
+	Version       uint32
+	Time          int64
+	Reason, Reply []byte
+}
+
+// An entry is a receipt as it is stored, hashed and written out: the length of
+// the rest, the id, the fingerprint and the outcome; then as varints the index,
+// the version, the time left until its bucket ends and the length of the reason;
+// then the reason and the reply. In memory it is padded to a whole number of
+// units, so its length never lies across pages.
+const (
+	unit       = 4
+	fixedBytes = 16 + 4 + 1
+	maxEntry   = 1 << 20
+)
+
+func appendFields(dst []byte, r *Receipt, end int64) []byte {
+	dst = append(binary.LittleEndian.AppendUint32(append(dst, r.ID[:]...), r.Fingerprint), r.Outcome)
+	dst = binary.AppendUvarint(dst, r.Index)
+	dst = binary.AppendUvarint(dst, uint64(r.Version))
+	dst = binary.AppendUvarint(dst, uint64(end-r.Time))
+	dst = binary.AppendUvarint(dst, uint64(len(r.Reason)))
+	return append(append(dst, r.Reason...), r.Reply...)
+}
+
+// parseFields reads what appendFields wrote: an entry without its length.
+func parseFields(b []byte, end int64) (r Receipt, ok bool) {
+	if len(b) < fixedBytes {
+		return r, false
+	}
+	r = Receipt{ID: [16]byte(b), Fingerprint: binary.LittleEndian.Uint32(b[16:]), Outcome: b[20]}
+	b = b[fixedBytes:]
+	var numbers [4]uint64
+	for i := range numbers {
+		v, n := binary.Uvarint(b)
+		if n <= 0 {
+			return r, false
+		}
+		numbers[i], b = v, b[n:]
+	}
+	version, reason := numbers[1], numbers[3]
+	if version > math.MaxUint32 || reason > uint64(len(b)) {
+		return r, false
+	}
+	r.Index, r.Version, r.Time = numbers[0], uint32(version), end-int64(numbers[2])
+	r.Reason, r.Reply = b[:reason], b[reason:]
+	return r, true
+}
+
+func padded(n int) int { return (n + unit - 1) &^ (unit - 1) }
+
+// read returns the fields of the entry at a, and the room that the entry takes.
+func read(pool *pages.Pool, a pages.Addr, scratch *[]byte) (fields []byte, room int) {
+	length, n := binary.Uvarint(pool.Peek(a))
+	return pool.Read(a+pages.Addr(n), int(length), scratch), padded(n + int(length))
+}
+
+func addrOf(s pages.Slot) pages.Addr { return pages.Addr(s.Ref()) * unit }
+
+func slotOf(hash uint32, a pages.Addr) pages.Slot { return pages.NewSlot(hash, uint32(a/unit)) }

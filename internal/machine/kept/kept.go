@@ -1,0 +1,291 @@
+// Package kept keeps receipts until their deadlines, so that a resend never runs twice.
+//
+// Receipts are appended to buckets, one for each second of deadline (each minute
+// for long-lived ones), and found through an index of their ids. A bucket keeps
+// its own sum and size, so when the logged time passes its end, all its receipts
+// expire at once, at the cost of a subtraction. That much is replicated, and can
+// be undone by setting the time back. Clearing expired receipts out of the index
+// and freeing their memory is local: it happens later, a little at a time, and
+// changes no answer.
+//
+// One goroutine uses a Set. A View may be written out from any other: entries
+// never change, and no bucket is cleared while a view needs it.
+package kept
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/rulebook/internal/machine/pages"
+	"example.com/rulebook/internal/machine/table"
+)
+
+// Class separates receipts that live for seconds from those that live for hours.
+type Class uint8
+
+// The classes.
+const (
+	Short Class = iota
+	Long
+)
+
+// grain is the range of deadlines in one bucket, in nanoseconds.
+var grain = [...]int64{Short: 1e9, Long: 60e9}
+
+// MaxBytes is the most that the receipts of all classes together may take.
+const MaxBytes = 8 << 30
+
+// indexBytes is roughly what a receipt takes in the index. Bytes counts it.
+const indexBytes = 16
+
+// tally sums up some receipts.
+type tally struct {
+	sum          table.Sum
+	count, bytes uint64
+}
+
+func (t *tally) add(u tally) { *t = tally{t.sum.Plus(u.sum), t.count + u.count, t.bytes + u.bytes} }
+
+func (t *tally) subtract(u tally) {
+	*t = tally{t.sum.Minus(u.sum), t.count - u.count, t.bytes - u.bytes}
+}
+
+// bucket holds receipts of one class that expire together. They are the first
+// count entries of its chain, whose label is the time at which they expire.
+type bucket struct {
+	tally
+	chain pages.Chain
+	class Class
+	// A bucket is sealed once an entry is taken back. A view may be reading that
+	// entry, so it stays, and later receipts go to a new bucket with the same end.
+	sealed bool
+}
+
+func (b *bucket) end() int64 { return b.chain.Label }
+
+// tallyOf returns the tally of one of the bucket's entries.
+func (b *bucket) tallyOf(fields []byte, seed uint64) tally {
+	return tally{table.Hash(fields, seed+uint64(b.end())+uint64(b.class)), 1, uint64(len(fields)) + indexBytes}
+}
+
+// Set holds the kept receipts.
+type Set struct {
+	seed      uint64
+	now       int64
+	pool      *pages.Pool
+	directory pages.Directory
+
+	buckets []*bucket // by end
+	expired int       // buckets[:expired] have ended
+	latest  *bucket   // the one that took the last receipt
+	live    [len(grain)]tally
+
+	views    []*View
+	clearing pages.Addr // the next entry of buckets[0] to clear; 0 for its first
+
+	fields, entry, scratch []byte
+	slots                  []pages.Slot
+	fetched                byte // keeps the loads that prefetch from being compiled away
+}
+
+// New returns an empty set.
+func New(seed uint64, now int64) *Set {
+	s := &Set{seed: seed, now: now, pool: pages.NewPool()}
+	s.newIndex(pages.Span{})
+	return s
+}
+
+// Close frees the set's memory, once its views are closed too. Call it once.
+func (s *Set) Close() { s.pool.Release() }
+
+// Sum returns the sum of the hashes of the receipts that have not expired.
+func (s *Set) Sum() table.Sum { return s.live[Short].sum.Plus(s.live[Long].sum) }
+
+// Len returns the number of receipts that have not expired.
+func (s *Set) Len() uint64 { return s.live[Short].count + s.live[Long].count }
+
+// Bytes returns what the receipts of one class count against their quota.
+func (s *Set) Bytes(c Class) uint64 { return s.live[c].bytes }
+
+// Memory returns the bytes that the set has taken from the system.
+func (s *Set) Memory() uint64 { return s.pool.Bytes() }
+
+// SetTime expires the receipts whose time has come. Setting it back, no further
+// than the last Clear allowed, revives them.
+func (s *Set) SetTime(now int64) {
+	s.now = now
+	for ; s.expired < len(s.buckets) && s.buckets[s.expired].end() <= now; s.expired++ {
+		b := s.buckets[s.expired]
+		s.live[b.class].subtract(b.tally)
+	}
+	for ; s.expired > 0 && s.buckets[s.expired-1].end() > now; s.expired-- {
+		b := s.buckets[s.expired-1]
+		s.live[b.class].add(b.tally)
+	}
+}
+
+func (s *Set) hash(id []byte) uint32 { return uint32(xxh3.HashSeed(id[:16], s.seed) >> 32) }
+
+func (s *Set) index(hash uint32) *pages.Index {
+	return pages.As[pages.Index](s.pool, s.directory.Find(hash))
+}
+
+func (s *Set) newIndex(span pages.Span) {
+	s.directory.Set(span, s.pool.Take())
+	s.index(span.First).Reset(span)
+}
+
+// Find returns the receipt kept under id. It is valid until the next call on the set.
+func (s *Set) Find(id *[16]byte) (Receipt, bool) {
+	hash := s.hash(id[:])
+	x := s.index(hash)
+	for pos := pages.Home(hash); x.Slots[pos] != 0; pos = pages.Next(pos) {
+		if x.Slots[pos].Hash() != hash {
+			continue
+		}
+		a := addrOf(x.Slots[pos])
+		fields, _ := read(s.pool, a, &s.scratch)
+		if end := s.pool.Label(a); end > s.now && [16]byte(fields) == *id {
+			return parseFields(fields, end)
+		}
+	}
+	return Receipt{}, false
+}
+
+// Undo is a log of the receipts that were kept. Its zero value is empty.
+type Undo struct{ log []keeping }
+
+type keeping struct {
+	bucket *bucket
+	slot   pages.Slot
+}
+
+// Reset empties the log and keeps its memory.
+func (u *Undo) Reset() { u.log = u.log[:0] }
+
+// Keep keeps a copy of r, whose id is not in the set, at least until a deadline
+// that has not passed. It notes in u how to take that back.
+func (s *Set) Keep(r *Receipt, deadline int64, c Class, u *Undo) {
+	b := s.bucket((deadline/grain[c]+1)*grain[c], c)
+	s.fields = appendFields(s.fields[:0], r, b.end())
+	u.log = append(u.log, keeping{b, s.add(b, s.fields)})
+}
+
+// bucket returns a bucket that takes receipts.
+func (s *Set) bucket(end int64, c Class) *bucket {
+	takes := func(b *bucket) bool { return b.end() == end && b.class == c && !b.sealed }
+	if s.latest != nil && takes(s.latest) {
+		return s.latest
+	}
+	i := sort.Search(len(s.buckets), func(i int) bool { return s.buckets[i].end() >= end })
+	for i < len(s.buckets) && s.buckets[i].end() == end && !takes(s.buckets[i]) {
+		i++
+	}
+	if i == len(s.buckets) || !takes(s.buckets[i]) {
+		s.buckets = slices.Insert(s.buckets, i, &bucket{chain: pages.Chain{Label: end}, class: c})
+	}
+	s.latest = s.buckets[i]
+	return s.latest
+}
+
+func (s *Set) add(b *bucket, fields []byte) pages.Slot {
+	entry := append(binary.AppendUvarint(s.entry[:0], uint64(len(fields))), fields...)
+	s.entry = append(entry, make([]byte, padded(len(entry))-len(entry))...)
+	slot := slotOf(s.hash(fields), s.pool.Append(&b.chain, s.entry))
+	x := s.index(slot.Hash())
+	for ; x.Full(); x = s.index(slot.Hash()) {
+		s.split(x)
+	}
+	x.Insert(slot)
+	t := b.tallyOf(fields, s.seed)
+	b.add(t)
+	s.live[b.class].add(t)
+	return slot
+}
+
+func (s *Set) split(x *pages.Index) {
+	slots := x.Slots
+	low, high := x.Span().Halves()
+	x.Reset(low)
+	s.newIndex(high)
+	for _, slot := range &slots {
+		if slot != 0 {
+			s.index(slot.Hash()).Insert(slot)
+		}
+	}
+}
+
+// Revert takes back the receipts that u has noted, and empties it. All later
+// ones must have been taken back, and the time must be as it was then.
+func (s *Set) Revert(u *Undo) {
+	for _, k := range u.log {
+		fields, _ := read(s.pool, addrOf(k.slot), &s.scratch)
+		t := k.bucket.tallyOf(fields, s.seed)
+		k.bucket.subtract(t)
+		k.bucket.sealed = true
+		s.live[k.bucket.class].subtract(t)
+		s.index(k.slot.Hash()).Remove(k.slot)
+	}
+	u.Reset()
+}
+
+// Clear frees the memory of up to n receipts that had expired by a time that
+// the set will never go back before.
+func (s *Set) Clear(settled int64, n int) {
+	s.views = slices.DeleteFunc(s.views, func(v *View) bool { return v.done.Load() })
+	for _, v := range s.views {
+		settled = min(settled, v.now)
+	}
+	for n > 0 && s.expired > 0 && s.buckets[0].end() <= settled {
+		b := s.buckets[0]
+		if b.count > 0 {
+			n -= s.clearEntries(b, min(n, clearAtOnce))
+			continue
+		}
+		s.pool.Free(b.chain.Pages)
+		s.buckets[0] = nil
+		s.buckets, s.expired, s.clearing = s.buckets[1:], s.expired-1, 0
+	}
+}
+
+const clearAtOnce = 32
+
+// clearEntries takes up to n entries out of the index, and returns how many.
+func (s *Set) clearEntries(b *bucket, n int) int {
+	if s.clearing == 0 {
+		s.clearing = b.chain.Start()
+	}
+	s.slots = s.slots[:0]
+	for len(s.slots) < n && b.count > 0 {
+		fields, room := read(s.pool, s.clearing, &s.scratch)
+		s.slots = append(s.slots, slotOf(s.hash(fields), s.clearing))
+		if b.count--; b.count > 0 {
+			s.clearing = s.pool.Skip(s.clearing, room)
+		}
+	}
+	s.prefetch()
+	for _, slot := range s.slots {
+		s.index(slot.Hash()).Remove(slot)
+	}
+	return len(s.slots)
+}
+
+// Prefetch draws into the processor's cache what Find and Keep will need for some ids.
+func (s *Set) Prefetch(ids [][16]byte) {
+	s.slots = s.slots[:0]
+	for i := range ids {
+		s.slots = append(s.slots, slotOf(s.hash(ids[i][:]), 0))
+	}
+	s.prefetch()
+}
+
+func (s *Set) prefetch() {
+	var seen byte
+	for _, slot := range s.slots {
+		seen += s.index(slot.Hash()).Prefetch(slot.Hash())
+	}
+	s.fetched += seen
+}

@@ -1,0 +1,177 @@
+package kept
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"example.com/rulebook/internal/machine/table"
+)
+
+const seed = 7
+
+func idOf(n int) (id [16]byte) {
+	binary.LittleEndian.PutUint64(id[:], uint64(n))
+	return id
+}
+
+// model is what a set should hold at one time.
+type model struct {
+	now      int64
+	receipts map[[16]byte]expiring
+	sum      table.Sum // as the set gave it, to compare with after an undo or a load
+}
+
+type expiring struct {
+	Receipt
+	end int64
+}
+
+const ids = 3000
+
+func (m *model) check(t *rapid.T, s *Set) {
+	for n := range ids {
+		id := idOf(n)
+		got, found := s.Find(&id)
+		if want, ok := m.receipts[id]; found != ok || found && !reflect.DeepEqual(got, want.Receipt) {
+			t.Fatalf("Find(%d) = %+v, %v; want %+v, %v", n, got, found, want, ok)
+		}
+	}
+	if s.Len() != uint64(len(m.receipts)) || s.Sum() != m.sum {
+		t.Fatalf("the set has %d receipts and sum %x; want %d and %x", s.Len(), s.Sum(), len(m.receipts), m.sum)
+	}
+	if len(m.receipts) == 0 && (s.Sum() != table.Sum{} || s.Bytes(Short)+s.Bytes(Long) != 0) {
+		t.Fatal("an empty set has a sum or a size")
+	}
+}
+
+// trial changes a set and its model alike, in batches as the machine does.
+type trial struct {
+	set       *Set
+	model     model
+	unsettled []batch
+	views     []viewed
+}
+
+type batch struct {
+	before model
+	undo   Undo
+}
+
+type viewed struct {
+	view *View
+	want model
+}
+
+func (tr *trial) apply(t *rapid.T) {
+	b, m := batch{before: tr.model}, &tr.model
+	waits := []time.Duration{0, 300 * time.Millisecond, time.Second, 70 * time.Second, 24 * time.Hour}
+	m.now += int64(rapid.SampledFrom(waits).Draw(t, "wait"))
+	tr.set.SetTime(m.now)
+	m.receipts = maps.Clone(m.receipts)
+	maps.DeleteFunc(m.receipts, func(_ [16]byte, e expiring) bool { return e.end <= m.now })
+
+	from, count := rapid.IntRange(0, ids-1).Draw(t, "from"), rapid.SampledFrom([]int{0, 1, 20, 900}).Draw(t, "count")
+	life, class := int64(rapid.SampledFrom(waits).Draw(t, "life")), Class(rapid.IntRange(0, 1).Draw(t, "class"))
+	reply := bytes.Repeat([]byte{byte(from)}, rapid.SampledFrom([]int{1, 10, 200, 5000}).Draw(t, "reply"))
+	for n := from; n < min(from+count, ids); n++ {
+		if _, ok := m.receipts[idOf(n)]; ok {
+			continue
+		}
+		r := Receipt{idOf(n), uint32(n), uint8(n % 3), uint64(m.now), uint32(from), m.now, []byte("why")[:n%4], reply}
+		deadline := m.now + life + int64(n%3)*1e9
+		tr.set.Keep(&r, deadline, class, &b.undo)
+		m.receipts[r.ID] = expiring{r, deadline - deadline%grain[class] + grain[class]}
+	}
+	m.sum, tr.unsettled = tr.set.Sum(), append(tr.unsettled, b)
+}
+
+func (tr *trial) rewind(*rapid.T) {
+	if last := len(tr.unsettled) - 1; last >= 0 {
+		tr.set.Revert(&tr.unsettled[last].undo)
+		tr.model, tr.unsettled = tr.unsettled[last].before, tr.unsettled[:last]
+		tr.set.SetTime(tr.model.now)
+	}
+}
+
+func (tr *trial) settle(t *rapid.T) {
+	tr.unsettled = tr.unsettled[rapid.IntRange(0, len(tr.unsettled)).Draw(t, "batches"):]
+	settled := tr.model.now
+	if len(tr.unsettled) > 0 {
+		settled = tr.unsettled[0].before.now
+	}
+	tr.set.Clear(settled, rapid.SampledFrom([]int{5, 500, 5000}).Draw(t, "clear"))
+}
+
+func (tr *trial) view(t *rapid.T) {
+	if i := rapid.IntRange(0, len(tr.views)).Draw(t, "view"); i == len(tr.views) {
+		tr.views = append(tr.views, viewed{tr.set.View(), tr.model})
+	} else {
+		tr.views[i].check(t)
+		tr.views = slices.Delete(tr.views, i, i+1)
+	}
+}
+
+func (v viewed) check(t *rapid.T) {
+	var out bytes.Buffer
+	w := bufio.NewWriter(&out)
+	loaded := New(seed, v.want.now)
+	defer loaded.Close()
+	if err := errors.Join(v.view.Write(w), w.Flush(), loaded.Load(bufio.NewReader(&out))); err != nil {
+		t.Fatal(err)
+	}
+	v.want.check(t, loaded)
+}
+
+func TestAgainstAModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tr := &trial{set: New(seed, 0), model: model{receipts: map[[16]byte]expiring{}}}
+		t.Repeat(map[string]func(*rapid.T){
+			"apply": tr.apply, "apply more": tr.apply, "rewind": tr.rewind, "settle": tr.settle, "view": tr.view,
+			"": func(t *rapid.T) { tr.model.check(t, tr.set) },
+		})
+		tr.set.Close() // views outlive their set
+		for _, v := range tr.views {
+			v.check(t)
+		}
+	})
+}
+
+// Under a steady load, memory follows the receipts that are alive, not all that ever were.
+func TestMemoryIsReused(t *testing.T) {
+	const perSecond, life = 5000, 20
+	s := New(seed, 0)
+	defer s.Close()
+	var u Undo
+	for n := range 5 * life * perSecond {
+		now := int64(n) * 1e9 / perSecond
+		s.SetTime(now)
+		s.Keep(&Receipt{ID: idOf(n), Index: 1<<30 + uint64(n), Version: 3, Time: now, Reply: make([]byte, 10)}, now+life*1e9, Short, &u)
+		u.Reset()
+		s.Clear(now, 2)
+	}
+	if each := s.Memory() / s.Len(); each > 80 {
+		t.Errorf("each receipt takes %d bytes", each)
+	}
+}
+
+func TestWriteFindsDamage(t *testing.T) {
+	for _, offset := range []int{0, 5, 28} {
+		s := New(seed, 0)
+		s.Keep(&Receipt{Reply: make([]byte, 10)}, 0, Short, new(Undo))
+		s.pool.Peek(s.buckets[0].chain.Start())[offset] ^= 0x40
+		if err := s.View().Write(bufio.NewWriter(io.Discard)); !errors.Is(err, ErrDamaged) {
+			t.Errorf("with byte %d damaged, Write = %v", offset, err)
+		}
+		s.Close()
+	}
+}

@@ -1,0 +1,140 @@
+package table
+
+import (
+	"encoding/binary"
+	"math"
+	"unsafe"
+
+	"example.com/rulebook/internal/machine/pages"
+)
+
+const (
+	lastHash = math.MaxUint32
+	// A partition is compacted when its garbage passes a sixth of its records.
+	garbageShare = 6
+	splitBytes   = 1 << 20
+)
+
+// partition fills one page.
+type partition struct {
+	sum   Sum
+	chain pages.Chain
+	live  uint32 // bytes that the records would take in their smallest cells
+	used  uint32 // bytes in the chain
+	// The table's epochs when this page and the chain were made: later views see them.
+	epoch, chainEpoch uint32
+	pages.Index
+}
+
+const _ = uint(pages.Size - unsafe.Sizeof(partition{})) // it must fit
+
+func (p *partition) garbage() uint32 { return p.used - p.live }
+
+func (p *partition) oversized() bool { return p.live > splitBytes && p.Span().Depth < pages.MaxDepth }
+
+func (p *partition) append(pool *pages.Pool, cell []byte) pages.Addr {
+	p.used += uint32(len(cell))
+	return pool.Append(&p.chain, cell)
+}
+
+func (t *Table) partition(hash uint32) *partition {
+	return pages.As[partition](t.pool, t.directory.Find(hash))
+}
+
+func (t *Table) newPartition(span pages.Span) *partition {
+	id := t.pool.Take()
+	p := pages.As[partition](t.pool, id)
+	*p = partition{epoch: t.epoch, chainEpoch: t.epoch}
+	p.Reset(span)
+	t.directory.Set(span, id)
+	return p
+}
+
+// writable returns the partition for a hash, in a page that no view reads.
+func (t *Table) writable(hash uint32) *partition {
+	p := t.partition(hash)
+	if t.reader(p.epoch, p) == nil {
+		return p
+	}
+	old, id := t.directory.Find(hash), t.pool.Take()
+	clone := pages.As[partition](t.pool, id)
+	*clone = *p
+	clone.epoch = t.epoch
+	t.directory.Set(p.Span(), id)
+	t.retire(pages.One(old), p.epoch, clone)
+	return clone
+}
+
+// tidy splits or compacts a writable partition if it is due.
+func (t *Table) tidy(p *partition) {
+	if p.oversized() {
+		t.split(p)
+	} else if t.wasteful(p) {
+		t.compact(p)
+	}
+}
+
+func (t *Table) wasteful(p *partition) bool {
+	if p.garbage() <= max(p.live/garbageShare, pages.Size) {
+		return false
+	}
+	// While the chain is shared, compacting frees nothing yet, or throws work away. So it waits for more garbage.
+	return p.garbage() > p.live/2 || !t.shared(p)
+}
+
+// shared reports whether a view or a rewrite reads p's cells.
+func (t *Table) shared(p *partition) bool {
+	return t.reader(p.chainEpoch, p) != nil || t.frozen(p.Span().First)
+}
+
+// compact moves the records of a writable partition to a new chain.
+func (t *Table) compact(p *partition) {
+	t.recall(p.Span().First)
+	old, epoch := p.chain.Pages, p.chainEpoch
+	p.chain, p.used, p.chainEpoch = pages.Chain{}, 0, t.epoch
+	t.gather(p, &p.Slots)
+	t.retire(old, epoch, p)
+}
+
+// gather moves some of a writable partition's records to its chain.
+func (t *Table) gather(p *partition, slots *pages.Slots) {
+	prefetch(t.pool, slots[:])
+	for pos, s := range slots {
+		if s != 0 {
+			p.Slots[pos] = t.move(s, p)
+		}
+	}
+}
+
+// split replaces a writable partition with its two halves.
+func (t *Table) split(p *partition) {
+	t.recall(p.Span().First)
+	id := t.directory.Find(p.Span().First)
+	prefetch(t.pool, p.Slots[:])
+	lowSpan, highSpan := p.Span().Halves()
+	low, high := t.newPartition(lowSpan), t.newPartition(highSpan)
+	for _, s := range &p.Slots {
+		switch {
+		case s == 0:
+		case s.Hash() < highSpan.First:
+			low.sum = low.sum.Plus(Hash(read(t.pool, s, &t.scratch), t.seed))
+			low.Insert(t.move(s, low))
+		default:
+			high.Insert(t.move(s, high))
+		}
+	}
+	// Subtracting, where hashing afresh would not, leaves any damage to be found.
+	high.sum = p.sum.Minus(low.sum)
+	low.live, high.live = low.used, high.used
+	t.retire(p.chain.Pages, p.chainEpoch, p)
+	t.pool.Free(pages.One(id))
+}
+
+// move copies a record to the smallest cell that holds it, in dst's chain.
+func (t *Table) move(s pages.Slot, dst *partition) pages.Slot {
+	_, header := peek(t.pool, s)
+	size := cellSize(header.size())
+	cell := dst.append(t.pool, t.pool.Read(cellOf(s), size, &t.scratch))
+	binary.LittleEndian.PutUint16(t.pool.Peek(cell), uint16(size/unit))
+	return slotOf(s.Hash(), cell)
+}

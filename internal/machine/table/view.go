@@ -1,0 +1,219 @@
+package table
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"example.com/rulebook/internal/machine/pages"
+)
+
+// A view lets go of the table in stripes: ranges of hashes, which it passes
+// in order from the one it starts at, going round.
+const (
+	stripes     = 256
+	stripeShift = 24
+)
+
+// View is the table as it was at one moment.
+type View struct {
+	seed      uint64
+	pool      *pages.Pool
+	directory pages.Directory
+	sum       Sum
+	epoch     uint32
+	start     uint8 // a stripe
+	closed    bool
+	passed    atomic.Uint32 // the number of stripes that it will not read again
+
+	// These belong to the table's goroutine.
+	reclaimed uint32              // passed, when the table last looked
+	retired   [stripes]pages.List // pages that the table has replaced, and this view may read
+}
+
+// View returns the table as it is now. It copies only the directory: four bytes a partition.
+//
+// The view is written out from near the given key, which may be empty. Starting
+// where a sweep is about to rewrite, and staying ahead, it holds next to no memory.
+func (t *Table) View(near []byte) *View {
+	t.reclaim()
+	v := &View{seed: t.seed, pool: t.pool, directory: t.directory.Clone(), sum: t.sum, epoch: t.epoch}
+	if len(near) > 0 {
+		v.start = uint8(t.partition(t.hash(near)).Span().First >> stripeShift)
+	}
+	t.pool.Hold()
+	t.epoch++
+	t.views = append(t.views, v)
+	return v
+}
+
+// Close lets go of the view. It must not run beside Write.
+func (v *View) Close() {
+	if !v.closed {
+		v.closed = true
+		v.passed.Store(stripes)
+		v.pool.Release()
+	}
+}
+
+// stripe returns the stripe after which no view reads p.
+func (p *partition) stripe() uint8 { return uint8(p.Span().Last() >> stripeShift) }
+
+// reader returns the newest view that may yet read what p has had since an epoch, or nil.
+func (t *Table) reader(epoch uint32, p *partition) *View {
+	return newestReader(t.views, epoch, p.stripe())
+}
+
+func newestReader(views []*View, epoch uint32, stripe uint8) *View {
+	for _, v := range slices.Backward(views) {
+		if v.epoch >= epoch && v.reclaimed <= uint32(stripe-v.start) {
+			return v
+		}
+	}
+	return nil
+}
+
+// retire frees pages that p has had since an epoch, as soon as no view reads them.
+func (t *Table) retire(l pages.List, epoch uint32, p *partition) {
+	t.leave(l, t.reader(epoch, p), p.stripe())
+}
+
+func (t *Table) leave(l pages.List, reader *View, stripe uint8) {
+	if reader == nil {
+		t.pool.Free(l)
+	} else {
+		t.pool.Join(&reader.retired[stripe], l)
+	}
+}
+
+// reclaim frees the pages that views have passed, or leaves them to an older view that has not.
+func (t *Table) reclaim() {
+	for i := len(t.views) - 1; i >= 0; i-- {
+		v := t.views[i]
+		for passed := v.passed.Load(); v.reclaimed < passed; v.reclaimed++ {
+			stripe := v.start + uint8(v.reclaimed)
+			t.leave(v.retired[stripe], newestReader(t.views[:i], 0, stripe), stripe)
+		}
+		if v.reclaimed == stripes {
+			t.views = slices.Delete(t.views, i, i+1)
+		}
+	}
+}
+
+// Damage says that records in memory no longer match the sum that was kept for them.
+type Damage struct {
+	Keys []string // of the partition at fault, if that is known
+}
+
+func (d *Damage) Error() string {
+	if len(d.Keys) == 0 {
+		return "the records do not match their sum"
+	}
+	return fmt.Sprintf("a partition of %d records does not match its sum; its keys include %q", len(d.Keys), d.Keys[:min(len(d.Keys), 5)])
+}
+
+// Written out, a view is the stripe that it starts at, and then its partitions in
+// order, going round. Each is its depth, its number of records and their bodies.
+const sectionHeader = 1 + 2
+
+// Write writes out the view, once, letting go of partitions as it passes them.
+// It hashes every record afresh, and fails with *Damage if a sum differs.
+func (v *View) Write(w io.Writer) error {
+	if v.passed.Load() > 0 {
+		return errors.New("the view is closed, or has been written already")
+	}
+	if _, err := w.Write([]byte{v.start}); err != nil {
+		return err
+	}
+	var total Sum
+	var section []byte
+	for done := uint64(0); done <= lastHash; v.passed.Store(uint32(done >> stripeShift)) {
+		p := pages.As[partition](v.pool, v.directory.Find(uint32(v.start)<<stripeShift+uint32(done)))
+		var sum Sum
+		if section, sum = v.appendSection(section[:0], p); sum != p.sum {
+			return damageIn(section)
+		}
+		if _, err := w.Write(section); err != nil {
+			return err
+		}
+		total, done = total.Plus(sum), done+p.Span().Size()
+	}
+	if total != v.sum {
+		return &Damage{}
+	}
+	return nil
+}
+
+func (v *View) appendSection(dst []byte, p *partition) ([]byte, Sum) {
+	dst = binary.LittleEndian.AppendUint16(append(dst, p.Span().Depth), uint16(p.Len()))
+	var sum Sum
+	for _, s := range &p.Slots {
+		if s == 0 {
+			continue
+		}
+		// A damaged length must not lead us off the chain. Leaving the record out spoils the sum.
+		if room, header := peek(v.pool, s); cellSize(header.size()) <= room {
+			start := len(dst)
+			dst = v.pool.Copy(dst, cellOf(s)+cellHeader, header.size())
+			sum = sum.Plus(Hash(dst[start:], v.seed))
+		}
+	}
+	return dst, sum
+}
+
+func damageIn(section []byte) *Damage {
+	d := new(Damage)
+	for b := body(section[sectionHeader:]); len(b) > 0; b = b[b.size():] {
+		d.Keys = append(d.Keys, string(b.key()))
+	}
+	slices.Sort(d.Keys)
+	return d
+}
+
+// Load fills an empty table from what View.Write wrote, and reads no further.
+// The caller should then compare the table's Sum with the one that it expects.
+func (t *Table) Load(r io.Reader) error {
+	var header [sectionHeader]byte
+	if _, err := io.ReadFull(r, header[:1]); err != nil {
+		return err
+	}
+	start, buf := uint32(header[0])<<stripeShift, make([]byte, bodyHeader)
+	for done := uint64(0); done <= lastHash; {
+		if _, err := io.ReadFull(r, header[:]); err != nil {
+			return err
+		}
+		span := pages.Span{First: start + uint32(done), Depth: header[0]}
+		if span.Depth > pages.MaxDepth || span.First<<span.Depth != 0 || done+span.Size() > lastHash+1 {
+			return errors.New("the partitions do not fit together")
+		}
+		// Splitting is cheapest while there is nothing to move.
+		for p := t.partition(span.First); p.Span().Depth < span.Depth; p = t.partition(span.First) {
+			t.split(p)
+		}
+		for range binary.LittleEndian.Uint16(header[1:]) {
+			var err error
+			if buf, err = readBody(r, buf); err != nil {
+				return err
+			}
+			t.Put(body(buf).record())
+		}
+		done += span.Size()
+	}
+	return nil
+}
+
+func readBody(r io.Reader, buf []byte) ([]byte, error) {
+	b := body(buf[:bodyHeader])
+	if _, err := io.ReadFull(r, b); err != nil {
+		return nil, err
+	}
+	if b[4] == 0 || b.valueLen() > MaxValue {
+		return nil, errors.New("a record's size is out of bounds")
+	}
+	b = slices.Grow(b, b.size()-bodyHeader)[:b.size()]
+	_, err := io.ReadFull(r, b[bodyHeader:])
+	return b, err
+}

@@ -1,0 +1,189 @@
+// Package storage owns a replica's disk: its log, and its latest snapshot.
+//
+//	identity     whose disk this is
+//	log/         batches and hard state, in Pebble
+//	snapshots/   the latest snapshot, and at most one more on its way in or out
+//	aside/       the last damaged log and snapshot, kept as evidence
+//
+// A disk may lose things, since its peers can restore them, but it must not lie.
+// Everything read is checked against a checksum. A log appears only by the rename
+// of a complete one, and it holds the blank mark itself, so whatever is missing,
+// and wherever a crash fell, a disk that has lost its log comes back blank. Only
+// Create makes a log that is not.
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+const (
+	lockName      = "lock"
+	identityName  = "identity"
+	logName       = "log"
+	newLogName    = "log.new"
+	snapshotsName = "snapshots"
+	asideName     = "aside"
+)
+
+var (
+	// ErrDamaged means that stored bytes are not those that were written.
+	ErrDamaged = errors.New("damaged on disk")
+	// ErrNoSnapshot means that there is no snapshot, or no longer the one named.
+	ErrNoSnapshot = errors.New("no such snapshot")
+	// ErrClosed means that the disk was closed.
+	ErrClosed = errors.New("the disk is closed")
+)
+
+// Disk is an open disk. Save belongs to one goroutine; the rest is safe from any.
+type Disk struct {
+	lock  io.Closer
+	log   *batchLog
+	saved consensus.Saved
+	shelf *shelf
+
+	writePace, transferPace pacer
+}
+
+// Create writes one of a cluster's first disks, with state as its snapshot and
+// an empty log that follows it. The folder must be empty or absent.
+func Create(fs vfs.FS, dir string, id Identity, meta consensus.SnapshotMeta, state io.WriterTo) error {
+	root := folder{fs, dir}
+	lock, err := root.lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	names, err := root.list()
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(names, func(name string) bool { return name != lockName && name != "lost+found" }) {
+		return fmt.Errorf("%s is not empty, and nothing in it was changed: choose a new folder", dir)
+	}
+	if err := writeIdentity(root, id); err != nil {
+		return err
+	}
+	quiet := slog.New(slog.DiscardHandler)
+	shelf, err := openShelf(root, quiet)
+	if err != nil {
+		return err
+	}
+	defer shelf.close()
+	if _, err := shelf.write(context.Background(), meta, state, new(pacer)); err != nil {
+		return err
+	}
+	// The log comes last: until it is there, this is a blank disk.
+	return createLog(root, quiet, consensus.Saved{
+		HardState: consensus.HardState{Term: meta.Term, Commit: meta.Index},
+		Base:      meta.Position,
+		Last:      meta.Index,
+	})
+}
+
+// Open opens the disk in dir. If its log is missing or damaged, what is left of
+// it is set aside and the disk is durably blank. A blank disk keeps its snapshot.
+func Open(fs vfs.FS, dir string, id Identity, log *slog.Logger) (*Disk, error) {
+	return open(fs, dir, id, log, defaultTableSize)
+}
+
+// open lets tests reach every kind of file with little data.
+func open(fs vfs.FS, dir string, id Identity, log *slog.Logger, tableSize int) (*Disk, error) {
+	if log == nil {
+		log = slog.New(slog.DiscardHandler)
+	}
+	root := folder{fs, dir}
+	lock, err := root.lock()
+	if err != nil {
+		return nil, err
+	}
+	d := &Disk{lock: lock}
+	d.SetPace(DefaultPace)
+	if err := d.load(root, id, log, tableSize); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("open the disk in %s: %w", dir, err)
+	}
+	return d, nil
+}
+
+func (d *Disk) load(root folder, id Identity, log *slog.Logger, tableSize int) (err error) {
+	if err := claim(root, id, log); err != nil {
+		return err
+	}
+	if d.shelf, err = openShelf(root, log); err != nil {
+		return err
+	}
+	if d.log, err = recoverLog(root, log, tableSize); err != nil {
+		d.shelf.close()
+		return err
+	}
+	d.saved = d.log.head.Saved
+	return nil
+}
+
+// recoverLog opens the log, or else a new blank one.
+func recoverLog(root folder, log *slog.Logger, tableSize int) (*batchLog, error) {
+	found, err := root.has(logName)
+	if err != nil {
+		return nil, err
+	}
+	if found {
+		l, err := openLog(root.sub(logName), log, tableSize)
+		if !errors.Is(err, ErrDamaged) {
+			return l, err
+		}
+		log.Error("the log is damaged: setting it aside", "error", err, "kept", root.sub(asideName).file(logName))
+		if err := root.moveTo(logName, root.sub(asideName), logName); err != nil {
+			return nil, err
+		}
+	}
+	log.Warn("the disk is blank: this replica will catch up from its peers", "dir", root.path)
+	if err := createLog(root, log, consensus.Saved{Blank: true}); err != nil {
+		return nil, err
+	}
+	return openLog(root.sub(logName), log, tableSize)
+}
+
+// Saved returns what the disk held when it was opened.
+func (d *Disk) Saved() consensus.Saved {
+	saved := d.saved
+	saved.Terms = slices.Clone(saved.Terms)
+	return saved
+}
+
+// Save applies the writes in order, atomically, with one sync. Once the disk has
+// failed a write or a sync, this and every later Save returns that failure.
+func (d *Disk) Save(writes []consensus.Write) error { return d.log.save(writes) }
+
+// Entries returns the batches in [lo, hi): as many as fit in maxBytes, and at
+// least one. Outside the log it returns raft.ErrCompacted or raft.ErrUnavailable.
+func (d *Disk) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	return d.log.entries(lo, hi, maxBytes)
+}
+
+// SetAside gives up a log that was found damaged while running. Every later Save
+// fails, and the next Open starts blank.
+func (d *Disk) SetAside() error { return d.log.condemn() }
+
+// Close releases the disk, and ends any snapshot being written or transferred.
+func (d *Disk) Close() error {
+	d.shelf.close()
+	err := d.log.close()
+	if errors.Is(err, ErrClosed) {
+		return nil
+	}
+	return errors.Join(err, d.lock.Close())
+}
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrDamaged, fmt.Errorf(format, args...))
+}

@@ -1,0 +1,230 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+// batchLog keeps the batches and the hard state in Pebble.
+type batchLog struct {
+	dir       folder
+	fuse      *fuse
+	logger    *slog.Logger
+	db        *pebble.DB
+	tableSize int
+
+	saving  sync.Mutex   // guards head and floor
+	reading sync.RWMutex // keeps Pebble open under readers
+	closed  bool         // set under both
+	head    head
+	floor   uint64
+	newFile atomic.Bool // Pebble has begun a file since the floor last rose
+
+	baseKey     atomic.Pointer[[]byte] // every lower key is durably dead
+	reclaimable chan struct{}
+	stop        context.CancelFunc
+	reclaimer   sync.WaitGroup
+}
+
+func newLog(dir folder, logger *slog.Logger, tableSize int) *batchLog {
+	return &batchLog{dir: dir, fuse: &fuse{FS: dir.fs}, logger: logger, tableSize: tableSize, reclaimable: make(chan struct{}, 1)}
+}
+
+// createLog builds a log under another name, so that it appears whole or not at all.
+func createLog(root folder, logger *slog.Logger, saved consensus.Saved) error {
+	l := newLog(root.sub(newLogName), logger, defaultTableSize)
+	if err := root.fs.RemoveAll(l.dir.path); err != nil {
+		return err
+	}
+	db, err := pebble.Open(l.dir.path, l.options())
+	if err != nil {
+		return cmp.Or(l.fuse.err(), err)
+	}
+	h := head{Saved: saved}
+	err = errors.Join(db.Set(h.key(), h.value(), pebble.Sync), db.Close())
+	if err := cmp.Or(l.fuse.err(), err); err != nil {
+		return err
+	}
+	if err := l.dir.write(floorName(0), nil); err != nil {
+		return err
+	}
+	return root.rename(newLogName, logName)
+}
+
+// openLog returns ErrDamaged unless the log is all there.
+func openLog(dir folder, logger *slog.Logger, tableSize int) (*batchLog, error) {
+	l := newLog(dir, logger, tableSize)
+	if err := l.load(); err != nil || l.fuse.err() != nil {
+		if l.db != nil {
+			l.db.Close()
+		}
+		return nil, l.blame(err)
+	}
+	l.publishBase()
+	var ctx context.Context
+	ctx, l.stop = context.WithCancel(context.Background())
+	l.reclaimer.Go(func() { l.keepReclaiming(ctx) })
+	return l, nil
+}
+
+func (l *batchLog) load() (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("pebble cannot make sense of its files: %v", cause)
+		}
+	}()
+	found, err := floors(l.dir)
+	if err != nil {
+		return err
+	}
+	if len(found) == 0 {
+		return errors.New("the log has no floor: it was given up, or files are missing")
+	}
+	l.floor = slices.Max(found)
+	options := l.options()
+	options.ErrorIfNotExists = true
+	if l.db, err = pebble.Open(l.dir.path, options); err != nil {
+		return err
+	}
+	v, err := l.view()
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	if l.head = v.head; l.head.saves < l.floor {
+		return fmt.Errorf("the log holds %d saves, and once held %d", l.head.saves, l.floor)
+	}
+	return v.checkTail(l.tableSize)
+}
+
+func (l *batchLog) save(writes []consensus.Write) error {
+	l.saving.Lock()
+	defer l.saving.Unlock()
+	if l.closed {
+		return ErrClosed
+	}
+	if err := l.fuse.err(); err != nil || len(writes) == 0 {
+		return err
+	}
+	c := change{l.db.NewBatch(), l.head}
+	defer c.batch.Close()
+	for _, w := range writes {
+		if err := c.apply(w); err != nil {
+			return err
+		}
+	}
+	if err := c.commit(); err != nil {
+		l.fuse.blow(err)
+	}
+	if err := l.fuse.err(); err != nil {
+		return err
+	}
+	before := l.head
+	l.head = c.head
+	if l.head.Base != before.Base || l.head.epoch != before.epoch {
+		l.publishBase()
+	}
+	if l.newFile.Swap(false) {
+		l.raiseFloor()
+	}
+	return l.fuse.err()
+}
+
+func (l *batchLog) publishBase() {
+	key := l.head.batchKey(l.head.Base.Index)
+	l.baseKey.Store(&key)
+	l.wakeReclaimer()
+}
+
+func (l *batchLog) close() error {
+	l.saving.Lock()
+	defer l.saving.Unlock()
+	l.reading.Lock()
+	defer l.reading.Unlock()
+	if l.closed {
+		return ErrClosed
+	}
+	l.closed = true
+	l.stop()
+	l.reclaimer.Wait()
+	l.raiseFloor()
+	return l.db.Close()
+}
+
+// change is one save in the making, and the head that it will leave.
+type change struct {
+	batch *pebble.Batch
+	head  head
+}
+
+func (c *change) apply(w consensus.Write) error {
+	h := &c.head
+	if w.Reset != nil {
+		h.reset(*w.Reset)
+	}
+	if len(w.Entries) > 0 {
+		if err := c.append(w.Entries); err != nil {
+			return err
+		}
+	}
+	if w.Hard != nil {
+		h.HardState = *w.Hard
+	}
+	if w.Proven {
+		h.Blank = false
+	}
+	if w.Trim != nil && w.Trim.Index > h.Base.Index {
+		if w.Trim.Index > h.Last {
+			return fmt.Errorf("cannot trim to batch %d: the log ends at %d", w.Trim.Index, h.Last)
+		}
+		h.trim(*w.Trim)
+	}
+	return nil
+}
+
+func (c *change) append(entries []*raftpb.Entry) error {
+	h := &c.head
+	if first := entries[0].GetIndex(); first > h.Base.Index && first <= h.Last {
+		if err := c.batch.DeleteRange(h.batchKey(first), h.batchKey(h.Last+1), nil); err != nil {
+			return err
+		}
+		h.truncate(first - 1)
+	}
+	for _, e := range entries {
+		if e.GetIndex() != h.Last+1 {
+			return fmt.Errorf("batch %d does not fit a log that runs from after %d to %d", e.GetIndex(), h.Base.Index, h.Last)
+		}
+		// Encode straight into Pebble's batch.
+		op := c.batch.SetDeferred(batchKeySize, sumSize+proto.Size(e))
+		copy(op.Key, h.batchKey(e.GetIndex()))
+		if _, err := (proto.MarshalOptions{}).MarshalAppend(op.Value[:sumSize], e); err != nil {
+			return err
+		}
+		seal(op.Key, op.Value)
+		if err := op.Finish(); err != nil {
+			return err
+		}
+		h.extend(consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()})
+	}
+	return nil
+}
+
+func (c *change) commit() error {
+	c.head.saves++
+	if err := c.batch.Set(c.head.key(), c.head.value(), nil); err != nil {
+		return err
+	}
+	return c.batch.Commit(pebble.Sync)
+}

@@ -1,0 +1,168 @@
+// Package check holds a history to the promises.
+//
+// The Checker replays every answered command in order of index through the
+// independent model, at its logged time, and compares the whole answer. That
+// trusts the indexes only as a witness: it also checks that they are distinct and
+// agree with real time, so together the checks prove the history linearizable.
+// Indexes have gaps, since resends and the replicas' own commands take some.
+//
+// A write whose fate stayed unknown may have run at any time after it was sent.
+// From then on the model cannot know its accounts, nor any that they trade with.
+// Their answers are left out of the count of those checked, and never guessed at.
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/model"
+	"example.com/rulebook/internal/proof/drill/history"
+	"example.com/rulebook/internal/proof/drill/workload"
+)
+
+// Version is one that the cluster ran.
+type Version struct {
+	Rules model.Version
+	// Index and Time are those of the command that activated it. It rules from Index+1.
+	Index uint64
+	Time  time.Time
+	// The activation was ordered between these two readings of clock 0.
+	Submitted, Active time.Duration
+	// Decode reads one of its replies into a model's.
+	Decode func(method string, reply []byte, into any) error
+}
+
+// Run is what the checks must know beyond the history.
+type Run struct {
+	People   workload.Population
+	Versions []Version // version 1 first
+	// Doubts says how far each clock may be from clock 0. It may be empty if there is only that one.
+	Doubts []time.Duration
+}
+
+func (run *Run) doubt(clock uint32) time.Duration {
+	if clock == 0 {
+		return 0
+	}
+	return run.Doubts[clock]
+}
+
+// earliest and latest bound, on clock 0, the time in which r can have run.
+func (run *Run) earliest(r *history.Record) time.Duration { return r.Sent - run.doubt(r.Clock) }
+func (run *Run) latest(r *history.Record) time.Duration   { return r.Done + run.doubt(r.Clock) }
+
+var outcomes = [...]string{history.OK: model.OK, history.Declined: model.Declined, history.Failed: model.Failed}
+
+// answer decodes what the cluster said to r.
+func (run *Run) answer(r *history.Record, method string) (model.Answer, error) {
+	answer := model.Answer{Outcome: outcomes[r.Fate], Reason: string(r.Reason)}
+	if r.Version < 1 || int(r.Version) > len(run.Versions) {
+		return answer, fmt.Errorf("there is no version %d", r.Version)
+	}
+	if r.Fate == history.Failed {
+		return answer, nil
+	}
+	version := &run.Versions[r.Version-1]
+	answer.Reply = model.NewReply(method, version.Rules)
+	return answer, version.Decode(method, r.Reply, answer.Reply)
+}
+
+// Checker checks one history. Give it every record with Survey, then the answered ones with Replay.
+type Checker struct {
+	// Checked counts the answers that were compared with the model's.
+	Checked int
+
+	run        Run
+	violations *Violations
+	ledger     *model.Ledger
+	version    uint32
+	order      order
+	money      money
+	unknown    []history.Record // writes, latest first, that have not yet cast doubt
+	doubted    map[uint32]bool
+}
+
+// New returns a Checker that adds what it finds to violations.
+func New(run Run, violations *Violations) *Checker {
+	c := &Checker{run: run, violations: violations, ledger: model.New(), version: 1, doubted: map[uint32]bool{}}
+	c.order = newOrder(&c.run, violations)
+	return c
+}
+
+// Survey takes note of a record before the replay, in any order.
+func (c *Checker) Survey(r *history.Record) {
+	if r.Resent && !r.Receipt.Equal(&r.Again) {
+		c.violations.Addf("resend", "%s got %v, and under the same id %v", describe(c.run.People.Args(r.Op)), &r.Receipt, &r.Again)
+	}
+	if r.Fate == history.Unknown && !r.Op.Kind.ReadOnly() {
+		c.unknown = append(c.unknown, history.Record{Op: r.Op, Clock: r.Clock, Sent: r.Sent})
+		c.money.uncertain = true
+	}
+}
+
+// Replay checks the answered record that comes next in order of index.
+func (c *Checker) Replay(r *history.Record) {
+	if c.order.index == 0 {
+		slices.SortFunc(c.unknown, func(a, b history.Record) int { return cmp.Compare(c.run.earliest(&b), c.run.earliest(&a)) })
+	}
+	c.activateBefore(r.Index)
+	c.order.add(r)
+	args := c.run.People.Args(r.Op)
+	if r.Version != c.version {
+		c.violations.Addf("version", "%s ran under version %d at index %d, where version %d is active", describe(args), r.Version, r.Index, c.version)
+	}
+	want := c.ledger.Apply(time.Unix(0, r.Time), args)
+	got, err := c.run.answer(r, args.Method())
+	if err != nil {
+		c.violations.Addf("answer", "the reply to %s at index %d cannot be read: %v", describe(args), r.Index, err)
+		return
+	}
+	c.money.add(args, got, c.violations)
+	if c.inDoubt(r) {
+		return
+	}
+	c.Checked++
+	if !got.Equal(want) {
+		c.violations.Addf("answer", "%s at index %d, version %d, got %v; the model says %v", describe(args), r.Index, r.Version, got, want)
+	}
+}
+
+func (c *Checker) activateBefore(index uint64) {
+	for int(c.version) < len(c.run.Versions) && c.run.Versions[c.version].Index < index {
+		next := &c.run.Versions[c.version]
+		c.order.add(&history.Record{Sent: next.Submitted, Done: next.Active, Receipt: history.Receipt{Index: next.Index, Time: next.Time.UnixNano()}})
+		if err := c.ledger.Activate(next.Rules, next.Time); err != nil {
+			c.violations.Addf("version", "at index %d: %v", next.Index, err)
+		}
+		c.version++
+	}
+}
+
+// inDoubt reports whether an unknown write may have changed r's answer. One that
+// was ordered before r was sent before r was answered, so none is missed.
+func (c *Checker) inDoubt(r *history.Record) bool {
+	for n := len(c.unknown); n > 0 && c.run.earliest(&c.unknown[n-1]) <= c.run.latest(r); n-- {
+		c.doubt(c.unknown[n-1].Op)
+		c.unknown = c.unknown[:n-1]
+	}
+	for account := range r.Op.Accounts {
+		if c.doubted[account] {
+			c.doubt(r.Op)
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Checker) doubt(op workload.Op) {
+	for account := range op.Accounts {
+		c.doubted[account] = true
+	}
+}
+
+// Finish checks what needs the whole history, which must end with a reading of every account.
+func (c *Checker) Finish() { c.money.finish(int(c.run.People.Accounts), c.violations) }
+
+func describe(args model.Args) string { return args.Method() + fmt.Sprintf("%+v", args)[1:] }

@@ -1,0 +1,137 @@
+package drill
+
+import (
+	"encoding/json"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/drill/workload"
+)
+
+func TestMain(m *testing.M) {
+	local.RunSidecar()
+	os.Exit(m.Run())
+}
+
+// read reads a workload. Under -short it keeps every event, and thins the rest.
+func read(t *testing.T, path string) *workload.File {
+	file, err := workload.Read(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if testing.Short() {
+		file.Accounts /= 10
+		file.ScaleRate(0.25)
+	}
+	return file
+}
+
+// mustPass requires that every command of the file was answered and checked, and that every event ran its course.
+func mustPass(t *testing.T, file *workload.File, r *report.Result, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.WriteText(t.Output())
+	commands := 0
+	for range file.Commands() {
+		commands++
+	}
+	if len(r.Violations) > 0 || r.Unanswered > 0 || r.Commands != commands || r.Checked != commands || r.AccountsChecked != file.Accounts {
+		t.Fatalf("the workload has %d commands and %d accounts, and all must be answered and right", commands, file.Accounts)
+	}
+	if len(r.Upgrades)+len(r.Faults) != len(file.Events) || r.Resent == 0 || r.DigestsCompared == 0 || r.Linearizable == 0 {
+		t.Fatal("some event or check did not happen")
+	}
+}
+
+func run(t *testing.T, path string) *report.Result {
+	file := read(t, path)
+	result, err := Run(t.Context(), Options{File: file, Progress: t.Output()})
+	mustPass(t, file, result, err)
+	return result
+}
+
+func TestSmoke(t *testing.T) {
+	result := run(t, "../../../workloads/smoke.json")
+	if result.Refused > 0 {
+		t.Errorf("%d commands met a refusal", result.Refused)
+	}
+	text, err := json.Marshal(result)
+	var fields map[string]any
+	if err != nil || json.Unmarshal(text, &fields) != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{
+		"violations", "commands", "checked", "unanswered", "refused", "elections", "p50_ms", "p99_ms", "max_ms",
+		"worst_window_p99_ms", "longest_gap_ms", "windows", "upgrades", "faults", "replica_peak_rss_bytes", "replica_cores",
+	} {
+		if fields[name] == nil {
+			t.Errorf("the result has no %s, which scripts rely on", name)
+		}
+	}
+}
+
+func TestEveryFault(t *testing.T) { run(t, "testdata/every-fault.json") }
+
+func TestFailover(t *testing.T) { run(t, "testdata/failover.json") }
+
+func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
+	file := read(t, "../../../workloads/smoke.json")
+	file.Accounts, file.Duration, file.ResendShare = file.Accounts/5, 6, 0.02
+	file.Events = []workload.Event{{At: 1, Upgrade: "v3"}, {At: 1, Upgrade: "v4"}, {At: 1, Upgrade: "v5"}} // they wait their turn
+	shop, err := local.Open("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer shop.Close()
+	if _, err := buildModules(t.Context(), shop, file); err != nil {
+		t.Fatal(err)
+	}
+	if err := shop.BuildBinary(t.Context(), false); err != nil {
+		t.Fatal(err)
+	}
+	cluster, err := shop.Start(t.Context(), local.Options{OnCrash: func(name string, err error) { t.Errorf("%s: %v", name, err) }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Stop()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	sites := []string{"A", "B", "C", "A"}
+	group, ctx := errgroup.WithContext(t.Context())
+	for number, site := range sites {
+		caller := cluster.Callers[site]
+		share := Share{File: file, Caller: configOf(caller, caller.File, site), Checker: listener.Addr().String(), Number: number, Of: len(sites)}
+		group.Go(func() error { return share.Run(ctx) })
+	}
+	var result *report.Result
+	group.Go(func() (err error) {
+		result, err = Checker{
+			Options:  Options{File: file, Progress: t.Output()},
+			Operator: configOf(cluster.Operator, cluster.Operator.File, "A"),
+			Listener: listener, Shares: len(sites), Drift: time.Millisecond, Modules: shop.Dir,
+		}.Run(ctx)
+		return err
+	})
+	err = group.Wait()
+	mustPass(t, file, result, err)
+}
+
+func TestObservers(t *testing.T) {
+	const observers = 9
+	file := read(t, "testdata/observers.json")
+	result, err := Run(t.Context(), Options{File: file, Progress: t.Output(), Observers: observers})
+	if mustPass(t, file, result, err); result.Observers.Agreed != observers {
+		t.Errorf("only %d observers agree with the voters", result.Observers.Agreed)
+	}
+}

@@ -1,0 +1,116 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/proof/drill/load"
+	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/drill/stream"
+	"example.com/rulebook/internal/proof/drill/workload"
+)
+
+// Checker is the process that leads a drill against a cluster on other machines.
+type Checker struct {
+	Options
+	// Operator reaches the cluster.
+	Operator client.Config
+	// Listener takes the histories of this many shares of the load.
+	Listener net.Listener
+	Shares   int
+	// Drift is how far another machine's clock may gain or lose on this one's during the load.
+	Drift time.Duration
+	// Modules is a folder with a LABEL.wasm for each upgrade. If it is empty, they are built.
+	Modules string
+}
+
+// Run opens the accounts, starts the load once every share has joined, submits
+// the upgrades, and checks everything. It injects no faults.
+func (c Checker) Run(ctx context.Context) (*report.Result, error) {
+	defer c.Listener.Close()
+	d := newDrill(c.Options)
+	d.direct, d.observers = c.Operator.Split()
+	d.operator = d.direct
+	if c.File.HasFaults() {
+		d.notef("the workload's faults are left to whoever runs the machines")
+	}
+	var err error
+	if d.modules, err = c.modules(ctx); err != nil {
+		return nil, err
+	}
+	return d.run(ctx, func(ctx context.Context) (func(context.Context) error, error) {
+		d.sayf("Waiting at %s for %d shares of the load.", c.Listener.Addr(), c.Shares)
+		receiver, err := stream.Gather(ctx, c.Listener, c.File, c.Shares)
+		return func(ctx context.Context) error {
+			defer receiver.Close()
+			late, err := receiver.Receive(ctx, d.start, d.history.Append)
+			d.doubts = []time.Duration{0}
+			for _, roundTrip := range late {
+				d.doubts = append(d.doubts, roundTrip+c.Drift)
+			}
+			return err
+		}, err
+	})
+}
+
+func (c Checker) modules(ctx context.Context) (modules map[string][]byte, err error) {
+	if c.Modules == "" {
+		shop, err := local.Open(c.Dir)
+		if err != nil {
+			return nil, err
+		}
+		modules, err = buildModules(ctx, shop, c.File)
+		return modules, errors.Join(err, shop.Close())
+	}
+	modules = map[string][]byte{}
+	for _, u := range c.File.Upgrades() {
+		if modules[u.Label], err = os.ReadFile(filepath.Join(c.Modules, u.Label+".wasm")); err != nil {
+			return nil, err
+		}
+	}
+	return modules, nil
+}
+
+// Share is a process that runs some of a workload's clients for a Checker.
+type Share struct {
+	File *workload.File
+	// Caller reaches the cluster, and names the site of these clients.
+	Caller client.Config
+	// Checker is the address of its listener.
+	Checker string
+	// This share has the clients whose number leaves Number when divided by Of.
+	Number, Of int
+}
+
+// Run connects the clients, waits for the checker's word, and streams their history to it.
+func (s Share) Run(ctx context.Context) error {
+	if s.Number < 0 || s.Number >= s.Of {
+		return fmt.Errorf("there is no share %d among %d: they count from 0", s.Number, s.Of)
+	}
+	if !slices.ContainsFunc(s.Caller.Replicas, func(r client.Replica) bool { return r.Site == s.Caller.Site }) {
+		return fmt.Errorf("the cluster has no replica at site %q", s.Caller.Site)
+	}
+	configs := map[int]client.Config{}
+	for number := s.Number; number < s.File.Clients; number += s.Of {
+		configs[number] = s.Caller
+	}
+	l, err := load.Connect(ctx, s.File, configs)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	sender, err := stream.Join(ctx, s.Checker, s.File, s.Number, s.Of)
+	if err != nil {
+		return err
+	}
+	err = l.Run(ctx, sender.Start, uint32(1+s.Number), sender.Send)
+	return errors.Join(err, sender.Close(err == nil))
+}

@@ -1,0 +1,286 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/rulebook/internal/proof/drill/clock"
+	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/drill/watch"
+	"example.com/rulebook/internal/proof/drill/workload"
+)
+
+// A replica has caught up when it is less than this much traffic behind.
+const caughtUpWithin = time.Second
+
+// saveDisks copies every disk if a rewind may need it, since its target is not known until it strikes.
+func (d *drill) saveDisks() error {
+	if !slices.ContainsFunc(d.File.Events, func(e workload.Event) bool { return e.Fault == workload.Rewind }) {
+		return nil
+	}
+	d.sayf("Copying the disks, to rewind to.")
+	for _, r := range slices.Backward(d.cluster.Replicas) {
+		if err := r.SaveDisk(); err != nil {
+			return fmt.Errorf("copying the disk of %s: %w", r.Name, err)
+		}
+	}
+	return nil
+}
+
+func (d *drill) runFaults(ctx context.Context) {
+	if d.cluster == nil {
+		return
+	}
+	var all sync.WaitGroup
+	for _, event := range d.File.Events {
+		if event.Fault != "" {
+			all.Go(func() {
+				if err := d.runFault(ctx, event); err != nil {
+					d.violations.Addf("fault", "%s of %s, due at %v s: %v", event.Fault, event.Target, event.At, err)
+				}
+			})
+		}
+	}
+	all.Wait()
+	slices.SortFunc(d.result.Faults, func(a, b report.Fault) int { return cmp.Compare(a.At, b.At) })
+}
+
+// A strike is one fault, on the replicas that it fell on.
+type strike struct {
+	*drill
+	workload.Event
+	numbers  []int
+	replicas []*local.Replica
+	before   watch.View
+	at       time.Time
+}
+
+func (d *drill) runFault(ctx context.Context, event workload.Event) error {
+	if err := d.awaitCue(ctx, event, countRewrites(d.File.Upgrades())); err != nil {
+		return err
+	}
+	s := &strike{drill: d, Event: event}
+	if err := s.aim(ctx); err != nil {
+		return err
+	}
+	result := report.Fault{
+		Fault: string(event.Fault), Target: string(event.Target), At: d.now(),
+		Returned: report.Never, Regained: report.Never, CaughtUp: report.Never,
+	}
+	for _, r := range s.replicas {
+		result.Replicas = append(result.Replicas, r.Name)
+	}
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.result.Faults = append(d.result.Faults, result)
+		if result.CaughtUp != report.Never {
+			for _, i := range s.numbers {
+				d.struck[i]--
+			}
+		}
+	}()
+	return s.run(ctx, &result)
+}
+
+func (s *strike) run(ctx context.Context, result *report.Fault) error {
+	what := fmt.Sprintf("%s %s", s.Fault, report.Names(result.Replicas))
+	s.eventf("%s (%s)", what, s.Target)
+	s.at = time.Now()
+	undo, err := s.inject()
+	if err != nil {
+		return err
+	}
+	if err := clock.Wait(ctx, s.For.Duration()-time.Since(s.at)); err != nil {
+		return err
+	}
+	if err := undo(); err != nil {
+		return err
+	}
+	returned := time.Now()
+	result.Returned = s.now()
+	s.eventf("%s: undone", what)
+	if err := s.awaitEach(ctx, func(i int, seen watch.Sighting) bool {
+		return seen.At.After(returned) && seen.Index >= s.before[i].Index
+	}); err != nil {
+		return err
+	}
+	result.Regained = s.now()
+	if err := s.awaitEach(ctx, func(_ int, seen watch.Sighting) bool {
+		return seen.Serving(returned) && seen.Index >= s.watch.Frontier(seen.At.Add(-caughtUpWithin))
+	}); err != nil {
+		return err
+	}
+	result.CaughtUp = s.now()
+	s.eventf("%s: caught up", what)
+	return nil
+}
+
+func (s *strike) awaitEach(ctx context.Context, met func(i int, seen watch.Sighting) bool) error {
+	view, err := s.watch.Await(ctx, func(v watch.View) bool {
+		return !slices.ContainsFunc(s.numbers, func(i int) bool { return !met(i, v[i]) })
+	})
+	if err != nil {
+		return fmt.Errorf("its replicas never caught up (%v): %w", view, err)
+	}
+	return nil
+}
+
+// aim waits until the target exists, and marks its replicas as struck.
+func (s *strike) aim(ctx context.Context) (err error) {
+	since := time.Now().Add(-100 * time.Millisecond)
+	s.before, err = s.watch.Await(ctx, func(v watch.View) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.numbers = s.pick(v, since)
+		s.picks++
+		for _, i := range s.numbers {
+			s.struck[i]++
+			s.chosen[i] = s.picks
+			s.replicas = append(s.replicas, s.cluster.Replicas[i])
+		}
+		return len(s.numbers) > 0
+	})
+	if err != nil {
+		return fmt.Errorf("there was no such target (%v): %w", s.before, err)
+	}
+	return nil
+}
+
+func (s *strike) pick(v watch.View, since time.Time) []int {
+	if s.Target == workload.All {
+		return s.where(func(int) bool { return true })
+	}
+	if s.Target == workload.Observer {
+		return s.busiestObserver(v)
+	}
+	leader, ok := v.Leader(since)
+	if !ok {
+		return nil
+	}
+	site := func(i int) string { return s.cluster.Replicas[i].Site }
+	siteOf := func(member int) []int { return s.where(func(i int) bool { return site(i) == site(member) }) }
+	switch s.Target {
+	case workload.Leader:
+		return []int{leader}
+	case workload.LeaderSite:
+		return siteOf(leader)
+	}
+	healthy := s.where(func(i int) bool {
+		return i < len(s.direct.Replicas) && site(i) != site(leader) && s.struck[i] == 0 && v[i].Serving(since)
+	})
+	if len(healthy) == 0 {
+		return nil
+	}
+	next := slices.MinFunc(healthy, func(a, b int) int { return cmp.Compare(s.chosen[a], s.chosen[b]) })
+	if s.Target == workload.OtherSite {
+		return siteOf(next)
+	}
+	return []int{next}
+}
+
+// busiestObserver picks the healthy one that feeds the most.
+func (s *strike) busiestObserver(v watch.View) []int {
+	healthy := s.where(func(i int) bool { return i >= len(s.direct.Replicas) && s.struck[i] == 0 && v[i].Serving(time.Time{}) })
+	slices.SortStableFunc(healthy, func(a, b int) int { return len(v[b].Feeds) - len(v[a].Feeds) })
+	return healthy[:min(1, len(healthy))]
+}
+
+func (s *strike) where(met func(i int) bool) (numbers []int) {
+	for i := range s.cluster.Replicas {
+		if met(i) {
+			numbers = append(numbers, i)
+		}
+	}
+	return numbers
+}
+
+func (s *strike) inject() (undo func() error, err error) {
+	type replica = local.Replica
+	switch s.Fault {
+	case workload.Pause:
+		return s.each((*replica).Resume), s.each((*replica).Pause)()
+	case workload.Isolate:
+		return s.cluster.Isolate(s.replicas)
+	case workload.SlowDisk:
+		return s.each((*replica).MendDisk), s.each((*replica).SlowDisk)()
+	case workload.OldHost:
+		return s.oldHost()
+	case workload.Diverge:
+		return s.afterDiverging, s.each((*replica).Diverge)()
+	}
+	local.Kill(s.replicas...)
+	switch s.Fault {
+	case workload.Wipe:
+		err = s.each((*replica).WipeDisk)()
+	case workload.Rewind:
+		err = s.each((*replica).RewindDisk)()
+	}
+	return s.each((*replica).Revive), err
+}
+
+// each returns a function that does something to all of the replicas.
+func (s *strike) each(do func(*local.Replica) error) func() error {
+	return func() (err error) {
+		for _, r := range s.replicas {
+			err = errors.Join(err, do(r))
+		}
+		return err
+	}
+}
+
+// restart kills some replicas, changes each, and starts them again.
+func restart(change func(*local.Replica) error, replicas ...*local.Replica) (err error) {
+	local.Kill(replicas...)
+	for _, r := range replicas {
+		err = errors.Join(err, change(r), r.Revive())
+	}
+	return err
+}
+
+func (s *strike) oldHost() (undo func() error, err error) {
+	version := s.before.Version()
+	undo = func() error {
+		view := s.watch.View()
+		for _, i := range s.numbers {
+			if view[i].Version > version && view[i].Serving(s.at) {
+				s.violations.Addf("old host", "%s cannot run any version after %d, yet it serves version %d", view[i].Name, version, view[i].Version)
+			}
+		}
+		return restart((*local.Replica).RenewHost, s.replicas...)
+	}
+	return undo, restart((*local.Replica).AgeHost, s.replicas...)
+}
+
+// afterDiverging wipes each replica that has not repaired itself.
+func (s *strike) afterDiverging() error {
+	view := s.watch.View()
+	for n, i := range s.numbers {
+		r := s.replicas[n]
+		diverged, err := r.Diverged()
+		noticed := s.watch.Troubled(i, s.at)
+		switch {
+		case err != nil:
+			return err
+		case !diverged:
+			s.notef("%s executed no write while it was meant to diverge", r.Name)
+			continue
+		case noticed && view[i].Serving(s.at):
+			s.eventf("diverge %s: it has repaired itself", r.Name)
+			continue
+		case !noticed && view[i].Index > s.before[i].Index+2*watch.DigestEvery:
+			s.violations.Addf("fork", "%s miscomputed a write soon after index %d, and had raised no alarm by index %d", r.Name, s.before[i].Index, view[i].Index)
+		}
+		s.notef("%s had not repaired itself %v s after diverging, and was wiped", r.Name, s.For)
+		if err := restart((*local.Replica).WipeDisk, r); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/proof/drill/load"
+	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/drill/workload"
+)
+
+// Run runs a workload against a cluster that it builds and starts on this
+// machine. The program must have called local.RunSidecar.
+func Run(ctx context.Context, o Options) (result *report.Result, err error) {
+	if o.Observers < 1 && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Observer }) {
+		return nil, errors.New("the workload strikes an observer: pass --observers")
+	}
+	d := newDrill(o)
+	shop, err := local.Open(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, shop.Close()) }()
+	d.sayf("Building rulebook and Lanterna's rules.")
+	built := make(chan error)
+	go func() { built <- shop.BuildBinary(ctx, o.File.HasFaults()) }()
+	d.modules, err = buildModules(ctx, shop, o.File)
+	if err := errors.Join(err, <-built); err != nil {
+		return nil, err
+	}
+	d.sayf("Starting seven voters and %d observers in three sites.", o.Observers)
+	d.cluster, err = shop.Start(ctx, local.Options{
+		LinkWithinSites: slices.ContainsFunc(o.File.Events, isolatesOne),
+		Observers:       o.Observers, OneCore: o.OneCore,
+		OnCrash: func(name string, err error) { d.violations.Addf("crash", "replica %s ended by itself: %v", name, err) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	d.direct, d.observers = configOf(d.cluster.Operator, d.cluster.Operator.File, "").Split()
+	home := d.cluster.Replicas[0].Site
+	d.operator, _ = configOf(d.cluster.Operator, d.cluster.Callers[home].File, home).Split()
+
+	result, err = d.run(ctx, d.ownLoad)
+	d.cluster.Stop()
+	if o.KeepLogs || ctx.Err() == nil && (err != nil || len(result.Violations) > 0 || result.Unanswered > 0) {
+		logs, keepErr := d.cluster.KeepLogs()
+		d.sayf("The replicas' logs are in %s.", logs)
+		d.result.Logs, err = logs, errors.Join(err, keepErr)
+	}
+	return result, err
+}
+
+func isolatesOne(e workload.Event) bool {
+	return e.Fault == workload.Isolate && (e.Target == workload.Leader || e.Target == workload.Follower)
+}
+
+// buildModules returns the modules that a workload needs, by label.
+func buildModules(ctx context.Context, shop *local.Workshop, file *workload.File) (map[string][]byte, error) {
+	var mu sync.Mutex
+	var group errgroup.Group
+	modules := map[string][]byte{}
+	for i, label := range labelsOf(file) {
+		group.Go(func() error {
+			module, err := shop.BuildModule(ctx, label)
+			mu.Lock()
+			defer mu.Unlock()
+			modules[label] = module
+			return err
+		})
+		if i == 0 {
+			group.Wait() // the first build compiles what all of them share
+		}
+	}
+	return modules, group.Wait()
+}
+
+func labelsOf(file *workload.File) []string {
+	labels := []string{"v1"}
+	for _, u := range file.Upgrades() {
+		labels = append(labels, u.Label)
+	}
+	slices.Sort(labels)
+	return slices.Compact(labels)
+}
+
+// configOf returns the configuration of a client at a site, which reaches the replicas at the addresses in file.
+func configOf(credentials *cluster.Credentials, file cluster.File, site string) client.Config {
+	config := client.Config{Credentials: credentials, Site: site}
+	for i, r := range file.All() {
+		config.Replicas = append(config.Replicas, client.Replica{Name: r.Name, Site: r.Site, Address: r.Client, Observer: i >= len(file.Replicas)})
+	}
+	return config
+}
+
+// ownLoad is the source that runs every client in this process, a third at each site.
+func (d *drill) ownLoad(ctx context.Context) (func(context.Context) error, error) {
+	if err := d.saveDisks(); err != nil {
+		return nil, err
+	}
+	if err := d.settle(ctx); err != nil {
+		return nil, err
+	}
+	sites := slices.Sorted(maps.Keys(d.cluster.Callers))
+	configs := map[int]client.Config{}
+	for number := range d.File.Clients {
+		site := sites[number%len(sites)]
+		configs[number] = configOf(d.cluster.Callers[site], d.cluster.Callers[site].File, site)
+	}
+	l, err := load.Connect(ctx, d.File, configs)
+	return func(ctx context.Context) error {
+		defer l.Close()
+		defer local.ShareCores()()
+		return l.Run(ctx, d.start, 0, d.history.Append)
+	}, err
+}

@@ -1,0 +1,89 @@
+package drill
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/rulebook/internal/proof/drill/figures"
+	"example.com/rulebook/internal/proof/drill/report"
+)
+
+// The headline figure runs until this long after a migration ends.
+const aftermath = 30 * time.Second
+
+// A client counts as served again after a fault if it waited no longer than this.
+const servedWithin = 2 * time.Second
+
+// measure works out the waits.
+func (d *drill) measure(ctx context.Context) error {
+	r := &d.result
+	tally := figures.NewTally(d.File.Duration.Duration())
+	var upgrades, gaps []*figures.Span
+	for _, u := range r.Upgrades {
+		upgrades = append(upgrades, tally.Follow(time.Duration(u.Submitted), time.Duration(u.Migrated)))
+	}
+	for _, f := range r.Faults {
+		gaps = append(gaps, tally.Follow(time.Duration(f.At), time.Duration(f.At)+figures.Window))
+	}
+	all := tally.Follow(0, figures.Forever)
+	if err := d.history.Scan(ctx, tally.Add); err != nil {
+		return err
+	}
+
+	whole := tally.Between(0, figures.Forever).All()
+	r.Commands, r.Unanswered, r.Refused = tally.Commands, tally.Unanswered, tally.Refused
+	r.Declined, r.Failed, r.Resent, r.Refusals = tally.Declined, tally.Failed, tally.Resent, tally.Refusals
+	r.P50, r.P99, r.Max = report.Millis(whole.Percentile(50)), report.Millis(whole.Percentile(99)), report.Millis(whole.Max())
+	r.LagP99, r.LagMax = report.Millis(tally.Lag.Percentile(99)), report.Millis(tally.Lag.Max())
+	r.ServedWithin2s = all.ServedWithin(servedWithin, d.File.Clients)
+	r.LongestGap = report.Millis(tally.LongestSilence())
+	r.Windows, r.EachSecond = windows(tally, figures.Window), windows(tally, time.Second)
+	r.WorstWindowP99, r.WorstSlidingWindowP99 = worstWindow(tally, r.Upgrades, figures.Window), worstWindow(tally, r.Upgrades, time.Second)
+	for i, span := range upgrades {
+		r.Upgrades[i].P99 = report.Millis(span.Percentile(99))
+	}
+	for i, span := range gaps {
+		r.Faults[i].Gap, r.Faults[i].DegradedP99 = report.Millis(span.Max()), degraded(tally, r.Faults[i])
+		r.Faults[i].ServedWithin2s = span.ServedWithin(servedWithin, d.File.Clients)
+	}
+	return nil
+}
+
+func windows(tally *figures.Tally, length time.Duration) (list []report.Window) {
+	for at := time.Duration(0); at < tally.Length(); at += length {
+		waits := tally.Between(at, at+length)
+		all := waits.All()
+		list = append(list, report.Window{
+			At: report.Seconds(at), Commands: all.Count(), P50: report.Millis(all.Percentile(50)), Max: report.Millis(all.Max()),
+			WriteP99: report.Millis(waits.Writes.Percentile(99)), ReadP99: report.Millis(waits.Reads.Percentile(99)),
+		})
+	}
+	return list
+}
+
+// worstWindow looks around each rewrite, or at the whole load if it saw none.
+func worstWindow(tally *figures.Tally, upgrades []report.Upgrade, step time.Duration) report.Millis {
+	rewrites := slices.DeleteFunc(slices.Clone(upgrades), func(u report.Upgrade) bool {
+		return !u.Rewrites || time.Duration(u.Submitted) >= tally.Length()
+	})
+	if len(rewrites) == 0 {
+		return report.Millis(tally.WorstWindow(0, figures.Forever, step))
+	}
+	var worst time.Duration
+	for _, u := range rewrites {
+		until := min(time.Duration(u.Migrated), tally.Length()) + aftermath
+		worst = max(worst, tally.WorstWindow(time.Duration(u.Submitted), until, step))
+	}
+	return report.Millis(worst)
+}
+
+// degraded returns the worst window's write p99, from 5 s after a fault until its replicas have caught up.
+func degraded(tally *figures.Tally, f report.Fault) report.Millis {
+	var worst time.Duration
+	from := (time.Duration(f.At) + figures.Window + time.Second - 1).Truncate(time.Second)
+	for at := from; at < min(time.Duration(f.CaughtUp), tally.Length()); at += figures.Window {
+		worst = max(worst, tally.Between(at, at+figures.Window).Writes.Percentile(99))
+	}
+	return report.Millis(worst)
+}

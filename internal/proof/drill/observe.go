@@ -1,0 +1,101 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"example.com/rulebook/internal/proof/drill/clock"
+	"example.com/rulebook/internal/proof/drill/report"
+)
+
+// observe shows progress and follows what the replicas use, once a second until ctx ends.
+func (d *drill) observe(ctx context.Context) {
+	clock.Wait(ctx, time.Until(d.start))
+	length := d.File.Duration.Duration()
+	showEvery := 5
+	if length <= time.Minute {
+		showEvery = 2
+	}
+	atStart, measured := d.cpu(), false
+	snapshots := map[uint64]bool{}
+	d.noteSnapshots(snapshots, false)
+	for second := 1; ctx.Err() == nil; second++ {
+		clock.Wait(ctx, time.Until(d.start.Add(time.Duration(second)*time.Second)))
+		d.noteSnapshots(snapshots, true)
+		d.notePeaks()
+		if elapsed := time.Since(d.start); !measured && elapsed >= length {
+			d.noteCores(atStart, elapsed)
+			measured = true
+		}
+		if second%showEvery == 0 && ctx.Err() == nil {
+			d.showProgress(showEvery)
+		}
+	}
+}
+
+func (d *drill) showProgress(seconds int) {
+	progress, view := d.history.TakeProgress(), d.watch.View()
+	line := fmt.Sprintf("%s answers/s, longest wait %v", report.Count(progress.Answered/seconds), report.Millis(progress.Longest))
+	if progress.Answered == 0 {
+		line = "no answers"
+	}
+	_, share := math.Modf(view.Migrated())
+	loading := d.now() < d.result.Duration+report.Seconds(time.Second)
+	switch {
+	case loading && share > 0:
+		d.eventf("%s, %.0f%% rewritten", line, 100*share)
+	case loading:
+		d.eventf("%s", line)
+	case share > 0:
+		d.eventf("%.0f%% rewritten", 100*share)
+	}
+}
+
+// noteSnapshots marks when a snapshot of each index is first seen.
+func (d *drill) noteSnapshots(seen map[uint64]bool, mark bool) {
+	for _, s := range d.watch.View()[:len(d.direct.Replicas)] {
+		if s.Snapshot != nil && !seen[s.Snapshot.Index] {
+			if seen[s.Snapshot.Index] = true; mark {
+				d.result.SnapshotsAt = append(d.result.SnapshotsAt, d.now())
+			}
+		}
+	}
+}
+
+func (d *drill) notePeaks() {
+	if d.cluster == nil {
+		return
+	}
+	for _, r := range d.cluster.Replicas {
+		d.result.ReplicaPeakRSS = max(d.result.ReplicaPeakRSS, r.Usage().PeakRSS)
+		d.result.ReplicaPeakDisk = max(d.result.ReplicaPeakDisk, r.DiskBytes())
+	}
+}
+
+// cpu returns the processor time of the drill, and then of each replica.
+func (d *drill) cpu() []time.Duration {
+	if d.cluster == nil {
+		return nil
+	}
+	times := []time.Duration{d.cluster.OwnCPU()}
+	for _, r := range d.cluster.Replicas {
+		times = append(times, r.Usage().CPU)
+	}
+	return times
+}
+
+func (d *drill) noteCores(atStart []time.Duration, elapsed time.Duration) {
+	cores := func(used time.Duration) float64 { return math.Round(100*used.Seconds()/elapsed.Seconds()) / 100 }
+	var all time.Duration
+	for i, now := range d.cpu() {
+		if used := now - atStart[i]; i == 0 {
+			d.result.DrillCores = cores(used)
+		} else {
+			all += used
+			d.result.ReplicaCores = max(d.result.ReplicaCores, cores(used))
+		}
+	}
+	d.result.AllReplicaCores = cores(all)
+}

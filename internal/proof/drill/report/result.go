@@ -1,0 +1,160 @@
+// Package report presents what a drill found: as JSON, as text, and as a page that needs no other file.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"example.com/rulebook/internal/proof/drill/figures"
+)
+
+// Result is what a drill found. docs/drill.md defines each figure.
+type Result struct {
+	Violations     []string  `json:"violations"`
+	Commands       int       `json:"commands"`
+	Checked        int       `json:"checked"`
+	Unanswered     int       `json:"unanswered"`
+	Refused        int       `json:"refused"`
+	Elections      int       `json:"elections"`
+	P50            Millis    `json:"p50_ms"`
+	P99            Millis    `json:"p99_ms"`
+	Max            Millis    `json:"max_ms"`
+	WorstWindowP99 Millis    `json:"worst_window_p99_ms"`
+	LongestGap     Millis    `json:"longest_gap_ms"`
+	Windows        []Window  `json:"windows"`
+	Upgrades       []Upgrade `json:"upgrades"`
+	Faults         []Fault   `json:"faults"`
+	ReplicaPeakRSS int64     `json:"replica_peak_rss_bytes"`
+	ReplicaCores   float64   `json:"replica_cores"`
+
+	Name                  string         `json:"name"`
+	Accounts              int            `json:"accounts"`
+	Duration              Seconds        `json:"duration_s"`
+	WorstSlidingWindowP99 Millis         `json:"worst_sliding_window_p99_ms"`
+	LagP99                Millis         `json:"generator_lag_p99_ms"`
+	LagMax                Millis         `json:"generator_lag_max_ms"`
+	Declined              int            `json:"declined"`
+	Failed                int            `json:"failed"`
+	Resent                int            `json:"resent"`
+	Refusals              map[string]int `json:"refusals"`
+	AccountsChecked       int            `json:"accounts_checked"`
+	DigestsCompared       int            `json:"digests_compared"`
+	Linearizable          int            `json:"porcupine_linearizable"`
+	Undecided             int            `json:"porcupine_undecided"`
+	SnapshotsAt           []Seconds      `json:"snapshots_s"`
+	ReplicaPeakDisk       int64          `json:"replica_peak_disk_bytes"`
+	AllReplicaCores       float64        `json:"all_replica_cores"`
+	DrillCores            float64        `json:"drill_cores"`
+	ServedWithin2s        float64        `json:"clients_served_within_2s"`
+	Observers             *Observers     `json:"observers,omitempty"`
+	Notes                 []string       `json:"notes,omitempty"`
+	Logs                  string         `json:"logs,omitempty"`
+
+	// EachSecond is like Windows, and is what the page draws.
+	EachSecond []Window `json:"-"`
+}
+
+// Window holds the waits of the commands due in a stretch of the load.
+type Window struct {
+	At       Seconds `json:"at_s"`
+	WriteP99 Millis  `json:"write_p99_ms"`
+	ReadP99  Millis  `json:"read_p99_ms"`
+	Max      Millis  `json:"max_ms"`
+	P50      Millis  `json:"p50_ms"`
+	Commands int     `json:"commands"`
+}
+
+// Upgrade is what became of an upgrade event.
+type Upgrade struct {
+	Name      string  `json:"name"`
+	Submitted Seconds `json:"submitted_s"`
+	Active    Seconds `json:"active_s"`
+	Index     uint64  `json:"index"`
+	Migrated  Seconds `json:"migrated_s"`
+	P99       Millis  `json:"p99_ms"`
+	Rewrites  bool    `json:"rewrites"`
+}
+
+// Fault is what became of a fault event.
+type Fault struct {
+	Fault          string   `json:"fault"`
+	At             Seconds  `json:"at_s"`
+	Gap            Millis   `json:"gap_ms"`
+	Returned       Seconds  `json:"returned_s"`
+	CaughtUp       Seconds  `json:"caught_up_s"`
+	Target         string   `json:"target"`
+	Replicas       []string `json:"replicas"`
+	Regained       Seconds  `json:"regained_s"`
+	DegradedP99    Millis   `json:"degraded_p99_ms"`
+	ServedWithin2s float64  `json:"clients_served_within_2s"`
+}
+
+// Observers is what became of the replicas without a vote.
+type Observers struct {
+	Count int `json:"count"`
+	// Agreed counts those that ended with the voters' list of activations and last digest.
+	Agreed int `json:"agreed"`
+	// Depth and Crossings describe the tree at the start of the load.
+	Depth     int `json:"depth"`
+	Crossings int `json:"crossings"`
+	// Each has every observer, those that were furthest behind first.
+	Each []Observer `json:"each"`
+}
+
+// Observer is how one kept up during the load, leaving out the drill's own faults on it.
+type Observer struct {
+	Name string `json:"name"`
+	// WorstLag is the longest that it lacked a command that another replica had answered.
+	WorstLag Seconds `json:"worst_lag_s"`
+	// Unserving is for how long it did not serve, or did not say.
+	Unserving Seconds `json:"unserving_s"`
+}
+
+// Millis is a wait, which is written in milliseconds.
+type Millis time.Duration
+
+// Seconds is a time since the start of the load, which is written in seconds.
+type Seconds time.Duration
+
+// Never is the time of something that did not happen.
+const Never = Seconds(figures.Forever)
+
+// MarshalJSON writes milliseconds.
+func (m Millis) MarshalJSON() ([]byte, error) { return number(time.Duration(m), time.Millisecond) }
+
+// MarshalJSON writes seconds.
+func (s Seconds) MarshalJSON() ([]byte, error) { return number(time.Duration(s), time.Second) }
+
+// number writes for ever as the largest number there is, since JSON has no infinity.
+func number(d, unit time.Duration) ([]byte, error) {
+	if d == figures.Forever {
+		return json.Marshal(math.MaxFloat64)
+	}
+	return json.Marshal(math.Round(float64(d)/float64(unit)*1000) / 1000)
+}
+
+func (m Millis) String() string {
+	if time.Duration(m) == figures.Forever {
+		return "infinite"
+	}
+	return fmt.Sprintf("%.1f ms", time.Duration(m).Seconds()*1000)
+}
+
+func (s Seconds) String() string {
+	if s == Never {
+		return "never"
+	}
+	return fmt.Sprintf("%.2f s", time.Duration(s).Seconds())
+}
+
+// Count writes a number with commas.
+func Count[N int | uint64](n N) string {
+	text := strconv.FormatUint(uint64(n), 10)
+	for at := len(text) - 3; at > 0; at -= 3 {
+		text = text[:at] + "," + text[at:]
+	}
+	return text
+}

@@ -1,0 +1,197 @@
+// Package stream carries histories from load processes on other machines to the checker.
+//
+// A load process says which share of which workload it runs, is told when to
+// start, and then sends blocks of history until it is done. That one time is all
+// that the checker ever sends. It is relative, so no wall clock matters: a load's
+// start is late by at most the round trip in which it was told and answered.
+package stream
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/rulebook/internal/proof/drill/clock"
+	"example.com/rulebook/internal/proof/drill/history"
+	"example.com/rulebook/internal/proof/drill/workload"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	redialEvery      = 500 * time.Millisecond
+)
+
+type hello struct {
+	Share, Shares int
+	Workload      [sha256.Size]byte
+}
+
+type welcome struct {
+	Refusal  string
+	StartsIn time.Duration
+}
+
+// A part is a block, or the end. The first is empty, and answers the welcome.
+type part struct {
+	Block history.Block
+	End   bool
+}
+
+// fingerprint covers all that decides the commands.
+func fingerprint(file workload.File) [sha256.Size]byte {
+	file.Events = nil
+	text, _ := json.Marshal(file) // it was read from JSON
+	return sha256.Sum256(text)
+}
+
+type connection struct {
+	net.Conn
+	out *gob.Encoder
+	in  *gob.Decoder
+}
+
+func wrap(conn net.Conn) *connection {
+	return &connection{conn, gob.NewEncoder(conn), gob.NewDecoder(conn)}
+}
+
+// Sender is a load process's end.
+type Sender struct {
+	// Start is when the load starts.
+	Start time.Time
+	parts chan part
+	done  chan error
+}
+
+// Join waits for the checker at addr to start the load. Shares count from 0.
+func Join(ctx context.Context, addr string, file *workload.File, share, shares int) (*Sender, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	for err != nil {
+		if clock.Wait(ctx, redialEvery) != nil {
+			return nil, fmt.Errorf("reaching the checker: %w", err)
+		}
+		conn, err = new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+	c := wrap(conn)
+	context.AfterFunc(ctx, func() { c.Close() })
+	var w welcome
+	if err = errors.Join(c.out.Encode(hello{share, shares, fingerprint(*file)}), c.in.Decode(&w)); err == nil && w.Refusal != "" {
+		err = errors.New(w.Refusal)
+	}
+	if err != nil {
+		c.Close()
+		return nil, fmt.Errorf("the checker did not start the load: %w", err)
+	}
+	s := &Sender{Start: time.Now().Add(w.StartsIn), parts: make(chan part), done: make(chan error, 1)}
+	go func() {
+		defer c.Close()
+		err := c.out.Encode(part{})
+		for p := range s.parts {
+			if err == nil {
+				err = c.out.Encode(p)
+			}
+		}
+		s.done <- err
+	}()
+	return s, nil
+}
+
+// Send sends a block. Any goroutine may call it. Close reports any failure.
+func (s *Sender) Send(b history.Block) error {
+	s.parts <- part{Block: b}
+	return nil
+}
+
+// Close ends the stream, and tells the checker whether the history is complete.
+func (s *Sender) Close(complete bool) error {
+	s.parts <- part{End: complete}
+	close(s.parts)
+	if err := <-s.done; err != nil {
+		return fmt.Errorf("sending the history: %w", err)
+	}
+	return nil
+}
+
+// Receiver is the checker's end.
+type Receiver struct{ shares []*connection }
+
+// Gather waits until every share of the load has joined, and closes the listener.
+func Gather(ctx context.Context, listener net.Listener, file *workload.File, shares int) (*Receiver, error) {
+	defer listener.Close()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	r := &Receiver{shares: make([]*connection, shares)}
+	for joined := 0; joined < shares; {
+		conn, err := listener.Accept()
+		if err != nil {
+			r.Close()
+			return nil, fmt.Errorf("only %d of %d shares of the load have joined: %w", joined, shares, err)
+		}
+		c := wrap(conn)
+		if err := r.admit(c, file); err != nil {
+			c.out.Encode(welcome{Refusal: err.Error()})
+			c.Close()
+			continue
+		}
+		joined++
+	}
+	return r, nil
+}
+
+func (r *Receiver) admit(c *connection, file *workload.File) error {
+	c.SetDeadline(time.Now().Add(handshakeTimeout))
+	defer c.SetDeadline(time.Time{})
+	var h hello
+	switch err := c.in.Decode(&h); {
+	case err != nil:
+		return err
+	case h.Workload != fingerprint(*file):
+		return errors.New("it runs another workload: give both the same file, --seed, --accounts and --rate-scale")
+	case h.Shares != len(r.shares) || h.Share < 0 || h.Share >= h.Shares:
+		return fmt.Errorf("it expects shares 0 to %d", len(r.shares)-1)
+	case r.shares[h.Share] != nil:
+		return fmt.Errorf("share %d has already joined", h.Share)
+	}
+	r.shares[h.Share] = c
+	return nil
+}
+
+// Receive starts the load at the given time, and hands on its blocks until every
+// share has ended. It returns the most by which each share can have started late.
+func (r *Receiver) Receive(ctx context.Context, start time.Time, sink func(history.Block) error) ([]time.Duration, error) {
+	defer context.AfterFunc(ctx, r.Close)()
+	late := make([]time.Duration, len(r.shares))
+	var group errgroup.Group
+	for share, c := range r.shares {
+		group.Go(func() error {
+			told := time.Now()
+			var p part
+			err := errors.Join(c.out.Encode(welcome{StartsIn: start.Sub(told)}), c.in.Decode(&p))
+			for late[share] = time.Since(told); err == nil && !p.End; {
+				p = part{}
+				if err = c.in.Decode(&p); err == nil {
+					err = sink(p.Block)
+				}
+			}
+			if err != nil {
+				return fmt.Errorf("the history of share %d is incomplete, so nothing can be checked: %w", share, err)
+			}
+			return nil
+		})
+	}
+	return late, group.Wait()
+}
+
+// Close closes every connection.
+func (r *Receiver) Close() {
+	for _, c := range r.shares {
+		if c != nil {
+			c.Close()
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/drill/watch"
+	"example.com/rulebook/internal/proof/drill/workload"
+)
+
+// runUpgrades submits each upgrade at its time. Each names the version that it
+// replaces, so they activate in order however they overlap.
+func (d *drill) runUpgrades(ctx context.Context) {
+	operator, err := client.New(d.operator)
+	if err != nil {
+		d.violations.Addf("upgrade", "%v", err)
+		return
+	}
+	defer operator.Close()
+	operator.Connect(ctx) // only to keep the handshake out of the first upgrade's time
+
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	upgrades := d.File.Upgrades()
+	results := make([]report.Upgrade, len(upgrades))
+	var all sync.WaitGroup
+	for i, u := range upgrades {
+		results[i] = report.Upgrade{Name: u.Upgrade, Rewrites: u.Rewrites, Submitted: report.Never, Active: report.Never, Migrated: report.Never}
+		all.Go(func() {
+			err := d.awaitCue(ctx, u.Event, countRewrites(upgrades[:i]))
+			if err == nil {
+				err = d.upgrade(ctx, operator, u, uint32(i+1), &results[i])
+			}
+			if err != nil {
+				d.violations.Addf("upgrade", "%s did not finish: %v", u.Label, err)
+				fail(errors.New("an earlier upgrade failed"))
+			}
+		})
+	}
+	all.Wait()
+	d.result.Upgrades = results
+}
+
+func countRewrites(upgrades []workload.Upgrade) (count int) {
+	for _, u := range upgrades {
+		if u.Rewrites {
+			count++
+		}
+	}
+	return count
+}
+
+func (d *drill) upgrade(ctx context.Context, operator *client.Client, u workload.Upgrade, replaces uint32, result *report.Upgrade) error {
+	result.Submitted = d.now()
+	d.eventf("upgrade %s: submitted", u.Label)
+	// The client would follow the migration at one replica, and the drill follows it at all of them.
+	untilActive, stop := context.WithCancel(ctx)
+	defer stop()
+	_, err := operator.Upgrade(untilActive, d.modules[u.Label], client.UpgradeOptions{Replaces: replaces}, func(p client.Progress) {
+		if p.Phase == client.Active {
+			result.Active, result.Index = d.now(), p.Index
+			stop()
+		}
+	})
+	if result.Active == report.Never {
+		return errors.Join(err, context.Cause(ctx))
+	}
+	d.eventf("upgrade %s: active after index %s", u.Label, report.Count(result.Index))
+	if !u.Rewrites {
+		result.Migrated = result.Active
+		return nil
+	}
+	if view, err := d.watch.Await(ctx, func(v watch.View) bool { return d.holdOnly(v, u.Layout) }); err != nil {
+		return fmt.Errorf("records are left in the old layout (%v): %w", view, err)
+	}
+	result.Migrated = d.now()
+	d.eventf("upgrade %s: every record rewritten", u.Label)
+	return nil
+}
+
+// holdOnly reports whether most voters are healthy, and none of those holds a record in an earlier layout.
+func (d *drill) holdOnly(v watch.View, layout uint32) bool {
+	healthy, v := 0, v[:len(d.direct.Replicas)]
+	for i, s := range v {
+		if d.excused(i, s) {
+			continue
+		}
+		if healthy++; s.OldestLayout() < layout {
+			return false
+		}
+	}
+	return healthy > len(v)/2
+}
+
+// excused reports whether a replica has reason to be behind. Here that is only a
+// fault of the drill's. On other machines the drill must judge by what it sees.
+func (d *drill) excused(i int, s watch.Sighting) bool {
+	if d.cluster == nil {
+		return !s.Serving(time.Time{})
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.struck[i] > 0
+}

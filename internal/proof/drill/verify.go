@@ -1,0 +1,203 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/model"
+	"example.com/rulebook/internal/proof/drill/check"
+	"example.com/rulebook/internal/proof/drill/history"
+	"example.com/rulebook/internal/proof/drill/load"
+	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/drill/watch"
+)
+
+// The final accounts are read and checked this many at a time, so that they never fill a disk.
+const auditPart = 1 << 19
+
+// verify works out the figures, and checks the history, the final accounts and the replicas.
+func (d *drill) verify(ctx context.Context) error {
+	if err := d.measure(ctx); err != nil {
+		return err
+	}
+	d.sayf("Checking %s answers and %s accounts against the model.", report.Count(d.result.Commands), report.Count(d.File.Accounts))
+	versions, err := d.agreedVersions(ctx)
+	if err != nil {
+		return err
+	}
+	run := check.Run{People: d.File.Population(), Doubts: d.doubts}
+	if run.Versions, err = d.describe(ctx, versions); err != nil {
+		return err
+	}
+	if err := d.replay(ctx, run); err != nil {
+		return err
+	}
+	d.awaitLastDigest(ctx)
+	d.watch.CheckVersions(versions)
+	d.result.DigestsCompared = d.watch.DigestsCompared()
+	return nil
+}
+
+func (d *drill) replay(ctx context.Context, run check.Run) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	parts := make(chan *history.Log, 4)
+	var auditErr error
+	go func() {
+		defer close(parts)
+		auditErr = d.readAccounts(ctx, parts)
+	}()
+	defer func() {
+		cancel()
+		for part := range parts {
+			part.Close()
+		}
+	}()
+
+	checker, census := check.New(run, &d.violations), make(check.Census, d.File.Accounts)
+	if err := d.history.Scan(ctx, func(r *history.Record) { checker.Survey(r); census.Add(r) }); err != nil {
+		return err
+	}
+	sample := check.NewSample(run, census)
+	visit := func(r *history.Record) { checker.Replay(r); sample.Add(r) }
+	early := d.start.Sub(d.began)
+	if err := d.opening.Replay(ctx, func(r *history.Record) { r.Sent -= early; r.Done -= early; visit(r) }); err != nil {
+		return err
+	}
+	checker.Checked = 0
+	if err := d.history.Replay(ctx, visit); err != nil {
+		return err
+	}
+	d.result.Checked, checker.Checked = checker.Checked, 0
+	for part := range parts {
+		if err := errors.Join(part.Replay(ctx, visit), part.Close()); err != nil {
+			return err
+		}
+	}
+	if d.result.AccountsChecked = checker.Checked; auditErr != nil {
+		return fmt.Errorf("reading the final accounts: %w", auditErr)
+	}
+	checker.Finish()
+	d.result.Linearizable, d.result.Undecided = sample.Check(&d.violations)
+	return nil
+}
+
+// readAccounts reads every account, a part at a time, while the history is replayed.
+func (d *drill) readAccounts(ctx context.Context, parts chan<- *history.Log) error {
+	people := d.File.Population()
+	bulk := load.Bulk{Config: d.direct, People: people, Window: auditWindow, Start: d.start}
+	for from := uint32(0); from < people.Accounts; from += auditPart {
+		part, err := history.Create(d.Dir)
+		if err != nil {
+			return err
+		}
+		if err := bulk.Run(ctx, people.Audit(from, from+auditPart), part.Append); err != nil {
+			part.Close()
+			return err
+		}
+		parts <- part
+	}
+	return nil
+}
+
+// agreedVersions asks each replica for its list of versions, and checks that they are all the same.
+func (d *drill) agreedVersions(ctx context.Context) (agreed []client.Version, err error) {
+	view := d.watch.View()
+	for i, r := range d.replicas() {
+		if d.excused(i, view[i]) {
+			d.notef("%s had not caught up by the end, so its versions and last digest were not compared", r.Name)
+			continue
+		}
+		versions, err := d.versionsAt(ctx, r)
+		switch {
+		case err != nil:
+			d.violations.Addf("version", "%s does not list its versions: %v", r.Name, err)
+		case agreed == nil:
+			agreed = versions
+		case !slices.Equal(agreed, versions):
+			d.violations.Addf("version", "%s lists %+v, and another replica %+v", r.Name, versions, agreed)
+		default:
+			d.sameVersions[i] = true
+		}
+	}
+	if agreed == nil {
+		return nil, fmt.Errorf("no replica serves (%v)", view)
+	}
+	return agreed, nil
+}
+
+func (d *drill) versionsAt(ctx context.Context, r client.Replica) ([]client.Version, error) {
+	config := d.direct
+	config.Replicas = []client.Replica{r}
+	c, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	return c.Versions(ctx)
+}
+
+// describe prepares the versions for the checker, and checks that they are the ones that the drill activated.
+func (d *drill) describe(ctx context.Context, versions []client.Version) ([]check.Version, error) {
+	c, err := client.New(d.direct)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	upgrades := d.File.Upgrades()
+	if len(versions) > 1+len(upgrades) {
+		return nil, fmt.Errorf("the cluster has %d versions, and the workload only %d", len(versions), 1+len(upgrades))
+	}
+	var list []check.Version
+	for i, v := range versions {
+		description, _, err := c.Describe(ctx, v.Number)
+		if err != nil {
+			return nil, err
+		}
+		version := check.Version{Rules: model.Version{Number: 1}, Index: v.First - 1, Time: v.ActivatedAt, Decode: decoderOf(description)}
+		if i > 0 {
+			label, seen := upgrades[i-1].Label, d.result.Upgrades[i-1]
+			if v.Label != label || seen.Active != report.Never && seen.Index != version.Index || versions[i-1].Last != version.Index {
+				d.violations.Addf("version", "%s was activated at index %d, but the replicas list %+v after %+v", label, seen.Index, v, versions[i-1])
+			}
+			version.Rules, _ = model.ParseVersion(label) // the workload has been validated
+			version.Submitted, version.Active = time.Duration(seen.Submitted), time.Duration(seen.Active)
+		}
+		list = append(list, version)
+	}
+	return list, nil
+}
+
+func decoderOf(description *client.Description) func(string, []byte, any) error {
+	return func(method string, reply []byte, into any) error {
+		m := description.Find(method)
+		if m == nil {
+			return fmt.Errorf("%s has no method %q", description.Label, method)
+		}
+		return m.Reply.Unmarshal(reply, into)
+	}
+}
+
+// awaitLastDigest waits for every replica to report the last digest, so that the watch compares it too.
+func (d *drill) awaitLastDigest(ctx context.Context) {
+	ctx, cancel := d.patiently(ctx)
+	defer cancel()
+	since := time.Now()
+	view, err := d.watch.Await(ctx, func(v watch.View) bool {
+		last := d.watch.Frontier(time.Now()) / watch.DigestEvery * watch.DigestEvery
+		for i, s := range v {
+			if !d.excused(i, s) && !(s.Serving(since) && s.Digest.Index == last) {
+				return false
+			}
+		}
+		return true
+	})
+	if err != nil {
+		d.violations.Addf("digest", "not every replica reached the last one (%v): %v", view, err)
+	}
+	d.countAgreed(view)
+}

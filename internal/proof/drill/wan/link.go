@@ -1,0 +1,163 @@
+// Package wan puts the distance between sites into connections on one machine.
+//
+// A link is a TCP proxy that holds every byte, and every close, for half a
+// round trip. A link that is cut holds them until it is mended, as TCP does
+// when its packets vanish: neither end hears anything, not even a reset.
+package wan
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"example.com/rulebook/internal/proof/drill/clock"
+)
+
+// A direction of a connection holds at most 8 MiB, which allows 550 MB/s over the longest link.
+const (
+	slabSize      = 64 << 10
+	slabsInFlight = 128
+	readsInFlight = 1024
+)
+
+// Route says where a link leads, and how far.
+type Route struct {
+	To        string        `json:"to"`
+	RoundTrip time.Duration `json:"round_trip"`
+}
+
+// Link forwards the connections made to its address along a route.
+type Link struct {
+	route    Route
+	listener net.Listener
+
+	mu     sync.Mutex
+	cuts   int // faults may overlap
+	mended sync.Cond
+}
+
+// Listen opens a link on a free loopback port.
+func Listen(route Route) (*Link, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	l := &Link{route: route, listener: listener}
+	l.mended.L = &l.mu
+	go l.accept()
+	return l, nil
+}
+
+// Addr is the address to dial in place of the route's.
+func (l *Link) Addr() string { return l.listener.Addr().String() }
+
+// Close stops taking connections.
+func (l *Link) Close() error { return l.listener.Close() }
+
+// Cut stops all traffic, until Mend has been called as often as Cut.
+func (l *Link) Cut() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cuts++
+}
+
+// Mend undoes one Cut.
+func (l *Link) Mend() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cuts--
+	l.mended.Broadcast()
+}
+
+// awaitWhole returns once the link is not cut, and reports whether it had to wait.
+func (l *Link) awaitWhole() (waited bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.cuts > 0 {
+		l.mended.Wait()
+		waited = true
+	}
+	return waited
+}
+
+func (l *Link) accept() {
+	for {
+		near, err := l.listener.Accept()
+		if err != nil {
+			return
+		}
+		go l.connect(near)
+	}
+}
+
+func (l *Link) connect(near net.Conn) {
+	defer near.Close()
+	l.awaitWhole()
+	time.Sleep(l.route.RoundTrip) // TCP's own handshake
+	far, err := net.Dial("tcp", l.route.To)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	var both sync.WaitGroup
+	both.Go(func() { l.carry(near, far) })
+	both.Go(func() { l.carry(far, near) })
+	both.Wait()
+}
+
+// A parcel is the bytes of one read, or with none the end of the stream.
+type parcel struct {
+	bytes []byte
+	due   time.Time
+	spent *slab // no later parcel uses this slab
+}
+
+type slab [slabSize]byte
+
+var slabs = sync.Pool{New: func() any { return new(slab) }}
+
+// carry moves bytes in one direction, until the sender stops.
+func (l *Link) carry(from, to net.Conn) {
+	defer to.(*net.TCPConn).CloseWrite()
+	sleeper, err := clock.NewSleeper()
+	if err != nil {
+		return
+	}
+	defer sleeper.Close()
+	parcels := make(chan parcel, readsInFlight)
+	room := make(chan struct{}, slabsInFlight)
+	go l.collect(from, parcels, room)
+	for p := range parcels {
+		sleeper.Sleep(time.Until(p.due))
+		if l.awaitWhole() {
+			sleeper.Sleep(l.route.RoundTrip / 2)
+		}
+		if _, err := to.Write(p.bytes); err != nil {
+			from.Close() // which ends collect
+		}
+		if p.spent != nil {
+			slabs.Put(p.spent)
+			<-room
+		}
+	}
+}
+
+// collect reads into slabs, many small reads to a slab, and stamps each read with when it is due.
+func (l *Link) collect(from net.Conn, parcels chan<- parcel, room chan<- struct{}) {
+	defer close(parcels)
+	for {
+		room <- struct{}{}
+		s := slabs.Get().(*slab)
+		for free := s[:]; free != nil; {
+			n, err := from.Read(free)
+			p := parcel{bytes: free[:n], due: time.Now().Add(l.route.RoundTrip / 2)}
+			if free = free[n:]; err != nil || len(free) < slabSize/16 {
+				p.spent, free = s, nil
+			}
+			parcels <- p
+			if err != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package lint
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	root = os.DirFS("../../..")
+
+	code     = regexp.MustCompile("(?s)```.*?```|`[^`\n]*`")
+	link     = regexp.MustCompile(`\]\(([^)#:]*)(#[^)]*)?\)`) // a colon makes it absolute
+	testName = regexp.MustCompile(`(?m)^func (Test\w+)`)
+	evidence = regexp.MustCompile("`(Test\\w+|[\\w-]+\\.(?:txt|txtar|json))`")
+)
+
+// filesEnding returns the repository's files whose names have a suffix.
+func filesEnding(t *testing.T, suffix string) (names []string) {
+	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && name != "." && entry.Name()[0] == '.':
+			return fs.SkipDir
+		case strings.HasSuffix(name, suffix):
+			names = append(names, name)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return names
+}
+
+func text(t *testing.T, name string) string {
+	content, err := fs.ReadFile(root, name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+// matches returns the first group of each match.
+func matches(pattern *regexp.Regexp, text string) (groups []string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		groups = append(groups, match[1])
+	}
+	return groups
+}
+
+func links(t *testing.T, document string) []string {
+	return matches(link, code.ReplaceAllString(text(t, document), ""))
+}
+
+func TestLinksResolve(t *testing.T) {
+	for _, document := range filesEnding(t, ".md") {
+		for _, target := range links(t, document) {
+			if _, err := fs.Stat(root, path.Join(path.Dir(document), target)); err != nil {
+				t.Errorf("%s links to %s, which does not exist", document, target)
+			}
+		}
+	}
+}
+
+func TestTheJournalIsIndexed(t *testing.T) {
+	listed := append(links(t, "journal/README.md"), "README.md")
+	for _, document := range filesEnding(t, ".md") {
+		if entry, ok := strings.CutPrefix(document, "journal/"); ok && !slices.Contains(listed, entry) {
+			t.Errorf("add a line for %s to journal/README.md", entry)
+		}
+	}
+}
+
+func TestGuaranteesNameWhatExists(t *testing.T) {
+	var known []string
+	for _, name := range filesEnding(t, "") {
+		if known = append(known, path.Base(name)); strings.HasSuffix(name, "_test.go") {
+			known = append(known, matches(testName, text(t, name))...)
+		}
+	}
+	for _, name := range matches(evidence, text(t, "docs/guarantees.md")) {
+		if !slices.Contains(known, name) {
+			t.Errorf("docs/guarantees.md rests on %s, which does not exist", name)
+		}
+	}
+}
+
+func TestTheArchitectureNamesEveryPackage(t *testing.T) {
+	architecture := text(t, "ARCHITECTURE.md")
+	for _, layer := range layers {
+		if strings.HasPrefix(layer, "internal/") && !strings.Contains(architecture, "  "+path.Base(layer)+"/ ") {
+			t.Errorf("give %s its place in ARCHITECTURE.md", layer)
+		}
+	}
+}

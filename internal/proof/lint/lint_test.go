@@ -1,0 +1,227 @@
+package lint
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+)
+
+// layers lists the packages from the bottom up, each folder's parts before the folder itself.
+// Each may import only those before it. A package that is not listed belongs to the folder above it.
+var layers = []string{
+	"internal/schema/snake", "sdk", "api/protocol", "api/status", "api/plan", "internal/schema",
+	"internal/sandbox/meter", "internal/sandbox",
+	"internal/machine/crew", "internal/machine/pages", "internal/machine/table", "internal/machine/kept", "internal/machine",
+	"internal/rehearsal/past", "internal/rehearsal",
+	"internal/build", "sdk/sdktest", ".",
+	"internal/cluster", "internal/size",
+	"internal/replica/consensus", "internal/replica/attest", "internal/replica/tree", "internal/replica",
+	"internal/node/storage", "internal/node/transport", "internal/node",
+	"api", "internal/bypass",
+	"internal/server/budget", "internal/server/traffic", "internal/server/console", "internal/server",
+	"client",
+	"internal/cli/project", "internal/cli", "cmd/rulebook",
+	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running",
+	"internal/proof/replay", "internal/proof/sim", "internal/proof/drill", "cmd/drill", "audit", "compare",
+	"internal/proof/lint",
+}
+
+// Each of these lists stands for the packages below it too.
+var (
+	// The state machine gives the same results on every host.
+	deterministic = []string{"api/protocol", "internal/schema", "internal/sandbox", "internal/machine"}
+	// It starts goroutines only for its crew, whose order the tests in replay vary, and to have memory backed.
+	concurrent = []string{"internal/machine/crew", "internal/machine/pages"}
+	// The protocol is handed its clock, dice, disk and network, so that the simulator can run it.
+	simulated = []string{"internal/rehearsal/past", "internal/replica"}
+
+	// outside is the packages that reach the world, with those below them.
+	outside = []string{
+		"os", "net", "syscall", "io/ioutil", "path/filepath", "plugin", "crypto/rand", "crypto/tls", "math/rand", "hash/maphash",
+		"golang.org/x/sys", "golang.org/x/net", "google.golang.org/grpc", "github.com/cockroachdb/pebble",
+	}
+	clocks = []string{
+		"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTicker", "time.NewTimer",
+		"time.Local", "context.WithTimeout", "context.WithDeadline",
+	}
+)
+
+// A rule returns what is wrong with a tree of sources.
+type rule func(files []file) (faults []string)
+
+var rules = map[string]rule{
+	"it is all Go":                   allGo,
+	"imports point down":             importsPointDown,
+	"the core has no world":          coreHasNoWorld,
+	"rulebook knows no rules":        rulebookKnowsNoRules,
+	"the client is light":            clientIsLight,
+	"the model stands alone":         standsAlone("examples/lanterna/model"),
+	"the sdk stands alone":           standsAlone("sdk", "internal/schema/snake"),
+	"the rules do not use the model": rulesIgnoreModel,
+}
+
+func TestRules(t *testing.T) {
+	files := repository(t)
+	for _, pkg := range slices.Concat(deterministic, simulated, []string{"client", "cmd/rulebook", "examples/lanterna/model", "sdk"}) {
+		if !slices.ContainsFunc(files, func(f file) bool { return f.pkg == pkg }) {
+			t.Errorf("a rule names %s, which has no sources", pkg)
+		}
+	}
+	for name, check := range rules {
+		for _, fault := range slices.Compact(check(files)) {
+			t.Errorf("%s: %s", name, fault)
+		}
+	}
+}
+
+func TestRulesCatchPlantedFaults(t *testing.T) {
+	for _, plant := range []struct{ rule, pkg, source string }{
+		{"it is all Go", "internal/node/storage", `import "C"`},
+		{"imports point down", "internal/machine/table", `import "example.com/rulebook/internal/machine"`},
+		{"imports point down", "internal/unheard", ``},
+		{"imports point down", "internal/proof/unheard", ``},
+		{"the core has no world", "internal/machine", `import clock "time"; var _ = clock.Now()`},
+		{"the core has no world", "internal/machine", `import "math/rand/v2"`},
+		{"the core has no world", "internal/replica", `import "math/rand/v2"; var _ = rand.IntN(6)`},
+		{"the core has no world", "internal/replica", `import "net/http"`},
+		{"the core has no world", "internal/machine", `func f() { go f() }`},
+		{"the core has no world", "internal/replica/consensus", `func f() { go f() }`},
+		{"the core has no world", "internal/machine/pages", `import "golang.org/x/sys/unix"; var _ = unix.Open`},
+		{"rulebook knows no rules", "cmd/rulebook", `import "example.com/rulebook/examples/lanterna/model"`},
+		{"the client is light", "client", `import "example.com/rulebook/internal/machine"`},
+		{"the client is light", "client", `import "go.etcd.io/raft/v3"`},
+		{"the model stands alone", "examples/lanterna/model", `import "example.com/rulebook/examples/lanterna/tariff"`},
+		{"the sdk stands alone", "sdk", `import "github.com/zeebo/xxh3"`},
+		{"the sdk stands alone", "sdk", `import "example.com/rulebook/internal/schema"`},
+		{"the sdk stands alone", "internal/schema/snake", `import "github.com/zeebo/xxh3"`},
+		{"the rules do not use the model", "examples/lanterna/tariff", `import "example.com/rulebook/examples/lanterna/model"`},
+	} {
+		files := read(t, fstest.MapFS{plant.pkg + "/x.go": {Data: []byte("package x; " + plant.source)}})
+		if len(rules[plant.rule](files)) == 0 {
+			t.Errorf("%q missed this in %s: %s", plant.rule, plant.pkg, plant.source)
+		}
+	}
+}
+
+// layerOf returns -1 for a package that has no place.
+func layerOf(pkg string) int {
+	for {
+		parent := strings.LastIndexByte(pkg, '/')
+		if i := slices.Index(layers, pkg); i >= 0 || parent < 0 {
+			return i
+		}
+		pkg = pkg[:parent]
+	}
+}
+
+func allGo(files []file) (faults []string) {
+	for _, f := range files {
+		if slices.Contains(f.imports, "C") {
+			faults = append(faults, f.path+" calls C")
+		}
+	}
+	return faults
+}
+
+func importsPointDown(files []file) (faults []string) {
+	for _, f := range files {
+		if layerOf(f.pkg) < 0 {
+			faults = append(faults, fmt.Sprintf("%s has no place: add it to the layers", f.pkg))
+			continue
+		}
+		for _, pkg := range f.ours {
+			if layerOf(pkg) > layerOf(f.pkg) {
+				faults = append(faults, fmt.Sprintf("%s imports %s, which lies above it", f.path, pkg))
+			}
+		}
+	}
+	return faults
+}
+
+func coreHasNoWorld(files []file) (faults []string) {
+	for _, f := range files {
+		if !within(f.pkg, deterministic...) && !within(f.pkg, simulated...) {
+			continue
+		}
+		for _, pkg := range f.imports {
+			if within(pkg, outside...) && !mayImport(f.pkg, pkg) {
+				faults = append(faults, fmt.Sprintf("%s imports %s", f.path, pkg))
+			}
+		}
+		for _, name := range f.uses {
+			if touchesWorld(name) {
+				faults = append(faults, fmt.Sprintf("%s uses %s", f.path, name))
+			}
+		}
+		if f.starts && !within(f.pkg, concurrent...) {
+			faults = append(faults, fmt.Sprintf("%s starts a goroutine, which the simulator cannot order", f.path))
+		}
+	}
+	return faults
+}
+
+// mayImport holds the exceptions. touchesWorld says how little of each may be used.
+func mayImport(importer, pkg string) bool {
+	return pkg == "math/rand/v2" && within(importer, simulated...) ||
+		pkg == "golang.org/x/sys/unix" && within(importer, deterministic...)
+}
+
+func touchesWorld(name string) bool {
+	switch pkg, symbol, _ := strings.Cut(name, "."); pkg {
+	case "rand": // only a source that it is handed
+		return symbol != "Rand"
+	case "unix": // only memory
+		return !slices.ContainsFunc([]string{"Mmap", "Munmap", "Madvise", "MAP_", "MADV_", "PROT_"},
+			func(prefix string) bool { return strings.HasPrefix(symbol, prefix) })
+	}
+	return slices.Contains(clocks, name)
+}
+
+func rulebookKnowsNoRules(files []file) (faults []string) {
+	for _, pkg := range reach(files, "cmd/rulebook") {
+		if within(pkg, "examples", "internal/proof") {
+			faults = append(faults, "cmd/rulebook depends on "+pkg)
+		}
+	}
+	return faults
+}
+
+// clientIsLight keeps the replica, and all that it needs, out of a caller's binary.
+func clientIsLight(files []file) (faults []string) {
+	allowed := []string{"api", "internal/bypass", "internal/schema", "internal/cluster", "google.golang.org", "golang.org/x/sync"}
+	reached := reach(files, "client")
+	for _, f := range files {
+		for _, pkg := range f.imports {
+			if slices.Contains(reached, f.pkg) && !standard(f, pkg) && !within(pkg, allowed...) {
+				faults = append(faults, fmt.Sprintf("%s imports %s, and so would every caller", f.path, pkg))
+			}
+		}
+	}
+	return faults
+}
+
+// standsAlone allows some packages only each other, and the standard library.
+func standsAlone(alone ...string) rule {
+	return func(files []file) (faults []string) {
+		for _, f := range files {
+			for _, pkg := range f.imports {
+				if slices.Contains(alone, f.pkg) && !standard(f, pkg) && !slices.Contains(alone, pkg) {
+					faults = append(faults, fmt.Sprintf("%s imports %s", f.path, pkg))
+				}
+			}
+		}
+		return faults
+	}
+}
+
+// rulesIgnoreModel keeps the model a second opinion.
+func rulesIgnoreModel(files []file) (faults []string) {
+	for _, f := range files {
+		if within(f.pkg, "examples") && slices.Contains(f.ours, "examples/lanterna/model") {
+			faults = append(faults, f.path+" imports the model")
+		}
+	}
+	return faults
+}

@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+// image is the synced contents of a disk. Copying it takes a backup.
+type image struct {
+	consensus.HardState
+	blank   bool
+	base    consensus.Position
+	entries []*raftpb.Entry
+
+	meta    consensus.SnapshotMeta
+	state   []byte
+	damaged bool // the snapshot fails its checksum
+}
+
+const (
+	accounts    = 40
+	digestEvery = 16
+)
+
+func (w *world) firstDisk() image {
+	m, err := machine.New(machine.Genesis{
+		Seed: w.rng.Uint64(), Voters: w.voters(), Module: module(1),
+		Limits: machine.Limits{DigestEvery: digestEvery, SweepRecords: pick[int64](w, 1, 4)},
+	}, machine.Options{Loader: &programs{rules: w.rules}, PartitionBits: 1})
+	if err != nil {
+		panic(err)
+	}
+	defer m.Close()
+	view := m.Snapshot()
+	defer view.Close()
+	var state bytes.Buffer
+	if _, err := view.WriteTo(&state); err != nil {
+		panic(err)
+	}
+	first := consensus.Position{Term: 1, Index: 1}
+	return image{
+		HardState: consensus.HardState{Term: 1, Commit: 1}, base: first,
+		meta: consensus.SnapshotMeta{Position: first, Decided: 1, Version: 1}, state: state.Bytes(),
+	}
+}
+
+func (d *image) last() uint64 { return d.base.Index + uint64(len(d.entries)) }
+
+func (d *image) entry(index uint64) *raftpb.Entry { return d.entries[index-d.base.Index-1] }
+
+func (d *image) apply(w consensus.Write) {
+	if w.Reset != nil {
+		d.base, d.entries = *w.Reset, nil
+	}
+	if len(w.Entries) > 0 {
+		if keep := int(w.Entries[0].GetIndex() - d.base.Index - 1); keep != len(d.entries) {
+			d.entries = slices.Clip(d.entries[:keep]) // backups share the rest
+		}
+		d.entries = append(d.entries, w.Entries...)
+	}
+	d.HardState, d.blank = *w.Hard, d.blank && !w.Proven
+	if w.Trim != nil {
+		d.base, d.entries = *w.Trim, d.entries[w.Trim.Index-d.base.Index:]
+	}
+}
+
+// swapDisk puts another disk in a host that is down.
+func (h *host) swapDisk(d image) {
+	d.entries = slices.Clip(d.entries)
+	h.disk, h.stale = d, !d.blank
+}
+
+// disk is one boot's replica.Disk.
+type disk struct{ *boot }
+
+var errDisk = errors.New("input/output error")
+
+func (d disk) Saved() consensus.Saved {
+	s := consensus.Saved{HardState: d.disk.HardState, Blank: d.disk.blank, Base: d.disk.base, Last: d.disk.last()}
+	for i, e := range d.disk.entries {
+		if i == 0 || e.GetTerm() != d.disk.entries[i-1].GetTerm() {
+			s.Terms = append(s.Terms, consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()})
+		}
+	}
+	return s
+}
+
+func (d disk) Save(writes []consensus.Write) error {
+	if d.dead {
+		return errDisk
+	}
+	if d.diskFails {
+		writes = writes[:d.w.rng.IntN(len(writes)+1)]
+	}
+	for _, w := range writes {
+		committed := d.disk.Commit
+		d.disk.apply(w)
+		d.w.checkDisk(d.host, committed)
+		if w.Proven {
+			d.proven, d.stale = true, false
+		}
+	}
+	if d.images = append(d.images, d.disk); d.diskFails {
+		return errDisk
+	}
+	return nil
+}
+
+func (d disk) Entries(lo, hi, _ uint64) ([]*raftpb.Entry, error) {
+	if d.dead {
+		return nil, errDisk
+	}
+	first, n := lo-d.disk.base.Index-1, 1+d.w.rng.Uint64N(hi-lo)
+	return slices.Clip(slices.Clip(d.disk.entries)[first : first+n]), nil
+}
+
+func (d disk) Snapshot() consensus.SnapshotMeta { return d.disk.meta }
+
+func (d disk) ReadSnapshot() (io.ReadCloser, error) {
+	if d.dead || d.disk.damaged || d.disk.state == nil {
+		return nil, errDisk
+	}
+	return io.NopCloser(bytes.NewReader(d.disk.state)), nil
+}
+
+func (d disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) error {
+	if d.dead || d.diskFails {
+		return errDisk
+	}
+	var b bytes.Buffer
+	if _, err := state.WriteTo(&b); err != nil {
+		return err
+	}
+	d.w.stats["snapshot"]++
+	d.w.checkFinal(d.host, meta.Position)
+	d.disk.meta, d.disk.state, d.disk.damaged = meta, b.Bytes(), false
+	return nil
+}
+
+func (d disk) FetchSnapshot(from cluster.Replica) error {
+	source := d.w.byName[from.Name]
+	if d.dead || source.boot == nil || d.w.isCut(source.home, d.home) || d.w.chance(d.w.loss) {
+		return io.ErrUnexpectedEOF
+	}
+	if source.disk.damaged {
+		_ = disk{source.boot}.DiscardSnapshot()
+	}
+	if source.disk.state == nil {
+		return errDisk
+	}
+	d.w.note("snapshot fetched", d.who.Name, "from", from.Name)
+	if source.voter != 0 {
+		d.w.stats["snapshot sent by a voter"]++
+	}
+	d.disk.meta, d.disk.state, d.disk.damaged = source.disk.meta, source.disk.state, false
+	return nil
+}
+
+func (d disk) DiscardSnapshot() error {
+	if !d.dead {
+		d.disk.meta, d.disk.state, d.disk.damaged = consensus.SnapshotMeta{}, nil, false
+	}
+	return nil
+}
+
+func (d disk) SaveEvidence(e replica.Evidence) (string, error) {
+	if d.dead {
+		return "", errDisk
+	}
+	d.w.note("fork found", d.who.Name, e.Cause)
+	d.w.checkEvidence(d.host, e)
+	d.evidence = append(d.evidence, e)
+	return "the simulator", nil
+}

@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+// host is one machine. It outlives its boots.
+type host struct {
+	w     *world
+	who   cluster.Replica
+	voter int // 0 for an observer
+	home  int // the voter beside which it stands
+	sizes replica.Sizes
+	boot  *boot // nil while it is down
+
+	disk     image
+	images   []image // earlier states of the disk
+	stale    bool    // rolled back, and not proven since
+	evidence []replica.Evidence
+
+	programs         programs
+	skew             time.Duration
+	pausedUntil      time.Duration
+	diskSlowUntil    time.Duration
+	diskStalledUntil time.Duration
+	diskFails        bool
+	executesIn       time.Duration // more, for each job
+	frozen           bool          // it gets no ticks, so none of its timers runs out
+
+	miscomputes bool // it has been given a wrong program
+	mayHalt     bool // it has had a fault that is a reason to halt
+}
+
+// boot is one life of a replica, and its replica.World.
+type boot struct {
+	*host
+	replica *replica.Replica
+	began   time.Duration
+	dead    bool
+	proven  bool
+	lanes   [replica.Lanes][]func() func()
+	thens   []func()
+	alarm   time.Duration // the earliest Flush that is scheduled
+}
+
+func (w *world) pickSizes() replica.Sizes {
+	sizes := replica.Sizes{
+		LogCache: pick(w, 0, 4<<10, 1<<20), LogKept: pick[uint64](w, 256, 4<<10, 1<<20), LogMost: pick[uint64](w, 16<<10, 1<<20),
+		SnapshotEvery: pick(w, 300*time.Millisecond, time.Second, 4*time.Second),
+	}
+	sizes.Shortcut = sizes.SnapshotEvery / 30
+	return sizes
+}
+
+func (h *host) start() {
+	if h.boot != nil {
+		return
+	}
+	w := h.w
+	w.note("boot", h.who.Name)
+	b := &boot{host: h, began: w.now - 1}
+	h.boot, h.programs.rules = b, w.rules
+	b.replica = replica.New(replica.Config{
+		File: w.file, Self: h.voter, Observer: h.who, World: b, Disk: disk{b}, Programs: &h.programs,
+		Machine: machine.Options{PartitionBits: 1 + w.rng.IntN(3), TraceSteps: 1000}, Sizes: h.sizes, Small: w.small,
+		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), Log: w.logger(h.who.Name),
+	})
+	b.on(w.upTo(consensus.TickInterval), b.tick)
+}
+
+// crash ends the boot. What its lanes have not done is lost: they are run to
+// their end only to free memory, with the disk and the network gone.
+func (h *host) crash() {
+	b := h.boot
+	h.boot, h.pausedUntil, h.diskFails = nil, 0, false
+	if b == nil {
+		return
+	}
+	b.dead = true
+	for more := true; more; {
+		more = len(b.thens) > 0
+		for len(b.thens) > 0 {
+			b.nextThen()
+		}
+		for lane := range b.lanes {
+			for ; len(b.lanes[lane]) > 0; more = true {
+				b.nextWork(replica.Lane(lane))
+			}
+		}
+	}
+	b.replica.Close()
+}
+
+func (b *boot) tick() {
+	if !b.frozen {
+		b.replica.Tick()
+	}
+	b.on(consensus.TickInterval*9/10+b.w.upTo(consensus.TickInterval/5), b.tick)
+}
+
+// at runs f later, once the process is not paused, and unless it has died.
+func (b *boot) at(delay time.Duration, f func()) {
+	b.w.after(delay, func() {
+		switch {
+		case b.dead:
+		case b.pausedUntil > b.w.now:
+			b.at(b.pausedUntil-b.w.now, f)
+		default:
+			f()
+		}
+	})
+}
+
+// on runs f on the loop. A busy loop takes in several events before it flushes.
+func (b *boot) on(delay time.Duration, f func()) {
+	b.at(delay, func() {
+		if f(); b.w.chance(b.w.busyLoop) {
+			b.flushIn(1 + b.w.upTo(time.Millisecond))
+		} else if wait := b.replica.Flush(); wait > 0 {
+			b.flushIn(wait)
+		}
+	})
+}
+
+func (b *boot) flushIn(wait time.Duration) {
+	if at := b.w.now + wait; b.alarm <= b.w.now || at < b.alarm {
+		b.alarm = at
+		b.on(wait, func() {})
+	}
+}
+
+func (b *boot) Elapsed() time.Duration { return b.w.now - b.began }
+func (b *boot) Wall() time.Time        { return epoch.Add(b.w.now + b.skew) }
+
+func (b *boot) Send(p replica.Packet) {
+	if !b.dead {
+		b.w.send(p)
+	}
+}
+
+func (b *boot) Do(lane replica.Lane, work func() func()) {
+	if lane == replica.CompileLane {
+		b.w.note("compiled ahead", b.who.Name)
+	}
+	if b.lanes[lane] = append(b.lanes[lane], work); len(b.lanes[lane]) == 1 {
+		b.startWork(lane)
+	}
+}
+
+func (b *boot) startWork(lane replica.Lane) {
+	w := b.w
+	takes := w.upTo(w.laneTakes[lane])
+	switch {
+	case lane == replica.MachineLane:
+		takes += b.executesIn
+	case lane != replica.LogLane:
+	case b.diskStalledUntil > w.now:
+		takes += b.diskStalledUntil - w.now
+	case b.diskSlowUntil > w.now:
+		takes += 100 * time.Millisecond
+	}
+	b.at(takes, func() {
+		if b.nextWork(lane) {
+			b.on(w.upTo(200*time.Microsecond), b.nextThen)
+		}
+		if len(b.lanes[lane]) > 0 {
+			b.startWork(lane)
+		}
+	})
+}
+
+// nextWork reports whether the work left something for the loop.
+func (b *boot) nextWork(lane replica.Lane) bool {
+	then := b.lanes[lane][0]()
+	if b.lanes[lane] = b.lanes[lane][1:]; then != nil {
+		b.thens = append(b.thens, then)
+	}
+	return then != nil
+}
+
+func (b *boot) nextThen() {
+	then := b.thens[0]
+	b.thens = b.thens[1:]
+	then()
+}

@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/tree"
+)
+
+// These tests send what only someone with an observer's key would.
+
+var ping = []byte{byte(machine.Ping)}
+
+func parcelOf(boot, number uint64, command []byte) []byte {
+	sized := append(binary.AppendUvarint(nil, uint64(len(command))), command...)
+	b := binary.AppendUvarint(binary.LittleEndian.AppendUint64(nil, boot), number)
+	return append(binary.AppendUvarint(b, uint64(len(sized))), sized...)
+}
+
+func (w *world) intrude(h *host, parcels []byte) {
+	b := h.boot
+	b.on(0, func() { b.replica.FromChild("intruder", tree.Up{Term: b.replica.Status().Term, Parcels: parcels}) })
+}
+
+// mustAnswer requires an answer through a host, with no second attempt.
+func (w *world) mustAnswer(h *host) {
+	answered := false
+	h.boot.replica.Submit(ping, func(_ machine.Receipt, err error) { answered = err == nil })
+	if !w.runUntil(5*time.Second, func() bool { return answered }) {
+		w.fail("stuck", "%s does not answer", h.who.Name)
+	}
+}
+
+func TestAnObserverHasOnlyACallersRights(t *testing.T) {
+	hash := protocol.HashOf(module(2))
+	commands := map[string][]byte{
+		"an empty command": {}, "an unknown kind": {99}, "half a call": {byte(machine.Call), 9},
+		"a huge call": (&machine.Command{Kind: machine.Call, Args: make([]byte, 3<<20)}).Append(nil),
+	}
+	for kind := machine.Stage; kind <= machine.Resume; kind++ {
+		commands[kind.String()] = (&machine.Command{Kind: kind, Module: hash, Size: 1, Voter: 1, Replaces: 1}).Append(nil)
+	}
+	inFairWeather(t, 1, func(w *world) {
+		o := w.observers[0]
+		for name, command := range commands {
+			answered := false
+			o.boot.replica.Submit(command, func(_ machine.Receipt, err error) { answered = err == nil })
+			if w.runFor(time.Second); answered { // by when it has been sent again
+				t.Errorf("%s reached the log", name)
+			}
+			o.crash() // or it would go on sending the command
+			o.start()
+			w.runFor(2 * time.Second)
+			w.mustAnswer(o)
+		}
+	})
+}
+
+func TestAnObserverCannotPassForAVoter(t *testing.T) {
+	inFairWeather(t, 0, func(w *world) {
+		victim := w.machines[1]
+		var boot uint64
+		w.censor = func(p *replica.Packet) bool {
+			if p.From == victim.voter {
+				boot = p.FromBoot // which any batch would tell an observer
+			}
+			return true
+		}
+		w.runFor(100 * time.Millisecond)
+		var parcels []byte
+		for number := range uint64(4096) {
+			parcels = append(parcels, parcelOf(boot, 1<<40+number, ping)...)
+		}
+		w.intrude(victim, parcels)
+		w.runFor(100 * time.Millisecond)
+		w.mustAnswer(victim)
+	})
+}
+
+func TestALeaderRemembersOnlySoManyObservers(t *testing.T) {
+	inFairWeather(t, 0, func(w *world) {
+		leader := w.machines[w.lastLeader].boot.replica
+		term := leader.Status().Term
+		var parcels []byte
+		for boot := range uint64(10_000) {
+			parcels = append(parcels, parcelOf(2+2*boot, 1, ping)...)
+		}
+		w.intrude(w.machines[w.lastLeader], parcels)
+		if w.runFor(2 * time.Second); leader.Status().Term == term {
+			t.Error("the leader did not start afresh")
+		}
+		w.addObservers(1, "A")
+		w.runFor(2 * time.Second)
+		w.mustAnswer(w.observers[0])
+	})
+}
+
+func TestInquiriesDoNotHoldUpAVoter(t *testing.T) {
+	inFairWeather(t, 1, func(w *world) {
+		voter, o := w.machines[1], w.observers[0]
+		inquiry := []byte(`{"inquiry": {"First": 1, "Last": 10}}`)
+		for range 100_000 {
+			voter.boot.replica.FromChild(o.who.Name, tree.Up{Aside: inquiry})
+		}
+		w.mustAnswer(voter)
+	})
+}
+
+// FuzzIntruder gives a voter any message from below. The cluster must go on answering.
+func FuzzIntruder(f *testing.F) {
+	plea := &tree.Plea{From: cluster.Replica{Name: "intruder", Site: "A"}, Last: 1, Rewind: true, Room: 1}
+	f.Add([]byte{}, (&tree.Up{Leave: true, Aside: []byte(`{"inquiry": {"First": 1, "Last": 9, "Disputed": true}}`)}).Marshal())
+	call := machine.Command{Kind: machine.Call, ID: machine.ID{1}, Deadline: epoch.Add(time.Minute).UnixNano(), Method: "open", Args: []byte{24, 2}}
+	f.Add(append(parcelOf(2, 1, ping), parcelOf(2, 2, call.Append(nil))...), (&tree.Up{Plea: plea}).Marshal())
+	built := rules(f)
+	f.Fuzz(func(t *testing.T, parcels, message []byte) {
+		up, err := tree.ParseUp(message)
+		if err != nil {
+			return
+		}
+		w := newWorld(built, rand.New(rand.NewPCG(1, 1)), 3, nil)
+		w.weather = fairWeather
+		w.byName["intruder"] = &host{home: 1}
+		err = w.play(replica.DefaultSizes(), func() {
+			w.settle("the start")
+			voter := w.machines[1]
+			w.mustAnswer(voter)
+			voter.boot.replica.FromChild("intruder", up)
+			w.intrude(voter, parcels)
+			w.runFor(100 * time.Millisecond)
+			w.mustAnswer(voter)
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
+}

@@ -1,0 +1,142 @@
+//go:build mutants
+
+package sim
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// edit replaces text that stands once in a file of internal/.
+type edit struct{ file, old, new string }
+
+// mutant is a planted bug, and the story that must catch it.
+type mutant struct {
+	name, story string
+	edits       []edit
+}
+
+const (
+	anySeed  = ""      // in place of a story: random search must catch it
+	anyFleet = "fleet" // the same, with observers
+
+	nodeFile  = "replica/consensus/node.go"
+	trustFile = "replica/consensus/trust.go"
+	tallyFile = "replica/attest/attest.go"
+)
+
+// mutants are bugs that the simulator must catch. Each removes one rule.
+var mutants = []mutant{
+	{"no-term-condition", "figure-8", []edit{{nodeFile, "	return p, n.Standing() == Proven", "	p.Term, _ = n.log.Term(p.Index)\n	return p, n.Standing() == Proven"}}},
+	{"attest-before-sync", "power-fails-before-a-sync", []edit{{nodeFile, "Position{n.hard.Term, min(index, n.durable())}", "Position{n.hard.Term, index}"}}},
+	{"attest-unproven", "forgotten-vote", []edit{{nodeFile, "n.Standing() == Proven && p.Index > 0", "p.Index > 0"}}},
+	{"no-hash-check", "diverged-leader", []edit{{tallyFile, "case own.Hash != a.Hash:", "case false:"}}},
+	{"mix-terms", "figure-8", []edit{{tallyFile, "v.agreed.Term == term && ", ""}}},
+	{"no-repeat", "lost-attestations", []edit{{"replica/peers.go", "Attestation: r.attested, ", ""}}},
+
+	{"no-barrier", "forgotten-vote", []edit{{nodeFile, "standing: Unproven}", "standing: Proven}"},
+		{trustFile, "p.standing != Proven && n.missedRoll(id)", "n.missedRoll(id)"}}}, // rolls still tell the simulator when a disk is good again
+	{"uncommitted-roll", "forgotten-vote", []edit{{trustFile, "n.named != 0 && n.named <= n.hard.Commit", "n.named != 0"}}},
+	{"bare-majority", "forgotten-vote", []edit{{trustFile, "count[Absent] == 0 && ", ""}}},
+	{"count-blank", "four-empty-disks", []edit{{trustFile, "count[Proven]+count[Unproven]", "count[Proven]+count[Unproven]+count[Blank]"}}},
+	{"no-ack-limit", "forgotten-vote", []edit{{trustFile, "	if p.Standing == Proven {\n		n.step(p.Raft)", "	if true {\n		n.step(p.Raft)"}}},
+	{"unnamed-acks", "rollbacks-in-turn", []edit{{trustFile, " && (a.standing == Proven || a.boot == n.office.roll[id])", ""}}},
+	{"no-nonce", anySeed, []edit{{trustFile, " && p.ToBoot == n.cfg.Boot", ""}}},
+	{"regrant", "leads-a-term-twice", []edit{{trustFile, "n.hard.Vote != raft.None:", "false:"}}},
+	{"no-heartbeat-limit", anySeed, []edit{{nodeFile, "n.limitHeartbeat(m)", "m"}}},
+	{"no-reelection", "cost-of-a-restart", []edit{{trustFile, "p.Standing != Proven && index <= match", "false && index <= match"}}},
+	{"no-watchdog", "commits-stall", []edit{{trustFile, "o.stalled > stallTicks", "false"}}},
+	{"over-budget", anySeed, []edit{{"proof/sim/faults.go", "spoilt > w.voters()-w.majority()", "spoilt > w.voters()-w.majority()+1"}}},
+
+	{"snapshot-before-release", anySeed, []edit{{"replica/snapshot.go", "case v.Index <= released.Index:", "case released.Index > 0:"}}},
+	{"no-new-snapshot", "lost-snapshots", []edit{{"replica/execute.go", "r.viewDue && r.snapshot.Index == 0 && !r.chosen", "false"}}},
+	{"ignore-decided", "snapshot-from-a-later-term", []edit{{nodeFile, " && n.snapshot.Decided <= m.GetTerm()", ""}}},
+	{"trim-unapplied", anySeed, []edit{{nodeFile, "n.raft.BasicStatus().Applied, ", ""}}},
+	{"parcel-taken-twice", anySeed, []edit{{"replica/order.go", "*latest < number", "true"}}},
+	{"parcel-sent-to-two-terms", anySeed, []edit{{"replica/intake.go", " && r.tally != nil && r.head().Term == term", ""}}},
+	{"own-clock", "wrong-clock", []edit{{"replica/order.go", "appendBatchHeader(r.buffer[:0], r.clock.agreedAt(now)", "appendBatchHeader(r.buffer[:0], r.World.Wall().UnixNano()"}}},
+	{"median-of-those-heard", "wrong-clocks-at-one-site", []edit{{"replica/clock.go", "walls[len(walls)-majority], walls[majority-1]", "walls[(len(walls)-1)/2], walls[len(walls)/2]"}}},
+	{"time-forgotten-at-a-restart", "wrong-clocks-at-one-site", []edit{{"replica/clock.go", "p.report.Time != 0 &&", "false &&"}}},
+	{"forget-own-answers", "chosen-replays-wrongly", []edit{{"replica/fork.go", "ok && s.Position == r.shown.Position", "false"}}},
+
+	{"observer-believes-itself", anyFleet, []edit{{"replica/observer.go", "func (r *observing) corroborate() {",
+		"func (r *observing) corroborate() {\n if r.tally != nil { r.tally.Confirm(r.head().Index, r.head().Hash, r.head().Term) }"}}},
+	{"feed-before-final", anyFleet, []edit{{"replica/voter.go", "last = r.shown.Index", "last = r.raft.Last()"}}},
+
+	// Only a replica that starts from a snapshot keeps the rules that it had there.
+	{"replay-under-the-wrong-version", "replay-from-mid-migration", []edit{
+		{"machine/runner.go", "rules.module != u.active().Module {", "rules.module != u.active().Module && !m.replaying {"},
+		{"machine/machine.go", "type Machine struct {", "type Machine struct {\n	replaying bool"},
+		{"machine/machine.go", "m := &Machine{", "m := &Machine{replaying: h.index > 0,"}}},
+	// A record converted on touch keeps its old tag, unless the command writes it.
+	{"convert-twice", anySeed, []edit{{"machine/migration.go", "Value: c.Value, Layout: g.To}", "Value: c.Value, Layout: g.From}"}}},
+}
+
+var violation = regexp.MustCompile(`(seed \d+|\(telling \d+\)): (.*?) at \d`)
+
+// TestMutants builds the simulator with each bug in turn, through an overlay.
+func TestMutants(t *testing.T) {
+	// Without a bug, all must pass: or a failure would prove nothing.
+	if out, err := simulate(t, nil, "Stories|Seeds", *seeds); err != nil {
+		t.Fatalf("with no bug planted: %v\n%s", err, out)
+	}
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			tests := "Seeds"
+			if m.story == anyFleet {
+				tests = "Fleet$"
+			} else if m.story != anySeed {
+				tests = "Stories/^" + m.story + "$"
+			}
+			out, _ := simulate(t, m.edits, tests, mostSeeds)
+			found := violation.FindSubmatch(out)
+			if found == nil {
+				t.Fatalf("not caught:\n%s", out)
+			}
+			t.Logf("%s: %q in %s", m.name, found[2], cmp.Or(m.story, string(found[1])))
+		})
+	}
+}
+
+const mostSeeds = 2000
+
+func simulate(t *testing.T, edits []edit, tests string, seeds uint64) ([]byte, error) {
+	return exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay(t, edits), ".",
+		"-run", tests, "-failures=1", fmt.Sprint("-seeds=", seeds), "-fleets=200").CombinedOutput()
+}
+
+// overlay writes the edited files, and returns the list of them that go build takes.
+func overlay(t *testing.T, edits []edit) string {
+	dir, replace := t.TempDir(), map[string]string{}
+	apply := func(e edit) (found int) {
+		source, copied := must(filepath.Abs("../../"+e.file)), filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
+		from := source
+		if replace[source] != "" {
+			from = copied
+		}
+		text := string(must(os.ReadFile(from)))
+		replace[source] = write(t, copied, []byte(strings.Replace(text, e.old, e.new, 1)))
+		return strings.Count(text, e.old)
+	}
+	for _, e := range edits {
+		if found := apply(e); found != 1 {
+			t.Fatalf("%s holds %q %d times: bring this mutant up to date", e.file, e.old, found)
+		}
+	}
+	return write(t, filepath.Join(dir, "overlay.json"), must(json.Marshal(map[string]any{"Replace": replace})))
+}
+
+func write(t *testing.T, path string, data []byte) string {
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"bytes"
+	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+// oracle watches the wire, the disks and the statuses. It finds a broken
+// promise sooner than a client would, and some that no client happened to meet.
+type oracle struct {
+	leaders    map[uint64]uint64 // term to boot
+	lastLeader int
+	entries    map[consensus.Position][]byte
+	committed  map[uint64]uint64 // index to term
+	digests    map[uint64]string
+}
+
+func newOracle() oracle {
+	return oracle{
+		leaders: map[uint64]uint64{}, entries: map[consensus.Position][]byte{},
+		committed: map[uint64]uint64{}, digests: map[uint64]string{},
+	}
+}
+
+func (w *world) checkPacket(p replica.Packet) {
+	m := p.Raft
+	if m.GetType() != raftpb.MsgApp && m.GetType() != raftpb.MsgHeartbeat {
+		return
+	}
+	if boot, known := w.leaders[m.GetTerm()]; !known {
+		w.leaders[m.GetTerm()], w.lastLeader = p.FromBoot, p.From
+		w.note("election", p.From, "term", m.GetTerm())
+		w.plotAgainst(w.machines[p.From])
+	} else if boot != p.FromBoot {
+		w.fail("two leaders", "r%d is the second leader of term %d", p.From, m.GetTerm())
+	}
+	for _, e := range m.GetEntries() {
+		at := consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		if data, known := w.entries[at]; !known {
+			w.entries[at] = e.GetData()
+		} else if !bytes.Equal(data, e.GetData()) {
+			w.fail("forked log", "there are two batches at %v", at)
+		}
+	}
+}
+
+// checkDisk checks a disk after a write, given its commit index before.
+func (w *world) checkDisk(h *host, committed uint64) {
+	if h.disk.base.Term > h.disk.Term {
+		w.fail("forked log", "r%d follows the leader of term %d from a snapshot of term %d", h.voter, h.disk.Term, h.disk.base.Term)
+	}
+	for index := max(committed, h.disk.base.Index) + 1; index <= h.disk.Commit; index++ {
+		w.checkFinal(h, consensus.Position{Term: h.disk.entry(index).GetTerm(), Index: index})
+	}
+}
+
+// checkFinal checks a batch that a host has committed, or has put in a snapshot.
+func (w *world) checkFinal(h *host, p consensus.Position) {
+	if other, known := w.committed[p.Index]; known && other != p.Term {
+		w.fail("lost", "r%d takes batch %d of term %d as final, where one of term %d was", h.voter, p.Index, p.Term, other)
+	}
+	w.committed[p.Index] = p.Term
+}
+
+// checkEvidence requires a fork to have a cause. Repair would otherwise hide
+// every bug that makes one replica differ.
+func (w *world) checkEvidence(h *host, e replica.Evidence) {
+	wrong := 0
+	w.each(func(other *host) {
+		if other.miscomputes {
+			wrong++
+		}
+	})
+	// One wrong host can keep a bare majority from agreeing, but outvotes nobody.
+	if !h.miscomputes && (h.voter == 0 || wrong == 0 || wrong == 1 && !strings.HasPrefix(e.Cause, "no majority")) {
+		w.fail("false fork", "%s is sound, and gave up its state after index %d: %s", h.who.Name, e.AgreedThrough, e.Cause)
+	}
+}
+
+func (w *world) pollStatus() {
+	if h := w.anyDoor(); h.boot != nil {
+		w.checkStatus(h)
+	}
+}
+
+func (w *world) checkStatus(h *host) status.Status {
+	s := h.boot.replica.Status()
+	if s.State == status.Halted && !h.mayHalt {
+		w.fail("false halt", "%s", s.Reason)
+	}
+	if s.Version == 0 {
+		return s
+	}
+	if s.Digest.Index != s.Index/digestEvery*digestEvery {
+		w.fail("wrong digest", "%s is at index %d, and its last digest at %d", s.Name, s.Index, s.Digest.Index)
+	}
+	if digest, known := w.digests[s.Digest.Index]; known && digest != s.Digest.Value {
+		w.fail("wrong digest", "%s shows a second digest for index %d", s.Name, s.Digest.Index)
+	}
+	w.digests[s.Digest.Index] = s.Digest.Value
+	if newest := h.programs.newest; newest != 0 && int(s.Version) > newest {
+		w.fail("wrong version", "%s shows version %d, which it cannot run", s.Name, s.Version)
+	}
+	return s
+}

@@ -1,0 +1,7 @@
+package main
+
+import "example.com/rulebook/internal/proof/sim/testdata/bank"
+
+func init() { bank.Register(3) }
+
+func main() {}

@@ -1,0 +1,232 @@
+// Package tree lets observers feed one another, in trees that hang from the voters.
+//
+// Final batches and the voters' seals flow down, and parcels flow up. Nobody
+// plans the tree. An observer asks a voter at its own site for a place, and one
+// that is full names its children. A child keeps pleading, and each answer says
+// how long ago the root was known to serve. When that grows, whether the parent
+// is dead, slow, cut off or in a cycle, the child looks for another.
+//
+// No promise rests on the tree's shape: all that flows down is final, so it is
+// as true from one parent as from another. The package does no I/O and reads no
+// clock.
+package tree
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+const (
+	// How many observers of its own site a replica feeds. It may also feed one
+	// guest, from a site whose voters cannot.
+	VoterFanout, ObserverFanout = 2, 8
+
+	pleadEvery = 100 * time.Millisecond
+	// silence is how long either end of a branch waits for the other.
+	silence = 400 * time.Millisecond
+
+	feedBytes = 256 << 10
+	// window bounds what is on its way to a child, so a slow one costs nothing more.
+	window = 4 << 20
+	// batchCost is what a batch counts for beyond its bytes.
+	batchCost = 32
+	// Never is the Age of a replica that has not heard of a voter that serves.
+	Never = 1000 * time.Hour
+)
+
+// FeederConfig is what a Feeder needs from its replica.
+type FeederConfig struct {
+	Site   string
+	Fanout int
+	// Gap is the least time between two feeds to a child.
+	Gap   time.Duration
+	Stock func() Stock
+	// Batches returns final batches in [lo, hi), at least one.
+	Batches func(lo, hi, maxBytes uint64) []consensus.Batch
+	Send    func(to string, d Down)
+}
+
+// Feeder is a replica's end of the branches to its children.
+type Feeder struct {
+	cfg      FeederConfig
+	children []*child
+	nextFeed time.Duration
+}
+
+type child struct {
+	Plea    // its latest
+	heardAt time.Duration
+	sent    uint64   // the last batch
+	flights []flight // feeds that it has not yet confirmed
+	flying  int      // bytes
+}
+
+type flight struct {
+	last  uint64
+	bytes int
+}
+
+// NewFeeder returns a Feeder with no children.
+func NewFeeder(cfg FeederConfig) *Feeder { return &Feeder{cfg: cfg} }
+
+// Hear takes an observer's plea, and answers it.
+func (f *Feeder) Hear(now time.Duration, p Plea, seal Seal) {
+	offer := &Offer{Echo: p.Sent, Stock: f.cfg.Stock()}
+	c := f.find(func(c *child) bool { return c.From.Name == p.From.Name })
+	switch {
+	case slices.Contains(offer.Path, p.From.Name):
+		f.Drop(p.From.Name)
+		c = nil
+	case c == nil:
+		c, offer.Kin = f.admit(p, &offer.Stock)
+	}
+	d := Down{Seal: seal, Offer: offer}
+	if offer.Fed = c != nil; offer.Fed {
+		c.update(now, p)
+		d.After = c.sent // which shows up the loss of the last feed
+	}
+	f.cfg.Send(p.From.Name, d)
+}
+
+// admit returns a new child, or else those that the pleader might ask.
+func (f *Feeder) admit(p Plea, s *Stock) (*child, []Kin) {
+	guest := f.find(func(c *child) bool { return !f.local(c) })
+	room := f.free()
+	if p.From.Site != f.cfg.Site {
+		if room = guest == nil; !room && guest.From.Site == p.From.Site {
+			return nil, []Kin{{guest.From, guest.Room}} // so the log crosses to that site once
+		}
+	}
+	if room && s.open() && !(s.Behind && p.Last > s.Last) {
+		f.children = append(f.children, new(child))
+		return f.children[len(f.children)-1], nil
+	}
+	var kin []Kin
+	for _, c := range f.children {
+		if c.Room != 0 && (f.local(c) || c.From.Site == p.From.Site) {
+			kin = append(kin, Kin{c.From, c.Room})
+		}
+	}
+	return nil, kin
+}
+
+// staleAfter is the Age at which an observer at some depth looks for another
+// parent. The deeper wait longer, since the trouble may be for one above to mend.
+func staleAfter(depth int) time.Duration {
+	return 250*time.Millisecond + time.Duration(depth)*200*time.Millisecond
+}
+
+// open reports whether the replica would take a new child.
+func (s *Stock) open() bool { return !s.Reluctant && s.Age < staleAfter(len(s.Path)) }
+
+func (c *child) update(now time.Duration, p Plea) {
+	if p.Rewind || p.Last > c.sent {
+		c.sent, c.flights, c.flying = p.Last, nil, 0
+	}
+	for ; len(c.flights) > 0 && c.flights[0].last <= p.Last; c.flights = c.flights[1:] {
+		c.flying -= c.flights[0].bytes
+	}
+	c.Plea, c.heardAt = p, now
+}
+
+func (f *Feeder) find(match func(*child) bool) *child {
+	if at := slices.IndexFunc(f.children, match); at >= 0 {
+		return f.children[at]
+	}
+	return nil
+}
+
+func (f *Feeder) local(c *child) bool { return c.From.Site == f.cfg.Site }
+
+func (f *Feeder) free() bool {
+	places := f.cfg.Fanout
+	for _, c := range f.children {
+		if f.local(c) {
+			places--
+		}
+	}
+	return places > 0
+}
+
+// Room returns how many levels beneath this replica its site's nearest free
+// place is, or 0 if there is none.
+func (f *Feeder) Room(s Stock) (levels int) {
+	if s.open() && f.free() {
+		return 1
+	}
+	for _, c := range f.children {
+		if f.local(c) && c.Room != 0 && (levels == 0 || c.Room < levels) {
+			levels = c.Room + 1
+		}
+	}
+	return levels
+}
+
+// Idle reports whether there are no children.
+func (f *Feeder) Idle() bool { return len(f.children) == 0 }
+
+// Compiling reports whether any child has said so.
+func (f *Feeder) Compiling() bool { return f.find(func(c *child) bool { return c.Compiling }) != nil }
+
+// Drop stops feeding a child.
+func (f *Feeder) Drop(name string) {
+	f.children = slices.DeleteFunc(f.children, func(c *child) bool { return c.From.Name == name })
+}
+
+// Tick drops the children that have been silent, with some slack.
+func (f *Feeder) Tick(now, slack time.Duration) {
+	f.children = slices.DeleteFunc(f.children, func(c *child) bool { return now-c.heardAt > silence+slack })
+}
+
+// Feed sends each child what it lacks of the log from base to last. It returns
+// how soon it wants to be called again, or 0.
+func (f *Feeder) Feed(now time.Duration, base, last uint64, seal Seal) (wait time.Duration) {
+	hungry := func(c *child) bool { return c.sent >= max(base, 1) && c.sent < last && c.flying < window }
+	if now >= f.nextFeed {
+		var d Down
+		for _, c := range f.children {
+			if !hungry(c) {
+				continue
+			}
+			if d.After != c.sent {
+				d = Down{After: c.sent, Batches: f.cfg.Batches(c.sent+1, last+1, feedBytes), Seal: seal}
+			}
+			c.sent += uint64(len(d.Batches))
+			c.flights, c.flying = append(c.flights, flight{c.sent, d.bytes()}), c.flying+d.bytes()
+			f.nextFeed = now + f.cfg.Gap
+			f.cfg.Send(c.From.Name, d)
+		}
+	}
+	if f.find(hungry) == nil {
+		return 0
+	}
+	return max(f.nextFeed-now, 1)
+}
+
+func (d *Down) bytes() (bytes int) {
+	for _, b := range d.Batches {
+		bytes += len(b.Data) + batchCost
+	}
+	return bytes
+}
+
+// Children lists the observers that are fed.
+func (f *Feeder) Children() (children []cluster.Replica) {
+	for _, c := range f.children {
+		children = append(children, c.From)
+	}
+	return children
+}
+
+// Wanted returns the first batch that a child may still need.
+func (f *Feeder) Wanted() uint64 {
+	wanted := uint64(math.MaxUint64)
+	for _, c := range f.children {
+		wanted = min(wanted, c.Last)
+	}
+	return wanted
+}

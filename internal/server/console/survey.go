@@ -1,0 +1,165 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/server/traffic"
+)
+
+const (
+	surveyWithin   = 2 * time.Second
+	surveysAtOnce  = 4
+	mostReplicas   = 1000
+	mostVitalBytes = 1 << 20
+)
+
+// Vitals is what one replica tells a survey, at GET /v1/vitals.
+type Vitals struct {
+	Status  status.Status    `json:"status"`
+	Seconds []traffic.Second `json:"seconds"`
+}
+
+// Survey is the whole cluster, as one replica finds it.
+type Survey struct {
+	Replicas []Member `json:"replicas"` // the one that was asked comes first
+	Seconds  []Second `json:"seconds"`  // in order, leaving out those without calls
+}
+
+// Member is a replica's status, or why there is none.
+type Member struct {
+	Name    string         `json:"name"`
+	Site    string         `json:"site"`
+	Address string         `json:"address"`
+	Voter   bool           `json:"voter"`
+	Status  *status.Status `json:"status"`
+	Error   string         `json:"error,omitempty"`
+}
+
+// Second sums up one second's calls, at all the replicas that answered.
+type Second struct {
+	At       int64   `json:"at"`
+	Answered uint64  `json:"answered"`
+	Failed   uint64  `json:"failed"` // of those answered
+	Refused  uint64  `json:"refused"`
+	P50      float64 `json:"p50_ms"`
+	P99      float64 `json:"p99_ms"`
+}
+
+// Surveyor asks the other replicas on behalf of one.
+type Surveyor struct {
+	client http.Client
+	scheme string
+	turns  chan struct{}
+}
+
+// NewSurveyor takes the replica's own credentials, which are nil in development.
+func NewSurveyor(credentials *cluster.Credentials) *Surveyor {
+	transport := &http.Transport{IdleConnTimeout: 10 * time.Second, TLSHandshakeTimeout: 10 * time.Second}
+	s := &Surveyor{client: http.Client{Transport: transport}, scheme: "http", turns: make(chan struct{}, surveysAtOnce)}
+	if credentials != nil {
+		s.scheme, transport.TLSClientConfig = "https", credentials.ClientTLS("")
+	}
+	return s
+}
+
+// Survey starts from a replica's own vitals, and goes on to every replica that
+// is named in any status. It asks each for the last so many seconds.
+func (s *Surveyor) Survey(ctx context.Context, own *Vitals, last int64) Survey {
+	s.turns <- struct{}{} // Any member may ask, so the work for all of them is bounded.
+	defer func() { <-s.turns }()
+	ctx, cancel := context.WithTimeout(ctx, surveyWithin)
+	defer cancel()
+
+	type reply struct {
+		member int
+		vitals *Vitals
+		err    error
+	}
+	self := &own.Status
+	members := []Member{{Name: self.Name, Site: self.Site, Address: self.Address, Voter: self.Role != status.Observer}}
+	seconds := map[int64]*traffic.Second{}
+	replies := make(chan reply, 1)
+	replies <- reply{vitals: own}
+	for heard := 0; heard < len(members); heard++ {
+		r := <-replies
+		if r.err != nil {
+			members[r.member].Error = r.err.Error()
+			continue
+		}
+		members[r.member].Status = &r.vitals.Status
+		addSeconds(seconds, r.vitals.Seconds)
+		for _, m := range neighbours(&r.vitals.Status) {
+			if len(members) < mostReplicas && !slices.ContainsFunc(members, func(known Member) bool { return known.Name == m.Name }) {
+				at := len(members)
+				members = append(members, m)
+				go func() {
+					vitals, err := s.ask(ctx, m, last)
+					replies <- reply{at, vitals, err}
+				}()
+			}
+		}
+	}
+	return Survey{members, summarise(seconds)}
+}
+
+func neighbours(s *status.Status) (members []Member) {
+	for _, p := range s.Peers {
+		members = append(members, Member{Name: p.Name, Site: p.Site, Address: p.Address, Voter: true})
+	}
+	for _, c := range s.Feeds {
+		members = append(members, Member{Name: c.Name, Site: c.Site, Address: c.Address})
+	}
+	return members
+}
+
+func (s *Surveyor) ask(ctx context.Context, m Member, last int64) (*Vitals, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s://%s/v1/vitals?seconds=%d", s.scheme, m.Address, last), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.client.Do(request)
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), errors.Unwrap(err), err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("it answered %s", response.Status)
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, mostVitalBytes))
+	vitals := new(Vitals)
+	if err = cmp.Or(err, json.Unmarshal(body, vitals)); err == nil && vitals.Status.Name != m.Name {
+		err = fmt.Errorf("replica %s answered in its place", vitals.Status.Name)
+	}
+	return vitals, err
+}
+
+func addSeconds(sums map[int64]*traffic.Second, seconds []traffic.Second) {
+	for i := range seconds {
+		if s := &seconds[i]; sums[s.At] == nil {
+			sums[s.At] = s
+		} else {
+			sums[s.At].Add(s)
+		}
+	}
+}
+
+func summarise(sums map[int64]*traffic.Second) []Second {
+	seconds := []Second{}
+	for _, at := range slices.Sorted(maps.Keys(sums)) {
+		s := sums[at]
+		ms := func(p float64) float64 { return float64(s.Waits.Percentile(p).Microseconds()) / 1000 }
+		seconds = append(seconds, Second{at, s.Waits.Calls(), s.Failed, s.Refused, ms(50), ms(99)})
+	}
+	return seconds
+}

@@ -1,7 +1,0 @@
-package main
-
-import "example.com/rulebook/internal/sim/testdata/bank"
-
-func init() { bank.Register(3) }
-
-func main() {}
