@@ -35,6 +35,18 @@ A return has no votes, since those would take a round of consensus. Instead each
 again in the background. On three restarted replicas, the call that brought the rules back took 497 ms without that and 4 ms with it, and the next 6 ms (one run each).
 A return in the first second after a restart can still make that one replica wait for the compiler.
 
+**Two rollbacks in a row** stopped every answer while the second one's rules compiled, for over 2 s in [an audit](audit.md). At first we only documented it.
+Keeping two fallbacks compiled would move the stall to the third, and cost memory for ever. Refusing the rollback would send the client looking for another replica.
+So the replica that takes a rollback holds it until its own compiler is done. The others began at the same index, so it need not ask them.
+On three replicas that shared four busy cores, with one caller at each, in four runs of each alternately:
+
+| | The slowest call | The second rollback |
+|---|--:|--:|
+| Ordered at once | 819, 890, 600, 723 ms | 0.78, 0.93, 0.59, 0.68 s |
+| **Held** | 48, 21, 26, 69 ms | 0.64, 1.00, 0.67, 0.65 s |
+
+The price is that the rules being dropped answer calls for that much longer. A replica whose compiler is slower than the holder's still makes its own callers wait.
+
 ## A schedule takes no index
 
 The plain way is for the leader to order an activation when its clock says so. Then some calls logged after midnight get yesterday's price, and many do

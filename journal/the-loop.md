@@ -51,3 +51,5 @@ It is adopted only across a gap of over a second: reports are always a little la
 
 The audit's two runs now pass, with 108,712 and 110,475 commands, and so do 4,000 seeds. One gap is left: a voter that is cut off while its timer runs fast
 comes back ahead. The others' reckonings correct it, unless most of those that it hears were cut off with it, and some voter is still away.
+
+Masking a wrong clock also hides it, so clocks could go wrong one by one until the fourth. A voter now raises an alarm when its own is 5 s from the cluster's time.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,8 @@ const (
 	// mostDrag is how far a clock may hold the time back in a tick. That undoes the
 	// fastest slewing, a twelfth, and soon leaves behind a clock that has stopped.
 	mostDrag = int64(consensus.TickInterval / 8)
+	// farOff is more than any delay in reporting the time can explain.
+	farOff = 5 * time.Second
 )
 
 // clock is the cluster's time, which any goroutine may read.
@@ -38,6 +41,21 @@ func (c *clock) agreedAt(elapsed time.Duration) int64 {
 // Now returns the cluster's time. Any goroutine may call it.
 func (r *Replica) Now() time.Time {
 	return time.Unix(0, max(r.clock.agreedAt(r.World.Elapsed()), r.clock.floor.Load()))
+}
+
+// clockAlarm tells of a voter's wrong clock. The others mask it, so nothing else would until too many are wrong.
+func (r *Replica) clockAlarm() string {
+	if r.Self == 0 || r.clock.agreed.Load() == 0 {
+		return ""
+	}
+	off, side := r.World.Wall().Sub(r.Now()), "ahead of"
+	if off.Abs() < farOff {
+		return ""
+	}
+	if off < 0 {
+		side = "behind"
+	}
+	return fmt.Sprintf("its clock is %v %s the cluster's time; check that this machine keeps time", off.Abs().Round(time.Second), side)
 }
 
 // setClock corrects the reckoning by what the voters have reported.

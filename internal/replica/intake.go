@@ -67,6 +67,14 @@ type parcel struct {
 // Submit takes an encoded command. done runs once, on the loop, with a receipt
 // that a majority has attested, or with an *Unserved.
 func (r *Replica) Submit(command []byte, done func(machine.Receipt, error)) {
+	if machine.KindOf(command) == machine.Rollback {
+		r.onceWarm(func() { r.submit(command, done) })
+	} else {
+		r.submit(command, done)
+	}
+}
+
+func (r *Replica) submit(command []byte, done func(machine.Receipt, error)) {
 	refusal := r.refusal
 	if refusal == nil && r.overloaded() {
 		if r.overload == nil {

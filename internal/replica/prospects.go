@@ -9,7 +9,7 @@ import (
 
 const nudgeEvery = 500 * time.Millisecond
 
-// prospects prepares for the changes of version that no client starts.
+// prospects prepares for the changes of version that are not staged just before.
 type prospects struct {
 	warmed    protocol.Hash // the fallback, once it has been sent to the compiler
 	warming   int           // fallbacks that the compiler has yet to finish
@@ -36,6 +36,18 @@ func (r *Replica) warmFallback() {
 		}
 		return func() { r.warming-- }
 	})
+}
+
+// onceWarm puts off a rollback until its rules are compiled here. The others began when
+// this replica did, so then the rollback waits for the compiler, and the calls behind it do not.
+func (r *Replica) onceWarm(then func()) {
+	if r.refusal == nil && r.tally != nil {
+		if r.warmFallback(); r.warming > 0 {
+			r.World.Do(CompileLane, func() func() { return then }) // a lane keeps its order
+			return
+		}
+	}
+	then()
 }
 
 // unprepared reports whether the very next command might bring back rules that are not compiled.

@@ -98,7 +98,7 @@ func (s *stop) schedule() *status.Schedule {
 }
 
 func (r *Replica) alarms() []string {
-	alarms := []string{r.forkAlarm, r.snapshotAlarm}
+	alarms := []string{r.forkAlarm, r.snapshotAlarm, r.clockAlarm()}
 	if r.refusal != nil && (r.refusal.Code == protocol.Halted || r.refusal.Code == protocol.NoMajority) {
 		alarms = append(alarms, r.refusal.Message)
 	}

@@ -31,6 +31,7 @@ type host struct {
 	diskStalledUntil time.Duration
 	diskFails        bool
 	executesIn       time.Duration // more, for each job
+	compilesIn       time.Duration // the same
 	frozen           bool          // it gets no ticks, so none of its timers runs out
 
 	miscomputes bool // it has been given a wrong program
@@ -159,6 +160,8 @@ func (b *boot) startWork(lane replica.Lane) {
 	switch {
 	case lane == replica.MachineLane:
 		takes += b.executesIn
+	case lane == replica.CompileLane:
+		takes += b.compilesIn
 	case lane != replica.LogLane:
 	case b.diskStalledUntil > w.now:
 		takes += b.diskStalledUntil - w.now

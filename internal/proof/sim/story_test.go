@@ -156,6 +156,7 @@ var verbs = map[string]func(*story, line){
 	"elect":     (*story).elect,
 	"pay":       (*story).pay,
 	"send":      (*story).sendOnce,
+	"go-back":   (*story).goBack,
 	"ask-again": func(s *story, _ line) { s.persist(s.requests[len(s.requests)-1], func() {}); s.awaitAnswers() },
 	"flood":     (*story).flood,
 	"press":     (*story).press,
@@ -178,9 +179,10 @@ var hostVerbs = map[string]func(*story, *host, line){
 	"freeze":    func(_ *story, h *host, _ line) { h.frozen = true },
 	"thaw":      func(_ *story, h *host, _ line) { h.frozen = false },
 
-	"slow-disk":    func(s *story, h *host, l line) { h.diskSlowUntil = s.now + l.duration(0) },
-	"stall-disk":   func(s *story, h *host, l line) { h.diskStalledUntil = s.now + l.duration(0) },
-	"slow-machine": func(_ *story, h *host, l line) { h.executesIn = l.duration(0) },
+	"slow-disk":     func(s *story, h *host, l line) { h.diskSlowUntil = s.now + l.duration(0) },
+	"stall-disk":    func(s *story, h *host, l line) { h.diskStalledUntil = s.now + l.duration(0) },
+	"slow-machine":  func(_ *story, h *host, l line) { h.executesIn = l.duration(0) },
+	"slow-compiler": func(_ *story, h *host, l line) { h.compilesIn = l.duration(0) },
 	"hoard": func(_ *story, h *host, _ line) {
 		h.sizes.LogCache, h.sizes.LogKept, h.sizes.SnapshotEvery = 1<<30, 1<<30, year
 	},
@@ -255,6 +257,16 @@ func (s *story) sendOnce(l line) {
 		})
 	})
 	s.runFor(2 * time.Millisecond)
+}
+
+// goBack gives one replica a rollback. It names no version, so its answer is a refusal, and the rules stay.
+func (s *story) goBack(l line) {
+	s.last = &attempt{"unanswered"}
+	l.hosts[0].boot.replica.Submit((&machine.Command{Kind: machine.Rollback}).Append(nil), func(_ machine.Receipt, err error) {
+		if err == nil {
+			s.last.outcome = "answered"
+		}
+	})
 }
 
 func (s *story) checkOutcome(l line) {
