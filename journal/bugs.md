@@ -46,6 +46,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A worker's prefetch [raced with a sweep step](converting-ahead.md#a-review-and-a-replay-that-held-the-records-twice), for bytes that it threw away | `TestScoutsChangeNothing`, under the race detector | f2f9e28 |
 | A replica that replayed a quiet cluster's sweep [took 400 to 630 MiB more, beside 1,500](converting-ahead.md#a-review-and-a-replay-that-held-the-records-twice) | Review, then measuring | 1857430 |
 | An empty replica [copied the old snapshot of a neighbour that was itself catching up](one-machine.md#catching-up), and then had to copy another | `catch-up.json` | 844d334 |
+| [A second rollback](probation.md#going-back-is-going-forward) held up every answer while its rules compiled | The audit | c2dbee8 |
 | **Said something untrue or unclear** | | |
 | With four voters halted, the other three said that they served | Review | a589859 |
 | After a split, some said only that they were catching up | The story `wrong-choice` | a589859 |
@@ -66,6 +67,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | An upgrade was refused at once on the old word of hosts that had since been mended, and were still compiling. The client now gives them 15 s | The third audit | c13b11d |
 | `status` exited with 0 when nothing served | A new user | 63a4f1e |
 | When a partition healed, a replica said for one tick that it served, on reports from before the partition. It now waits for fresh ones from a majority | Review, and then the story `serving-after-a-partition` | c4c774f |
+| When a connection failed, a request could report only that it was closing, and not why | CI, once, under the race detector | 73b98d5 |
 | **In the checks themselves** | | |
 | `TestReplayRepeatsHistory` had to compile within a seat's 30 s, which it missed under the race detector on busy cores | All of CI, beside the audit | Its seat no longer expires |
 | Stopping that seat's clock left [no test of the seat's 30 s](attacks.md#the-tests-that-changed) | Review, and a planted fault | e46817e |
