@@ -190,3 +190,14 @@ func TestGRPC(t *testing.T) {
 		}
 	})
 }
+
+func TestAMalformedPathEndsOnlyItsCall(t *testing.T) {
+	conn := dial(t, servertest.Start(t, true, "a"), "caller")
+	for _, path := range []string{"", "/", "/Ping", "rulebook.v1.Rulebook/Ping", "/nobody/Ping"} {
+		if err := conn.Invoke(t.Context(), path, new(api.PingRequest), new(api.PingReply)); status.Code(err) != codes.Unimplemented {
+			t.Errorf("%q got %v", path, err)
+		}
+	}
+	_, err := api.NewRulebookClient(conn).Ping(t.Context(), new(api.PingRequest))
+	must(t, err)
+}

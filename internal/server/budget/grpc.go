@@ -125,7 +125,10 @@ func (m Messages) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Conte
 
 // HandleRPC keeps a request charged until its call ends. A stream of commands may never end, and charges for them itself.
 func (Messages) HandleRPC(ctx context.Context, event stats.RPCStats) {
-	c := ctx.Value(callKey{}).(*call)
+	c, ok := ctx.Value(callKey{}).(*call)
+	if !ok {
+		return // gRPC refuses a malformed path before TagRPC, and still reports the trailers.
+	}
 	switch event := event.(type) {
 	case *stats.InPayload:
 		if _, streamed := event.Payload.(*api.Commands); streamed {
