@@ -67,7 +67,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | An upgrade was refused at once on the old word of hosts that had since been mended, and were still compiling. The client now gives them 15 s | The third audit | c13b11d |
 | `status` exited with 0 when nothing served | A new user | 63a4f1e |
 | When a partition healed, a replica said for one tick that it served, on reports from before the partition. It now waits for fresh ones from a majority | Review, and then the story `serving-after-a-partition` | c4c774f |
-| When a connection failed, a request could report only that it was closing, and not why | CI, once, under the race detector | 73b98d5 |
+| When a connection failed, a request could report only that it was closing, and not why | CI, once. On busy cores it was 44 of 1,500 tries, and then none | 73b98d5 |
 | **In the checks themselves** | | |
 | `TestReplayRepeatsHistory` had to compile within a seat's 30 s, which it missed under the race detector on busy cores | All of CI, beside the audit | Its seat no longer expires |
 | Stopping that seat's clock left [no test of the seat's 30 s](attacks.md#the-tests-that-changed) | Review, and a planted fault | e46817e |
