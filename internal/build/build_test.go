@@ -110,3 +110,12 @@ func main() {
 		t.Errorf("a module has the sources %v", packages)
 	}
 }
+
+func TestTimeZonesAreWarnedOfUntilTheyAreImported(t *testing.T) {
+	for imports, want := range map[string]int{`"time"`: 1, `"time"; _ "time/tzdata"`: 0} {
+		rules := project(t, `package main; import (`+imports+`); func main() { time.LoadLocation("Europe/Rome") }`)
+		if got := Warnings(Sources(t.Context(), rules)); len(got) != want {
+			t.Errorf("with %s, got %q", imports, got)
+		}
+	}
+}

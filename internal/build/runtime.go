@@ -10,12 +10,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // Most of a module is Go's runtime, which every replica must compile at every upgrade. Half of
 // that can never run in the sandbox: memory is reset and not collected, nobody can trace or profile
 // a command, and there is one thread and no C. The linker cannot know this. So a build closes the
 // ways into those parts, by a first statement in a few functions, and the linker drops the rest.
+//
+// It also answers, within the module, the calls on files and sockets that the sandbox does not offer.
+// Packages such as text/template and net/mail link them, and would be refused for what they never run.
 //
 // That changes how a module is made, and not how one is run. Any other toolchain's still works.
 
@@ -26,37 +30,54 @@ const trimmedGo = "go1.26"
 const (
 	nothing = "return"
 	no      = "return false"
+	badFile = "return 8"                                               // EBADF, as the sandbox says to the calls that it does offer
 	never   = `throw("this part of the runtime is left out of rules")` // the other cuts, or the platform, leave no way to it
 )
 
 // cuts holds them by file and function.
 var cuts = map[string]map[string]string{
 	// The collector, with its sweeper and its scavenger.
-	"mgc.go":         {"gcStart": nothing, "GC": nothing, "gcenable": nothing, "gcTrigger.test": no},
-	"mgcmark.go":     {"gcAssistAlloc": never, "gcmarknewobject": never},
-	"mgcpacer.go":    {"*gcControllerState.revise": never, "*gcControllerState.findRunnableGCWorker": never, "*gcControllerState.assignWaitingGCWorker": never},
-	"mgcsweep.go":    {"deductSweepCredit": nothing, "*activeSweep.begin": "return sweepLocker{mheap_.sweepgen, false}", "*activeSweep.isDone": "return true", "*activeSweep.end": never, "*sweepLocked.sweep": never},
-	"mgcscavenge.go": {"*pageAlloc.scavenge": "return 0"},
-	"mheap.go":       {"*mheap.reclaim": never},
-	"mbitmap.go":     {"bulkBarrierPreWrite": nothing, "bulkBarrierPreWriteSrcOnly": nothing, "typeBitsBulkBarrier": nothing},
-	"mwbbuf.go":      {"wbBufFlush": never},
-	"stack.go":       {"shrinkstack": never},
+	"runtime/mgc.go":         {"gcStart": nothing, "GC": nothing, "gcenable": nothing, "gcTrigger.test": no},
+	"runtime/mgcmark.go":     {"gcAssistAlloc": never, "gcmarknewobject": never},
+	"runtime/mgcpacer.go":    {"*gcControllerState.revise": never, "*gcControllerState.findRunnableGCWorker": never, "*gcControllerState.assignWaitingGCWorker": never},
+	"runtime/mgcsweep.go":    {"deductSweepCredit": nothing, "*activeSweep.begin": "return sweepLocker{mheap_.sweepgen, false}", "*activeSweep.isDone": "return true", "*activeSweep.end": never, "*sweepLocked.sweep": never},
+	"runtime/mgcscavenge.go": {"*pageAlloc.scavenge": "return 0"},
+	"runtime/mheap.go":       {"*mheap.reclaim": never},
+	"runtime/mbitmap.go":     {"bulkBarrierPreWrite": nothing, "bulkBarrierPreWriteSrcOnly": nothing, "typeBitsBulkBarrier": nothing},
+	"runtime/mwbbuf.go":      {"wbBufFlush": never},
+	"runtime/stack.go":       {"shrinkstack": never},
 
 	// The tracer, profiles, and dumps of the runtime's own state.
-	"trace.go":        {"StartTrace": `return errorString("rules cannot be traced")`},
-	"traceruntime.go": {"traceEnabled": no, "traceAllocFreeEnabled": no, "traceShuttingDown": no, "traceLocker.ok": no},
-	"malloc.go":       {"profilealloc": nothing},
-	"mprof.go":        {"saveblockevent": nothing},
-	"hexdump.go":      {"hexdumpWords": nothing},
+	"runtime/trace.go":        {"StartTrace": `return errorString("rules cannot be traced")`},
+	"runtime/traceruntime.go": {"traceEnabled": no, "traceAllocFreeEnabled": no, "traceShuttingDown": no, "traceLocker.ok": no},
+	"runtime/malloc.go":       {"profilealloc": nothing},
+	"runtime/mprof.go":        {"saveblockevent": nothing},
+	"runtime/hexdump.go":      {"hexdumpWords": nothing},
 
 	// Threads, C and plugins.
-	"proc.go":    {"newm": never, "mexit": never, "newextram": never, "*p.destroy": never, "defaultGOMAXPROCSUpdateEnable": nothing, "schedtrace": nothing},
-	"cgocall.go": {"cgocall": never},
-	"type.go":    {"typelinksinit": nothing},
+	"runtime/proc.go":    {"newm": never, "mexit": never, "newextram": never, "*p.destroy": never, "defaultGOMAXPROCSUpdateEnable": nothing, "schedtrace": nothing},
+	"runtime/cgocall.go": {"cgocall": never},
+	"runtime/type.go":    {"typelinksinit": nothing},
 
 	// Tests of the toolchain, at every start.
-	"runtime1.go": {"check": nothing},
-	"symtab.go":   {"moduledataverify": nothing},
+	"runtime/runtime1.go": {"check": nothing},
+	"runtime/symtab.go":   {"moduledataverify": nothing},
+
+	// Files and sockets.
+	"syscall/fs_wasip1.go": all(badFile, "fd_filestat_set_size fd_pread fd_pwrite fd_readdir fd_sync path_create_directory path_filestat_get "+
+		"path_filestat_set_times path_link path_readlink path_remove_directory path_rename path_symlink path_unlink_file"),
+	"syscall/net_wasip1.go": all(badFile, "sock_accept sock_shutdown"),
+	"internal/syscall/unix/at_wasip1.go": all(badFile, "path_create_directory path_filestat_get "+
+		"path_link path_readlink path_remove_directory path_rename path_symlink path_unlink_file"),
+	"internal/syscall/unix/utimes_wasip1.go": all(badFile, "path_filestat_set_times"),
+}
+
+func all(statement, names string) map[string]string {
+	functions := map[string]string{}
+	for name := range strings.FieldsSeq(names) {
+		functions[name] = statement
+	}
+	return functions
 }
 
 // trimRuntime returns the flags that build with the cuts, and writes their files in temp.
@@ -67,7 +88,7 @@ func (t toolchain) trimRuntime(temp string) (flags []string, err error) {
 	}
 	replace := map[string]string{}
 	for name, functions := range cuts {
-		original, trimmed := filepath.Join(t.GOROOT, "src", "runtime", name), filepath.Join(temp, name)
+		original, trimmed := filepath.Join(t.GOROOT, "src", name), filepath.Join(temp, filepath.Base(name))
 		source, ok := cut(original, functions)
 		if !ok {
 			return nil, nil
@@ -90,24 +111,33 @@ func cut(path string, functions map[string]string) ([]byte, bool) {
 	if err != nil {
 		return nil, false
 	}
-	file, err := parser.ParseFile(token.NewFileSet(), path, source, parser.SkipObjectResolution)
+	file, err := parser.ParseFile(token.NewFileSet(), path, source, parser.SkipObjectResolution|parser.ParseComments)
 	if err != nil {
 		return nil, false
 	}
 	found := 0
 	for _, declaration := range slices.Backward(file.Decls) {
 		f, ok := declaration.(*ast.FuncDecl)
-		if !ok || f.Body == nil {
+		if !ok {
 			continue
 		}
 		name := f.Name.Name
 		if f.Recv != nil {
 			name = types.ExprString(f.Recv.List[0].Type) + "." + name
 		}
-		if statement, ok := functions[name]; ok {
+		statement, ok := functions[name]
+		switch {
+		case !ok:
+			continue
+		case f.Body != nil:
 			source = slices.Insert(source, int(f.Body.Lbrace-file.FileStart)+1, []byte("if true {"+statement+"};")...)
-			found++
+		case f.Doc != nil: // an import: it gets a body, and its directives become comments
+			source = slices.Insert(source, int(f.End()-file.FileStart), []byte("{"+statement+"}")...)
+			for _, directive := range slices.Backward(f.Doc.List) {
+				source = slices.Insert(source, int(directive.Slash-file.FileStart)+2, ' ')
+			}
 		}
+		found++
 	}
 	return source, found == len(functions)
 }

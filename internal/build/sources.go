@@ -18,12 +18,13 @@ import (
 type Package struct {
 	Dir     string
 	GoFiles []string
+	Deps    []string            // all that it imports, however indirectly
 	Module  struct{ Main bool } // whether it is the author's own, and not a library's
 }
 
 // Sources lists the packages of the rules in a folder. Of a .wasm file there are none.
 func Sources(ctx context.Context, rules string) (packages []Package) {
-	listed, _ := toolchain{}.command(ctx, rules, "list", "-deps", "-json=Dir,GoFiles,Module,Standard").Output() // the build explains any trouble
+	listed, _ := toolchain{}.command(ctx, rules, "list", "-deps", "-json=Dir,GoFiles,Deps,Module,Standard").Output() // the build explains any trouble
 	for decoder := json.NewDecoder(bytes.NewReader(listed)); ; {
 		var p struct {
 			Package
@@ -42,7 +43,7 @@ func Sources(ctx context.Context, rules string) (packages []Package) {
 var pitfalls = []struct{ packages, names, why string }{
 	{"time", "Now Since Until", "sees a clock that stands still in 1970: use tx.Now()"},
 	{"time", "Sleep After AfterFunc Tick NewTicker NewTimer", "waits for a clock that stands still, until the fuel is gone: keep a time in the record, and compare it with tx.Now()"},
-	{"time", "LoadLocation", `finds no time zones: use time.FixedZone, or import _ "time/tzdata"`},
+	{"time", "LoadLocation", noZones},
 	{"crypto/rand", "Read Reader Text Int Prime", notRandom},
 	{"math/rand math/rand/v2", "N Int Intn IntN Int31 Int31n Int32 Int32N Int63 Int63n Int64 Int64N Uint UintN Uint32 Uint32N Uint64 Uint64N " +
 		"Float32 Float64 NormFloat64 ExpFloat64 Perm Shuffle Read", notRandom},
@@ -50,12 +51,16 @@ var pitfalls = []struct{ packages, names, why string }{
 	{"net net/http os/exec database/sql", "Dial Get Post Client DefaultClient Command Open", "cannot reach outside the sandbox: let the caller do that, and pass the result as an argument"},
 }
 
-const notRandom = "gives the same values in every command: let the caller pass random ones as arguments"
+const (
+	notRandom = "gives the same values in every command: let the caller pass random ones as arguments"
+	noZones   = `finds no time zones: use time.FixedZone, or import _ "time/tzdata"`
+)
 
 // Warnings names each place where the author's own packages meet a pitfall. They are only advice:
 // the sandbox gives the same answer on every replica, whatever rules do.
 func Warnings(packages []Package) (warnings []string) {
 	files := token.NewFileSet()
+	zones := slices.ContainsFunc(packages, func(p Package) bool { return slices.Contains(p.Deps, "time/tzdata") })
 	for _, p := range packages {
 		if !p.Module.Main {
 			continue
@@ -66,7 +71,7 @@ func Warnings(packages []Package) (warnings []string) {
 				continue
 			}
 			for node := range ast.Preorder(file) {
-				if use, why := pitfall(file, node); why != "" {
+				if use, why := pitfall(file, node); why != "" && (why != noZones || !zones) {
 					warnings = append(warnings, fmt.Sprintf("%s/%s:%d: %s %s", filepath.Base(p.Dir), name, files.Position(node.Pos()).Line, use, why))
 				}
 			}
