@@ -77,6 +77,10 @@ func (d *describer) value(t reflect.Type, where string) {
 		d.value(t.Elem(), where)
 	case kind == reflect.Struct && t.PkgPath() == "time":
 		d.refuse(where + " is a " + t.String() + ", which cannot be stored: use an int64 of Unix nanoseconds")
+	case kind == reflect.Struct && t.PkgPath() == "math/big":
+		d.refuse(where + " is a " + t.String() + ", which cannot be stored: use an int64 of the smallest unit, or a string")
+	case kind == reflect.Map:
+		d.refuse(where + " has the type " + t.String() + ", which cannot be stored: use a slice of structs, or a record for each entry")
 	case kind == reflect.Struct:
 		d.number(`{"kind":"struct","size":`, t.Size())
 		d.write(`,"fields":[`)

@@ -7,10 +7,10 @@
 // # Types
 //
 // Records, arguments and replies are structs of exported fields. A field may be a bool, an integer,
-// a float64, a string, a []byte, a struct, or a slice or array of those. Its name in JSON is its json
-// tag, or else its Go name in snake_case. The fields of an embedded struct count as the outer
-// struct's own, and a field tagged json:"-" is left out. Fields are stored by position, so add new
-// arguments at the end, and give a changed record a new layout.
+// a float64, a string, a []byte, a struct, or a slice or array of those; a list of lists needs a struct
+// between them. Its name in JSON is its json tag, or else its Go name in snake_case. The fields of an
+// embedded struct count as the outer struct's own, and a field tagged json:"-" is left out. Fields are
+// stored by position, so add new arguments at the end, and give a changed record a new layout.
 //
 // # The sandbox
 //
@@ -27,13 +27,30 @@
 //
 // A command that meets one fails with its code, and changes nothing.
 //
-//	out_of_fuel        about a million instructions; a Get, Put or Delete costs over 1,100
-//	out_of_memory      16 MiB
+//	out_of_fuel        1,000,000 fuel; see below
+//	out_of_memory      16 MiB, and no garbage is collected until the command ends
 //	too_many_records   128 keys, read or written
-//	bad_key            a key has 1 to 255 bytes
+//	bad_key            the key of a Put has 1 to 255 bytes
 //	record_too_large   64 KiB
 //	reply_too_large    128 KiB
-//	trap               a panic
+//	trap               a panic, or os.Exit
+//
+// # Fuel
+//
+// Fuel counts instructions, so that every replica cuts a command off at the same one. Your own
+// arithmetic is cheap, and much of the standard library is not. Roughly:
+//
+//	a Get, Put or Delete                  1,100, and more for a large record
+//	Time.AddDate, in UTC                  4,000
+//	fmt.Sprintf                           8,000
+//	matching a short regexp              60,000
+//	time.LoadLocation                   300,000
+//	a small struct to and from JSON     500,000
+//	sorting 500 integers                600,000
+//	checking an Ed25519 signature       more than a command has
+//
+// So load, parse and compile in init, which has 30,000,000. And test with the largest record that you
+// expect: package sdktest gives each answer's fuel, and names the functions that took it when it runs out.
 //
 // # Memory
 //
@@ -89,8 +106,8 @@ type Method[R any] struct{ method }
 // Write makes a method that may change records. Its changes take effect together, or not at all.
 //
 // If run returns an error, the command is declined: its changes are discarded, and the client gets
-// the error's text along with the reply. If run panics or meets a limit, the command fails, and
-// changes nothing either.
+// the error's text, up to 256 bytes, along with the reply. If run panics or meets a limit, the command
+// fails, and changes nothing either.
 func Write[R, Args, Reply any](name, doc string, run func(tx Tx[R], args Args) (Reply, error)) Method[R] {
 	reply := new(Reply)
 	m := newMethod[Args](name, doc, reply)

@@ -71,12 +71,38 @@ func TestTheDescription(t *testing.T) {
 	}
 }
 
+// These packages link calls on files and sockets, whether or not anything makes them.
+func TestPackagesThatKnowOfFilesWork(t *testing.T) {
+	t.Parallel()
+	_, err := load(t, `
+		import ("net"; "net/mail"; "os"; "strings"; "text/template")
+		func init() {
+			to, _ := mail.ParseAddress("Ada <ada@example.net>")
+			var letter strings.Builder
+			template.Must(template.New("").Parse("Dear {{.Name}}")).Execute(&letter, to)
+			if letter.String() != "Dear Ada" || !net.ParseIP("::1").IsLoopback() {
+				panic(letter.String())
+			}
+			_, noFile := os.ReadFile("prices")
+			_, noRoot := os.OpenRoot(".")
+			if noFile == nil || noRoot == nil || os.RemoveAll("/prices") == nil || os.Rename("a", "b") == nil || os.Stdout.Sync() == nil {
+				panic("there are files")
+			}
+			register[None]()
+		}`)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 func TestMistakesAreRefusedInPlainWords(t *testing.T) {
 	mistakes := []struct{ name, source, want string }{
 		{"a map", `type R struct{ Tags map[string]int }; func init() { register[R]() }`,
-			"field Tags of main.R has the type map[string]int, which cannot be stored"},
+			"field Tags of main.R has the type map[string]int, which cannot be stored: use a slice of structs"},
 		{"a time", `import "time"; type R struct{ At time.Time }; func init() { register[R]() }`,
 			"field At of main.R is a time.Time, which cannot be stored: use an int64"},
+		{"a big number", `import "math/big"; type R struct{ Owed big.Int }; func init() { register[R]() }`,
+			"field Owed of main.R is a big.Int, which cannot be stored: use an int64"},
 		{"an unexported field", `type R struct{ balance int64 }; func init() { register[R]() }`,
 			"field balance of main.R is not exported, so it would be lost"},
 		{"a type inside itself", `type R struct{ Children []R }; func init() { register[R]() }`,
@@ -90,6 +116,8 @@ func TestMistakesAreRefusedInPlainWords(t *testing.T) {
 		{"no Register", ``, "the rules never call sdk.Register"},
 		{"two Registers", `func init() { register[None](); register[None]() }`, "sdk.Register was called twice"},
 		{"a panic in init", `func init() { panic("no prices") }`, "panic: no prices"},
+		{"an exit", `import "os"; func init() { os.Exit(0) }`, "the rules exited, as by os.Exit"},
+		{"a long init", `func init() { for {} }`, "init and the package's variables may use 30 million fuel and 16 MiB"},
 	}
 	if testing.Short() {
 		mistakes = mistakes[:2] // each is a build and a load

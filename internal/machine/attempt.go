@@ -31,6 +31,7 @@ type task struct {
 type result struct {
 	attempted bool // to its end, in its strand
 	grew      bool // it added to the state's bytes
+	fuel      int64
 	answer    Receipt
 	steps     table.Steps
 	failures  []failure

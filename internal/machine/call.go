@@ -15,6 +15,7 @@ func (m *Machine) call(t *task) error {
 	if err := m.complete(t); err != nil {
 		return err
 	}
+	m.fuel = t.fuel
 	r, a := &m.receipt, &t.answer
 	r.Outcome, r.Reason, r.Detail, r.Retryable, r.Reply = a.Outcome, a.Reason, a.Detail, a.Retryable, a.Reply
 	if err := m.watch(); err != nil {
@@ -25,6 +26,9 @@ func (m *Machine) call(t *task) error {
 	}
 	return nil
 }
+
+// Fuel returns what the rules burned in the latest call, if they ran to their end. It is no part of the state.
+func (m *Machine) Fuel() int64 { return m.fuel }
 
 // A worker runs tasks. It changes only itself, the task and the draft that it is
 // given. Of the machine it uses only the options.
@@ -69,6 +73,7 @@ func (w *worker) call(method, args []byte) error {
 	w.tx.reset(w)
 	result, err := w.rules.instance.Call(position, args, w.task.time, &w.tx)
 	if err == nil {
+		w.task.fuel = result.Fuel
 		w.conclude(&result)
 	} else if err = w.interrupted(err); err != nil {
 		w.rules.close()

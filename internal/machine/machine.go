@@ -107,6 +107,7 @@ type Machine struct {
 	clearing         clearing
 	trace            trace
 	faults           faults
+	fuel             int64
 	closed           bool
 
 	// Reused from one run to the next.

@@ -40,6 +40,7 @@ type Instance struct {
 	printed []byte
 	failure string // set by fail
 	err     error  // set by abort
+	profile *profile
 }
 
 // callContext takes the instance to its host functions, without the search of context.Value.

@@ -38,6 +38,7 @@ const (
 // Options choose how a module is run. They never change a result.
 type Options struct {
 	Interpreter bool // interpret the module, instead of compiling it to machine code
+	Profile     bool // let [Instance.Profile] follow a call, which slows them all
 	Workers     int  // goroutines that compile; 0 means one for each core
 	// Spares is how many instances to make ahead of need, and twice that for a
 	// module with a conversion. Each would hold up its first command for milliseconds.
@@ -156,6 +157,9 @@ func (p *Program) compile(o Options) (err error) {
 		o.Workers = runtime.GOMAXPROCS(0)
 	}
 	ctx := experimental.WithCompilationWorkers(context.Background(), o.Workers)
+	if o.Profile {
+		ctx = experimental.WithFunctionListenerFactory(ctx, follower{})
+	}
 	p.runtime = wazero.NewRuntimeWithConfig(ctx, config.WithDebugInfoEnabled(false))
 	if p.compiled, err = p.runtime.CompileModule(ctx, p.module.Wasm); err != nil {
 		return fmt.Errorf("compiling the module: %w", err)
@@ -198,6 +202,10 @@ func (in *Instance) setUp(name string, signature meter.Signature, args ...uint64
 	reason := fmt.Sprintf("it did not finish starting: %s in %s", end.failure, name)
 	if line, _, _ := strings.Cut(string(in.printed), "\n"); line != "" {
 		reason += ": " + strings.ToValidUTF8(line[:min(len(line), 500)], "?")
+	}
+	if end.failure == OutOfFuel || end.failure == OutOfMemory {
+		reason += fmt.Sprintf(". In Go, init and the package's variables may use %d million fuel and %d MiB: "+
+			"write a large table as a sorted slice, or keep it in records", startFuel/1_000_000, memoryPages*meter.PageSize>>20)
 	}
 	return &Refusal{Reason: reason}
 }

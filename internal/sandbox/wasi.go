@@ -84,4 +84,9 @@ func (in *Instance) print(stack []uint64) {
 	stack[0] = 0
 }
 
-func (in *Instance) exit([]uint64) { in.fail(Trapped) }
+func (in *Instance) exit([]uint64) {
+	if len(in.printed) == 0 {
+		in.printed = append(in.printed, "the rules exited, as by os.Exit: return an error instead"...)
+	}
+	in.fail(Trapped)
+}

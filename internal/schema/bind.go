@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -11,12 +12,15 @@ import (
 	"example.com/rulebook/internal/schema/snake"
 )
 
+// ErrNotStruct is wrapped by the error of a Marshal that was given anything else.
+var ErrNotStruct = errors.New("is not a struct, or a pointer to one")
+
 // Marshal appends the wire form of v, a Go struct or a pointer to one, matching fields by JSON name.
 // A field that only t has is zero. A field that only v has must be zero, so that nothing is lost unseen.
 func (t *Type) Marshal(dst []byte, v any) ([]byte, error) {
 	value := reflect.Indirect(reflect.ValueOf(v))
 	if value.Kind() != reflect.Struct {
-		return nil, fmt.Errorf("a %T is not a struct, or a pointer to one", v)
+		return nil, fmt.Errorf("a %T %w", v, ErrNotStruct)
 	}
 	b, err := t.binding(value.Type())
 	if err != nil {

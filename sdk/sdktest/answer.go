@@ -2,6 +2,8 @@ package sdktest
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"testing"
 
 	"example.com/rulebook/internal/schema"
@@ -11,8 +13,9 @@ import (
 type Answer struct {
 	Outcome string // "ok", "declined", "failed" or "refused"
 	Reason  string // the rules' reason if declined, and otherwise a fixed code
-	Detail  string // a panic's message, or the explanation of a refusal
+	Detail  string // a panic's message, where the fuel went, or the explanation of a refusal
 	Version uint32
+	Fuel    int64 // of the 1,000,000 that a command may burn
 	Reply   Value
 }
 
@@ -94,7 +97,10 @@ func encode(t *schema.Type, v any) ([]byte, error) {
 		return nil, nil
 	case string:
 		return t.FromJSON(nil, []byte(v))
-	default:
-		return t.Marshal(nil, v)
 	}
+	wire, err := t.Marshal(nil, v)
+	if errors.Is(err, schema.ErrNotStruct) {
+		err = fmt.Errorf("%w, or a string of JSON", err)
+	}
+	return wire, err
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Modules by path and programs by hash last as long as the test binary.
-var modules, programs sync.Map
+var modules, programs, profiled sync.Map
 
 // once returns the results of the first f that was given for key.
 func once[T any](cache *sync.Map, key any, f func() (T, error)) (T, error) {

@@ -9,6 +9,8 @@
 //		book.Call("add", Change{"ada", -6}).Declined("overdrawn")
 //	}
 //
+// An answer has the fuel that it burned, and a command that runs out says which functions took it.
+//
 // Wherever it takes a value, it takes a Go struct or a string of JSON. What rules print is kept only
 // if the command fails, so to see a value, panic with it.
 package sdktest
@@ -22,6 +24,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/sandbox"
 )
 
 // Epoch is the logged time at which every [Book] starts: a Monday, at noon.
@@ -75,25 +78,42 @@ func (b *Book) Call(method string, args any) Answer {
 	}
 	b.printed = nil
 	r := b.apply(machine.Command{Kind: machine.Call, Method: method, Args: wire})
-	return Answer{
+	a := Answer{
 		Outcome: r.Outcome.String(),
 		Reason:  r.Reason,
 		Detail:  r.Detail + string(b.printed),
 		Version: r.Version,
+		Fuel:    b.machine.Fuel(),
 		Reply:   Value{b.t, m.Reply, r.Reply},
 	}
+	if r.Outcome == machine.Failed && r.Reason == sandbox.OutOfFuel {
+		costs, err := b.costs(active, method, wire)
+		if err != nil {
+			costs = fmt.Sprintf("Where the fuel went is unknown: %v", err)
+		}
+		a.Detail += costs
+	}
+	return a
 }
 
-// Record returns the record under key as it is stored, or nil. It converts nothing, so during a
-// migration the record may still have the previous layout.
-func (b *Book) Record(key string) *Record {
+// Has reports whether there is a record under key.
+func (b *Book) Has(key string) bool {
+	_, _, found := b.machine.Peek([]byte(key))
+	return found
+}
+
+// Record returns the record under key as it is stored, and fails the test if there is none. It converts
+// nothing, so during a migration the record may still have the previous layout.
+func (b *Book) Record(key string) Record {
+	b.t.Helper()
 	wire, layout, found := b.machine.Peek([]byte(key))
 	for _, v := range b.machine.Catalog().Versions {
 		if found && v.Description.Layout == layout {
-			return &Record{Value{b.t, v.Description.Record, bytes.Clone(wire)}, layout}
+			return Record{Value{b.t, v.Description.Record, bytes.Clone(wire)}, layout}
 		}
 	}
-	return nil
+	b.t.Fatalf("there is no record %q", key)
+	return Record{}
 }
 
 // Upgrade activates rules and converts every record. It fails the test if the upgrade is refused,

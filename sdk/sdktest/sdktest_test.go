@@ -2,6 +2,7 @@ package sdktest_test
 
 import (
 	"fmt"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -39,8 +40,8 @@ func TestAnUpgradeConvertsOnTouchAndBySweep(t *testing.T) {
 	book.Sweep()
 	var bob account
 	book.Record("bob").Decode(&bob)
-	if bob != (account{700, activated}) || book.Record("bob").Layout != 2 || book.Record("eve") != nil {
-		t.Errorf("bob is %+v, and eve is %v", bob, book.Record("eve"))
+	if bob != (account{700, activated}) || book.Record("bob").Layout != 2 || !book.Has("bob") || book.Has("eve") {
+		t.Errorf("bob is %+v, or eve has a record", bob)
 	}
 	if err := book.Activate(v1); err == nil || !strings.Contains(err.Error(), "wrong_layout") {
 		t.Errorf("going back a layout gave %v", err)
@@ -53,9 +54,22 @@ func TestAFailureExplainsItselfAndChangesNothing(t *testing.T) {
 	if a := book.Call("add", change{"ada", -1}).Failed("trap"); !strings.Contains(a.Detail, "panic: overdrawn") {
 		t.Errorf("the detail is %q", a.Detail)
 	}
-	if r := book.Record("ada"); r != nil {
-		t.Errorf("stored %v", r)
+	if book.Has("ada") {
+		t.Errorf("stored %v", book.Record("ada"))
 	}
+}
+
+func TestACallSaysWhereItsFuelWent(t *testing.T) {
+	book := sdktest.Start(t, "testdata/costly")
+	few, many := book.Call("more", `{"n": 10}`).OK(nil), book.Call("more", `{"n": 290}`).OK(nil)
+	if few.Fuel <= 0 || many.Fuel <= few.Fuel {
+		t.Errorf("sorting 10 took %d fuel, and 300 took %d", few.Fuel, many.Fuel)
+	}
+	detail := book.Call("more", `{"n": 2000}`).Failed("out_of_fuel").Detail
+	if !regexp.MustCompile(`went to:\n +\d{6}  slices\.\S+, from main\.more\n`).MatchString(detail) {
+		t.Errorf("the detail is %s", detail)
+	}
+	book.Record("count").Is(`{"n": 300}`)
 }
 
 func TestAStuckRecordIsRepaired(t *testing.T) {
@@ -94,6 +108,8 @@ func TestWrongExpectationsFailTheTest(t *testing.T) {
 		`got {"balance":1}`:         func(b *sdktest.Book) { b.Call("add", change{"a", 1}).OK(`{"balance":2}`) },
 		`has no method "sub"`:       func(b *sdktest.Book) { b.Call("sub", nil) },
 		"amont is an unknown field": func(b *sdktest.Book) { b.Call("add", `{"amont":1}`) },
+		`there is no record "eve"`:  func(b *sdktest.Book) { b.Record("eve").Is(nil) },
+		"or a string of JSON":       func(b *sdktest.Book) { b.Call("add", map[string]any{}) },
 		"never goes back":           func(b *sdktest.Book) { b.Advance(-1) },
 		"panic: cannot convert":     func(b *sdktest.Book) { b.Call("add", change{"mallory", 1}); b.Upgrade(v2) },
 	} {
