@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -137,6 +138,15 @@ func TestCalls(t *testing.T) {
 		wantError(t, err, "unknown_method", false)
 		_, err = c.Call(ctx, "add", struct{ Colour string }{"red"}, nil)
 		wantError(t, err, "bad_arguments", false)
+		_, err = c.Call(ctx, "add", `{"account": "eve"}`, nil)
+		if wantError(t, err, "bad_arguments", false); !strings.Contains(err.Error(), "or a json.RawMessage") {
+			t.Errorf("a string gave %v", err)
+		}
+		for _, reply := range []any{account{}, new(map[string]any), (*account)(nil), (*json.RawMessage)(nil)} {
+			_, err = c.Call(ctx, "add", change{Account: "eve", Amount: 1}, reply)
+			wantError(t, err, "bad_arguments", false)
+		}
+		wantBalance(t, c, "eve", 0)
 		for _, size := range []int{100 << 10, 2 << 20} {
 			_, err = c.Call(ctx, "add", change{Account: string(make([]byte, size))}, nil)
 			wantError(t, err, "too_large", false)

@@ -7,9 +7,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 )
 
 // ID names a command, so that it runs at most once however often it is sent.
@@ -180,6 +182,10 @@ type Attempt struct {
 // Call runs a method, and decodes its reply into reply unless that is nil. A
 // command that the rules decline is answered, not an error: look at the Outcome.
 func (c *Client) Call(ctx context.Context, method string, args, reply any) (Answer, error) {
+	if !decodable(reply) { // found now, while the command has not run
+		message := fmt.Sprintf("%s was not sent: its reply needs a pointer to a struct or to a json.RawMessage, and not a %T", method, reply)
+		return Answer{}, &Error{Code: protocol.BadArguments, Message: message}
+	}
 	answer, err := c.Do(ctx, Command{Method: method, Args: args})
 	if err != nil || reply == nil {
 		return answer, err
@@ -189,6 +195,12 @@ func (c *Client) Call(ctx context.Context, method string, args, reply any) (Answ
 		return answer, &Error{Code: CodeBadReply, Message: message, Unknown: true, cause: err}
 	}
 	return answer, nil
+}
+
+func decodable(reply any) bool {
+	_, raw := reply.(*json.RawMessage)
+	v := reflect.ValueOf(reply)
+	return reply == nil || v.Kind() == reflect.Pointer && !v.IsNil() && (raw || v.Elem().Kind() == reflect.Struct)
 }
 
 // Do runs a command and waits for its answer. Any error is an *Error.

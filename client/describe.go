@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -103,6 +104,9 @@ func (k *call) encode(method *Method) *Error {
 		arguments, err = method.Args.FromJSON(nil, args)
 	default:
 		arguments, err = method.Args.Marshal(make([]byte, 0, 64), args)
+	}
+	if errors.Is(err, schema.ErrNotStruct) {
+		err = fmt.Errorf("%w, or a json.RawMessage", err)
 	}
 	if err != nil {
 		return &Error{Code: protocol.BadArguments, Message: fmt.Sprintf("the arguments do not fit %s, which takes %v: %v", method.Name, method.Args, err)}

@@ -72,7 +72,7 @@ func (p *Plan) judgeRecords() {
 		p.warn("the active rules declare no totals, so nothing shows that the conversion loses no money: see sdk.Sum")
 	}
 	if r.Uncounted > 0 {
-		p.warn("the active rules fail to give the totals of %d records, so those were not compared", r.Uncounted)
+		p.warn("the active rules fail to give the totals of %d of %d records, so those were not compared", r.Uncounted, r.Sampled)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/sandbox"
 )
 
 type callCommand struct {
@@ -74,8 +75,15 @@ func (c *callCommand) Run(ctx context.Context, out *output) error {
 	if err := out.result(report, report.show); err != nil || answer.Outcome != client.Failed {
 		return err
 	}
-	return fmt.Errorf("the rules failed with %s, and no record changed. `go doc example.com/rulebook/sdk` explains the code.\n"+
-		"Each replica logs what they printed, such as a panic: under dev, in %s", answer.Reason, filepath.Join(devFolder, "r1", logName))
+	return fmt.Errorf("the rules failed with %s, and no record changed. `go doc example.com/rulebook/sdk` explains the code.\n%s", answer.Reason, lead(answer.Reason))
+}
+
+// lead says where to learn more of a failure.
+func lead(code string) string {
+	if code == sandbox.OutOfFuel {
+		return "Make the same call in a test, with package sdktest, to see which functions took the fuel"
+	}
+	return "Each replica logs what they printed, such as a panic: under dev, in " + filepath.Join(devFolder, "r1", logName)
 }
 
 func (c *callCommand) arguments() (json.RawMessage, error) {

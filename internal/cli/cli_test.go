@@ -84,6 +84,14 @@ func TestBackupMovesOnFromAReplicaThatCannotServe(t *testing.T) {
 	}
 }
 
+func TestAFailedCallPointsAtWhatCanExplainIt(t *testing.T) {
+	for code, want := range map[string]string{"out_of_fuel": "sdktest", "trap": logName} {
+		if got := lead(code); !strings.Contains(got, want) {
+			t.Errorf("%s: got %q, want %q", code, got, want)
+		}
+	}
+}
+
 func TestOutputCannotSteerTheTerminal(t *testing.T) {
 	var shown strings.Builder
 	io.WriteString(harmless{&shown}, "é\t\x1b[2J\r\u009b\x9b\n")

@@ -60,7 +60,7 @@ func parseReplica(text string) (cluster.Replica, error) {
 func tolerance(voters []cluster.Replica) string {
 	spare := (len(voters) - 1) / 2
 	if spare == 0 {
-		return "It stops if any voter is lost. That takes three to withstand, and the set of voters is fixed."
+		return "It stops if any voter is lost. Three voters could lose one, and none can be added later."
 	}
 	text := fmt.Sprintf("It can lose any %d of its %d voters", spare, len(voters))
 	at := map[string]int{}

@@ -68,14 +68,14 @@ func showPlan(to io.Writer, p *client.Plan) {
 	fmt.Fprintln(w)
 	w.rules("Active", p.Active)
 	w.rules("Next", p.Next)
-	if p.Active.Module == p.Next.Module {
+	if p.Active.Module == p.Next.Module && !p.Repair {
 		w.line("", sameRules)
 	}
 	if p.Waits {
 		w.line("", "It would wait for the running migration to end.")
 	}
 	w.records(p)
-	w.totals(&p.Records)
+	w.totals(&p.Records, p.Repair)
 	w.commands(&p.Commands)
 	w.replicas(p)
 	for _, warning := range p.Warnings {
@@ -131,11 +131,14 @@ func (w planWriter) mishaps(examples []plan.Mishap) {
 	}
 }
 
-func (w planWriter) totals(r *plan.Records) {
+func (w planWriter) totals(r *plan.Records, repair bool) {
 	if r.Sampled == 0 {
 		return
 	}
 	heading, over := "Totals", sample(r)
+	if repair {
+		over += " in the old layout"
+	}
 	if left := r.Stuck + r.Uncounted; left > 0 {
 		over += fmt.Sprintf(" but the %s that could not be compared", count(left))
 	}

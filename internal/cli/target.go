@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// statusWithin is how long a replica has to say how it is, while others do.
 	statusWithin = 3 * time.Second
 	pollEvery    = 100 * time.Millisecond
+
+	credentialsVariable = "RULEBOOK_CREDENTIALS"
 )
 
 // target holds the flags of every command that talks to a cluster.
@@ -87,6 +90,9 @@ func (t *target) connect(ctx context.Context) (*client.Client, client.Status, er
 	hint := "Start a cluster with `rulebook dev`, or name one with --addr. One made by `rulebook init` also needs --credentials."
 	if config.Credentials != nil {
 		hint = "Check that the replicas run, and that the credentials are this cluster's. A dev cluster takes none."
+		if t.Credentials == os.Getenv(credentialsVariable) {
+			hint += "\nThese credentials, " + t.Credentials + ", come from $" + credentialsVariable + "."
+		}
 	} else if t.besideDev() {
 		hint = "Resume the cluster in " + devFolder + " with `rulebook dev`, or name another with --addr or --credentials."
 	}

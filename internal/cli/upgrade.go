@@ -62,10 +62,7 @@ func (c *upgradeCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	warnings := build.Warnings(build.Sources(ctx, c.Rules))
-	if m := own.Migration; m != nil && m.Stuck > 0 && !c.Repair {
-		warnings = append(warnings, fmt.Sprintf("without --repair, the running migration keeps its conversion, and its %s", counted(m.Stuck, "stuck record")))
-	}
+	warnings := append(build.Warnings(build.Sources(ctx, c.Rules)), c.oversights(&own)...)
 	options := client.UpgradeOptions{Replaces: c.Replaces, Repair: c.Repair}
 	if options.Probation, err = c.terms(); err != nil {
 		return err
@@ -101,6 +98,17 @@ func (c *upgradeCommand) Run(ctx context.Context, out *output) error {
 		out.result(report, nil)
 	}
 	return err
+}
+
+// oversights are only warnings, since one replica's status may be out of date.
+func (c *upgradeCommand) oversights(own *client.Status) (warnings []string) {
+	if m := own.Migration; m != nil && m.Stuck > 0 && !c.Repair {
+		warnings = append(warnings, fmt.Sprintf("without --repair, the running migration keeps its conversion, and its %s", counted(m.Stuck, "stuck record")))
+	}
+	if s := own.Schedule; s != nil && s.Lapsed == "" && c.At != "" {
+		warnings = append(warnings, fmt.Sprintf("%s %s is scheduled, and no other can be until `rulebook cancel`", s.Name, s.Label))
+	}
+	return warnings
 }
 
 func (r *upgradeReport) upgrade(ctx context.Context, cluster *client.Client, module []byte, options client.UpgradeOptions) (err error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -52,11 +53,13 @@ func RestoreDisks(dir string, f cluster.File, backup string) error {
 	defer file.Close()
 	var voters int
 	meta, err := inspectBackup(file, func(m *machine.Machine) { voters = m.Voters() })
-	if err != nil {
+	if errors.Is(err, storage.ErrDamaged) {
+		return fmt.Errorf("%w\nCopy the file again, or use another backup", err)
+	} else if err != nil {
 		return err
 	}
 	if voters != len(f.Replicas) {
-		return fmt.Errorf("the backup is of a cluster of %d voters, and %d were named: name %d", voters, len(f.Replicas), voters)
+		return fmt.Errorf("the backup is of a cluster of %d voters, not %d: name as many replicas", voters, len(f.Replicas))
 	}
 	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil {

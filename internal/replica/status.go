@@ -106,7 +106,7 @@ func (r *Replica) alarms() []string {
 		alarms = append(alarms, "its disk is slow to sync, so it will not lead")
 	}
 	if c := r.shown.catalog; c != nil && c.Migration != nil && c.Migration.Stuck > 0 {
-		alarms = append(alarms, fmt.Sprintf("%d records could not be converted; see `rulebook upgrade --repair`", c.Migration.Stuck))
+		alarms = append(alarms, fmt.Sprintf("%d of the records could not be converted; see `rulebook upgrade --repair`", c.Migration.Stuck))
 	}
 	if c := r.shown.catalog; c != nil {
 		alarms = append(alarms, probationAlarm(c, r.Now()), scheduleAlarm(c))

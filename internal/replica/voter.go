@@ -79,7 +79,7 @@ func (r *voting) obstacle() *Unserved {
 		return r.unserved(protocol.NoMajority, fmt.Sprintf("reaches only %d of %d voters, and waits for %s; try another replica",
 			heard, r.voters(), strings.Join(silent, ", ")))
 	case !consensus.IsQuorum(standings) && len(silent) > 0 && (r.leaderless > 0 || !r.current):
-		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: too many voters have restarted to rule out old disks. "+
+		return r.unserved(protocol.NoMajority, fmt.Sprintf("waits for %s: too many voters have restarted to rule out old disks, or this is the first start. "+
 			"Start the missing ones, or see `rulebook vouch --help`", strings.Join(silent, ", ")))
 	case r.stalled > stalledTicks || r.pastFork != 0 && !r.anyServing() || split && heard-len(stopped) < r.majority():
 		return r.unserved(protocol.NoMajority, "has stopped, because no majority gets the same results. "+

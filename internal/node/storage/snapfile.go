@@ -92,9 +92,9 @@ func (r *chunkReader) next() (chunk, error) {
 func (r *chunkReader) fill(n int) error {
 	have := len(r.buffer)
 	r.buffer = slices.Grow(r.buffer, n)[:have+n]
-	_, err := io.ReadFull(r.r, r.buffer[have:])
+	got, err := io.ReadFull(r.r, r.buffer[have:])
 	if err == io.EOF || err == io.ErrUnexpectedEOF {
-		return damaged("the snapshot ends early, after byte %d", r.offset)
+		return damaged("the snapshot ends early, after byte %d", r.offset+int64(have+got))
 	}
 	return err
 }

@@ -304,6 +304,12 @@ func TestEveryBitAndEveryCutOfASnapshotIsNoticed(t *testing.T) {
 	}
 }
 
+func TestACutSnapshotSaysWhereItEnds(t *testing.T) {
+	_, data := state(1, 600)
+	_, err := decode(encoded(t, data)[:300])
+	mustMention(t, err, "after byte 300")
+}
+
 // The input is tried as a file, and as a block behind sound checksums.
 func FuzzSnapshotReader(f *testing.F) {
 	f.Add(encoded(f, []byte("a state")))
