@@ -77,14 +77,12 @@ func (d *describer) value(t reflect.Type, where string) {
 		d.value(t.Elem(), where)
 	case kind == reflect.Struct && t.PkgPath() == "time":
 		d.refuse(where + " is a " + t.String() + ", which cannot be stored: use an int64 of Unix nanoseconds")
-	case kind == reflect.Struct && t.PkgPath() == "math/big":
-		d.refuse(where + " is a " + t.String() + ", which cannot be stored: use an int64 of the smallest unit, or a string")
 	case kind == reflect.Map:
 		d.refuse(where + " has the type " + t.String() + ", which cannot be stored: use a slice of structs, or a record for each entry")
 	case kind == reflect.Struct:
 		d.number(`{"kind":"struct","size":`, t.Size())
 		d.write(`,"fields":[`)
-		d.within(t, where, func() { d.fields(t, 0) })
+		d.within(t, where, func() { d.fields(t, 0, where) })
 		d.write("]")
 	default:
 		d.refuse(where + " has the type " + t.String() + ", which cannot be stored: " +
@@ -104,7 +102,7 @@ func (d *describer) within(t reflect.Type, where string, inside func()) {
 	d.open = d.open[:len(d.open)-1]
 }
 
-func (d *describer) fields(t reflect.Type, base uintptr) {
+func (d *describer) fields(t reflect.Type, base uintptr, outer string) {
 	for i := range t.NumField() {
 		f := t.Field(i)
 		name, where := beforeComma(f.Tag.Get("json")), "field "+f.Name
@@ -114,7 +112,10 @@ func (d *describer) fields(t reflect.Type, base uintptr) {
 		switch {
 		case name == "-":
 		case f.Anonymous && name == "" && f.Type.Kind() == reflect.Struct && f.Type.PkgPath() != "time":
-			d.fields(f.Type, base+f.Offset)
+			d.fields(f.Type, base+f.Offset, where)
+		case !f.IsExported() && f.PkgPath != "main": // such as big.Int, or a library's decimal
+			d.refuse(outer + " is a " + t.String() + ", whose field " + f.Name + " is not exported, so it would be lost: " +
+				"use an int64 or a string instead, or export the field if the type is yours")
 		case !f.IsExported():
 			d.refuse(where + ` is not exported, so it would be lost: export it, or tag it json:"-"`)
 		default:

@@ -102,7 +102,7 @@ func TestMistakesAreRefusedInPlainWords(t *testing.T) {
 		{"a time", `import "time"; type R struct{ At time.Time }; func init() { register[R]() }`,
 			"field At of main.R is a time.Time, which cannot be stored: use an int64"},
 		{"a big number", `import "math/big"; type R struct{ Owed big.Int }; func init() { register[R]() }`,
-			"field Owed of main.R is a big.Int, which cannot be stored: use an int64"},
+			"field Owed of main.R is a big.Int, whose field neg is not exported, so it would be lost: use an int64"},
 		{"an unexported field", `type R struct{ balance int64 }; func init() { register[R]() }`,
 			"field balance of main.R is not exported, so it would be lost"},
 		{"a type inside itself", `type R struct{ Children []R }; func init() { register[R]() }`,
