@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -10,9 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -92,6 +95,10 @@ func broken(err error) history.Attempt {
 	return history.Attempt{Code: codeBroken, Message: err.Error(), Unknown: true, Retryable: true}
 }
 
+// httpStatuses are those that docs/api.md gives for the codes that are not retryable.
+var httpStatuses = map[string]int{"bad_request": 400, "bad_arguments": 400, "deadline_too_far": 400, "forbidden": 403,
+	"unknown_method": 404, "id_reused": 409, "deadline_passed": 409, "too_large": 413}
+
 func (k *callers) viaHTTP(web *http.Client, replica int, c *history.Command) history.Attempt {
 	url := "https://" + k.places[replica].Address + "/v1/call/" + c.Method
 	request := must(http.NewRequest("POST", url, bytes.NewReader(must(json.Marshal(c.Args)))))
@@ -114,7 +121,8 @@ func (k *callers) viaHTTP(web *http.Client, replica int, c *history.Command) his
 		Code, Message      string
 		Retryable, Unknown bool
 	}
-	if json.Unmarshal(text, &body) != nil || body.Retryable != (response.StatusCode == 503) || response.StatusCode == 500 {
+	if json.Unmarshal(text, &body) != nil || body.Retryable != (response.StatusCode == 503) || response.StatusCode == 500 ||
+		cmp.Or(httpStatuses[body.Code], response.StatusCode) != response.StatusCode {
 		return history.Attempt{Code: "malformed", Message: response.Status + string(text), Unknown: true}
 	}
 	if response.StatusCode != 200 {
@@ -137,7 +145,7 @@ func (k *callers) viaGRPC(replica int, c *history.Command, deadline time.Time) h
 	if err != nil {
 		return refusal(err)
 	}
-	answer := &history.Answer{Index: got.Index, Version: got.Version, Time: got.Time, Outcome: outcomes[got.Outcome]}
+	answer := &history.Answer{Index: got.Index, Version: got.Version, Time: got.Time, Outcome: outcomes[got.Outcome], Reason: got.Reason}
 	if got.Json != "" && json.Unmarshal([]byte(got.Json), &answer.Reply) != nil {
 		return history.Attempt{Code: "malformed", Message: got.Json, Unknown: true}
 	}
@@ -172,7 +180,7 @@ func fromClient(got client.Answer, err error) history.Attempt {
 	if e, refused := errors.AsType[*client.Error](err); refused {
 		return history.Attempt{Code: e.Code, Message: e.Message, Unknown: e.Unknown, Retryable: e.Retryable || e.Code == client.CodeCanceled}
 	}
-	answer := &history.Answer{Index: got.Index, Version: got.Version, Time: got.Time.UnixNano(), Outcome: string(got.Outcome)}
+	answer := &history.Answer{Index: got.Index, Version: got.Version, Time: got.Time.UnixNano(), Outcome: string(got.Outcome), Reason: got.Reason}
 	if err := errors.Join(err, got.Decode(&answer.Reply)); err != nil {
 		return history.Attempt{Code: "malformed", Message: err.Error(), Unknown: true}
 	}
@@ -187,6 +195,22 @@ func (k *callers) get(replica int, path string) int {
 	}
 	defer response.Body.Close()
 	return response.StatusCode
+}
+
+// metric returns a replica's value of one series, or infinity if it will not give one.
+func (k *callers) metric(replica int, series string) float64 {
+	value := math.Inf(1)
+	eventually(patience/3, func() bool {
+		response, err := k.peek.Get("https://" + k.places[replica].Address + "/metrics")
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		text, _ := io.ReadAll(response.Body)
+		_, rest, _ := strings.Cut(string(text), "\n"+series+" ")
+		return errorOf(fmt.Sscan(rest, &value)) == nil
+	})
+	return value
 }
 
 // status returns a replica's account of itself, which is empty if it gives none.

@@ -33,7 +33,9 @@ var episodes = map[string]func(*audit){
 	"bare": (*audit).bare, "usurp": (*audit).usurp, "probes": (*audit).probes,
 	"rotate": (*audit).rotate, "retire": (*audit).retire, "abandon": (*audit).abandon, "idle": (*audit).idle,
 	"thirds": (*audit).thirds, "stammer": (*audit).stammer, "mixup": (*audit).mixUp, "survivors": (*audit).survivors,
-	"cramped": (*audit).cramped,
+	"cramped": (*audit).cramped, "snatch": (*audit).snatch, "dawdle": (*audit).dawdle, "neighbours": (*audit).neighbours,
+	"void": (*audit).void, "retreat": (*audit).retreat, "namesake": (*audit).namesake,
+	"siege": (*audit).siege, "hoard": (*audit).hoard, "bulk": (*audit).bulk,
 }
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.

@@ -69,6 +69,7 @@ func (a *audit) operate(length time.Duration) {
 	a.stopLoad()
 	a.history.Remote = &history.Remote{Members: roster, Load: history.Span{From: from, To: a.now()}}
 	a.readCuts()
+	a.history.Remote.Skews = a.readNotes("clocks")
 	a.tellFaults()
 }
 
@@ -94,32 +95,39 @@ type unwanted struct{}
 
 func (unwanted) Write([]byte) (int, error) { return 0, io.ErrShortWrite }
 
-// readCuts reads the file "cuts", if whoever deals the faults has kept one. Each line is a Unix time by this machine's clock,
-// and the replicas that must answer nothing from then until the next line. If it leaves out a majority, those must answer.
-func (a *audit) readCuts() {
-	text, err := os.ReadFile(filepath.Join(*dir, "cuts"))
+// readNotes reads a file that whoever deals the faults may have kept. Each line is a Unix time by this machine's clock,
+// and the replicas of which something holds from then until the next line.
+func (a *audit) readNotes(file string) (notes []history.Note) {
+	text, err := os.ReadFile(filepath.Join(*dir, file))
 	if errors.Is(err, fs.ErrNotExist) {
-		return
+		return nil
 	}
-	var from time.Duration
-	var silent []string
+	var last history.Note
 	for line := range strings.Lines(string(must(text, err))) {
 		when, list, _ := strings.Cut(strings.TrimSpace(line), " ")
 		seconds, err := strconv.ParseFloat(when, 64)
 		named := strings.Fields(list)
 		if err != nil || slices.ContainsFunc(named, func(name string) bool { return !slices.Contains(roster, name) }) {
-			a.fail("cuts", "%q should be a Unix time, and some of %v", line, roster)
-			return
+			a.fail(file, "%q should be a Unix time, and some of %v", line, roster)
+			return nil
 		}
-		to := time.Duration(int64(seconds*1e9) - a.history.Began)
-		for _, name := range silent {
-			a.history.Cuts = append(a.history.Cuts, history.Cut{Replica: name, From: from, To: to})
+		if last.To = time.Duration(int64(seconds*1e9) - a.history.Began); len(last.Replicas) > 0 {
+			notes = append(notes, last)
 		}
-		spared := slices.DeleteFunc(names(voters), func(name string) bool { return slices.Contains(silent, name) })
-		if len(silent) > 0 && len(spared) > len(voters)/2 {
-			a.history.Remote.Duties = append(a.history.Remote.Duties, history.Span{From: from, To: to})
+		last = history.Note{Span: history.Span{From: last.To}, Replicas: named}
+	}
+	return notes
+}
+
+// readCuts reads which replicas had to answer nothing. If that leaves out a majority, those must answer.
+func (a *audit) readCuts() {
+	for _, cut := range a.readNotes("cuts") {
+		for _, name := range cut.Replicas {
+			a.history.Cuts = append(a.history.Cuts, history.Cut{Replica: name, From: cut.From, To: cut.To})
 		}
-		from, silent = to, named
+		if spared := slices.DeleteFunc(names(voters), cut.Names); len(spared) > len(voters)/2 {
+			a.history.Remote.Duties = append(a.history.Remote.Duties, cut.Span)
+		}
 	}
 }
 

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"example.com/rulebook/api"
 	"example.com/rulebook/audit/history"
 	"example.com/rulebook/client"
 )
@@ -20,9 +22,13 @@ type rollback struct {
 	err      error
 }
 
-func (a *audit) rollBack(replaces uint32) error {
+func (a *audit) rollBack(replaces uint32) error { return a.rollBackWithin(2*patience, replaces) }
+
+func (a *audit) rollBackWithin(limit time.Duration, replaces uint32) error {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
 	a.did("rollback")
-	index, err := a.operator.Rollback(context.Background(), replaces)
+	index, err := a.operator.Rollback(ctx, replaces)
 	a.say("  rollback of version %d: index %d, error %v", replaces, index, err)
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -161,4 +167,70 @@ func (a *audit) stepBack() {
 	if err := a.rollBack(version + 1); err != nil {
 		a.fail("rollback", "a second step back failed: %v", err)
 	}
+}
+
+func (a *audit) mustRollBack(version uint32) {
+	if err := a.rollBack(version); err != nil {
+		a.fail("rollback", "a good rollback failed: %v", err)
+	}
+}
+
+// retreat goes five steps back with no pause, under guests. One voter is away, and two have just restarted and compiled none
+// of those rules. One step loses the leader or the operator's replica as it waits, and the operator walks away from the last.
+func (a *audit) retreat() {
+	const steps = 5
+	_, leave := a.invite()
+	defer leave()
+	for range steps {
+		a.upgrade(0)
+	}
+	version, order := a.active().Number, a.lineup()
+	a.startSnapshots(order[4:6]...)()
+	a.kill(order[4:]...)
+	a.start(order[4:6]...)
+	a.mustAnswer("they have restarted", order[4:6]...)
+	fatal, victim := 1+a.random.Uint32N(steps-2), order[0]
+	for step := range uint32(steps - 1) {
+		var killing sync.WaitGroup
+		if step == fatal {
+			victim = []int{victim, place(a.operator.Current())}[a.random.IntN(2)]
+			delay := time.Duration(a.random.IntN(500)) * time.Millisecond
+			killing.Go(func() { time.Sleep(delay); a.kill(victim) })
+		}
+		a.mustRollBack(version + step)
+		killing.Wait()
+	}
+	last := version + steps - 1
+	if a.rollBackWithin(time.Duration(1+a.random.IntN(800))*time.Millisecond, last) != nil {
+		time.Sleep(3 * time.Second) // it may come all the same, but only if the operator was left in doubt
+		_ = a.rollBack(last)
+	}
+	a.mustFollow("rollback", last)
+	a.start(victim, order[6])
+	a.mustRecover("a run of rollbacks")
+	a.mustCarry("those that missed the rollbacks are needed", order[4:]...)
+}
+
+// namesake asks a leader that has just been cut off for a rollback, which it may run and must take back.
+// The others meanwhile give that version's number to other rules, and then go back twice themselves.
+func (a *audit) namesake() {
+	a.upgrade(0)
+	m, version, order := a.next(0, "none"), a.active().Number, a.lineup()
+	_, _ = a.operator.Rehearse(context.Background(), m.code, client.UpgradeOptions{}, nil) // only to stage it
+	folder := filepath.Join(a.home, "operator")
+	leader := stub(a.Address(order[0]), tlsConfig(folder, folder))
+	ctx, cancel := context.WithTimeout(context.Background(), patience/9)
+	defer cancel()
+	_, _ = leader.Ping(ctx, &api.PingRequest{}) // only to connect
+	heal := a.isolate([]string{"both", "mute"}[a.random.IntN(2)], order[:2]...)
+	a.did("rollback", order[0])
+	_, err := leader.Rollback(ctx, &api.RollbackRequest{Replaces: version})
+	if a.say("  %v", err); err == nil {
+		a.fail("minority", "%s rolled back alone", roster[order[0]])
+	}
+	a.mustSucceed(a.submit(m, client.UpgradeOptions{Grace: time.Second}, client.Done))
+	heal()
+	a.mustAnswer("they have taken a rollback back", order[:2]...)
+	a.mustRollBack(version + 1)
+	a.mustRollBack(version + 2)
 }

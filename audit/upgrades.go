@@ -136,7 +136,7 @@ func (a *audit) checkVersions() (versions []history.Version) {
 			a.fail("upgrade", "%+v does not follow %+v", v, list[max(i-1, 0)])
 		}
 		entry := history.Version{Settings: m.Settings, Number: v.Number, First: v.First, Activated: v.ActivatedAt.UnixNano(),
-			Why: v.Why, Verdict: fmt.Sprint(v.Probation.Verdict)}
+			Migrated: v.Migrated, Why: v.Why, Verdict: fmt.Sprint(v.Probation.Verdict)}
 		if v.Restores == 0 {
 			seen[m] = true
 			a.checkActivation(v, m)

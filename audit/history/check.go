@@ -30,12 +30,15 @@ func Check(h *History) []Violation {
 	ran := c.executions()
 	c.order(ran)
 	c.clock(ran)
+	c.clockAlarms()
 	c.shown(ran)
 	c.replay(ran)
 	c.schedules(ran)
 	if !h.Partial {
 		c.probations(ran)
+		c.migrations()
 	}
+	c.steps(ran)
 	c.minorities()
 	c.statuses()
 	if h.Remote != nil {
@@ -100,18 +103,6 @@ func (c *checker) order(ran []execution) {
 	}
 }
 
-// drift is how far logged time may be from ours. It tells a wrong clock from a slow link.
-const drift = 30 * time.Second
-
-// clock checks that logged time is the true time, whatever a minority's clocks say.
-func (c *checker) clock(ran []execution) {
-	for _, e := range ran {
-		if at := time.Duration(e.answer.Time - c.Began); at < e.from-drift || at > e.to+drift {
-			c.fail("clock", "index %d ran between %v and %v, but was logged at %v", e.answer.Index, e.from, e.to, at)
-		}
-	}
-}
-
 // shown checks that an index is final once a status or a snapshot has shown it: no command sent later may get it, or a lower one.
 func (c *checker) shown(ran []execution) {
 	latest := slices.Clone(ran) // the last to be sent, up to each index
@@ -165,6 +156,9 @@ func (c *checker) replay(ran []execution) {
 		}
 		if got.Outcome != outcome || got.Reply != want {
 			c.fail("replay", "index %d, %s %+v: got %s %+v, want %s %+v", got.Index, e.Method, e.Args, got.Outcome, got.Reply, outcome, want)
+		}
+		if want := reason(e.Method, outcome); got.Reason != want {
+			c.fail("reason", "index %d, %s: %s for %q, want %q", got.Index, e.Method, got.Outcome, got.Reason, want)
 		}
 	}
 }

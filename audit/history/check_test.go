@@ -41,6 +41,11 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		s.Version, s.Digest.Value = 1, digest
 		return s
 	}
+	holding := func(index, old uint64) Status {
+		s := status("x")
+		s.Index, s.Layouts = index, map[string]uint64{"1": old}
+		return s
+	}
 	for _, planted := range []struct {
 		name, check string
 		plant       func(h *History, charge, read *Answer)
@@ -91,6 +96,17 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 			h.Remote = &Remote{Load: Span{0, 2 * time.Minute}, Members: []string{"b1"}}
 		}},
 		{"a replica mended a fork", "innocent", func(h *History, _, _ *Answer) { h.Remote, h.Statuses = &Remote{}, []Status{{Forks: 1}} }},
+		{"another reason", "reason", func(_ *History, charge, _ *Answer) { charge.Reason = "out_of_fuel" }},
+		{"a rewrite in one step", "steps", func(h *History, _, _ *Answer) { h.Statuses = []Status{holding(29, 2000), holding(31, 0)} }},
+		{"a record outlived its migration", "layouts", func(h *History, _, _ *Answer) { h.Versions[1].Migrated, h.Statuses = 35, []Status{holding(35, 1)} }},
+		{"a migration ended before its index", "layouts", func(h *History, _, _ *Answer) { h.Versions[1].Migrated, h.Statuses = 35, []Status{holding(34, 0)} }},
+		{"a right clock was blamed", "skew", func(h *History, _, _ *Answer) {
+			h.Statuses = []Status{{Alarms: []string{"its clock is 2m0s ahead of the cluster's time"}}}
+		}},
+		{"a wrong clock was not", "skew", func(h *History, _, _ *Answer) {
+			h.Remote = &Remote{Skews: []Note{{Span{0, time.Minute}, []string{"a1"}}}}
+			h.Statuses = slices.Repeat([]Status{{Name: "a1", State: "serving", At: 30 * time.Second}}, 100)
+		}},
 		{"a fork", "digest", func(h *History, _, _ *Answer) { h.Statuses = []Status{status("x"), status("y")} }},
 	} {
 		h := honest()

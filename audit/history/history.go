@@ -44,6 +44,7 @@ type Answer struct {
 	Version uint32
 	Time    int64
 	Outcome string
+	Reason  string `json:",omitempty"`
 	Reply   Reply
 }
 
@@ -106,7 +107,8 @@ type Version struct {
 	Number    uint32
 	First     uint64
 	Activated int64
-	// Why and Verdict are the cluster's word. The rest is what the audit asked for.
+	// Migrated, Why and Verdict are the cluster's word. The rest is what the audit asked for.
+	Migrated        uint64
 	Why, Verdict    string
 	Window, Allowed uint32
 	Due             int64

@@ -82,6 +82,19 @@ func (m *model) run(c *Command, v Version, now int64) (string, Reply) {
 	return "ok", m.show(key, v, now)
 }
 
+var failures = map[string]string{"trap": "trap", "settle": "trap", "spin": "out_of_fuel", "gorge": "out_of_memory", "recurse": "stack_overflow"}
+
+// reason returns what must be said beside an outcome.
+func reason(method, outcome string) string {
+	switch outcome {
+	case "declined":
+		return "no"
+	case "failed":
+		return failures[method]
+	}
+	return ""
+}
+
 func (m *model) show(key string, v Version, now int64) Reply {
 	reply := Reply{Fee: v.Fee, Now: now, Calls: 1}
 	if a, found := m.get(key, v); found {

@@ -13,7 +13,17 @@ type Remote struct {
 	Members []string
 	Load    Span
 	Duties  []Span // in each, a majority was left alone
+	Skews   []Note // of voters whose clocks were wrong
 }
+
+// Note says that something held of some replicas for a time.
+type Note struct {
+	Span
+	Replicas []string
+}
+
+// Names reports whether the replica is one of them.
+func (n Note) Names(replica string) bool { return slices.Contains(n.Replicas, replica) }
 
 // The longest that the cluster, and any one member, may go without answering. These count the faults themselves.
 const outage, absence = 45 * time.Second, 90 * time.Second

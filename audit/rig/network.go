@@ -12,8 +12,8 @@ import (
 // Bytes that meet a cut wait, as they would in TCP, so they arrive late when it heals.
 type Network struct {
 	links [Members + 1][Members + 1]struct {
-		cut atomic.Bool
-		lag atomic.Int64
+		cut          atomic.Bool
+		lag, carried atomic.Int64
 	}
 	open sync.Map // from a net.Conn to who dialled it
 }
@@ -57,6 +57,7 @@ func (n *Network) carry(source, sink net.Conn, from, to int) {
 		for link.cut.Load() {
 			time.Sleep(10 * time.Millisecond)
 		}
+		link.carried.Add(int64(size))
 		if _, failed := sink.Write(buffer[:size]); err != nil || failed != nil {
 			return
 		}
@@ -68,6 +69,9 @@ func (n *Network) Cut(from, to int) { n.links[from][to].cut.Store(true) }
 
 // Lag delays what from sends to to.
 func (n *Network) Lag(from, to int, by time.Duration) { n.links[from][to].lag.Store(int64(by)) }
+
+// Carried returns the bytes that have gone over a link since it was last asked.
+func (n *Network) Carried(from, to int) int { return int(n.links[from][to].carried.Swap(0)) }
 
 // Mend ends the cut and the lag of one link.
 func (n *Network) Mend(from, to int) {

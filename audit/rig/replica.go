@@ -15,6 +15,7 @@ import (
 // Replica is one folder, and the process that serves it.
 type Replica struct {
 	Name, Dir string
+	OpenFiles int // the most that it may have from its next start, unless 0
 	binary    string
 	process   *os.Process
 	exited    chan struct{}
@@ -39,6 +40,9 @@ func (r *Replica) Start(threads int) error {
 		return err
 	}
 	command := exec.Command(r.binary, "serve", "--dir", r.Dir)
+	if r.OpenFiles > 0 {
+		command = exec.Command("prlimit", append([]string{fmt.Sprint("--nofile=", r.OpenFiles)}, command.Args...)...)
+	}
 	command.Env = append(os.Environ(), "RULEBOOK_FAULTS="+r.Switch(""), fmt.Sprint("GOMAXPROCS=", threads))
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -5,6 +5,7 @@
 package main
 
 import (
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"strconv"
@@ -43,6 +44,7 @@ type Reply struct {
 	Chain                               uint64
 	Fee, Now, Calls                     int64
 	Noise                               uint64
+	Bulk                                []byte
 }
 
 type tx = sdk.Tx[Account]
@@ -55,7 +57,18 @@ func show(view sdk.View[Account], args Args) (Reply, error) {
 	calls++
 	a, found := view.Get(args.Account)
 	return Reply{Found: found, Balance: a.Balance / layout, Held: a.Held / layout, Spent: a.Spent / layout,
-		Layout: a.Layout, Notes: int64(len(a.Notes)), Chain: a.Chain, Fee: fee, Now: view.Now(), Calls: calls}, nil
+		Layout: a.Layout, Notes: int64(len(a.Notes)), Chain: a.Chain, Fee: fee, Now: view.Now(), Calls: calls, Bulk: bulk(args)}, nil
+}
+
+// bulk makes a reply large, if the caller asks for that, and marks it as this command's all the way through.
+func bulk(args Args) (bytes []byte) {
+	if args.To == "bulk" {
+		bytes = make([]byte, 100_000)
+		for i := 0; i < len(bytes); i += 1000 {
+			binary.BigEndian.PutUint64(bytes[i:], args.Token)
+		}
+	}
+	return bytes
 }
 
 // move writes even an overdrawn account, and leaves it to the host to discard that.
