@@ -31,7 +31,7 @@ const (
 
 const (
 	headerBytes = 5
-	keptBytes   = 64 << 10 // a larger buffer serves only one frame
+	keptBytes   = 4 << 10 // A larger buffer serves only one frame, since no budget counts an idle one.
 )
 
 // Conn is the connection as gRPC sees it.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,17 +40,22 @@ func newRude(w io.Writer) *rude {
 	return r
 }
 
-// call opens one, and sends bytes in frames of a size.
-func (r *rude) call(method string, data []byte, frameSize int, end bool) {
+// open begins a call, with more headers as names and values.
+func (r *rude) open(path string, more ...string) {
 	var headers bytes.Buffer
 	encoder := hpack.NewEncoder(&headers)
-	for field := range slices.Chunk([]string{
-		":method", "POST", ":scheme", "https", ":authority", "a", ":path", "/rulebook.v1.Rulebook/" + method, "content-type", "application/grpc",
-	}, 2) {
+	for field := range slices.Chunk(append([]string{
+		":method", "POST", ":scheme", "https", ":authority", "a", ":path", path, "content-type", "application/grpc",
+	}, more...), 2) {
 		encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
 	}
 	r.stream = (r.stream + 1) | 1
 	r.WriteHeaders(http2.HeadersFrameParam{StreamID: r.stream, BlockFragment: headers.Bytes(), EndHeaders: true})
+}
+
+// call opens one, and sends bytes in frames of a size.
+func (r *rude) call(method string, data []byte, frameSize int, end bool) {
+	r.open("/rulebook.v1.Rulebook/" + method)
 	for frame := range slices.Chunk(data, frameSize) {
 		r.WriteData(r.stream, false, frame)
 	}
@@ -91,6 +97,20 @@ func hoards() map[string]func(io.Writer) {
 		"unknown methods": calls(8, "Stream", bytes.Repeat(encoded(unknown), 3), fullFrame, false),
 		"unread replies":  calls(32, "Call", encoded(&api.Command{Method: "pad", Json: `{"amount": 100000}`}), fullFrame, true),
 		"half a bypass":   func(w io.Writer) { w.Write(append([]byte(bypass.Preface), framed(1, large)[:1_000_000]...)) },
+		"calls after their resets": func(w io.Writer) {
+			r := newRude(w)
+			r.AllowIllegalWrites = true
+			for range 128 {
+				r.WriteWindowUpdate((r.stream+1)|1, 0) // which gRPC answers by resetting the next stream
+				r.call("Call", nil, fullFrame, false)
+			}
+		},
+		"many headers": func(w io.Writer) {
+			r := newRude(w)
+			for range 20 {
+				r.open("/rulebook.v1.Rulebook/Call", slices.Repeat([]string{"x", ""}, 400)...)
+			}
+		},
 		"half a body": func(w io.Writer) {
 			fmt.Fprintf(w, "POST /v1/call/add HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(large), most)
 		},
@@ -149,6 +169,28 @@ func TestACallerCannotExhaustMemory(t *testing.T) {
 				return strings.HasPrefix(answer, "200")
 			})
 		})
+	}
+}
+
+func TestHalfMessagesTakeAboutWhatTheyAreCharged(t *testing.T) {
+	cluster := servertest.Start(t, true, "a")
+	address := cluster.Frugal(t, cluster.Replicas[0], 1<<30)
+	operator := newCurl(t, address, cluster.Credentials(t, "operator").ClientTLS(""))
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	const messages, each, awkwardFrame = 64, 1_000_000, 4<<10 + 1
+	before := heap()
+	conn, err := tls.Dial("tcp", address, cluster.Credentials(t, "caller").ClientTLS(""))
+	must(t, err)
+	defer conn.Close()
+	hoard(conn, calls(messages, "Call", framed(0, make([]byte, api.MaxMessageBytes))[:each], awkwardFrame, false))
+	servertest.Eventually(t, "all have come", func() bool { return metric(t, operator, "rulebook_client_bytes") > messages*each })
+	if taken := heap() - before; taken > 2*messages*each {
+		t.Errorf("%d bytes take %d", messages*each, taken)
 	}
 }
 

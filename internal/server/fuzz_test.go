@@ -3,6 +3,7 @@ package server_test
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
@@ -20,6 +22,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/bypass"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -39,10 +42,7 @@ func FuzzHTTP(f *testing.F) {
 	f.Add("HEAD /v1/status", "Connection: close", "")
 	r := servertest.Start(f, false, "a").Replicas[0]
 	f.Fuzz(func(t *testing.T, line, header, body string) {
-		c, err := net.Dial("tcp", r.Client)
-		must(t, err)
-		defer c.Close()
-		c.(*net.TCPConn).SetLinger(0) // or a long run would use up the ports
+		c := dialRaw(t, r)
 		// The blank lines end a request that its own header has left waiting for more.
 		fmt.Fprintf(c, "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n%s\r\n\r\n%s\r\n\r\n", line, len(body), header, body)
 		c.SetDeadline(time.Now().Add(time.Second))
@@ -75,9 +75,7 @@ func FuzzGRPC(f *testing.F) {
 		f.Add(uint8(i), request)
 	}
 	r := servertest.Start(f, false, "a").Replicas[0]
-	conn, err := grpc.NewClient(r.Client, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
-	must(f, err)
-	defer conn.Close()
+	conn := plainClient(f, r)
 	f.Fuzz(func(t *testing.T, method uint8, request []byte) {
 		name, message := methods[int(method)%len(methods)], new(emptypb.Empty)
 		stream, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/rulebook.v1.Rulebook/"+name)
@@ -92,5 +90,109 @@ func FuzzGRPC(f *testing.F) {
 			t.Fatalf("%s got neither an answer nor a refusal: %v", name, err)
 		}
 		mustStillServe(t, r)
+	})
+}
+
+func mustStillAnswer(t *testing.T, r *servertest.Replica, honest api.RulebookClient) {
+	_, err := honest.Ping(t.Context(), new(api.PingRequest))
+	must(t, err)
+	mustStillServe(t, r)
+}
+
+func plainClient(f *testing.F, r *servertest.Replica) *grpc.ClientConn {
+	conn, err := grpc.NewClient(r.Client, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	must(f, err)
+	f.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func dialRaw(t *testing.T, r *servertest.Replica) *net.TCPConn {
+	c, err := net.Dial("tcp", r.Client)
+	must(t, err)
+	t.Cleanup(func() { c.Close() })
+	c.(*net.TCPConn).SetLinger(0) // or a long run would use up the ports
+	return c.(*net.TCPConn)
+}
+
+// FuzzHTTP2 sends a call with any path, header and body, and then any bytes as further frames.
+// The replica must answer in whole frames, hang up when the caller has, and go on answering another.
+func FuzzHTTP2(f *testing.F) {
+	add := encoded(&api.Command{Method: "add", Json: `{"account": "ann", "amount": 5}`})
+	reset := []byte{0, 0, 4, byte(http2.FrameRSTStream), 0, 0, 0, 0, 1, 0, 0, 0, 8}
+	f.Add("/rulebook.v1.Rulebook/Call", "grpc-timeout", "1n", add, []byte{0, 0, 0, byte(http2.FrameData), 1, 0, 0, 0, 1})
+	f.Add("/rulebook.v1.Rulebook/Stream", "grpc-encoding", "gzip", []byte{1, 0, 0, 0, 0}, reset)
+	f.Add("/grpc.health.v1.Health/Watch", "trace-bin", "AA", framed(0, nil), []byte{0, 0, 4, byte(http2.FrameWindowUpdate), 0, 0, 0, 0, 1, 0, 0, 1, 0})
+	f.Add("/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", "host", "b", framed(0, []byte{58, 0}), []byte{})
+	f.Add("Call", "te", "trailers", add, []byte{})
+	r := servertest.Start(f, false, "a").Replicas[0]
+	honest := api.NewRulebookClient(plainClient(f, r))
+	f.Fuzz(func(t *testing.T, path, name, value string, body, frames []byte) {
+		c := dialRaw(t, r)
+		caller := newRude(c)
+		caller.open(path, name, value)
+		caller.WriteData(caller.stream, false, body)
+		c.Write(frames)
+		mustStillAnswer(t, r, honest)
+		c.CloseWrite()
+		answers := http2.NewFramer(nil, bufio.NewReader(c))
+		var err error
+		for err == nil {
+			_, err = answers.ReadFrame()
+		}
+		if _, broken := errors.AsType[*net.OpError](err); !broken && err != io.EOF && err != io.ErrUnexpectedEOF {
+			t.Fatalf("the replica's frames are malformed: %v", err)
+		}
+		mustStillAnswer(t, r, honest)
+	})
+}
+
+// FuzzBypass sends one message past gRPC. If it is well formed, each of its commands gets just one answer.
+// If not, none does, and the connection ends.
+func FuzzBypass(f *testing.F) {
+	add := &api.Command{Tag: 1, Method: "add", Json: `{"account": "ann", "amount": 5}`, Id: []byte("0123456789abcdef")}
+	f.Add(encoded(&api.Commands{Commands: []*api.Command{add, add, {Tag: 2, Method: "get", Arguments: []byte{10, 1, 'a'}}, {Tag: 3}}, WantPulse: true})[5:])
+	f.Add([]byte{10, 9})
+	r := servertest.Start(f, false, "a").Replicas[0]
+	honest := api.NewRulebookClient(plainClient(f, r))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		commands, owed := new(api.Commands), map[uint64]int{}
+		wellFormed := proto.Unmarshal(message, commands) == nil
+		if len(commands.Commands) > api.MaxMessageCommands {
+			return // FuzzCodec sees to those.
+		}
+		for _, command := range commands.Commands {
+			if wellFormed {
+				owed[command.Tag]++
+			}
+		}
+		c, paid := dialRaw(t, r), errors.New("all are answered")
+		conn := bypass.New(c, 64<<20, func(b []byte) error {
+			answers := new(api.Answers)
+			must(t, proto.Unmarshal(b, answers))
+			for _, a := range answers.Answers {
+				if owed[a.Tag]--; owed[a.Tag] < 0 || (a.Refusal == nil) == (a.Outcome == api.Outcome_OUTCOME_UNSPECIFIED) {
+					t.Fatalf("got %v", a)
+				} else if owed[a.Tag] == 0 {
+					delete(owed, a.Tag)
+				}
+			}
+			if len(owed) == 0 {
+				return paid
+			}
+			return nil
+		})
+		io.WriteString(c, bypass.Preface)
+		newRude(conn).call("Stream", nil, fullFrame, false)
+		for frames, ready := http2.NewFramer(nil, conn), false; !ready; {
+			frame, err := frames.ReadFrame()
+			must(t, err)
+			ready = frame.Header().Type == http2.FrameHeaders
+		}
+		c.Write(framed(1, message))
+		conn.Send(&api.Commands{WantPulse: true}) // so that even a message without commands is followed by something
+		if _, err := io.Copy(io.Discard, conn); (err == paid) != wellFormed {
+			t.Fatalf("it ended with %v, and these unanswered: %v", err, owed)
+		}
+		mustStillAnswer(t, r, honest)
 	})
 }

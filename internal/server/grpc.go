@@ -11,8 +11,10 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/experimental"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection"
 
@@ -32,6 +34,7 @@ func (s *Server) newGRPC() *grpc.Server {
 	server := grpc.NewServer(
 		grpc.Creds(greeted{insecure.NewCredentials()}),
 		grpc.ForceServerCodecV2(frugal{encoding.GetCodecV2(proto.Name)}),
+		experimental.BufferPool(mem.NopBufferPool{}), // The usual one gives a frame up to four times the room that is charged.
 		grpc.StatsHandler(budget.Messages(func(ctx context.Context) *budget.Account { return connOf(ctx).account })),
 		grpc.StaticStreamWindowSize(api.WindowBytes),
 		grpc.StaticConnWindowSize(api.WindowBytes),

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/stats"
 
 	"example.com/rulebook/api"
@@ -18,6 +19,8 @@ const (
 	CallBytes = 16 << 10
 	// gRPC keeps each frame of half a message apart. One under crumbSize takes far more than its length.
 	crumbSize, crumbBytes = 16, 64
+	// A header takes fieldBytes beside its text. CallBytes covers the usual ones.
+	fieldBytes, usualHeaders = 128, 4 << 10
 )
 
 // GRPC watches a server's frames go by, since gRPC tells nothing of half a message,
@@ -40,6 +43,8 @@ type grpcConn struct {
 	mu      sync.Mutex
 	in, out frames
 	calls   map[uint32]bool // by stream
+	latest  uint32          // the highest stream that the client has named
+	reused  int             // calls on a stream that was not new, which stay charged
 	crumbs  int             // the most that gRPC can still hold
 }
 
@@ -55,10 +60,15 @@ func (c *grpcConn) Read(b []byte) (int, error) {
 				c.crumbs++
 			}
 		case http2.FrameHeaders:
-			c.calls[frame.StreamID] = true
+			if frame.StreamID > c.latest {
+				c.calls[frame.StreamID] = true
+			} else {
+				c.reused++ // A reset for some earlier frame may yet leave, and the call would outlive it.
+			}
 		case http2.FrameRSTStream:
 			delete(c.calls, frame.StreamID)
 		}
+		c.latest = max(c.latest, frame.StreamID)
 	})
 	c.account.holdRequests(data)
 	c.crumbs = min(c.crumbs, int(c.account.requests.Load()))
@@ -66,7 +76,7 @@ func (c *grpcConn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (c *grpcConn) overhead() int { return len(c.calls)*CallBytes + c.crumbs*crumbBytes }
+func (c *grpcConn) overhead() int { return (len(c.calls)+c.reused)*CallBytes + c.crumbs*crumbBytes }
 
 func (c *grpcConn) Write(b []byte) (int, error) {
 	c.mu.Lock()
@@ -115,6 +125,7 @@ type callKey struct{}
 
 type call struct {
 	account  *Account
+	headers  int          // what they take beyond the usual
 	requests atomic.Int64 // bytes that its handler may still hold
 }
 
@@ -130,6 +141,10 @@ func (Messages) HandleRPC(ctx context.Context, event stats.RPCStats) {
 		return // gRPC refuses a malformed path before TagRPC, and still reports the trailers.
 	}
 	switch event := event.(type) {
+	case *stats.InHeader:
+		c.headers = max(sizeOf(event.Header)-usualHeaders, 0)
+	case *stats.Begin: // An unknown method has headers, but neither a beginning nor an end.
+		c.account.Hold(c.headers)
 	case *stats.InPayload:
 		if _, streamed := event.Payload.(*api.Commands); streamed {
 			c.account.holdRequests(-event.WireLength)
@@ -140,7 +155,18 @@ func (Messages) HandleRPC(ctx context.Context, event stats.RPCStats) {
 		c.account.Hold(event.WireLength)
 	case *stats.End:
 		c.account.holdRequests(-int(c.requests.Load()))
+		c.account.Hold(-c.headers)
 	}
+}
+
+// sizeOf cannot be told from a frame, in which one byte may stand for any earlier header.
+func sizeOf(headers metadata.MD) (bytes int) {
+	for name, values := range headers {
+		for _, value := range values {
+			bytes += fieldBytes + len(name) + len(value)
+		}
+	}
+	return bytes
 }
 
 // TagConn has nothing to add.
