@@ -108,6 +108,10 @@ func (c *Credentials) ClientTLS(replica string) *tls.Config {
 		if replica != "" && m.Name != replica {
 			return fmt.Errorf("dialled %s but reached %s: check the addresses in %s", replica, m.Name, FileName)
 		}
+		// A voter takes votes from whoever answers its call.
+		if _, voter := c.File.Number(replica); voter && m.Role != Voter {
+			return fmt.Errorf("dialled voter %s but reached the %s of that name", replica, m.Role)
+		}
 		return mustBeReplica(m)
 	})
 	config.RootCAs, config.ServerName = c.roots, anyReplica

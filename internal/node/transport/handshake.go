@@ -113,7 +113,7 @@ func (m *Mesh) serve(c *conn) {
 	case g.Purpose == branchPurpose:
 		m.serveBranch(m.memberAt(c).Name, c)
 	default:
-		m.config.OnStream(g.From, g.Purpose, c)
+		m.serveStream(g, c)
 	}
 }
 

@@ -7,14 +7,12 @@
 // a connection that falls silent is replaced, with all that was waiting in it.
 //
 // Nothing from a connection is delivered until its certificate and its greeting
-// have both named a voter of this cluster. An observer can open only streams and
-// branches (branch.go), whose frames are kept apart from the voters'.
+// have both named a voter of this cluster. An observer can open only streams
+// (stream.go) and branches (branch.go), whose frames are kept apart from the voters'.
 package transport
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -59,7 +57,7 @@ type Config struct {
 	OnDown func(peer int)
 	// OnStream receives the other end of a peer's Dial, and must close it. It
 	// runs on a goroutine of its own. If it is nil, streams are refused. An
-	// observer's come from 0.
+	// observer's come from 0. At most maxStreams of one peer's run at once.
 	OnStream func(from int, purpose string, conn net.Conn)
 
 	// Children hears from the observers that dialled this replica, and Parents
@@ -76,6 +74,7 @@ type Mesh struct {
 
 	links    []link // by voter number
 	up, down branches
+	streams  streams
 	lobby    lobby
 }
 
@@ -87,6 +86,7 @@ func Start(c Config) *Mesh {
 	size := len(c.File.Replicas) + 1
 	m := &Mesh{config: c, links: make([]link, size)}
 	m.up.byName, m.down.byName = map[string]*branch{}, map[string]*branch{}
+	m.streams.open = map[string]int{}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	for peer := range size {
 		m.links[peer].filled = make(chan struct{}, 1)
@@ -103,19 +103,6 @@ func Start(c Config) *Mesh {
 // connected, its queue is full, or the frame is larger than MaxFrame.
 func (m *Mesh) Send(to int, frame []byte) bool {
 	return m.isPeer(to) && m.links[to].put(frame)
-}
-
-// Dial opens a separate stream to a voter or an observer, so that bulk data delays no frames.
-// The context covers only the dialling. Close ends any stream still open.
-func (m *Mesh) Dial(ctx context.Context, to cluster.Replica, purpose string) (net.Conn, error) {
-	if purpose == "" {
-		return nil, errors.New("a stream needs a purpose")
-	}
-	c, err := m.dial(ctx, to, purpose)
-	if err != nil {
-		return nil, fmt.Errorf("reach %s: %w", to.Name, err)
-	}
-	return c, nil
 }
 
 // Close ends every connection, and waits for the callbacks to return.
