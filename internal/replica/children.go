@@ -43,8 +43,11 @@ func (r *Replica) FromChild(name string, u tree.Up) {
 	if u.Term != 0 && validParcels(u.Parcels, mayComeFromObserver) {
 		r.carry(Parcel{u.Term, u.Parcels})
 	}
-	if n := parseAside(u.Aside); n.Inquiry != nil && r.ticks >= r.testifyAt {
-		r.testifyAt = r.ticks + testifyTicks
+	if u.Aside == nil || r.ticks < r.testifyAt {
+		return
+	}
+	r.testifyAt = r.ticks + testifyTicks // whatever it says, since reading it takes time too
+	if n := parseAside(u.Aside); n.Inquiry != nil {
 		r.onInquiry(*n.Inquiry, func(n *Note) { r.World.SendDown(name, tree.Down{Aside: n.aside()}) })
 	}
 }

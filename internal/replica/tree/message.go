@@ -88,6 +88,12 @@ type Stock struct {
 // JSON, to which binaries of different ages can add.
 const format = 1
 
+// An Up may be several times what an honest one takes, and no more. Its receiver may be a voter, and
+// three bytes of JSON can take a hundred in memory.
+const mostUpBytes, mostUpRare = 8 << 20, 4 << 10
+
+var errOversized = errors.New("a message larger than any that an observer has to send")
+
 var errMalformed = errors.New("a malformed message, or one in a format that this binary does not know")
 
 // Marshal encodes the message.
@@ -100,6 +106,9 @@ func (u *Up) Marshal() []byte {
 func ParseUp(b []byte) (u Up, err error) {
 	r := newReader(b)
 	u.Term, u.Parcels = r.number(), r.take(r.number())
+	if len(b) > mostUpBytes || len(r.rest) > mostUpRare {
+		return Up{}, errOversized
+	}
 	err = r.finish(&u)
 	return u, err
 }
