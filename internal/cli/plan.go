@@ -64,7 +64,7 @@ func (w planWriter) line(heading, format string, args ...any) {
 }
 
 func showPlan(to io.Writer, p *client.Plan) {
-	w := planWriter{to}
+	w := planWriter{harmless{to}}
 	fmt.Fprintln(w)
 	w.rules("Active", p.Active)
 	w.rules("Next", p.Next)
@@ -106,8 +106,7 @@ func (w planWriter) records(p *client.Plan) {
 		w.line("Records", "%s, to be rewritten in about %v. That cannot be undone, so take a backup first", count(r.Total), about(r.MigrationSeconds))
 	}
 	text := fmt.Sprintf("tried %s: %s would be stuck", sample(r), count(r.Stuck))
-	if r.BytesBefore > 0 {
-		converted := r.Sampled - r.Stuck
+	if converted := r.Sampled - r.Stuck; converted > 0 && r.BytesBefore > 0 {
 		text += fmt.Sprintf(", and the average goes from %d to %d bytes", r.BytesBefore/converted, r.BytesAfter/converted)
 	}
 	w.line("", "%s", text)
@@ -154,7 +153,7 @@ func (w planWriter) totals(r *plan.Records, repair bool) {
 }
 
 func amount(n *big.Int) string {
-	if n.IsUint64() {
+	if n != nil && n.IsUint64() {
 		return count(n.Uint64())
 	}
 	return n.String()

@@ -104,7 +104,7 @@ func correct(known int64, walls []int64, majority int) (t int64, ok bool) {
 	// Each holds a right clock, so the true time lies between.
 	slices.Sort(walls)
 	earliest, latest := walls[len(walls)-majority], walls[majority-1]
-	if known == 0 && latest-earliest > int64(time.Minute) {
+	if known == 0 && uint64(latest-earliest) > uint64(time.Minute) { // unsigned, since the gap may pass 292 years
 		return 0, false // there is no telling which is right
 	}
 	// Elapsed time may itself run fast, so any clock that is just behind holds it back.

@@ -1,6 +1,10 @@
 package replica
 
 import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,4 +49,34 @@ func TestOnlyAMajorityOfClocksMakesTheTimeJump(t *testing.T) {
 			t.Errorf("%s: the time is %v out", name, time.Duration(got-c.want))
 		}
 	}
+}
+
+// FuzzClocks has up to three of seven voters report any numbers at all, as their clocks and as their reckonings.
+// While the other four are heard, the time stays among theirs. With fewer, a voter that knows
+// nothing yet takes a time only if it is within a minute of a right clock.
+func FuzzClocks(f *testing.F) {
+	const now = int64(1_800_000_000 * time.Second)
+	lie := func(wall, reckoning int64) []byte {
+		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(wall)), uint64(reckoning))
+	}
+	f.Add(bytes.Repeat(lie(math.MaxInt64, math.MaxInt64), 3), uint8(3), uint32(1e9), now)
+	f.Add(bytes.Repeat(lie(math.MinInt64, 0), 3), uint8(0), uint32(0), int64(0))
+	f.Fuzz(func(t *testing.T, lies []byte, right uint8, apart uint32, own int64) {
+		var walls, reckonings []int64
+		for i := range int64(1 + right%4) {
+			walls = append(walls, now+i*int64(apart))
+		}
+		first, last, enough := now, slices.Max(walls), len(walls) == 4
+		for lie := range slices.Chunk(lies[:min(len(lies)/16, 3)*16], 16) {
+			walls, reckonings = append(walls, int64(binary.BigEndian.Uint64(lie))), append(reckonings, int64(binary.BigEndian.Uint64(lie[8:])))
+		}
+		known := max(fallIn(own, reckonings), 0)
+		got, ok := correct(known, walls, 4)
+		switch {
+		case enough && (!ok || got < first || got > last):
+			t.Fatalf("with four right clocks, %v and %d gave %d, %v", walls, known, got, ok)
+		case ok && known == 0 && (got < first-int64(time.Minute) || got > last+int64(time.Minute)):
+			t.Fatalf("with nothing to go by, %v gave %d", walls, got)
+		}
+	})
 }

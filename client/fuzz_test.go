@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/rulebook/api"
+)
+
+// FuzzAnswers hands one message of a replica's to a client that has sent two commands, with the tags 1 and 2.
+// Each ends once, as the first answer with its tag says, and as unknown if there is none.
+func FuzzAnswers(f *testing.F) {
+	description := []byte(`{"name": "bank", "layout": 1, "record": {"kind": "struct"}, "methods": [{"name": "add", "args": {"kind": "struct"},
+		"reply": {"kind": "struct", "size": 8, "fields": [{"name": "balance", "type": {"kind": "int64"}}]}}]}`)
+	ok := &api.Answer{Tag: 1, Index: 7, Version: 1, Outcome: api.Outcome_OUTCOME_OK, Reply: []byte{8, 2}}
+	away := &api.Refusal{Code: api.CodeNoMajority, Retryable: true, Unknown: true}
+	for _, m := range []*api.Answers{
+		{Answers: []*api.Answer{ok, {Tag: 1}, {Tag: 2, Version: 9, Outcome: -1}}, Time: 1, Descriptions: map[uint32][]byte{1: description}},
+		{Answers: []*api.Answer{{Tag: 1, Refusal: away}, {Tag: 2, Refusal: away}, {Tag: 3}}, Pulse: &api.Pulse{Index: 1}},
+	} {
+		seed, _ := proto.Marshal(m)
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		synctest.Test(t, func(t *testing.T) {
+			defer parsed.Clear()
+			config := Addresses("a:1")
+			config.Dial = func(ctx context.Context, _ Replica) (net.Conn, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			c, _ := New(config)
+			ends := make([]int, 2)
+			calls := make([]*call, 2)
+			c.mu.Lock()
+			l := c.linkTo(c.config.Replicas[0])
+			for i := range calls {
+				c.lastTag++
+				calls[i] = &call{command: Command{Method: "add", Once: i == 0}, done: func(Answer, error) { ends[i]++ }}
+				calls[i].message.Tag, calls[i].message.Id, c.calls[c.lastTag] = c.lastTag, make([]byte, 16), calls[i]
+				l.enqueue(calls[i])
+			}
+			l.fill(new(api.Commands))
+			c.mu.Unlock()
+
+			message := new(api.Answers)
+			if c.receive(l, encoded) == nil && proto.Unmarshal(encoded, message) != nil {
+				t.Error("a malformed message was taken")
+			}
+			c.Close()
+			synctest.Wait()
+			for i, k := range calls {
+				if ends[i] != 1 {
+					t.Fatalf("command %d ended %d times", i+1, ends[i])
+				}
+				checkEnd(t, k, message.Answers)
+			}
+		})
+	})
+}
+
+func checkEnd(t *testing.T, k *call, answers []*api.Answer) {
+	at := slices.IndexFunc(answers, func(a *api.Answer) bool { return a.Tag == k.message.Tag })
+	if at < 0 {
+		if !Unknown(k.err) {
+			t.Errorf("a command that was sent, and not answered, got %+v and %v", k.answer, k.err)
+		}
+		return
+	}
+	first := answers[at]
+	if first.Refusal != nil {
+		if first.Refusal.Unknown && k.err != nil && !Unknown(k.err) || k.command.Once && k.err == nil {
+			t.Errorf("%v became %+v and %v", first, k.answer, k.err)
+		}
+		return
+	}
+	if k.err != nil || k.answer.Index != first.Index || (k.answer.Outcome == OK) != (first.Outcome == api.Outcome_OUTCOME_OK) {
+		t.Errorf("%v became %+v and %v", first, k.answer, k.err)
+	}
+	k.answer.Decode(new(struct{ Balance int64 }))
+	if text, err := k.answer.JSON(); err == nil && !json.Valid(text) {
+		t.Errorf("the reply is %q", text)
+	}
+}
