@@ -15,7 +15,7 @@ var causes = []struct{ symptom, cause string }{
 	{"does not look like a TLS handshake", "it takes no credentials, as in a dev cluster, or that is not a replica's client port"},
 	{"signed by unknown authority", "it belongs to another cluster than these credentials, or they have been rotated"},
 	{"missing selected ALPN", "that is not a replica's client port, but perhaps its peer port"},
-	{"reading server preface", "it hung up, so it has just ended, or that is not a client port"},
+	{"reading server preface", "it hung up, so it has just ended or is full, or that is not a client port"},
 }
 
 var wrapping = regexp.MustCompile(`^connection error: desc = "(?:transport: )?(?:Error while dialing: )?(.*)"$`)

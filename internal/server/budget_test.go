@@ -237,3 +237,16 @@ func TestHonestClientsGetBackAllThatTheyHeld(t *testing.T) {
 		return metric(t, web, "rulebook_client_bytes") < 2*budget.CallBytes+oneRequest
 	})
 }
+
+func TestACallerCannotTakeEveryConnection(t *testing.T) {
+	const seats = 32
+	cluster := servertest.Start(t, true, "a")
+	address := cluster.Frugal(t, cluster.Replicas[0], 2*seats*budget.CallBytes)
+	caller := cluster.Credentials(t, "caller").ClientTLS("")
+	for i := range 2 * seats {
+		if _, err := newCurl(t, address, caller).do("GET /livez", ""); (err == nil) != (i < seats) {
+			t.Fatalf("connection %d of a caller who is alone got %v", i+1, err)
+		}
+	}
+	newCurl(t, address, cluster.Credentials(t, "operator").ClientTLS("")).want(t, "200", "POST /v1/call/get", "{}")
+}

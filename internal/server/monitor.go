@@ -31,7 +31,7 @@ var monitorPaths = []string{"GET /metrics", "GET /livez", "GET /readyz"}
 // record and change nothing, so it may be served without credentials.
 // An address on loopback is meant for this machine alone, and not for the pages that it shows.
 func (s *Server) Monitor(address string) *http.Server {
-	room, handler := newRoom(maxMonitors), s.monitor
+	room, handler := newRoom(maxMonitors, 0), s.monitor
 	if namesLoopback(address) {
 		handler = OnlyAsLoopback(handler)
 	}

@@ -37,13 +37,14 @@ type port struct {
 	tls        *tls.Config
 	grpc, http *side
 	room       *room
-	warnedAt   atomic.Int64 // of an eviction, in Unix seconds
+	warnedAt   atomic.Int64 // in Unix seconds
 }
 
 func newPort(s *Server, listener net.Listener) *port {
 	p := &port{server: s, listener: listener, grpc: newSide(listener.Addr()), http: newSide(listener.Addr())}
-	// A stream on every connection takes half the budget. The disk and the peers need files too.
-	p.room = newRoom(min(int(s.budget.Limit()/2/budget.CallBytes), size.Files()*3/4))
+	// A stream at every seat takes half the budget. The disk and the peers need files too.
+	seats := min(int(s.budget.Limit()/2/budget.CallBytes), size.Files()*2/3)
+	p.room = newRoom(seats+1+seats/8, seats)
 	if s.credentials != nil {
 		p.tls = s.credentials.ServerTLS()
 		p.tls.NextProtos = []string{"http/1.1", "h2"}
@@ -61,9 +62,8 @@ func (p *port) accept() error {
 		raw, err := p.listener.Accept()
 		switch {
 		case err == nil:
-			if p.room.enter(raw) {
-				go p.admit(&conn{Conn: raw, raw: raw, plain: raw, room: p.room})
-			}
+			p.room.enter(raw)
+			go p.admit(&conn{Conn: raw, raw: raw, plain: raw, room: p.room})
 		case p.server.stopping.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -85,7 +85,12 @@ func (p *port) admit(c *conn) {
 		c.plain.Close()
 		return
 	}
-	p.room.welcome(c.raw)
+	if loser := p.room.seat(c.raw, c.member.Name); loser != nil {
+		p.warn("there is no room for more connections, so those who hold most lose theirs", loser.conn, loser.holder)
+		if loser.conn == c.raw {
+			return
+		}
+	}
 	c.raw.SetDeadline(time.Time{})
 	c.account = p.server.budget.Open(c.member.Name, func(held int64) { go p.evict(c, held) })
 	to := p.grpc
@@ -108,9 +113,13 @@ func (p *port) admit(c *conn) {
 
 func (p *port) evict(c *conn, held int64) {
 	c.raw.Close()
+	p.warn("clients hold too much memory, so the connections that hold most are being closed", c.raw, c.member.Name, "bytes", held)
+}
+
+// warn tells of a closed connection, at most once a second.
+func (p *port) warn(why string, c net.Conn, member string, details ...any) {
 	if now := time.Now().Unix(); p.warnedAt.Swap(now) != now {
-		p.server.log.Warn("clients hold too much memory, so the connections that hold most are being closed",
-			"from", c.raw.RemoteAddr(), "member", c.member.Name, "bytes", held)
+		p.server.log.With("from", c.RemoteAddr(), "member", member).Warn(why, details...)
 	}
 }
 
