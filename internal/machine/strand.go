@@ -15,6 +15,8 @@ const (
 	usualGrain       = 40
 	strandsPerWorker = 2  // so that a worker that ends a piece finds a free strand
 	pieceTasks       = 10 // attempted at a time
+	// strandReplies is the bytes of replies at which a strand leaves its other tasks to their turn.
+	strandReplies = 1 << 20
 )
 
 // A strand is some tasks that are attempted in order, on a draft of their own, so
@@ -138,6 +140,9 @@ func (w *worker) attempt(strands []*strand, tasks []task) bool {
 }
 
 func (w *worker) attemptTask(t *task, s *strand) {
+	if len(s.replies) >= strandReplies {
+		return
+	}
 	if w.run(t, s.records) != nil {
 		return // if the trouble is real, the task meets it again in its turn
 	}

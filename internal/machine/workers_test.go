@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"example.com/rulebook/api/protocol"
@@ -134,5 +136,24 @@ func TestPreparedWorkEndsWithItsConverter(t *testing.T) {
 	}
 	if states[0] != states[1] {
 		t.Errorf("without and with work ahead, the machine came to %+v", states)
+	}
+}
+
+func TestAttemptsHoldFewLargeReplies(t *testing.T) {
+	var states []outside
+	for _, workers := range []int{1, 2} {
+		m := start(t, Genesis{Voters: 1, Module: variant(t, "whole")}, Options{Workers: workers, Grain: 1})
+		defer m.Close()
+		apply(t, m, call(t, m, "set", `{"key": "k", "note": %q}`, strings.Repeat("x", 50_000)))
+		apply(t, m, slices.Repeat([]Command{call(t, m, "get", `{"key": "k"}`), call(t, m, "add", `{"key": "k", "amount": 1}`)}, 100)...)
+		for _, s := range m.spareStrands {
+			if cap(s.replies) > 2*strandReplies {
+				t.Errorf("a strand keeps %d bytes of replies", cap(s.replies))
+			}
+		}
+		states = append(states, observe(m))
+	}
+	if states[0] != states[1] {
+		t.Errorf("one worker and two came to %+v", states)
 	}
 }

@@ -14,6 +14,10 @@ const (
 	jobBytes = 64 << 10
 	// A batch of a few bytes may hold a sweep step, and what that replaces stays in memory until a later turn settles it.
 	jobBatches = 64
+
+	// A command of a few bytes may have a large reply. Those that wait for a majority take
+	// this much at most, and the rest are dropped. Small ones are bounded by their number.
+	mostReplyBytes, smallReply = 64 << 20, 512
 )
 
 // execution is the loop's view of the state machine.
@@ -54,7 +58,7 @@ func (r *Replica) execute(now time.Duration) (wait time.Duration) {
 	// It runs ahead of the commit, while the batches are still being saved. A
 	// state from a snapshot can be ahead of the log too, and must wait for it.
 	if last := r.ordered.Last(); head.Index < last && r.ordered.Holds(head.Position) {
-		j.batches = r.ordered.Batches(head.Index+1, min(last, head.Index+jobBatches)+1, jobBytes)
+		j.batches, j.room = r.ordered.Batches(head.Index+1, min(last, head.Index+jobBatches)+1, jobBytes), r.replyRoom()
 	}
 	if len(j.batches) == 0 && !rewound && !j.view && j.keep == nil {
 		return 0
@@ -64,6 +68,15 @@ func (r *Replica) execute(now time.Duration) (wait time.Duration) {
 		r.onExecuted(y)
 	})
 	return 0
+}
+
+// replyRoom returns what the batches that wait for a majority leave of mostReplyBytes.
+func (r *Replica) replyRoom() int {
+	room := mostReplyBytes
+	for i := 1; i < len(r.stops); i++ {
+		room -= r.stops[i].replies
+	}
+	return room
 }
 
 // work runs f on the machine lane, and passes on its yield if the state that

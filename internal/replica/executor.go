@@ -20,6 +20,7 @@ type executor struct {
 	machine *machine.Machine // nil while there is no state
 	batches []batch
 	past    past.Memory
+	room    int // for large replies, in the job at hand
 }
 
 // job is one turn of the machine lane. Its parts happen in this order.
@@ -28,6 +29,7 @@ type job struct {
 	keep           []protocol.Hash
 	view           bool
 	cue            machine.ID // of the ping that a rehearsal waits for, or zero
+	room           int        // bytes, for large replies
 	batches        []consensus.Batch
 }
 
@@ -50,6 +52,7 @@ type stop struct {
 	usage      machine.Usage
 
 	bytes    int // of the batch
+	replies  int // bytes, of the large ones in receipts
 	seal     seal
 	receipts []receipts  // for this boot's parcels in it
 	parcels  []*parcel   // those of them that the loop was still waiting for
@@ -58,7 +61,7 @@ type stop struct {
 
 type receipts struct {
 	parcel uint64
-	list   []machine.Receipt
+	list   []machine.Receipt // zero where there was no room for the reply
 }
 
 func (e *executor) load(state io.Reader, at consensus.Position) yield {
@@ -93,7 +96,7 @@ func (e *executor) run(j job, programs Programs) (y yield) {
 		y.view = m.Snapshot()
 	}
 	batches, cued := untilCue(j.batches, j.cue)
-	e.past.Awaited = j.cue != machine.ID{}
+	e.past.Awaited, e.room = j.cue != machine.ID{}, j.room
 	var err error
 	if y.stops, err = e.apply(batches); err != nil {
 		return yield{view: y.view, halt: err}
@@ -128,8 +131,8 @@ func (e *executor) apply(entries []consensus.Batch) (stops []stop, err error) {
 // prepare returns a batch for the machine, which adds its stop to stops once it is applied.
 func (e *executor) prepare(entry consensus.Batch, b *batch, stops *[]stop) machine.Batch {
 	var ours []receipts
-	var replies []byte
-	parcels := b.parcels
+	var small []byte
+	parcels, large := b.parcels, 0
 	collect := func(i int, r *machine.Receipt) {
 		e.past.Hear(i, r)
 		for parcels[0].end <= i {
@@ -142,15 +145,19 @@ func (e *executor) prepare(entry consensus.Batch, b *batch, stops *[]stop) machi
 		if i == p.first {
 			ours = append(ours, receipts{p.number, make([]machine.Receipt, p.end-p.first)})
 		}
-		replies = append(replies, r.Reply...)
-		kept := &ours[len(ours)-1].list[i-p.first]
-		*kept = *r
-		kept.Reply = replies[len(replies)-len(r.Reply) : len(replies) : len(replies)]
+		switch kept, size := &ours[len(ours)-1].list[i-p.first], len(r.Reply); {
+		case size <= smallReply:
+			*kept, small = *r, append(small, r.Reply...)
+			kept.Reply = slices.Clip(small[len(small)-size:])
+		case size <= e.room:
+			*kept, large, e.room = *r, large+size, e.room-size
+			kept.Reply = slices.Clone(r.Reply)
+		}
 	}
 	done := func() {
 		e.past.Note(e.machine, b.commands)
 		s := e.stopAt(entry.Position)
-		s.bytes, s.seal, s.receipts = len(entry.Data), b.seal, ours
+		s.bytes, s.replies, s.seal, s.receipts = len(entry.Data), large, b.seal, ours
 		*stops = append(*stops, s)
 	}
 	return machine.Batch{Time: b.time, Commands: b.commands, Emit: collect, Done: done}

@@ -210,7 +210,13 @@ func (r *Replica) findParcel(number uint64) *parcel {
 func (r *Replica) answer(p *parcel) {
 	r.answered += len(p.done)
 	for i, done := range r.finish(p) {
-		done(p.receipts[i], nil)
+		if p.receipts[i].Index != 0 {
+			done(p.receipts[i], nil)
+			continue
+		}
+		dropped := r.unserved(protocol.Overloaded, "had no room for the reply, since too many large ones were waiting; send this again under the same id")
+		dropped.Unknown = true
+		done(machine.Receipt{}, dropped)
 	}
 }
 

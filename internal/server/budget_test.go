@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -23,6 +25,8 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/bypass"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/server/budget"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -249,4 +253,52 @@ func TestACallerCannotTakeEveryConnection(t *testing.T) {
 		}
 	}
 	newCurl(t, address, cluster.Credentials(t, "operator").ClientTLS("")).want(t, "200", "POST /v1/call/get", "{}")
+}
+
+func TestLargeRepliesWaitOnlyIfThereIsRoom(t *testing.T) {
+	const calls, size, room = 700, 100_000, 64 << 20
+	n := servertest.Start(t, false, "a").Replicas[0].Node
+	pad := func(id machine.ID, bytes int) []byte {
+		args, err := n.Catalog().Active().Description.Find("pad").Args.FromJSON(nil, fmt.Appendf(nil, `{"amount": %d}`, bytes))
+		must(t, err)
+		return (&machine.Command{Kind: machine.Call, ID: id, Deadline: n.Now().Add(5 * time.Minute).UnixNano(), Method: "pad", Args: args}).Append(nil)
+	}
+	type answer struct {
+		machine.Receipt
+		err error
+	}
+	// atOnce submits from the replica's loop, so that the commands share a batch. It tries again if a slow machine stops serving.
+	atOnce := func(commands ...[]byte) (answers []answer) {
+		servertest.Eventually(t, "the replica has served", func() bool {
+			heard := make(chan answer, len(commands))
+			n.Submit((&machine.Command{Kind: machine.Ping}).Append(nil), func(machine.Receipt, error) {
+				for _, c := range commands {
+					n.Submit(c, func(r machine.Receipt, err error) { heard <- answer{r, err} })
+				}
+			})
+			answers = nil
+			for range commands {
+				answers = append(answers, <-heard)
+			}
+			return answers[0].err == nil
+		})
+		return answers
+	}
+
+	late := pad(machine.ID{1}, size)
+	answers := atOnce(append(slices.Repeat([][]byte{pad(machine.ID{}, size)}, calls), late, pad(machine.ID{}, 100))...)
+	fit := room / len(answers[0].Reply)
+	for i, a := range answers[:calls+1] {
+		why, _ := errors.AsType[*replica.Unserved](a.err)
+		if dropped := why != nil && why.Code == api.CodeOverloaded && why.Unknown; dropped != (i >= fit) || !dropped && len(a.Reply) < size {
+			t.Fatalf("call %d got %d bytes and %v, with room for %d", i+1, len(a.Reply), a.err, fit)
+		}
+	}
+	small := answers[calls+1]
+	if small.err != nil || len(small.Reply) < 100 {
+		t.Fatalf("a small reply was dropped: %v", small.err)
+	}
+	if again := atOnce(late)[0]; again.Index >= small.Index || len(again.Reply) < size {
+		t.Fatalf("a resend got index %d and %d bytes, and not the first receipt", again.Index, len(again.Reply))
+	}
 }
