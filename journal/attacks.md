@@ -76,6 +76,60 @@ on one busy connection. Dropping it once few commands are open leaves 1,660 to 1
 
 The last column worried us, so we ran both at the same moment on three cores each, six times. Before gave 67,000 to 122,000, with a median of 72,200, and after 68,000 to 87,000, with 73,200.
 
+## A seat for everyone
+
+A machine of 4 GiB has 7,285 seats for connections. One caller took them all, and then none of 20 calls by the operator, or by another caller, got in.
+A full port closed a newcomer before it could say who it was. Now it has an eighth more places than seats, in which to show a certificate.
+We attacked one of three voters as above, with callers that each want 7,400 connections and redial those that they lose.
+
+| Option | Outcome |
+|---|---|
+| A fixed limit for each member | Not built. Thousands of honest clients share one caller's credentials, and should have every seat that nobody else wants |
+| Seats set aside for operators | Not built. Other callers would still be shut out |
+| The member with most always makes way | Two greedy callers passed the odd seat back and forth for as long as they ran: about 170 connections were closed a second |
+| **The same, but only for one that will still have no more** | They settled at 2,643 and 2,642, and then lost seats only to the operator's calls. A third caller held 2,000 throughout, and lost none |
+
+The operator and another caller now got in 20 times of 20, in 3 to 4 ms, and the operator in 16 ms past two greedy callers. The loser gives up its newest connection, so clients of long standing stay.
+
+Our wrong guess was that this is enough. With every seat taken, strangers have only 911 places, and 23,000 bare connections a second go through those in 40 ms.
+An operator whose every write was delayed by 100 ms got in once in 20. So the stranger that makes way is now the oldest *of the host that has most*: 20 of 20, against 27,000 a second.
+
+**The price.** A replica cannot tell honest thousands from a greedy one. A caller that held 5,000 was cut to half the seats, 3,643, until the greedy one left.
+And a refusal now costs a handshake: under the same attack the replica peaked at 641 MiB, against 400.
+
+## Replies that wait
+
+16,000 calls at once, for 100 kB each, made a replica fall behind and take gigabytes. We had blamed the number of replies that wait for a majority. A heap profile showed three places, and undo was not among them.
+
+| Where | On | What it held |
+|---|---|---|
+| Receipts that await release | The replica that took the calls | 1,599 MiB. A batch's replies were appended to one slice, and each receipt kept alive the array that it had been in before the slice grew |
+| The workers' attempts | Every replica | 118 MiB for good, and 585 MiB allocated on the way, by the same growth. We had not suspected the others at all |
+| Kept receipts, outside the heap | Every replica, if the calls have ids | Each whole reply, until its deadline |
+
+Replies of over 512 bytes are now copied one by one, into 64 MiB for all batches that wait. One that does not fit is dropped, and its caller is told `overloaded`, unknown, as when it reads too slowly.
+That is local: the command has run, and a resend under its id gets the receipt. And a strand stops attempting once it holds 1 MiB of replies, which changes only the speed.
+
+These are peaks in MiB, for three voters on four cores, with `GOMEMLIMIT` at 683 MiB. Each starts at about 110. The calls have no ids.
+
+| | One stream | The Go client, which resends until all are answered | The other replicas |
+|---|--:|--:|--:|
+| Before | 1,742, 2,058, 2,146 | 3,810, 4,037, 5,317 | 613 to 679 |
+| All but the 64 MiB | 1,071, 1,074 | 788, 854 | 109 to 117 |
+| All but the strands' limit | 656, 722 | 702, 723 | 611 to 676 |
+| **Now** | 287, 319, 403 | 378, 403, 451 | 110 to 116 |
+
+The Go client had its 16,000 answers in 3 to 5.5 s, against 16 to 29. Another client's small reads met no refusal, against 274 to 623, and waited 0.26 s at worst, against 5.
+As single gRPC calls with JSON replies, on 125 connections, the peak fell from 1,406 to 708 and 718.
+
+We did not build the two ways that drop nothing. Pausing execution until earlier replies are released cannot split a batch, and one batch can ask for a gigabyte.
+Admitting calls by the size of their method's recent replies misses the first burst.
+
+**Small replies take the way that they did,** so Lanterna's are never dropped. `BenchmarkWrites` on 48 connections gave 246,000 to 323,000 commands a second before, with a median of 281,000 in seven runs,
+and 259,000 to 333,000 after, with 268,000. In profiles, collecting receipts took 1.2% of the processor before, and 0.9 and 1.3% after.
+A rewrite of 300,000 accounts at 9,000 a second, with all seven voters on four cores, met no refusal before or after.
+At 20,000 those cores were overloaded: 4,933 of 1,980,000 commands met a refusal before, and 11,989 after.
+
 ## Fuzzing
 
 Each target ran for ten minutes with one worker, on five cores that up to 14 of them shared. A star marks those that we added.
@@ -129,9 +183,10 @@ limits exactly, on a simulated clock. It catches that fault, and a seat that is 
 
 ## What is left
 
-- **Replies that wait for a majority** are on no connection's account. Only the number of waiting commands bounds them, so rules with large replies are dear:
-  16,000 calls at once for 100 kB each took a replica to 1.4–1.6 GiB without the budget and 1.4–1.7 with it, and made it fall behind. Those replies go once they are released.
-- **A connection itself** is bounded by number, and is not charged. 6,000 idle ones took 0.4 GiB, and a machine of 4 GiB admits about 7,000. A caller can take them all.
+- **Kept receipts** are bounded only by [their quota](kept-receipts.md), 4.5 GiB, which `init` cannot yet set. With ids, 16,000 calls for 100 kB each took *every* replica to 1.0–1.7 GiB.
+  Five such bursts took them to 4.3–4.7 GiB, and then calls with ids were refused as `receipts_full`. A resend must get its reply, so a lower bound has to be replicated, and changes results.
+  A quota of their own for large replies would be one. We have not built it.
+- **Clients that share credentials** share their seats, so one can still keep the others out. Strangers are told apart only by address, so behind one proxy a flood can still crowd out a slow handshake.
 - **An observer that lies** can still call any method, and read every record. By our reading it can also mislead the observers that it feeds, pass for another observer,
   and hold a snapshot open. We did not try those, nor a voter that lies in well-formed packets.
 - **A module that misses the cache** still holds a replica for [30 to 35 ms](sandbox.md#fuel). A dearer load or a smaller memory would cost every honest rule.
