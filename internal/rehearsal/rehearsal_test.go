@@ -210,17 +210,25 @@ func TestAbandoned(t *testing.T) {
 	}
 }
 
+// Version 2 adds a bonus to a large top-up. On a small one it answers as version 1 does, for other fuel.
 func TestEnginesThatDisagreeBlock(t *testing.T) {
-	l := newLedger(t, "v1", 0, 1<<20)
-	request := Request{Module: l.stage("v2"), Replaces: 1}
-	l.trade(50)
-	seat, since := l.seat(t)
-	request.Since = since
-	c := must(newCast(seat, request))
-	c.interpreted = c.active // as an engine that runs the module wrongly
-	judged := plan.Judge([]*plan.Plan{must(c.perform())})
-	if !slices.ContainsFunc(judged.Blocks, func(b plan.Block) bool { return b.Code == plan.Disagreement }) {
-		t.Errorf("got %+v", judged)
+	for amount, answersDiffer := range map[int]int{20e6: 1, 1e6: 0} {
+		l := newLedger(t, "v1", 0, 1<<20)
+		request := Request{Module: l.stage("v2"), Replaces: 1}
+		l.memory.Forget(l.Machine) // or the interpreter's fuel would all go on opening the accounts
+		l.apply(l.call("topup", `{"account": "100000000001", "amount": %d}`, amount))
+		l.Settle(l.Index())
+		seat, since := l.seat(t)
+		request.Since = since
+		c := must(newCast(seat, request))
+		c.interpreted = c.active // as an engine that runs the module wrongly
+		judged := plan.Judge([]*plan.Plan{must(c.perform())})
+		if differ, _ := judged.Commands.Differences(); differ != answersDiffer || judged.Commands.Old.Fuel == judged.Commands.New.Fuel {
+			t.Fatalf("on a top-up of %d, the versions do not differ as this test needs: %+v", amount, judged.Commands)
+		}
+		if !slices.ContainsFunc(judged.Blocks, func(b plan.Block) bool { return b.Code == plan.Disagreement }) {
+			t.Errorf("on a top-up of %d, got %+v", amount, judged)
+		}
 	}
 }
 
