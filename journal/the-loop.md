@@ -53,3 +53,8 @@ The audit's two runs now pass, with 108,712 and 110,475 commands, and so do 4,00
 comes back ahead. The others' reckonings correct it, unless most of those that it hears were cut off with it, and some voter is still away.
 
 Masking a wrong clock also hides it, so clocks could go wrong one by one until the fourth. A voter now raises an alarm when its own is 5 s from the cluster's time.
+
+That alarm found a bug within minutes: the audit saw it on a right clock, just after a pause. Reports that had waited in the sockets were taken as new,
+and pulled the voter's time back. By the same way, three clocks that had since been set right could join a fourth, and move logged time for good.
+The audit did not hit that in 24 tries, but `late-reports.txt` does. A report now counts only if its echo is under a second old.
+We first allowed 0.3 s and a round trip, and the story still failed: a late report also lengthens the measured round trip.

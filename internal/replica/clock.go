@@ -63,13 +63,13 @@ func (r *Replica) setClock() {
 	now := r.World.Elapsed()
 	walls, reckonings := append(make([]int64, 0, 16), r.World.Wall().UnixNano()), make([]int64, 0, 16)
 	for _, p := range r.peers {
-		// Hearing from a voter again does not revive its old report: its clock may have been set since.
-		if age := int64(now - p.reportedAt); p.report != nil && age <= int64(silenceTicks*consensus.TickInterval) {
-			walls = append(walls, p.report.Wall+age)
-			// The echo dates a report, however long it was on its way.
-			if p.report.Time != 0 && int64(p.reportedAt-p.report.Echo) < closeBy {
-				reckonings = append(reckonings, p.report.Time+age)
-			}
+		// An old report says nothing, since that clock may have been set. The echo dates one that was long on its way.
+		age := int64(now - p.reportedAt)
+		if p.report == nil || age > int64(silenceTicks*consensus.TickInterval) || int64(now-p.report.Echo) > closeBy {
+			continue
+		}
+		if walls = append(walls, p.report.Wall+age); p.report.Time != 0 {
+			reckonings = append(reckonings, p.report.Time+age)
 		}
 	}
 	known := max(fallIn(r.clock.agreedAt(now), reckonings), r.clock.floor.Load())
