@@ -9,7 +9,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A parcel could be logged twice, so [a refused command could still run](attested-answers.md) | Reading a failed seed's trace | 7cade9a |
 | [Logged time could be a year early](the-loop.md#time) | The simulator, seed 355 | 7cade9a |
 | With other voters away, [three fast clocks moved logged time](the-loop.md#time), for good | The audit, `clock` | b4dde6d |
-| A report of a clock counted from when it arrived, [however late](the-loop.md#time). So logged time could still be moved by clocks that were never wrong together | The audit, by a false alarm, and then `late-reports.txt` | HASH |
+| A report of a clock counted from when it arrived, [however late](the-loop.md#time). So logged time could still be moved by clocks that were never wrong together | The audit, by a false alarm, and then `late-reports.txt` | 9269a0d |
 | When voters returned, their old reports counted until new ones came. So clocks that had been set right meanwhile could join a wrong one, and move logged time | Review of a failed audit, and then `clocks-set-right-while-away.txt` | 3f75344 |
 | [Three in `resolve`](simulator.md#bugs-in-the-replica-and-what-found-them), such as a chosen replica that contradicted an answer | Review | a589859 |
 | A deposed leader could seal a batch that its log lacked | Review | a589859 |
