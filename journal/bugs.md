@@ -69,7 +69,9 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | `status` exited with 0 when nothing served | A new user | 63a4f1e |
 | When a partition healed, a replica said for one tick that it served, on reports from before the partition. It now waits for fresh ones from a majority | Review, and then the story `serving-after-a-partition` | c4c774f |
 | When a connection failed, a request could report only that it was closing, and not why | CI, once. On busy cores it was 44 of 1,500 tries, and then none | 73b98d5 |
+| Rules that imported `text/template` or `net` were refused for using files. The Go client ran a command before it refused the place for its reply | [A second new user](new-user.md#a-second-newcomer) | 270ff53, 1a4beb1 |
 | **In the checks themselves** | | |
+| `TestEnginesThatDisagreeBlock` [passed by an accident of fuel](new-user.md#a-second-newcomer) | A change to the SDK | 3050706 |
 | `TestReplayRepeatsHistory` had to compile within a seat's 30 s, which it missed under the race detector on busy cores | All of CI, beside the audit | Its seat no longer expires |
 | Stopping that seat's clock left [no test of the seat's 30 s](attacks.md#the-tests-that-changed) | Review, and a planted fault | e46817e |
 | No test of the table freed a chain that a sweep had replaced, or noticed lost pages | Review, and a planted leak | 01f10a0 |

@@ -49,6 +49,34 @@ The warning reads the author's own source, so it misses a use inside a library, 
 
 - What rules print is lost unless the command fails, in a test too. That is now documented.
 - Upgrading to the active rules makes a new version. The plan says so.
-- The client finds that a reply is not a pointer only after the command has run, and leaves a misspelt field of it zero.
+- The client leaves a misspelt field of a reply zero.
 - The first Ctrl-C does not stop a backup that is being verified.
 - `go doc` gives the kit's packages an import path below the project's own, which is not the one to use.
+
+## A second newcomer
+
+Another of us began in the same way at f1f6a9d, with rules for a hotel's bookings, and some 80 small probes of ordinary Go. The [smaller runtime](a-smaller-runtime.md) was our suspect,
+and no probe broke on it: goroutines, channels, `sync`, `recover`, `iter.Pull`, `unique`, reflection and large allocations all ran. What stopped honest rules was fuel, and the list of imports.
+
+| From empty caches, on two cores of a 32-core Xeon | The machine's load | Demo | `go test ./...` |
+|---|--:|--:|--:|
+| f1f6a9d | 27 to 209 | 2 min 49 s | 11 min 47 s |
+| 84cf1f1 | 61 to 183 | 2 min 40 s | 11 min 35 s, and one test failed |
+
+That was `TestEnginesThatDisagreeBlock`, which passes off version 1 as an interpreter's version 2. The interpreter's fuel ran out after 29 calls, all of which open accounts, where the versions agree.
+The test had passed only because they happened to burn different fuel there, until we reworded a message in the SDK. Now it uses top-ups, where the answer or only the fuel differs by design (3050706).
+
+| What happened | What we did |
+|---|---|
+| A room's 21st booking failed with `out_of_fuel`, and nothing said why | The test kit runs the call again in the interpreter, which takes 0.4 s, and names the functions: 551,520 in `AddDate` and 300,349 in `LoadLocation`. Each answer has its fuel, and the SDK's page has prices (da4207f) |
+| `text/template`, `net/mail` and `net.ParseIP` were refused for importing `path_filestat_get` or the like, which they never call | The build answers those calls inside the module (270ff53). Offering them in the host would have changed its level |
+| A reply that was no pointer was refused after the command had run | Before it is sent |
+| The warning that asks for `time/tzdata` stayed once it was imported | It goes |
+| `book.Record` of a missing key crashed the whole test binary | It fails that test, and `book.Has` asks |
+| A `big.Int` field got the advice to export `neg`. A map, a long `init`, `os.Exit`, a damaged backup, and a map for arguments got none | Each says what to do |
+| A repair with the active module was said to change only a number, and its totals to cover every record | The plan says neither |
+| A new cluster that lacked a voter said that too many had restarted. A damaged backup ended "after byte 125" of 100,000 | Mended |
+| A second schedule was refused only after the question, and a stale `RULEBOOK_CREDENTIALS` went unmentioned | Both are pointed out |
+
+Left as it is: a million fuel is little for the standard library. Sorting 1,000 integers does not fit, nor does checking one Ed25519 signature. The figure is part of the host level, and bounds how long one command holds up the rest.
+Fuel is traced only for a call in the kit, and not for a conversion. And `go test` does not see a change to the SDK's `_wasm.go` files in tests that build rules without the kit, so it may show a cached pass.
