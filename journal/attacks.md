@@ -181,6 +181,49 @@ A third person then reviewed those repairs, and one later change, by planting th
 Stopping that clock was right, since it timed the compiler. But no test of the package then held the limit. `TestASeatLastsJustSoLong` (e46817e) holds both of a seat's
 limits exactly, on a simulated clock. It catches that fault, and a seat that is not given more time once it runs. We only read the change to the simulator, and agree with it.
 
+## A second round
+
+Someone who had not seen the code attacked f1f6a9d in the same way: first from outside, and then by reading what was newest.
+
+| Held | |
+|---|---|
+| 21 certificates, sound and unsound, at 19 gRPC methods, seven HTTP paths and the peer port | None got more than its role. Those of another cluster, expired, or signed by a member got nothing |
+| 46 hand-made or damaged modules | Each was refused within 120 ms |
+| Go rules that call the collector, finalizers, the tracer, profiles, signals, timers or `unsafe`, in 46 ways | Four replicas answered alike. The trimmed runtime is inside the sandbox, so a wrong cut could only give every replica the same wrong module. Beside a whole runtime, only the collector, tracer and profiler ended otherwise, where that one ran out of fuel |
+| 78,000 connections of damaged frames at every port, once the crash below was mended | Two honest callers got 6,609 answers, all right, and none later than 37 ms |
+
+Memory is a lone voter's peak in MiB, of one run, with `GOMEMLIMIT` at 683 MiB. Garbage may gather up to that.
+
+| Got through | Outcome | Now |
+|---|---|---|
+| **A caller** names a gRPC method without its leading slash | **The replica crashed.** gRPC reports the end of such a call, and never its start | It gets `Unimplemented` (04199e4) |
+| It provokes a stream's reset, and only then opens it: 128 calls on each of 1,000 connections | **The budget counted nothing:** 1,542 | A call on a stream that is not new stays charged: 547 |
+| It sends half messages in frames of 1,025 bytes, or of 4,097 | gRPC's pool gave each four times its length: 1,111 and 966 | No pool: 706 and 693. Full frames now leave garbage, and went from 384 to 618 |
+| It sends 440 headers with each call, at a byte apiece | 764, and `/metrics` took over a second | Unusual headers are charged: 696 |
+| It sends 60 kB past gRPC on each of 4,000 connections | Each could keep 128 KiB of buffers, uncharged: 833 | 8 KiB: 739 |
+| **An observer's key** sends four messages, each with ten million empty objects in its JSON | **The voter stopped answering,** since its loop parsed them: 1,279 | 4 KiB of JSON at most: 224, and it answers |
+| It asks for 10,000 snapshots, and takes none | The voter had used 19,999 of its 20,000 files: 953 | Four streams for each peer: 124 |
+| An observer's certificate in a voter's name answers that voter's port | Its frames counted as the voter's, now that a connection serves both ways. `rulebook credentials` issues no such certificate | The end that dials checks the role too |
+
+The first round missed the crash because `FuzzGRPC` chose among real methods, through a client that frames everything properly. So these targets start lower.
+Each ran for ten minutes with one worker, on four busy cores. A star marks an old target that had checked little but the absence of a panic.
+
+| Target | Must hold | Executions |
+|---|---|--:|
+| `budget.FuzzFrames` | It finds the headers that gRPC's reader does | 1,700,762 |
+| `budget.FuzzAccount` | The account covers the calls that a real gRPC server is running | 115,489 |
+| `server.FuzzHTTP2` | After any path, header and frames, another caller is answered | 44,704 |
+| `server.FuzzBypass` | One answer for each command, or none and a closed connection | 79,542 |
+| `bypass.FuzzRead`* | It agrees with a second reader, however the bytes are cut | 1,057,665 |
+| `client.FuzzAnswers` | A command ends once, as its answer says, or else as unknown | 131,793 |
+| `transport.FuzzGreeting` | Twelve certificates are admitted exactly as their roles allow | 3,481,232 |
+| `tree.FuzzParse`* | A message survives being encoded again | 5,617,672 |
+| `replica.FuzzClocks` | Three voters' numbers cannot move the time away from four right clocks | 5,283,511 |
+| `cli.FuzzPlan`; `FuzzStatus` | A disagreement blocks, with no escapes printed; no row or alarm is hidden | 1,187,334; 1,069,599 |
+
+Those runs found nothing. The seeds that we wrote for them had found four small faults, which we produced only with made-up input:
+clocks 292 years apart passed for close, and a plan could print control characters, divide by zero, or lack a total and end the command line.
+
 ## What is left
 
 - **Kept receipts** are bounded only by [their quota](kept-receipts.md), 4.5 GiB, which `init` cannot yet set. With ids, 16,000 calls for 100 kB each took *every* replica to 1.0–1.7 GiB.
@@ -188,5 +231,5 @@ limits exactly, on a simulated clock. It catches that fault, and a seat that is 
   A quota of their own for large replies would be one. We have not built it.
 - **Clients that share credentials** share their seats, so one can still keep the others out. Strangers are told apart only by address, so behind one proxy a flood can still crowd out a slow handshake.
 - **An observer that lies** can still call any method, and read every record. By our reading it can also mislead the observers that it feeds, pass for another observer,
-  and hold a snapshot open. We did not try those, nor a voter that lies in well-formed packets.
+  hold a snapshot open, fill a voter's log with warnings, and fail `rulebook status` by giving a malformed address. We did not try those, nor a voter that lies in well-formed packets.
 - **A module that misses the cache** still holds a replica for [30 to 35 ms](sandbox.md#fuel). A dearer load or a smaller memory would cost every honest rule.

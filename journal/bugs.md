@@ -20,6 +20,9 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | An observer's key [could halt every voter](attacks.md#what-got-through), or silence one | Attacking it | 7a75414 |
 | Strangers could use up a replica's connections and files, and empty commands its memory | Attacking it | 7044822 |
 | A caller with many connections [could exhaust a replica's memory](attacks.md#one-budget-for-all-clients) | Attacking it | afed3b8 |
+| One gRPC call with a malformed path [crashed a replica](attacks.md#a-second-round) | Attacking it again | 04199e4 |
+| Calls opened after their resets were on no budget, and some frames, headers and buffers [took more than their charge](attacks.md#a-second-round) | Attacking it again | e7e5f52 |
+| An observer's key [could stall a voter with JSON, or use up its files](attacks.md#a-second-round). A voter did not check the role of the one that it dialled | Attacking it again | d99871d, dd60ff0 |
 | The log was trimmed past what Raft had applied: a panic | The simulator, seed 219 | 7cade9a |
 | A snapshot that proved damaged was never replaced | The simulator, seed 1515 | b2bc4ac |
 | A dispute about a released batch counted as open | Review | a589859 |
@@ -63,6 +66,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | Readiness lagged behind the replica, and [the console had several blemishes](console.md) | A test, and looking | See there |
 | Logs [gave the wrong cause for a handover](console.md) | Reading them after real faults | 48fa33d |
 | `describe` printed a module's terminal escapes, and [three small faults in decoding](attacks.md#fuzzing) | Attacking it, and fuzzing | 7044822, dd28c45, b8529b2 |
+| Absurd clocks could pass for close, and [an absurd plan could end the command line](attacks.md#a-second-round) | The seeds of new fuzz targets | efd55fd |
 | `rotate retire` claimed to shut out an authority that was still in force, `-o` replaced any file, [and more](new-user.md) | A new user | 51c946f |
 | A replica that was catching up at full size copied three snapshots and loaded none. One of its own waited behind them, through a whole sweep, and it took 21 GiB | A run at full size | 11f4865, e1a41ca |
 | An upgrade was refused at once on the old word of hosts that had since been mended, and were still compiling. The client now gives them 15 s | The third audit | c13b11d |
