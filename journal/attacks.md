@@ -128,7 +128,8 @@ Admitting calls by the size of their method's recent replies misses the first bu
 **Small replies take the way that they did,** so Lanterna's are never dropped. `BenchmarkWrites` on 48 connections gave 246,000 to 323,000 commands a second before, with a median of 281,000 in seven runs,
 and 259,000 to 333,000 after, with 268,000. In profiles, collecting receipts took 1.2% of the processor before, and 0.9 and 1.3% after.
 A rewrite of 300,000 accounts at 9,000 a second, with all seven voters on four cores, met no refusal before or after.
-At 20,000 those cores were overloaded: 4,933 of 1,980,000 commands met a refusal before, and 11,989 after.
+At 20,000 those cores were overloaded, and three runs each scatter too widely to compare. Of 1,980,000 commands, 1,751, 4,933 and 6,276 met a refusal before, and 736, 4,522 and 11,989 after.
+The median wait was 0.07, 0.09 and 0.35 s before, and 0.08, 2.0 and 2.6 s after. No run had a violation. We did not run the full rate for this change.
 
 ## Fuzzing
 

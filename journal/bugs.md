@@ -19,6 +19,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | **Stopped or slowed a replica, or the cluster** | | |
 | An observer's key [could halt every voter](attacks.md#what-got-through), or silence one | Attacking it | 7a75414 |
 | Strangers could use up a replica's connections and files, and empty commands its memory | Attacking it | 7044822 |
+| One caller could [take every connection](attacks.md#a-seat-for-everyone), and [large replies](attacks.md#replies-that-wait) took gigabytes | Attacking it | 7b1e2e6, a09476d |
 | A caller with many connections [could exhaust a replica's memory](attacks.md#one-budget-for-all-clients) | Attacking it | afed3b8 |
 | One gRPC call with a malformed path [crashed a replica](attacks.md#a-second-round) | Attacking it again | 04199e4 |
 | Calls opened after their resets were on no budget, and some frames, headers and buffers [took more than their charge](attacks.md#a-second-round) | Attacking it again | e7e5f52 |
