@@ -61,6 +61,7 @@ func (w *world) brewStorm() {
 		{.3, 2000 * ms, w.skewClock},
 		{.2, 2000 * ms, w.leave},
 		{.3, 500 * ms, w.steerSweep},
+		{.2, 100 * ms, w.passSkewOn},
 	} {
 		if w.chance(fault.share) {
 			w.keepStriking(fault.gap, fault.strike)
@@ -253,9 +254,24 @@ func (w *world) ageHost() {
 	}
 }
 
-func (w *world) skewClock() {
-	w.wrongClock.skew = pick(w, year, -year, 0)
-	w.note("wrong clock", w.wrongClock.voter, w.wrongClock.skew)
+func (w *world) skewClock() { w.setSkew(w.wrongClock, pick(w, year, -year, 0)) }
+
+// passSkewOn keeps as many clocks fast as the promises allow, and changes which.
+func (w *world) passSkewOn() { w.setSkew(w.anyHost(), pick(w, year, year, 0)) }
+
+// setSkew leaves a majority of the clocks right. One that was wrong counts so for another second.
+func (w *world) setSkew(h *host, skew time.Duration) {
+	right := 0
+	w.each(func(other *host) {
+		if other != h && other.skew == 0 && w.now >= other.rightFrom {
+			right++
+		}
+	})
+	if skew == h.skew || skew != 0 && right < w.majority() {
+		return
+	}
+	h.skew, h.rightFrom = skew, w.now+time.Second
+	w.note("wrong clock", h.voter, skew)
 }
 
 // leave stops a replica as an operator would.

@@ -25,7 +25,7 @@ type host struct {
 	evidence []replica.Evidence
 
 	programs         programs
-	skew             time.Duration
+	skew, rightFrom  time.Duration
 	pausedUntil      time.Duration
 	diskSlowUntil    time.Duration
 	diskStalledUntil time.Duration
