@@ -58,3 +58,6 @@ That alarm found a bug within minutes: the audit saw it on a right clock, just a
 and pulled the voter's time back. By the same way, three clocks that had since been set right could join a fourth, and move logged time for good.
 The audit did not hit that in 24 tries, but `late-reports.txt` does. A report now counts only if its echo is under a second old.
 We first allowed 0.3 s and a round trip, and the story still failed: a late report also lengthens the measured round trip.
+
+Three bugs in the clock had now got past the simulator's seeds, whose storms made only one clock wrong. They now keep up to a minority wrong, and change which.
+With the first bug planted again, 18 of 1,500 seeds fail, where none did. The other two need such timing that 1,500 seeds missed each, so they rest on their stories.
