@@ -34,7 +34,7 @@ var episodes = map[string]func(*audit){
 	"rotate": (*audit).rotate, "retire": (*audit).retire, "abandon": (*audit).abandon, "idle": (*audit).idle,
 	"thirds": (*audit).thirds, "stammer": (*audit).stammer, "mixup": (*audit).mixUp, "survivors": (*audit).survivors,
 	"cramped": (*audit).cramped, "snatch": (*audit).snatch, "dawdle": (*audit).dawdle, "neighbours": (*audit).neighbours,
-	"void": (*audit).void, "retreat": (*audit).retreat, "namesake": (*audit).namesake,
+	"void": (*audit).void, "retreat": (*audit).retreat, "namesake": (*audit).namesake, "unwind": (*audit).unwind,
 	"siege": (*audit).siege, "hoard": (*audit).hoard, "bulk": (*audit).bulk,
 }
 

@@ -22,7 +22,7 @@ import (
 )
 
 // chores are the episodes that need nothing but credentials, and bear a fault at any moment.
-var chores = []string{"abandon", "cancel", "misuse", "queue", "race", "retire", "stepback", "stuck"}
+var chores = []string{"abandon", "cancel", "misuse", "queue", "race", "retire", "stepback", "stuck", "unwind"}
 
 // remote reports whether someone else runs the cluster, and deals its faults.
 func (a *audit) remote() bool { return a.Rig == nil }

@@ -175,6 +175,18 @@ func (a *audit) mustRollBack(version uint32) {
 	}
 }
 
+// unwind goes four steps back with no pause, and harms nothing itself.
+func (a *audit) unwind() {
+	const steps = 4
+	for range steps {
+		a.upgrade(0)
+	}
+	version := a.active().Number
+	for step := range uint32(steps) {
+		a.mustRollBack(version + step)
+	}
+}
+
 // retreat goes five steps back with no pause, under guests. One voter is away, and two have just restarted and compiled none
 // of those rules. One step loses the leader or the operator's replica as it waits, and the operator walks away from the last.
 func (a *audit) retreat() {
