@@ -19,11 +19,13 @@ import (
 	"example.com/rulebook/audit/history"
 )
 
-// siege has strangers open more silent connections than a voter may have files, at each of its ports, in a sweep.
-// It must go on writing snapshots, keep the callers that it has, let a new one in, and hang up on every stranger.
+// files is the limit on open files of a voter that is besieged.
+const files = 1024
+
+// siege crowds a voter's ports with more connections than it may have files, in a sweep: those of strangers at each port,
+// and then those of a caller with credentials of its own. It must hang up on every stranger.
 func (a *audit) siege() {
-	const files = 1024
-	victim, caller := a.lineup()[1], filepath.Join(a.home, "caller")
+	victim := a.lineup()[1]
 	restart := func(files int) {
 		a.kill(victim)
 		a.replicas[victim].OpenFiles = files
@@ -32,13 +34,11 @@ func (a *audit) siege() {
 	}
 	restart(files)
 	defer restart(0)
-	wait, config := a.rewrite(), tlsConfig(caller, caller)
+	wait := a.rewrite()
 	for _, address := range []string{a.Address(victim), a.Peer(victim)} {
-		regular := must(stub(a.Address(victim), config).Stream(context.Background()))
-		a.did("siege", victim)
 		var strangers sync.WaitGroup
 		var kept atomic.Int64
-		for n := range 2 * files {
+		a.mustWithstand("strangers at "+address, victim, func(n int) {
 			if conn, err := net.DialTimeout("tcp", address, patience/9); err == nil { // being turned away is right too
 				_, _ = conn.Write([]byte{22, 3, 1, 2, 0}[:n%2*5]) // half begin a handshake
 				strangers.Go(func() {
@@ -47,26 +47,54 @@ func (a *audit) siege() {
 					}
 				})
 			}
-		}
-		// By HTTP, with a connection of its own, and sooner than any stranger's time is up.
-		c := a.loose()
-		if got := a.record(c, func() history.Attempt { return a.viaHTTP(webClient(config), victim, c) }); got.Code == codeBroken {
-			a.fail("limits", "strangers at %s keep a caller out: %+v", address, got)
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), patience/2)
-		if err := a.operator.Backup(ctx, roster[victim], io.Discard); err != nil {
-			a.fail("limits", "strangers at %s spoil a backup: %v", address, err)
-		}
-		cancel()
-		if err := errors.Join(regular.Send(&api.Commands{WantPulse: true}), errorOf(regular.Recv()), regular.CloseSend()); err != nil {
-			a.fail("limits", "a caller had to make way for strangers at %s: %v", address, err)
-		}
+		})
 		if strangers.Wait(); kept.Load() > 0 {
 			a.fail("limits", "%s keeps %d strangers for over %v", address, kept.Load(), patience/3)
 		}
-		a.mustAnswer("a siege is over", victim)
+	}
+	var squatters []net.Conn
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: patience / 9}, Config: a.outsider()}
+	a.mustWithstand("a squatter", victim, func(int) {
+		if conn, err := dialer.Dial("tcp", a.Address(victim)); err == nil {
+			_, _ = fmt.Fprint(conn, "GET /livez HTTP/1.1\r\nHost: a\r\n\r\n")
+			squatters = append(squatters, conn)
+		}
+	})
+	for _, conn := range squatters {
+		conn.Close()
 	}
 	a.mustSucceed(wait)
+}
+
+// mustWithstand requires a crowded voter to let a new caller in, to write a snapshot, and to keep a caller that it had.
+func (a *audit) mustWithstand(crowd string, victim int, connect func(n int)) {
+	caller := filepath.Join(a.home, "caller")
+	config := tlsConfig(caller, caller)
+	regular := must(stub(a.Address(victim), config).Stream(context.Background()))
+	a.did("siege", victim)
+	for n := range 2 * files {
+		connect(n)
+	}
+	c := a.loose() // on a connection of its own, and sooner than any stranger's time is up
+	if got := a.record(c, func() history.Attempt { return a.viaHTTP(webClient(config), victim, c) }); got.Code == codeBroken {
+		a.fail("limits", "a caller is kept out by %s: %+v", crowd, got)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience/2)
+	defer cancel()
+	if err := a.operator.Backup(ctx, roster[victim], io.Discard); err != nil {
+		a.fail("limits", "a backup is spoiled by %s: %v", crowd, err)
+	}
+	if err := errors.Join(regular.Send(&api.Commands{WantPulse: true}), errorOf(regular.Recv()), regular.CloseSend()); err != nil {
+		a.fail("limits", "a caller had to make way for %s: %v", crowd, err)
+	}
+}
+
+// outsider returns the credentials of a new caller.
+func (a *audit) outsider() *tls.Config {
+	name := fmt.Sprint("outsider", a.tokens.Add(1))
+	folder := filepath.Join(*dir, name)
+	must(a.Run("credentials", name, "--dir", a.home, "-o", folder))
+	return tlsConfig(folder, folder)
 }
 
 // hangsUp reports whether the other end closes a connection in time.
@@ -83,9 +111,7 @@ func (a *audit) hoard() {
 	const budget = 512 << 20 // the largest that a replica may have
 	_, leave := a.invite()
 	defer leave()
-	victim, caller, name := a.lineup()[0], filepath.Join(a.home, "caller"), fmt.Sprint("hoarder", a.tokens.Add(1))
-	must(a.Run("credentials", name, "--dir", a.home, "-o", filepath.Join(*dir, name)))
-	config := tlsConfig(caller, filepath.Join(*dir, name))
+	victim, caller, config := a.lineup()[0], filepath.Join(a.home, "caller"), a.outsider()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	regular := must(stub(a.Address(victim), tlsConfig(caller, caller)).Stream(ctx))
