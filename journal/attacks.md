@@ -227,7 +227,7 @@ clocks 292 years apart passed for close, and a plan could print control characte
 
 ## What is left
 
-- **Kept receipts** are bounded only by [their quota](kept-receipts.md), 4.5 GiB, which `init` cannot yet set. With ids, 16,000 calls for 100 kB each took *every* replica to 1.0–1.7 GiB.
+- **Kept receipts** are bounded only by [their quota](kept-receipts.md), 4.5 GiB unless `init --receipts` sets less, as a small machine needs. With ids, 16,000 calls for 100 kB each took *every* replica to 1.0–1.7 GiB.
   Five such bursts took them to 4.3–4.7 GiB, and then calls with ids were refused as `receipts_full`. A resend must get its reply, so a lower bound has to be replicated, and changes results.
   A quota of their own for large replies would be one. We have not built it.
 - **Clients that share credentials** share their seats, so one can still keep the others out. Strangers are told apart only by address, so behind one proxy a flood can still crowd out a slow handshake.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
 )
 
@@ -78,7 +79,7 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 		if c.Restore != "" {
 			err = node.RestoreDisks(draft, file, c.Restore)
 		} else {
-			err = createDisks(ctx, out, draft, file, c.Rules)
+			err = createDisks(ctx, out, draft, file, c.Rules, machine.Limits{})
 		}
 		if err != nil {
 			return err

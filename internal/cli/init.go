@@ -4,11 +4,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
 
+	"github.com/dustin/go-humanize"
+
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
 )
 
@@ -87,11 +91,27 @@ func showFounded(w io.Writer, dir string, file cluster.File) {
 
 type initCommand struct {
 	founding
-	Rules string `required:"" placeholder:"RULES" help:"Version 1: a Go package folder or a .wasm file."`
+	Rules    string `required:"" placeholder:"RULES" help:"Version 1: a Go package folder or a .wasm file."`
+	Records  quota  `default:"16GiB" help:"Refuse to add to the records once they take this much."`
+	Receipts quota  `default:"4GiB" help:"Refuse writes while their kept answers take this much. Those kept for over ten minutes have an eighth as much again."`
+}
+
+// quota is a number of bytes.
+type quota int64
+
+func (q *quota) UnmarshalText(text []byte) error {
+	bytes, err := humanize.ParseBytes(string(text))
+	if err != nil || bytes < 1<<10 || bytes > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size of 1KiB or more, such as 512MiB or 2GiB", text)
+	}
+	*q = quota(bytes)
+	return nil
 }
 
 func (*initCommand) Help() string {
 	return `Run it once, anywhere. It makes a folder for each replica, with that replica's credentials and first disk.
+
+The quotas are fixed for the cluster's life, and the usual ones suit machines of 32 GiB. On smaller ones, keep their sum under 60% of the memory.
 
 	rulebook init --dir prod --rules ./rules \
 	  --replica a1@A=10.0.1.1:7100:7200 \
@@ -100,13 +120,17 @@ func (*initCommand) Help() string {
 }
 
 func (c *initCommand) Run(ctx context.Context, out *output) error {
-	return c.found(ctx, out, func(dir string, f cluster.File) error { return createDisks(ctx, out, dir, f, c.Rules) })
+	if c.Records > machine.MostStateBytes || c.Receipts > machine.MostReceiptBytes {
+		return fmt.Errorf("--records can be %s at most, and --receipts %s", humanize.IBytes(machine.MostStateBytes), humanize.IBytes(machine.MostReceiptBytes))
+	}
+	limits := machine.Limits{StateBytes: int64(c.Records), ReceiptBytes: int64(c.Receipts), LongReceiptBytes: int64(c.Receipts / 8)}
+	return c.found(ctx, out, func(dir string, f cluster.File) error { return createDisks(ctx, out, dir, f, c.Rules, limits) })
 }
 
-func createDisks(ctx context.Context, out *output, dir string, f cluster.File, rules string) error {
+func createDisks(ctx context.Context, out *output, dir string, f cluster.File, rules string, limits machine.Limits) error {
 	module, err := buildRules(ctx, out, rules)
 	if err != nil {
 		return err
 	}
-	return node.CreateDisks(dir, f, module)
+	return node.CreateDisks(dir, f, module, limits)
 }

@@ -39,6 +39,9 @@ type Limits struct {
 	DigestEvery int64 `json:"digest_every"` // 10,000 commands
 }
 
+// The largest quotas that a host supports.
+const MostStateBytes, MostReceiptBytes = 24 << 30, kept.MaxBytes / 4 * 3
+
 // recordOverhead is what a record counts against StateBytes beside its key and value.
 const recordOverhead = 32
 
@@ -58,10 +61,10 @@ func (l *Limits) each() []limit {
 		{"ArgsBytes", &l.ArgsBytes, 64 << 10, 1 << 20},
 		{"ReplyBytes", &l.ReplyBytes, 128 << 10, 128 << 10},
 		{"Touches", &l.Touches, 128, 1 << 16},
-		{"StateBytes", &l.StateBytes, 16 << 30, 24 << 30},
+		{"StateBytes", &l.StateBytes, 16 << 30, MostStateBytes},
 		{"ShortLife", &l.ShortLife, 10 * minute, hour},
 		{"LongLife", &l.LongLife, 25 * hour, 8 * 24 * hour},
-		{"ReceiptBytes", &l.ReceiptBytes, 4 << 30, kept.MaxBytes / 4 * 3},
+		{"ReceiptBytes", &l.ReceiptBytes, 4 << 30, MostReceiptBytes},
 		{"LongReceiptBytes", &l.LongReceiptBytes, 512 << 20, kept.MaxBytes / 4},
 		{"ModuleBytes", &l.ModuleBytes, 16 << 20, 64 << 20},
 		{"StagedModules", &l.StagedModules, 8, 64},

@@ -20,14 +20,14 @@ import (
 )
 
 // CreateDisks writes the first disks of a new cluster, whose version 1 is module.
-func CreateDisks(dir string, f cluster.File, module []byte) error {
+func CreateDisks(dir string, f cluster.File, module []byte, limits machine.Limits) error {
 	programs := newPrograms()
 	defer programs.Keep(nil)
 	var seed [8]byte
 	rand.Read(seed[:])
 	// Genesis has no time. The logged time never goes back, so the clock of
 	// this one machine must not set it.
-	genesis := machine.Genesis{Seed: binary.LittleEndian.Uint64(seed[:]), Voters: len(f.Replicas), Module: module}
+	genesis := machine.Genesis{Seed: binary.LittleEndian.Uint64(seed[:]), Voters: len(f.Replicas), Module: module, Limits: limits}
 	m, err := machine.New(genesis, machine.Options{Loader: programs})
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/build"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/server"
 )
@@ -77,7 +78,7 @@ func Start(t testing.TB, secure bool, sites ...string) *Cluster {
 	c.File, err = cluster.New(entries)
 	must(t, err)
 	must(t, cluster.Init(c.Dir, c.File))
-	must(t, node.CreateDisks(c.Dir, c.File, Module(t, "v1")))
+	must(t, node.CreateDisks(c.Dir, c.File, Module(t, "v1"), machine.Limits{}))
 
 	log := slog.New(slog.DiscardHandler)
 	for i, r := range c.Replicas {
