@@ -81,16 +81,22 @@ type patient struct{ state io.WriterTo }
 
 func (p patient) WriteTo(w io.Writer) (int64, error) { return p.state.WriteTo(patientWriter{w}) }
 
-func (d *disk) FetchSnapshot(from cluster.Replica) (err error) {
+func (d *disk) FetchSnapshot(from cluster.Replica, within time.Duration) (err error) {
 	defer func() { d.metrics.noteSnapshot(err, "fetched", "fetch_failed") }()
-	dialling, cancel := context.WithTimeout(d.ctx, 2*time.Second)
+	ctx := d.ctx
+	if within != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, within)
+		defer cancel()
+	}
+	dialling, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	conn, err := d.mesh.Dial(dialling, from, snapshotStream)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	_, err = d.Disk.FetchSnapshot(d.ctx, conn)
+	_, err = d.Disk.FetchSnapshot(ctx, conn)
 	return err
 }
 

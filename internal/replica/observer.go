@@ -143,9 +143,12 @@ func (r *observing) snapshotWanted() uint64 {
 
 // sourceOf waits for the parent to have a snapshot, so that a crowd of new
 // observers fills from the top down, and no voter sends more than it has children.
-func (r *observing) sourceOf(needed uint64) (cluster.Replica, bool) {
+func (r *observing) sourceOf(needed uint64) (cluster.Replica, uint64) {
 	parent, offered, ok := r.climber.Parent()
-	return parent, ok && offered.Snapshot >= needed
+	if !ok || offered.Snapshot < needed {
+		return parent, 0
+	}
+	return parent, offered.Snapshot
 }
 
 func (r *observing) consult(_ uint64, n *Note) {

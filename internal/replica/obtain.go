@@ -79,12 +79,12 @@ func (r *Replica) fetch(needed uint64) {
 	if r.ticks < r.fetchAt {
 		return
 	}
-	from, ok := r.role.sourceOf(needed)
-	if r.sourceless = !ok; !ok {
+	from, offered := r.role.sourceOf(needed)
+	if r.sourceless = offered == 0; r.sourceless {
 		return
 	}
 	r.Log.Info("fetching a snapshot", "from", from.Name)
-	r.copy(func() error { return r.Disk.FetchSnapshot(from) }, func(err error) {
+	r.copy(func() error { return r.Disk.FetchSnapshot(from, 0) }, func(err error) {
 		r.fetchAt = r.ticks + fetchRetryTicks
 		if err == nil {
 			r.fetchFailures, r.snapshotAlarm = 0, ""

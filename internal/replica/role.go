@@ -50,7 +50,8 @@ type role interface {
 
 	// snapshotWanted returns the least batch that a snapshot must hold for the log to go on, or 0.
 	snapshotWanted() uint64
-	sourceOf(needed uint64) (from cluster.Replica, ok bool)
+	// sourceOf returns whom to copy such a snapshot from, and the batch that it holds, or 0.
+	sourceOf(needed uint64) (from cluster.Replica, snapshot uint64)
 	// consult sends a note to a replica that has released the given command.
 	consult(released uint64, n *Note)
 

@@ -3,12 +3,13 @@ package replica
 import (
 	"time"
 
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
-// copyRate, in bytes of state a second, covers both copying a snapshot and loading
-// it. Loading is about a third of that. One core does both three times slower.
-const copyRate = 80 << 20
+// loadRate, in bytes of state a second, is how fast a snapshot is loaded, and at
+// best how fast it is copied. One core does both three times slower.
+const loadRate = 500 << 20
 
 // shortcut leaves the log for a snapshot, where that is the quicker way to catch up.
 // What a stretch of the log costs depends on its upgrades and sweeps, so it is timed.
@@ -30,30 +31,47 @@ func (r *Replica) weighShortcut() {
 	if r.working {
 		r.replayTook += consensus.TickInterval
 	}
-	copying := time.Duration(float64(head.usage.Bytes+head.usage.ReceiptBytes) / copyRate * float64(time.Second))
+	loading := time.Duration(float64(head.usage.Bytes+head.usage.ReceiptBytes) / loadRate * float64(time.Second))
 	if r.Small {
-		copying *= 3
+		loading *= 3
 	}
-	cost := r.Sizes.Shortcut + copying
+	cost := r.Sizes.Shortcut + 2*loading
 	if r.copying || r.replayTook <= cost/4 {
 		return // one slow batch says little of the rest
 	}
 	// The replay goes on during the copy, so a snapshot may no longer be worth loading.
-	if r.snapshot.Index > r.replayReaches(r.Sizes.Shortcut+copying/3) {
+	if r.snapshot.Index > r.replayReaches(r.Sizes.Shortcut+loading) {
 		r.Log.Info("skipping ahead to a snapshot", "from", head.command)
 		r.abandonState()
 		return
 	}
-	needed := r.replayReaches(cost) + 1
 	// A view would have to wait for the whole copy, and keep all that the replay changes meanwhile.
-	if _, ok := r.role.sourceOf(needed); ok && !r.tried && r.view == nil && !r.viewDue {
-		r.fetch(needed)
-		r.tried = r.copying
+	if r.tried || r.view != nil || r.viewDue {
+		return
 	}
+	if from, offered := r.role.sourceOf(r.replayReaches(cost) + 1); offered != 0 {
+		r.tried = true
+		r.race(from, time.Duration(float64(offered-head.Index)/r.replayPace()*float64(time.Second)))
+	}
+}
+
+// race copies a snapshot that the replay will reach within some time. Only trying shows
+// how fast the network is, so a copy that would lose is given up.
+func (r *Replica) race(from cluster.Replica, within time.Duration) {
+	r.Log.Info("fetching a snapshot", "from", from.Name, "within", within.Round(time.Millisecond))
+	r.copy(func() error { return r.Disk.FetchSnapshot(from, within) }, func(err error) {
+		if err != nil {
+			r.Log.Info("gave up a snapshot, and goes on replaying", "why", err)
+		}
+	})
+}
+
+// replayPace is in batches a second.
+func (r *Replica) replayPace() float64 {
+	return float64(r.head().Index-r.replayedFrom+1) / r.replayTook.Seconds()
 }
 
 // replayReaches returns the batch that the replay will have got to after some time, at its pace so far.
 func (r *Replica) replayReaches(after time.Duration) uint64 {
-	head := r.head().Index
-	return head + uint64(float64(head-r.replayedFrom+1)*after.Seconds()/r.replayTook.Seconds())
+	return r.head().Index + uint64(r.replayPace()*after.Seconds())
 }

@@ -96,8 +96,10 @@ func (r *Replica) scheduleSnapshot() {
 	if r.grantWishes(nil); len(r.wishes) > 0 {
 		r.viewDue = true
 	}
-	if !r.current && r.head().catalog.Sweeping() {
-		return // a sweep that is replayed overtakes a snapshot, which then keeps the records twice
+	// A snapshot slows a replay, stands in the way of a shortcut, and is old from the start. So it waits unless
+	// the log grows long, and even then for a sweep, which would overtake it and keep the records twice.
+	if !r.current && (r.logged-r.milestones[0].logged < r.Sizes.LogMost/4 || r.head().catalog.Sweeping()) {
+		return
 	}
 	period := r.Sizes.SnapshotEvery
 	for usage := r.head().usage; (2*period).Seconds()*r.pace.snapshotRate <= float64(usage.Bytes+usage.ReceiptBytes); {

@@ -14,6 +14,14 @@ import (
 	"example.com/rulebook/internal/replica/tree"
 )
 
+const (
+	// meetTicks is how long a voter that starts may take to hear from all who are up.
+	meetTicks = 50
+	// distanceWeight keeps a copy off the links between sites, which commands need, unless
+	// it pays: a voter that is 10 ms further away must have a snapshot that is 2 s newer.
+	distanceWeight = 200
+)
+
 // voting is the role of a voter.
 type voting struct {
 	*Replica
@@ -168,22 +176,24 @@ func (r *voting) needed() bool {
 
 func (r *voting) snapshotWanted() uint64 { return r.raft.SnapshotWanted() }
 
-func (r *voting) sourceOf(needed uint64) (from cluster.Replica, ok bool) {
-	if voter := r.snapshotSource(needed); voter != 0 {
-		return r.File.Voter(voter), true
+// sourceOf waits a moment after a start, or the first voter to be heard would be the only choice.
+func (r *voting) sourceOf(needed uint64) (from cluster.Replica, snapshot uint64) {
+	voter := r.snapshotSource(needed)
+	if _, silent := r.roster(); voter == 0 || len(silent) > 0 && r.ticks < meetTicks {
+		return from, 0
 	}
-	return from, false
+	return r.File.Voter(voter), r.peers[voter].report.Snapshot
 }
 
-// snapshotSource returns the nearest voter whose snapshot reaches the needed
-// batch, or 0. It prefers one that every log follows on from, then one that
-// serves, and spares the leader. A source that keeps failing gives way to the next.
+// snapshotSource returns a voter whose snapshot reaches the needed batch, or 0. It
+// prefers one that every log follows on from, spares the leader, and then weighs the log
+// that is left to replay against distance. A source that keeps failing gives way to the next.
 func (r *Replica) snapshotSource(needed uint64) int {
 	var sources []int
-	var base uint64
+	var base, newest uint64
 	for voter, p := range r.peers {
 		if r.reachable(voter) {
-			if base = max(base, p.base); p.report.Snapshot >= needed {
+			if base, newest = max(base, p.base), max(newest, p.report.Snapshot); p.report.Snapshot >= needed {
 				sources = append(sources, voter)
 			}
 		}
@@ -193,15 +203,12 @@ func (r *Replica) snapshotSource(needed uint64) int {
 	}
 	cost := func(voter int) time.Duration {
 		p := &r.peers[voter]
-		cost := p.roundTrip().Round(2 * time.Millisecond)
+		cost := time.Duration(newest-p.report.Snapshot)*r.pace.batchGap + distanceWeight*p.roundTrip().Round(2*time.Millisecond)
 		if voter == r.raft.Leader() {
-			cost += time.Second
-		}
-		if p.report.State != status.Serving {
-			cost += 2 * time.Second // it is behind itself, and its snapshot further still
+			cost += time.Minute
 		}
 		if p.report.Snapshot < base {
-			cost += time.Minute
+			cost += time.Hour
 		}
 		return cost
 	}

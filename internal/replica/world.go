@@ -50,8 +50,9 @@ type Disk interface {
 	Snapshot() consensus.SnapshotMeta
 	ReadSnapshot() (io.ReadCloser, error)
 	WriteSnapshot(consensus.SnapshotMeta, io.WriterTo) error
-	// FetchSnapshot replaces the snapshot with a copy of another replica's.
-	FetchSnapshot(from cluster.Replica) error
+	// FetchSnapshot replaces the snapshot with a copy of another replica's. Unless
+	// within is 0, it gives up as soon as it is plain that it would take longer.
+	FetchSnapshot(from cluster.Replica, within time.Duration) error
 	DiscardSnapshot() error
 
 	// SaveEvidence keeps the record of a fork, and says where.

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -181,6 +182,34 @@ func TestAnInterruptedTransferResumesAfterACrash(t *testing.T) {
 	d = openTiny(t, crashed)
 	defer d.Close()
 	mustBeLatest(t, d, want, data) // though the old one had a higher index
+}
+
+func TestATransferThatWouldBeLateIsGivenUpEarly(t *testing.T) {
+	file := encoded(t, noise(1, 20*blockSize))
+	for takes, want := range map[time.Duration]error{50 * time.Second: nil, 3 * time.Minute: errTooSlow} {
+		synctest.Test(t, func(t *testing.T) { // with a clock of its own
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			peer := struct {
+				io.Reader
+				io.Writer
+			}{slowReader{bytes.NewReader(file), takes / time.Duration(len(file))}, io.Discard}
+			if err := receive(ctx, peer, io.Discard, chain{}, int64(len(file))); err != want {
+				t.Errorf("a transfer of %v that was given a minute ended with %v", takes, err)
+			}
+		})
+	}
+}
+
+type slowReader struct {
+	io.Reader
+	perByte time.Duration
+}
+
+func (r slowReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	time.Sleep(r.perByte * time.Duration(n))
+	return n, err
 }
 
 func TestCrashAtEveryPointOfAFetch(t *testing.T) {

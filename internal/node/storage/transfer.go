@@ -33,7 +33,10 @@ const (
 	requestLimit = patience + time.Minute
 )
 
-var validSum = regexp.MustCompile(`^[0-9a-f]{16}$`)
+var (
+	validSum   = regexp.MustCompile(`^[0-9a-f]{16}$`)
+	errTooSlow = errors.New("at this pace it would come too late")
+)
 
 // ServeSnapshot sends the latest snapshot to a peer's FetchSnapshot, at the disk's
 // pace. If the file proves damaged, it is discarded and the error wraps ErrDamaged.
@@ -95,6 +98,7 @@ func (d *Disk) scrub(file *loan, suspicion error) error {
 // durable, and the latest whatever we had. After a failure or a crash, the next
 // call resumes if it is offered the same file. The error never wraps ErrDamaged,
 // and wraps ErrNoSnapshot if the peer has none. The end of ctx closes the stream.
+// If ctx has a deadline, it gives up as soon as its pace shows that it would miss that.
 func (d *Disk) FetchSnapshot(ctx context.Context, stream io.ReadWriter) (Snapshot, error) {
 	ctx, leave, err := d.shelf.enter(ctx)
 	if err != nil {
@@ -167,6 +171,8 @@ func receive(ctx context.Context, peer io.ReadWriter, w io.Writer, have chain, s
 	if err := writeMessage(peer, request{have.offset, have.sum}); err != nil {
 		return err
 	}
+	began := time.Now()
+	deadline, hurried := ctx.Deadline()
 	for chunks := (chunkReader{chain: have, r: peer}); chunks.offset < size; {
 		c, err := chunks.next()
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
@@ -175,8 +181,17 @@ func receive(ctx context.Context, peer io.ReadWriter, w io.Writer, have chain, s
 		if _, err := w.Write(c); err != nil {
 			return err
 		}
+		if hurried && tooSlow(float64(chunks.offset-have.offset)/float64(size-have.offset), time.Since(began), deadline.Sub(began)) {
+			return errTooSlow
+		}
 	}
 	return nil
+}
+
+// tooSlow reports whether the share of a transfer that is done trails the share of its time
+// that has gone. A tenth is forgiven, since a slow start may be made up for.
+func tooSlow(done float64, took, allowed time.Duration) bool {
+	return took.Seconds()/allowed.Seconds() > done+0.1
 }
 
 // writeMessage sends v as a chunk on its own.

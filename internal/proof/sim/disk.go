@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -146,7 +147,7 @@ func (d disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) erro
 	return nil
 }
 
-func (d disk) FetchSnapshot(from cluster.Replica) error {
+func (d disk) FetchSnapshot(from cluster.Replica, _ time.Duration) error {
 	source := d.w.byName[from.Name]
 	if d.dead || source.boot == nil || d.w.isCut(source.home, d.home) || d.w.chance(d.w.loss) {
 		return io.ErrUnexpectedEOF
@@ -158,6 +159,9 @@ func (d disk) FetchSnapshot(from cluster.Replica) error {
 		return errDisk
 	}
 	d.w.note("snapshot fetched", d.who.Name, "from", from.Name)
+	if from.Site != d.who.Site {
+		d.w.stats["snapshot fetched from another site"]++
+	}
 	if source.voter != 0 {
 		d.w.stats["snapshot sent by a voter"]++
 	}
