@@ -166,5 +166,5 @@ We had expected the snapshots and the sweep to starve the network's goroutines. 
 In the second run the machine was overloaded throughout. It also showed the wiped replica copying from its neighbour, which was still catching up, a snapshot 4.5 million commands older than its own had been.
 Now a voter that serves comes first (844d334). We have not measured what that gains.
 
-**Both kinds of catching up miss their 30 s.** A replica replays about 175,000 commands a second, while 60,000 more arrive, and the nearest snapshot can be 40 s old. In the third run it was 27 s old.
-With one that was 8 s old, and no upgrade before, a wiped replica took 13 s. Copying the newest snapshot would help, but over the links between sites, which commands need. We did not try it.
+**Both kinds of catching up missed their 30 s.** A replica replays about 175,000 commands a second, while 60,000 more arrive, and the nearest snapshot can be 40 s old. In the third run it was 27 s old.
+With one that was 8 s old, and no upgrade before, a wiped replica took 13 s. [Now it copies the newest](catching-up.md).
