@@ -225,6 +225,11 @@ Each ran for ten minutes with one worker, on four busy cores. A star marks an ol
 Those runs found nothing. The seeds that we wrote for them had found four small faults, which we produced only with made-up input:
 clocks 292 years apart passed for close, and a plan could print control characters, divide by zero, or lack a total and end the command line.
 
+After the fixes, all 33 targets ran for ten minutes each at 61e3fc0, and `FuzzTransfer` and `FuzzIntruder` again at 9a812c0. None found a failing input.
+`FuzzJSON` twice ended with "context deadline exceeded" just as its time ran out, which is [a race in Go's own fuzzer](https://github.com/golang/go/issues/75804). Told to stop after four million executions instead, it passed.
+
+Someone else read the two tests that this round rewrote, `TestStrangersCannotFillARoom` and `TestEnginesThatDisagreeBlock`, beside the old ones. Each checks all that it did, and more.
+
 ## What is left
 
 - **Kept receipts** are bounded only by [their quota](kept-receipts.md), 4.5 GiB unless `init --receipts` sets less, as a small machine needs. With ids, 16,000 calls for 100 kB each took *every* replica to 1.0–1.7 GiB.
