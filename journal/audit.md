@@ -1,6 +1,6 @@
 # The audit's runs
 
-[The audit](../audit/README.md) was written by one auditor, and then reviewed and extended by three more. None had read the system's code.
+[The audit](../audit/README.md) was written by one auditor, and then reviewed and extended by four more. None had read the system's code.
 This is every run, with the failed and the void. All but those on separate machines were on a shared one, at load averages up to 180 on 32 cores, so no wait here is a benchmark.
 No run has shown a lost or repeated answer, or a wrong one but for its logged time, leaving aside the void one, a planted loss, and two in which the audit itself resent commands under other ids.
 
@@ -234,7 +234,7 @@ In the second run all seven lost power 11 times. Of the 134 restarts, 117 came i
 There were 38 changes of version. No log has a fork, a halt or a panic. The longest time without an answer was 12.4 s, in step 4, where the seventh voter was kept away for about 10 s.
 Only the cuts of steps 1 to 11 were noted for `minority`.
 
-## The final code: commit 3f75344
+## Commit 3f75344
 
 After that last fix, a fifth auditor repeated both with new seeds, and a schedule of its own. Each ran once.
 
@@ -245,3 +245,58 @@ After that last fix, a fifth auditor repeated both with new seeds, and a schedul
 
 Eleven times, three fast clocks were set right while their voters were away, and others went wrong before they returned. All seven lost power three times, each in a migration and with three clocks fast.
 We did not deal these faults to the code before the fix, so only the simulator's story shows that it cures anything. That run had no slow or wiped disks, lost packets or vouching.
+
+## The sixth auditor's runs
+
+It listed the promises afresh, which added numbers 71 to 76, the first checks of 11 and 40, and 10 episodes. Nobody had checked the reason of a failed command, the index at which a migration ends,
+the HTTP statuses of errors, or any limit on connections. Copies had been interrupted only by luck. Now slow links hold one open, and the copier's log names its source.
+
+| Seed | Commit | What | Commands | Verdict |
+|--:|---|---|--:|---|
+| 90 | f1f6a9d | 9 new episodes, before `skew` was written | 476,085 | Passed. But in `snatch` we had guessed the source from the traffic, and at times hit the leader |
+| 91 | 04199e4 | 9 episodes, old and new | 349,072 | **Failed** `skew`: a voter that had been paused for 12 s blamed its own right clock |
+| 92 | 04199e4 | `-cluster` on loopback, with three wrong clocks | 90,696 | Passed |
+| 93, 94 | 04199e4 | Three fast clocks set right behind a cut, a pause or a delay, and then a fourth made fast, 24 times | 130,659 and 147,358 | Logged time held. `skew` failed, since we had not noted those clocks |
+| 97 | 3436544 | All 80 episodes: part 1 | 2,326,114 | Passed |
+| 97 | 3436544 | Part 2 | 2,060,829 | **Failed** `skew` once, in the same way as 91 |
+| 98 | e1f55c4 | The limits, `dawdle` and `unwind`, after the cure (9269a0d) | 219,790 | Passed |
+| 100 | 73f90ac | `-cluster` on loopback: a bare majority in which three clocks are wrong | 112,171 | Passed |
+| 101 | b56640c | 8 episodes, mostly of copies | 649,356 | Passed |
+
+**Our wrong conclusion.** From 93 and 94 we concluded that a late report of a clock spoiled only the alarm. The simulator then showed that it moved logged time too.
+
+| Planted | Caught by |
+|---|---|
+| Seed 95: one empty disk in place of four; a rollback at a leader that was not cut off | `minority` |
+| A copier cut off from every good source | `door` |
+| A besieged voter that is paused and then killed; a quarter of the budget; a restart in a hoard; a wrong mark in one large reply of 500 | `limits`, in 7 of its 9 ways |
+| Rules that decline in other words | `reason` |
+| Seed 96: a wrong clock noted under another voter's name | `skew` |
+| Seed 99: `siege` on 3436544, from before connections were shared | `limits` |
+| Made-up histories: a rewrite in one step, a migration that ends at another index, a wrong clock without an alarm | `steps`, `layouts`, `skew` |
+
+Nothing was planted for the HTTP statuses, for a hoard that is never dropped, or for half a request that is kept for ever.
+`steps` is loose: it allows 1,001 records a step, and in seed 91 we saw at most 64.
+
+## Commit 9a812c0
+
+| Seed | Where | Commands | Faults | Verdict |
+|--:|---|--:|---|---|
+| 110 | One machine, in two parts | 946,124 and 1,257,516 | All 81 episodes, with 481 kills, 66 wipes and 107 changes of version | Passed |
+| 111 | Eleven machines, as above | 1,395,096 | 8 minutes, with 48 restarts and 26 changes of version | **Failed** `skew`, in 8 statuses. Every other check passed |
+
+1. One clock is a day fast, one 40 minutes slow and one 7 s fast. c2 is emptied, and copies over 20 Mbit/s. Its neighbour loses power, and then c2 itself.
+2. a3 and an observer are emptied. As they copy, site A is cut off, and a1 loses power in there.
+3. b1 is emptied. As it copies, all ten lose power.
+4. Site A's clocks are an hour fast. Site C is cut off and b1 loses power, so they are three of the four that serve. Then all seven lose power, and restart without site C.
+5. Three clocks are an hour slow. Sites A, B and C are cut off in turn, with no healing between, and the last only one way.
+6. Three fast clocks are set right behind 2.5 s of delay, while a fourth voter is paused. Then three others go fast.
+7. c1's machine is replaced by a new one. Just after it starts, site C loses power.
+8. a1's clock is 30 minutes slow, b2's three days fast, and c2's 9 s slow. For 200 s, 18 faults are drawn at random: power losses, cuts, pauses, lost packets and a slow disk.
+
+All seven lost power four times, and 45 of the restarts came in a migration. No log has a fork, a halt or a panic. The longest time without an answer was 12.0 s, in step 4, which kept a majority from forming for about 10 s.
+Only the cuts of steps 1 to 5 were noted for `minority`. The two runs were made one after the other.
+
+**One slow clock got the right ones blamed.** In step 8 all seven lost power twice. Each time, as they restarted, three or four voters with right clocks said for a moment that theirs was 9 s ahead.
+On loopback one wrong clock is enough, and it lasts: with c2's 9 s slow, restart all and bring back only c2 and three others. Those three raise the alarm and c2 does not, after `vouch` too, until the rest return.
+An operator who believed them would set three good clocks wrong.
