@@ -52,7 +52,7 @@ It is adopted only across a gap of over a second: reports are always a little la
 The audit's two runs now pass, with 108,712 and 110,475 commands, and so do 4,000 seeds. One gap is left: a voter that is cut off while its timer runs fast
 comes back ahead. The others' reckonings correct it, unless most of those that it hears were cut off with it, and some voter is still away.
 
-Masking a wrong clock also hides it, so clocks could go wrong one by one until the fourth. A voter now raises an alarm when its own is 5 s from the cluster's time.
+Masking a wrong clock also hides it, so clocks could go wrong one by one until the fourth. A voter now raises an alarm when its own is 5 s out.
 
 That alarm found a bug within minutes: the audit saw it on a right clock, just after a pause. Reports that had waited in the sockets were taken as new,
 and pulled the voter's time back. By the same way, three clocks that had since been set right could join a fourth, and move logged time for good.
@@ -61,3 +61,10 @@ We first allowed 0.3 s and a round trip, and the story still failed: a late repo
 
 Three bugs in the clock had now got past the simulator's seeds, whose storms made only one clock wrong. They now keep up to a minority wrong, and change which.
 With the first bug planted again, 18 of 1,500 seeds fail, where none did. The other two need such timing that 1,500 seeds missed each, so they rest on their stories.
+
+Of 12,000 such seeds, one failed (503319), on a fourth bug. An echo is a reading of one boot's timer, and a report that was meant for an earlier boot looked new to the next.
+We had noticed that possibility, and wrongly taken it for harmless. An echo now counts only between the boots that it was made for.
+
+The alarm was wrong too, and failed [the audit](audit.md). It compared a clock with the cluster's time, which may lag when only four voters have come back from a restart.
+It then blamed the three right clocks, and not the slow one. Blaming only what four clocks disprove at that moment would drop a true alarm whenever a site is away.
+So each voter keeps the narrowest bounds on the time that it has heard, carries them on by its timer, and compares with those.

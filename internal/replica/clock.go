@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -28,6 +29,27 @@ const (
 type clock struct {
 	agreed atomic.Int64 // the time at which Elapsed was 0; 0 until a majority is heard
 	floor  atomic.Int64 // the last logged time
+
+	proven bounds // on the true time at which Elapsed was 0. Only the loop may use it
+}
+
+// bounds say where the true time lies.
+type bounds struct{ earliest, latest int64 }
+
+// boundsOf sorts a majority or more of the clocks. A majority has reached the earliest, and a majority
+// has not passed the latest. Each holds a right clock, so the true time lies between.
+func boundsOf(walls []int64, majority int) bounds {
+	slices.Sort(walls)
+	return bounds{walls[len(walls)-majority], walls[majority-1]}
+}
+
+func (b bounds) nearest(t int64) int64 { return min(max(t, b.earliest), b.latest) }
+
+// prove keeps what more clocks have shown before, as far as those that are heard now allow.
+func (c *clock) prove(heard bounds, elapsed time.Duration) {
+	heard = bounds{heard.earliest - int64(elapsed), heard.latest - int64(elapsed)}
+	before := cmp.Or(c.proven, heard)
+	c.proven = bounds{heard.nearest(before.earliest), heard.nearest(before.latest)}
 }
 
 // agreedAt returns the time to log, or 0 until a majority has been heard.
@@ -44,33 +66,35 @@ func (r *Replica) Now() time.Time {
 }
 
 // clockAlarm tells of a voter's wrong clock. The others mask it, so nothing else would until too many are wrong.
+// It does not go by the reckoning, which may lag while voters are away, and would then blame the right ones.
 func (r *Replica) clockAlarm() string {
-	if r.Self == 0 || r.clock.agreed.Load() == 0 {
-		return ""
-	}
-	off, side := r.World.Wall().Sub(r.Now()), "ahead of"
-	if off.Abs() < farOff {
+	own := r.World.Wall().UnixNano() - int64(r.World.Elapsed())
+	off, side := time.Duration(own-r.clock.proven.nearest(own)), "ahead of"
+	if r.clock.proven == (bounds{}) || off.Abs() < farOff {
 		return ""
 	}
 	if off < 0 {
 		side = "behind"
 	}
-	return fmt.Sprintf("its clock is %v %s the cluster's time; check that this machine keeps time", off.Abs().Round(time.Second), side)
+	return fmt.Sprintf("its clock is %v %s a majority of the voters' clocks; check that this machine keeps time", off.Abs().Round(time.Second), side)
 }
 
 // setClock corrects the reckoning by what the voters have reported.
 func (r *Replica) setClock() {
-	now := r.World.Elapsed()
 	walls, reckonings := append(make([]int64, 0, 16), r.World.Wall().UnixNano()), make([]int64, 0, 16)
+	now := r.World.Elapsed() // second, so that a pause in between makes this clock look slow, and not fast
 	for _, p := range r.peers {
 		// An old report says nothing, since that clock may have been set. The echo dates one that was long on its way.
 		age := int64(now - p.reportedAt)
-		if p.report == nil || age > int64(silenceTicks*consensus.TickInterval) || int64(now-p.report.Echo) > closeBy {
+		if p.report == nil || age > int64(silenceTicks*consensus.TickInterval) || p.report.Echo == 0 || int64(now-p.report.Echo) > closeBy {
 			continue
 		}
 		if walls = append(walls, p.report.Wall+age); p.report.Time != 0 {
 			reckonings = append(reckonings, p.report.Time+age)
 		}
+	}
+	if len(walls) >= r.majority() {
+		r.clock.prove(boundsOf(walls, r.majority()), now)
 	}
 	known := max(fallIn(r.clock.agreedAt(now), reckonings), r.clock.floor.Load())
 	if t, ok := correct(known, walls, r.majority()); ok {
@@ -100,16 +124,13 @@ func correct(known int64, walls []int64, majority int) (t int64, ok bool) {
 	if len(walls) < majority {
 		return 0, false
 	}
-	// A majority has reached the earliest, and a majority has not passed the latest.
-	// Each holds a right clock, so the true time lies between.
-	slices.Sort(walls)
-	earliest, latest := walls[len(walls)-majority], walls[majority-1]
-	if known == 0 && uint64(latest-earliest) > uint64(time.Minute) { // unsigned, since the gap may pass 292 years
+	heard := boundsOf(walls, majority)
+	if known == 0 && uint64(heard.latest-heard.earliest) > uint64(time.Minute) { // unsigned, since the gap may pass 292 years
 		return 0, false // there is no telling which is right
 	}
 	// Elapsed time may itself run fast, so any clock that is just behind holds it back.
 	if i, _ := slices.BinarySearch(walls, known-closeBy); i < len(walls) && walls[i] < known {
 		known = max(walls[i], known-mostDrag)
 	}
-	return min(max(known, earliest), latest), true
+	return heard.nearest(known), true
 }

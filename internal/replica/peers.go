@@ -34,7 +34,7 @@ type Report struct {
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.
 	RoundTrips []time.Duration
 	// Sent is the sender's clock, and Echo the receiver's last Sent plus the
-	// time for which the sender held it.
+	// time for which the sender held it. It is 0 unless that came from the receiver's present boot.
 	Sent, Echo time.Duration
 }
 
@@ -53,6 +53,7 @@ type peer struct {
 	base       uint64 // where its log starts
 	report     *Report
 	reportedAt time.Duration
+	reportedBy uint64           // its boot
 	roundTrips [2]time.Duration // this spell's shortest, and the last one's
 
 	checkpoints [2]machine.Checkpoint // its last two, in case it is just ahead of us
@@ -99,7 +100,7 @@ func (r *Replica) sendReports() {
 			continue
 		}
 		report := r.own
-		if p := r.peers[voter]; p.report != nil {
+		if p := r.peers[voter]; p.report != nil && p.reportedBy == r.raft.Envelope(voter).ToBoot {
 			report.Echo = p.report.Sent + now - p.reportedAt
 		}
 		// The attestation is repeated, since the last one may have been lost.
@@ -111,12 +112,15 @@ func (r *Replica) onReport(from int, envelope consensus.Packet, report *Report) 
 	if len(report.RoundTrips) != len(r.peers) {
 		return
 	}
+	if envelope.ToBoot != r.boot {
+		report.Echo = 0
+	}
 	p, now := &r.peers[from], r.World.Elapsed()
-	p.standing, p.base, p.report, p.reportedAt = envelope.Standing, envelope.Base, report, now
+	p.standing, p.base, p.report, p.reportedAt, p.reportedBy = envelope.Standing, envelope.Base, report, now, envelope.FromBoot
 	if report.Checkpoint != p.checkpoints[1] {
 		p.checkpoints = [2]machine.Checkpoint{p.checkpoints[1], report.Checkpoint}
 	}
-	if envelope.ToBoot == r.boot && report.Echo != 0 && now > report.Echo {
+	if report.Echo != 0 && now > report.Echo {
 		p.roundTrips[0] = sooner(p.roundTrips[0], now-report.Echo)
 	}
 }

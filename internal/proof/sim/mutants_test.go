@@ -64,6 +64,8 @@ var mutants = []mutant{
 	{"own-clock", "wrong-clock", []edit{{"replica/order.go", "appendBatchHeader(r.buffer[:0], r.clock.agreedAt(now)", "appendBatchHeader(r.buffer[:0], r.World.Wall().UnixNano()"}}},
 	{"median-of-those-heard", "wrong-clocks-at-one-site", []edit{{"replica/clock.go", "walls[len(walls)-majority], walls[majority-1]", "walls[(len(walls)-1)/2], walls[len(walls)/2]"}}},
 	{"time-forgotten-at-a-restart", "wrong-clocks-at-one-site", []edit{{"replica/clock.go", "p.report.Time != 0 {", "false {"}}},
+	{"echo-for-an-earlier-boot", "reports-for-an-earlier-boot", []edit{{"replica/peers.go", "envelope.ToBoot != r.boot {", "false {"}}},
+	{"echo-of-an-earlier-boot", "reports-for-an-earlier-boot", []edit{{"replica/peers.go", " && p.reportedBy == r.raft.Envelope(voter).ToBoot", ""}}},
 	{"late-report-believed", "late-reports", []edit{{"replica/clock.go", " || int64(now-p.report.Echo) > closeBy", ""}}},
 	{"forget-own-answers", "chosen-replays-wrongly", []edit{{"replica/fork.go", "ok && s.Position == r.shown.Position", "false"}}},
 
