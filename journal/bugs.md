@@ -10,6 +10,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | [Logged time could be a year early](the-loop.md#time) | The simulator, seed 355 | 7cade9a |
 | With other voters away, [three fast clocks moved logged time](the-loop.md#time), for good | The audit, `clock` | b4dde6d |
 | A report of a clock counted from when it arrived, [however late](the-loop.md#time). So logged time could still be moved by clocks that were never wrong together | The audit, by a false alarm, and then `late-reports.txt` | 9269a0d |
+| So could a late report that was meant for the receiver's earlier boot | The simulator, seed 503319 | d1f8d26 |
 | When voters returned, their old reports counted until new ones came. So clocks that had been set right meanwhile could join a wrong one, and move logged time | Review of a failed audit, and then `clocks-set-right-while-away.txt` | 3f75344 |
 | [Three in `resolve`](simulator.md#bugs-in-the-replica-and-what-found-them), such as a chosen replica that contradicted an answer | Review | a589859 |
 | A deposed leader could seal a batch that its log lacked | Review | a589859 |
@@ -75,6 +76,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | When a partition healed, a replica said for one tick that it served, on reports from before the partition. It now waits for fresh ones from a majority | Review, and then the story `serving-after-a-partition` | c4c774f |
 | When a connection failed, a request could report only that it was closing, and not why | CI, once. On busy cores it was 44 of 1,500 tries, and then none | 73b98d5 |
 | Rules that imported `text/template` or `net` were refused for using files. The Go client ran a command before it refused the place for its reply | [A second new user](new-user.md#a-second-newcomer) | 270ff53, 1a4beb1 |
+| After all had restarted, the new alarm [blamed the right clocks](the-loop.md#time) for a slow one | The audit, `skew` | d1f8d26 |
 | **In the checks themselves** | | |
 | `TestEnginesThatDisagreeBlock` [passed by an accident of fuel](new-user.md#a-second-newcomer) | A change to the SDK | 3050706 |
 | `TestReplayRepeatsHistory` had to compile within a seat's 30 s, which it missed under the race detector on busy cores | All of CI, beside the audit | Its seat no longer expires |
