@@ -300,3 +300,19 @@ Only the cuts of steps 1 to 5 were noted for `minority`. The two runs were made 
 **One slow clock got the right ones blamed.** In step 8 all seven lost power twice. Each time, as they restarted, three or four voters with right clocks said for a moment that theirs was 9 s ahead.
 On loopback one wrong clock is enough, and it lasts: with c2's 9 s slow, restart all and bring back only c2 and three others. Those three raise the alarm and c2 does not, after `vouch` too, until the rest return.
 An operator who believed them would set three good clocks wrong.
+
+## Commit af02848
+
+The alarm now needs four clocks that differ from a voter's own in the same direction (d1f8d26). A seventh auditor repeated both runs, at the same time, and then the 300 upgrades.
+Each ran once, and no check had changed. Seed 111 had the same eight steps as above.
+
+| Seed | Where | Commands | Faults | Verdict |
+|--:|---|--:|---|---|
+| 112 | One machine, in two parts | 1,295,558 and 947,053 | All 81 episodes, with 482 kills, 65 wipes and 105 changes of version | Passed |
+| 111 | Eleven machines, as above | 1,312,840 | 8 minutes, with 48 restarts and 23 changes of version | Passed |
+| 1 | One machine, `-upgrades 300` | 523,468 | A backup, a restart, a wipe and a restore | Passed |
+
+In step 8 all seven again lost power twice. Only a1, b2 and c2 raised the alarm, and theirs were the wrong clocks.
+In that run 32 of the restarts came in a migration, and no log has a fork, a halt or a panic. The longest time without an answer was 11.2 s, in step 4.
+
+From the 60th upgrade to the 300th, a replica's memory went from 582 to 823 MiB, its disk from 84 to 391 MiB, and the p99 from 24 to 21 ms. That run had the default load, so it does not compare with seed 303.
