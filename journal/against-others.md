@@ -3,37 +3,37 @@
 **The question.** Is Rulebook worth having, beside a stored function in a replicated database? We aimed at three times the rate of
 batched PostgreSQL, and a rewrite five times as fast at a lower p99. **We met only the lower p99.**
 
-[compare/](../compare/README.md) gives the method, the tuning, and how the clients and the work differ. These figures are from one
-quiet machine of 32 cores, with PostgreSQL 15, etcd 3.7.4, and Rulebook at **f80f9cd**, which executes on append and on several cores.
-The money added up in every trial. Most rows have fewer than three runs.
+[compare/](../compare/README.md) gives the method, the tuning, and how the clients and the work differ. We ran PostgreSQL 15 and etcd 3.7.4 on two
+quiet machines of 32 cores. The *new* figures are of one run, with Rulebook at **9a812c0** (`--systems rulebook,postgres --styles few,many,batched,gateway`).
+The *older* are from the other machine, with f80f9cd, and of one to three runs. The money added up in every trial.
 
-| Highest rate with a p99 within 250 ms | Runs | Commands/s | p99 | Next rate tried, which failed | A lower rate, and its p99 |
+| Highest rate with a p99 within 250 ms | New | p99 | Next rate tried, which failed | A lower rate, and its p99 | Older |
 |---|--:|--:|--:|--:|--:|
-| Rulebook, 24 connections | 1 | 169,700 | 191 ms | 201,800 | 120,000: 41 ms |
-| Rulebook, 1,000 connections | 1 | 120,000 | 160 ms | 169,700 | 60,000: 39 ms |
-| PostgreSQL, unbatched | 1 | 2,100 | 54 ms | 2,500 | 1,500: 42 ms |
-| PostgreSQL, batched at each site | 2 | 84,900, both | 230, 236 ms | 100,900 | 60,000: 135, 136 ms |
-| PostgreSQL, batched by a gateway | 2 | 285,400, both | 229, 242 ms | 339,400 | 240,000: 91, 98 ms |
-| etcd, unbatched | 1 | 2,100 | 144 ms | 3,000 | 1,500: 45 ms |
-| etcd, batched by a gateway | 1 | 30,000 | 72 ms | 42,400 | |
+| Rulebook, 24 connections | 240,000 | 241 ms | 285,400 | 120,000: 33 ms | 169,700 |
+| Rulebook, 1,000 connections | 142,700 | 60 ms | 169,700 | 120,000: 40 ms | 120,000 |
+| PostgreSQL, batched at each site | 169,700 | 235 ms | 201,800 | 120,000: 174 ms | 84,900, twice |
+| PostgreSQL, batched by a gateway | 240,000 | 89 ms | 285,400 | | 285,400, twice |
+| PostgreSQL, unbatched | not run | | | | 2,100 |
+| etcd, unbatched | not run | | | | 2,100 |
+| etcd, batched by a gateway | not run | | | | 30,000 |
 
-| Rewriting a million records at 30,000/s | Runs | Time | p99 meanwhile |
-|---|--:|--:|--:|
-| Rulebook, 24 connections | 3 | median and worst 10.2 s | median 38 ms, worst 39 |
-| Rulebook, 1,000 connections | 1 | 10.4 s | 46 ms |
-| PostgreSQL, batched at each site, one worker | 1 | 4.3 s | 216 ms |
-| The same, four workers | 1 | 3.7 s | 2,564 ms, and 850 dropped |
-| PostgreSQL, gateway, one worker | 2 | 3.9, 4.1 s | 79, 80 ms |
-| The same, four workers | 2 | 2.4, 2.2 s | 987, 563 ms |
+| Rewriting a million records at 30,000/s | New: time, and p99 | Older |
+|---|--:|--:|
+| Rulebook, 24 connections | 5.7 s, 33 ms | 10.2 s, 38 ms |
+| Rulebook, 1,000 connections | 5.6 s, 32 ms | 10.4 s, 46 ms |
+| PostgreSQL, batched at each site, one worker | 3.9 s, 192 ms | 4.3 s, 216 ms |
+| The same, four workers | 2.4 s, 1,659 ms | 3.7 s, 2,564 ms, and 850 dropped |
+| PostgreSQL, gateway, one worker | 4.2 s, 88 ms | 4.0 s, 80 ms |
+| The same, four workers | 2.2 s, 737 ms | 2.3 s, 563 to 987 ms |
 
-**What it shows.**
+**What it shows.** PostgreSQL's rate doubled in one row with no change of ours, so the two columns prove no gain for Rulebook.
 
-- With clients at their own sites, Rulebook sustains twice the rate of batched PostgreSQL, and at 60,000/s its p99 is 39 ms against 135.
+- With clients at their own sites, Rulebook sustains 1.4 times batched PostgreSQL's rate on as many connections, and less than it on 1,000. At 120,000/s its p99 is 33 ms against 174.
   A row stays locked for the commit's round trip, so three sites' batches queue for the busy accounts. Unbatched, the busiest account
   caps PostgreSQL and etcd alike, at under 3,000/s.
-- **Behind a gateway that shards the accounts, PostgreSQL sustains 1.7 times Rulebook's rate.** It runs a far simpler command, once and not
-  seven times, and our gateway costs nothing. At the edge, Rulebook's seven replicas and the drill share the same 32 cores.
-- **PostgreSQL rewrites 2.5 times as fast,** at twice the p99 or more. Rulebook's time includes staging and compiling, and its sweep is paced.
+- **Behind a gateway that shards the accounts, PostgreSQL matches Rulebook's rate at a lower p99,** and had 1.7 times it before. It runs a far simpler command, once and not
+  seven times, and our gateway costs nothing.
+- **PostgreSQL rewrites 1.4 times as fast,** at over twice the p99. Rulebook's time includes staging and compiling, and its sweep is paced.
   We did not try pacing PostgreSQL's rewrite, which should lower its p99.
 
 **Our wrong guesses.** The spike's PostgreSQL did 107,000/s and took 16 s to rewrite (spikes/peers at 7852344, on 8 cores), and we set our aims by that.
@@ -42,5 +42,5 @@ of 200,000 accounts from 5.9 s to 0.8 s, though with a second worker and a gatew
 
 At first one PostgreSQL cluster served every trial, which was unfair. After the other styles and an overload, the gateway sustained only 201,800/s,
 its one-worker rewrite had a p99 of 369 ms, and rewrites under batches from the sites dropped thousands of commands. We did not find why.
-Each figure now starts a new cluster. The tables leave those runs out. They keep the first run batched at each site and etcd's gateway,
+Each figure now starts a new cluster. The tables leave those runs out. The older figures keep the first run batched at each site and etcd's gateway,
 which followed only the unbatched trials.

@@ -167,4 +167,20 @@ In the second run the machine was overloaded throughout. It also showed the wipe
 Now a voter that serves comes first (844d334). We have not measured what that gains.
 
 **Both kinds of catching up missed their 30 s.** A replica replays about 175,000 commands a second, while 60,000 more arrive, and the nearest snapshot can be 40 s old. In the third run it was 27 s old.
-With one that was 8 s old, and no upgrade before, a wiped replica took 13 s. [Now it copies the newest](catching-up.md).
+With one that was 8 s old, and no upgrade before, a wiped replica took 13 s. [Now it copies the newest](catching-up.md), and 9a812c0 took 28 and 20 s, on a quieter host.
+
+## Before the last figures
+
+[The last figures](../docs/performance.md#one-machine), of 9a812c0, replaced these. Each is from another machine, so they show the spread, and neither a gain nor a loss.
+
+- `rewrite-5m.json`, median and worst (a6f26fe): worst window 42 and 51 ms, slowest command 80 and 124 ms, rewrite 31 and 35 s, price change 0.89 and 1.002 s. The control's p99 was 31 ms.
+- The same at 120,000 a second (112ea12): worst window 21 s, 286,358 refused, rewrite 82 s.
+
+| `failover.json` | Longest waits: leader killed, its site cut off, leader frozen | Worst window while degraded | GiB |
+|---|--:|--:|--:|
+| a6f26fe, at 60,000/s | 441, 577, 376 ms | 67 ms | 3.5 |
+| a6f26fe | 335, 748, 442 ms | 87 ms | 4.002 |
+| 3f75344 | 289, 742, 467 ms | 78 ms | 3.9 |
+| aff4fdc, overloaded, with 1,634 unanswered | 8, 9, 21 s | | 4.9 |
+
+**Left open.** In the last, overloaded run, windows had fallen to 0.2 s while the site was cut off. Soon after it came back they rose to 34 s, and we have not found why.
