@@ -183,4 +183,16 @@ With one that was 8 s old, and no upgrade before, a wiped replica took 13 s. [No
 | 3f75344 | 289, 742, 467 ms | 78 ms | 3.9 |
 | aff4fdc, overloaded, with 1,634 unanswered | 8, 9, 21 s | | 4.9 |
 
-**Left open.** In the last, overloaded run, windows had fallen to 0.2 s while the site was cut off. Soon after it came back they rose to 34 s, and we have not found why.
+**Left open.** In the last, overloaded run, windows had fallen to 0.2 s while the site was cut off. Soon after it came back they rose to 34 s.
+We suspected our latest changes, to the server's buffers and to catching up, so we ran the code before them and after, alternately, on a third machine.
+The workload was `failover.json` cut to 65 s, with the rewrite from 10 s and the leader's site cut off from 20 to 35 s (seeds 51 to 53). Every answer was right.
+
+| | Before (fe10d1c) | After (af02848) |
+|---|--:|--:|
+| p50, ms | 567, 359, 345 | 398, 399, 407 |
+| Longest wait at the cut, s | 12.7, 6.7, 5.2 | 5.3, 5.0, 7.4 |
+| Worst window, s | 28, 26, 21 | 26, 27, 24 |
+| Rewrite, s | 73, 70, 68 | 70, 73, 70 |
+
+So it is no regression, but it is real: all six runs were worst just after the site returned. Our guess is that the overloaded bare majority then [rests for a third of its time](../internal/replica/spare.go),
+as it is meant to, while the load goes on. We have not tested that.
