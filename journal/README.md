@@ -63,6 +63,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 **Checking it**
 
 - [Bugs](bugs.md): each one, and what found it.
+- [Changed tests](changed-tests.md): each change to a fault test, and its review.
 - [The audit's runs](audit.md): every one, and a review of its own corrections.
 - [Attacking our own cluster](attacks.md): what held, what an observer's key could do, one budget for clients' memory, a seat for everyone, replies that wait, the fuzzing, and a second round that found a crash.
 - [Reading it afresh](reading-it-afresh.md): what a newcomer reshaped, and what stayed.

@@ -23,7 +23,7 @@ We made the changes together, so we do not know the share of each.
 
 ## Figures
 
-`workloads/overload.json`: 1,000 clients send 5,000 commands a second, then 60,000 for 8 s, then 5,000 again. We pinned the seven replicas to two cores,
+`workloads/overload.json`, as commit 292aa1b had eased it (it has since been restored): 1,000 clients send 5,000 commands a second, then 60,000 for 8 s, then 5,000 again. We pinned the seven replicas to two cores,
 where they answer about 22,000 a second, and the drill to four others. Other work shared the machine. No run had a violation.
 
 | | Before | After | After, again |
