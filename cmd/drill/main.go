@@ -119,9 +119,10 @@ func writePage(path string, result *report.Result) error {
 type runCommand struct {
 	workloadFlags
 	resultFlags
-	KeepLogs  bool `help:"Keep the replicas' logs even if all goes well."`
-	Observers uint `help:"Start this many observers too. Clients use them as they do voters."`
-	OneCore   bool `help:"Confine each replica to one core, as on a small machine. Needs taskset."`
+	KeepLogs    bool `help:"Keep the replicas' logs even if all goes well."`
+	Observers   uint `help:"Start this many observers too. Clients use them as they do voters."`
+	Cores       uint `xor:"cores" placeholder:"N" help:"Pin each replica to N cores, as on a small machine. Needs taskset."`
+	SharedCores uint `xor:"cores" placeholder:"N" help:"Pin all replicas to the same N cores, and the drill to the rest. Needs taskset."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -130,7 +131,8 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := c.options(file)
-	options.KeepLogs, options.Observers, options.OneCore = c.KeepLogs, int(c.Observers), c.OneCore
+	options.KeepLogs, options.Observers = c.KeepLogs, int(c.Observers)
+	options.Pinning = local.Pinning{Cores: int(max(c.Cores, c.SharedCores)), Shared: c.SharedCores > 0}
 	return c.present(drill.Run(ctx, options))
 }
 

@@ -82,6 +82,8 @@ func TestEveryFault(t *testing.T) { run(t, "testdata/every-fault.json") }
 
 func TestFailover(t *testing.T) { run(t, "testdata/failover.json") }
 
+func TestStutterACutLinkAndAVerySlowDisk(t *testing.T) { run(t, "testdata/slow-and-cut.json") }
+
 func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
 	file := read(t, "../../../workloads/smoke.json")
 	file.Accounts, file.Duration, file.ResendShare = file.Accounts/5, 6, 0.02

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -38,7 +39,8 @@ func (d *drill) measure(ctx context.Context) error {
 	r.LagP99, r.LagMax = report.Millis(tally.Lag.Percentile(99)), report.Millis(tally.Lag.Max())
 	r.ServedWithin2s = all.ServedWithin(servedWithin, d.File.Clients)
 	r.LongestGap = report.Millis(tally.LongestSilence())
-	r.Windows, r.EachSecond = windows(tally, figures.Window), windows(tally, time.Second)
+	r.Windows, r.EachSecond = windows(tally, figures.Window, d.File.Clients), windows(tally, time.Second, d.File.Clients)
+	r.Overload = overload(tally, d.File.Clients)
 	r.WorstWindowP99, r.WorstSlidingWindowP99 = worstWindow(tally, r.Upgrades, figures.Window), worstWindow(tally, r.Upgrades, time.Second)
 	for i, span := range upgrades {
 		r.Upgrades[i].P99 = report.Millis(span.Percentile(99))
@@ -50,16 +52,39 @@ func (d *drill) measure(ctx context.Context) error {
 	return nil
 }
 
-func windows(tally *figures.Tally, length time.Duration) (list []report.Window) {
+func windows(tally *figures.Tally, length time.Duration, clients int) (list []report.Window) {
 	for at := time.Duration(0); at < tally.Length(); at += length {
 		waits := tally.Between(at, at+length)
-		all := waits.All()
+		all, service := waits.All(), tally.Service(at, at+length, clients)
 		list = append(list, report.Window{
 			At: report.Seconds(at), Commands: all.Count(), P50: report.Millis(all.Percentile(50)), Max: report.Millis(all.Max()),
 			WriteP99: report.Millis(waits.Writes.Percentile(99)), ReadP99: report.Millis(waits.Reads.Percentile(99)),
+			Answered: service.Answered, LeastServed: report.Ratio(service.LeastServed),
 		})
 	}
 	return list
+}
+
+// overload sums up the windows that lie wholly inside one, or returns nil if there are none.
+func overload(tally *figures.Tally, clients int) *report.Overload {
+	starts := tally.Overloaded(clients)
+	if len(starts) == 0 {
+		return nil
+	}
+	o := &report.Overload{
+		From: report.Seconds(starts[0]), Until: report.Seconds(starts[len(starts)-1] + figures.Window),
+		LeastServed: 1, LeastRate: math.MaxInt,
+	}
+	rate := func(s figures.Service) int { return s.Answered / int(figures.Window/time.Second) }
+	for _, at := range starts {
+		service, waits := tally.Service(at, at+figures.Window, clients), tally.Between(at, at+figures.Window).All()
+		o.LeastServed, o.LeastRate = min(o.LeastServed, report.Ratio(service.LeastServed)), min(o.LeastRate, rate(service))
+		o.P99OverP50 = max(o.P99OverP50, report.RatioOf(waits.Percentile(99), waits.Percentile(50)))
+	}
+	for at := time.Duration(0); at < tally.Length(); at += time.Second {
+		o.BestRate = max(o.BestRate, rate(tally.Service(at, at+figures.Window, clients)))
+	}
+	return o
 }
 
 // worstWindow looks around each rewrite, or at the whole load if it saw none.

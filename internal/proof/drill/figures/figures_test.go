@@ -78,3 +78,22 @@ func TestAnIdleTimeIsNoSilence(t *testing.T) {
 		t.Errorf("the longest silence is %v", got)
 	}
 }
+
+func TestAStarvedClientShowsInAnOverload(t *testing.T) {
+	const clients = 4
+	tally := steady(NewTally(20*time.Second), func(r *history.Record) {
+		r.Client = uint32(r.Due / (10 * ms) % clients)
+		if r.Client == 3 && r.Due >= 6000*ms && r.Due < 12000*ms {
+			r.Done = 13000 * ms
+		}
+	})
+	if got := tally.Overloaded(clients); !slices.Equal(got, []time.Duration{6000 * ms, 7000 * ms}) {
+		t.Errorf("the overloaded windows start at %v", got)
+	}
+	if got := tally.Service(7000*ms, 12000*ms, clients); got != (Service{Answered: 375}) {
+		t.Errorf("in the overload: %+v", got)
+	}
+	if got := tally.Service(1000*ms, 6000*ms, clients); got != (Service{500, 1}) {
+		t.Errorf("before it: %+v", got)
+	}
+}

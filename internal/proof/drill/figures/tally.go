@@ -67,13 +67,16 @@ type Tally struct {
 
 	seconds []Waits
 	spans   []*Span
+	// answers counts those that arrived in each second, by client.
+	answers [][]uint32
 	// firstDue holds, for each millisecond, the earliest that a command answered in it was due.
 	firstDue []time.Duration
 }
 
 // NewTally returns a Tally for a load of the given length.
 func NewTally(length time.Duration) *Tally {
-	return &Tally{Refusals: map[string]int{}, seconds: make([]Waits, (length+time.Second-1)/time.Second)}
+	seconds := (length + time.Second - 1) / time.Second
+	return &Tally{Refusals: map[string]int{}, seconds: make([]Waits, seconds), answers: make([][]uint32, seconds)}
 }
 
 // Follow returns a Span that later calls of Add fill.
@@ -120,6 +123,12 @@ func (t *Tally) noteAnswer(r *history.Record) {
 		t.firstDue = append(t.firstDue, Forever)
 	}
 	t.firstDue[slot] = min(t.firstDue[slot], r.Due)
+	if second := int(r.Done / time.Second); second < len(t.answers) {
+		for len(t.answers[second]) <= int(r.Client) {
+			t.answers[second] = append(t.answers[second], 0)
+		}
+		t.answers[second][r.Client]++
+	}
 }
 
 // Length is that of the load, rounded up to a second.

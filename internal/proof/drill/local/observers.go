@@ -57,7 +57,7 @@ func (c *Cluster) linkToOtherSites(from *Replica, voters []cluster.Replica) (err
 		if voters[i].Peer, err = c.shop.wan.Open(wan.Route{To: voters[i].Peer, RoundTrip: RoundTrip(from.Site, to.Site)}); err != nil {
 			return err
 		}
-		c.links = append(c.links, peerLink{from, to, voters[i].Peer})
+		c.links = append(c.links, link{from.Site, from, to, voters[i].Peer})
 	}
 	return nil
 }

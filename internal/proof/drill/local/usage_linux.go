@@ -1,7 +1,11 @@
 package local
 
 import (
+	"context"
+	"fmt"
+	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -19,8 +23,8 @@ func usageOf(pid int) Usage {
 	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(status.VmHWM)}
 }
 
-// confine gives each replica one core, in turn.
-func confine(replicas []*Replica) error {
+// pin deals out the cores to the replicas, in turn.
+func (c *Cluster) pin(ctx context.Context, p Pinning) error {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return err
@@ -31,8 +35,24 @@ func confine(replicas []*Replica) error {
 			cores = append(cores, strconv.Itoa(core))
 		}
 	}
-	for i, r := range replicas {
-		r.prefix = []string{"taskset", "-c", cores[i%len(cores)]}
+	if p.Cores > len(cores) || p.Shared && p.Cores == len(cores) {
+		return fmt.Errorf("the drill may use only %d cores: give the replicas fewer", len(cores))
+	}
+	if p.Shared {
+		for _, pid := range []int{os.Getpid(), c.shop.network.cmd.Process.Pid} {
+			rest := strings.Join(cores[p.Cores:], ",")
+			if err := run(c.shop.command(ctx, "taskset", "--all-tasks", "-pc", rest, strconv.Itoa(pid))); err != nil {
+				return err
+			}
+		}
+		cores = cores[:p.Cores]
+	}
+	for i, r := range c.Replicas {
+		var own []string
+		for n := range p.Cores {
+			own = append(own, cores[(i*p.Cores+n)%len(cores)])
+		}
+		r.prefix = []string{"taskset", "-c", strings.Join(own, ",")}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@
 package local
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -20,4 +21,6 @@ func usageOf(pid int) Usage {
 	return Usage{time.Duration((float64(minutes)*60 + seconds) * float64(time.Second)), kibibytes << 10}
 }
 
-func confine([]*Replica) error { return errors.New("only Linux can confine a replica to one core") }
+func (*Cluster) pin(context.Context, Pinning) error {
+	return errors.New("only Linux can pin a replica to cores")
+}

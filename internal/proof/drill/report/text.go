@@ -23,7 +23,11 @@ func (r *Result) lines() []line {
 		add("refused", "%s as %s", Count(r.Refusals[code]), code)
 	}
 	add("wait", "p50 %v, p99 %v, longest %v", r.P50, r.P99, r.Max)
-	add("worst 5 s", "write p99 %v", r.WorstWindowP99)
+	add("worst 5 s", "write p99 %v, or %v in a sliding window", r.WorstWindowP99, r.WorstSlidingWindowP99)
+	if o := r.Overload; o != nil {
+		add("overload", "from %v to %v; at worst %s answers/s against a best of %s, p99 over p50 %v, least-served client %v of the mean",
+			o.From, o.Until, Count(o.LeastRate), Count(o.BestRate), o.P99OverP50, o.LeastServed)
+	}
 	for _, u := range r.Upgrades {
 		rewrite := ""
 		if u.Rewrites {
