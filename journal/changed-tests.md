@@ -6,3 +6,8 @@ Every change to an existing fault test, story, seed or workload, with its reason
 
 Commit 292aa1b lowered its rates from 10,000 and 100,000 a second to 5,000 and 60,000, and shortened it from 60 s to 50, without review.
 The file is now byte for byte what it was before that commit. Review: pending.
+
+## machine/testdata/scenarios/halts.txt: the unknown kind is 63, and was 127
+
+A second bit of a command's first byte now says that the sender's name follows, so 63 is the highest kind.
+The story still sends the highest kind, and expects the same halt. Review: pending.
