@@ -21,6 +21,12 @@ const (
 	ReceiptsFull   = "receipts_full"    // retryable
 )
 
+// Reasons that concern credentials.
+const (
+	Revoked      = "revoked"       // the sender's credentials were revoked
+	CannotRevoke = "cannot_revoke" // they are the sender's own, or a voter's
+)
+
 // DeadlinePassed is the reason of every expired receipt.
 const DeadlinePassed = "deadline_passed"
 

@@ -11,6 +11,7 @@ type Catalog struct {
 	Staged    []Staged  // oldest first
 	Migration *Migration
 	Schedule  *Schedule
+	Revoked   map[string]Revocation // by name
 	Limits    Limits
 
 	modules []module // of the versions

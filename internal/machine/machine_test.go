@@ -232,6 +232,8 @@ var everyKind = []Command{
 	{Kind: Pause},
 	{Kind: Resume},
 	{Kind: Sweep, Records: 500},
+	{Kind: Call, ID: ID{1}, By: "shop", Method: "add", Args: []byte{1, 2}},
+	{Kind: Revoke, By: "dana", Name: "shop"},
 }
 
 func TestCommandsRoundTrip(t *testing.T) {

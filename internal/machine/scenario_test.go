@@ -152,7 +152,7 @@ func (l line) json() []byte {
 }
 
 func (s *story) do(l line) {
-	var c Command
+	c := Command{By: l.take("by", "")}
 	if id := l.take("id", ""); id != "" {
 		copy(c.ID[:], id)
 		c.Deadline = s.now + s.duration(l.take("deadline", "1m"))
@@ -197,14 +197,17 @@ func (s *story) do(l line) {
 		fallthrough
 	case "activate": // activate VARIANT [replaces=N] [repair] [by=NAME] [window=N allowed=N] [at=TIME]
 		c.Kind, c.Module, c.Replaces = Activate, s.hash(l.subject), l.number("replaces", s.m.Catalog().Active().Number)
-		c.Repair, c.By = l.take("repair", "") != "", l.take("by", "")
+		c.Repair = l.take("repair", "") != ""
 		c.Probation, c.At = protocol.Terms{Window: l.number("window", 0), Allowed: l.number("allowed", 0)}, s.duration(l.take("at", "0s"))
 		s.apply(c.Append(nil))
 	case "rollback": // rollback [replaces=N] [by=NAME]
-		c.Kind, c.Replaces, c.By = Rollback, l.number("replaces", s.m.Catalog().Active().Number), l.take("by", "")
+		c.Kind, c.Replaces = Rollback, l.number("replaces", s.m.Catalog().Active().Number)
 		s.apply(c.Append(nil))
 	case "cancel", "pause", "resume":
 		c.Kind = Kind(slices.Index(kindNames[:], l.verb))
+		s.apply(c.Append(nil))
+	case "revoke": // revoke NAME by=NAME
+		c.Kind, c.Name = Revoke, l.subject
 		s.apply(c.Append(nil))
 	case "sweep": // sweep [records=N]
 		c.Kind, c.Records = Sweep, l.number("records", 0)

@@ -31,6 +31,7 @@ type upgrades struct {
 	staged      []staged  // oldest first
 	migration   *migration
 	schedule    *Schedule
+	revoked     revocations
 
 	sum     table.Sum
 	catalog *Catalog
@@ -65,10 +66,10 @@ func (u *upgrades) findStaged(h protocol.Hash) int {
 // publish makes u the machine's upgrades.
 func (m *Machine) publish(u upgrades) {
 	e := encoder(m.buf[:0])
-	e.sum(u.versionsSum)
+	e.sum(u.versionsSum.Plus(u.revoked.sum))
 	u.encodeWork(&e)
 	u.sum, m.buf = table.Hash(e, m.seed), e
-	u.catalog = &Catalog{Versions: u.versions, Schedule: u.schedule, Limits: m.limits, modules: u.modules}
+	u.catalog = &Catalog{Versions: u.versions, Schedule: u.schedule, Revoked: u.revoked.byName, Limits: m.limits, modules: u.modules}
 	for i := range u.staged {
 		u.catalog.Staged = append(u.catalog.Staged, u.staged[i].Staged)
 	}

@@ -78,7 +78,7 @@ func (w *world) run(c *past.Call) (answer, error) {
 	if !ok {
 		return answer{outcome: machine.Refused, reason: protocol.UnknownMethod}, nil
 	}
-	result, err := w.rules.Call(method, c.Args, c.Time, w)
+	result, err := w.rules.Call(method, []byte(c.Caller), c.Args, c.Time, w)
 	a := answer{reason: result.Reason, fuel: result.Fuel}
 	switch {
 	case result.Outcome == sandbox.Failed:

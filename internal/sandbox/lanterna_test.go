@@ -100,7 +100,7 @@ func newRequest(t testing.TB, in *Instance, method, format string, args ...any) 
 func provision(t testing.TB, in *Instance) *shelf {
 	s := &shelf{records: map[string][]byte{}}
 	r := newRequest(t, in, "provision", `{"count": %d, "seed": 1}`, accounts)
-	if result := must(in.Call(r.method, r.args, noon, s))(t); result.Outcome != OK {
+	if result := must(in.Call(r.method, nil, r.args, noon, s))(t); result.Outcome != OK {
 		t.Fatalf("provision: %s %s", result.Reason, result.Printed)
 	}
 	return s
@@ -134,7 +134,7 @@ func BenchmarkLanternaCommand(b *testing.B) {
 	var fuel int64
 	for i := 0; b.Loop(); i++ {
 		r := &requests[i%len(requests)]
-		result, err := in.Call(r.method, r.args, noon, s)
+		result, err := in.Call(r.method, nil, r.args, noon, s)
 		if err != nil || result.Outcome != OK {
 			b.Fatal(result.Reason, err)
 		}

@@ -20,12 +20,12 @@ type profile struct {
 
 // Profile is Call, and tells spent which functions were running, outermost first, while each bit of
 // fuel was burned. It tells nothing unless the module is Go's, and was loaded with Options.Profile.
-func (in *Instance) Profile(method int, args []byte, now int64, r Records, spent func(stack []string, fuel int64)) (Result, error) {
+func (in *Instance) Profile(method int, caller, args []byte, now int64, r Records, spent func(stack []string, fuel int64)) (Result, error) {
 	if names := goFunctions(in.program.image.memory); names != nil {
 		in.profile = &profile{names: append(make([]string, len(in.program.module.Imports)), names...), left: callFuel, spent: spent}
 		defer func() { in.profile = nil }()
 	}
-	return in.Call(method, args, now, r)
+	return in.Call(method, caller, args, now, r)
 }
 
 // goFunctions reads the table that Go keeps for its tracebacks. It has the order of the module's code.

@@ -130,7 +130,7 @@ func TestLanternaIsTheSameOnEveryInstance(t *testing.T) {
 				return
 			}
 			for n, r := range requests {
-				result, err := in.Call(r.method, r.args, noon+int64(n)*60e9, s)
+				result, err := in.Call(r.method, nil, r.args, noon+int64(n)*60e9, s)
 				histories[i] = append(histories[i], fmt.Sprint(describeResult(result), err))
 			}
 			histories[i] = append(histories[i], fmt.Sprint(s.records))

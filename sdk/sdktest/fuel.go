@@ -18,7 +18,7 @@ import (
 const leastShown = 10_000 // a hundredth of a command's fuel
 
 // costs runs a failed call again, and lists what burned most of its fuel.
-func (b *Book) costs(v *machine.Version, method string, args []byte) (string, error) {
+func (b *Book) costs(v *machine.Version, caller, method string, args []byte) (string, error) {
 	program, err := once(&profiled, v.Module, func() (*sandbox.Program, error) {
 		return sandbox.Load(b.machine.Module(v.Module), sandbox.Options{Interpreter: true, Profile: true})
 	})
@@ -34,7 +34,7 @@ func (b *Book) costs(v *machine.Version, method string, args []byte) (string, er
 	costs := map[string]int64{}
 	position := slices.IndexFunc(v.Description.Methods, func(m schema.Method) bool { return m.Name == method })
 	records := scratch{b.machine, v.Description.Layout, map[string]written{}}
-	_, err = instance.Profile(position, args, b.now.UnixNano(), records, func(stack []string, fuel int64) { costs[blame(stack)] += fuel })
+	_, err = instance.Profile(position, []byte(caller), args, b.now.UnixNano(), records, func(stack []string, fuel int64) { costs[blame(stack)] += fuel })
 	if err != nil || len(costs) == 0 {
 		return "", err
 	}

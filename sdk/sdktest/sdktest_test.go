@@ -140,3 +140,13 @@ func TestRulesThatReadTheClockAreWarnedOf(t *testing.T) {
 		t.Errorf("logged %q", l.log)
 	}
 }
+
+func TestRulesSeeTheCaller(t *testing.T) {
+	book := sdktest.Start(t, "testdata/guarded")
+	book.CallAs("mint", "issue", `{"amount": 5}`).OK(`{"amount": 5, "by": "mint"}`)
+	book.Call("issue", `{"amount": 5}`).Declined("not_the_mint")
+	for _, name := range []string{"m", "minted", strings.Repeat("x", 63)} {
+		book.CallAs(name, "issue", `{"amount": 5}`).Reply.Is(`{"amount": 5, "by": "` + name + `"}`)
+	}
+	book.Record("supply").Is(`{"amount": 5, "by": "mint"}`)
+}

@@ -24,6 +24,7 @@ func (s *Scene) Close() { s.Records.Close() }
 type Call struct {
 	Index  uint64
 	Time   int64
+	Caller string
 	Method string
 	Args   []byte
 }
@@ -60,7 +61,7 @@ func (b *batch) appendCalls(calls []Call) []Call {
 		rest = rest[n+m:]
 		var c machine.Command
 		c.Parse(rest[:length]) // The machine has parsed it before.
-		calls, rest = append(calls, Call{b.last - distance, b.time, c.Method, c.Args}), rest[length:]
+		calls, rest = append(calls, Call{b.last - distance, b.time, c.By, c.Method, c.Args}), rest[length:]
 	}
 	return calls
 }

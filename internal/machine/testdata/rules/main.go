@@ -148,6 +148,14 @@ func init() {
 			return struct{ Now int64 }{view.Now() / 1e9}, nil
 		})
 		register(name, 1, []sdk.Method[Whole]{now, bank[Whole](1, 1)[0]}, sdk.Conversion[Whole]{})
+	case "signed": // it remembers who paid last
+		add := sdk.Write("add", "", func(tx sdk.Tx[Whole], c Change) (Whole, error) {
+			account, _ := tx.Get(c.Key)
+			*account = Whole{account.Balance + c.Amount, tx.Caller()}
+			tx.Put(c.Key, account)
+			return *account, nil
+		})
+		register(name, 1, []sdk.Method[Whole]{add}, sdk.Conversion[Whole]{})
 	case "dearer": // only a new price
 		register(name, 1, bank[Whole](1, 2), sdk.Conversion[Whole]{})
 	case "looking": // a method stops writing

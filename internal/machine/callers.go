@@ -1,0 +1,91 @@
+package machine
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/table"
+)
+
+// The machine trusts the name on a command, which a replica took from its sender's
+// certificate. It uses the name in three ways: the rules can read it, ids are
+// private to it, and an operator can revoke it.
+
+// Revocation says that a name is no longer accepted. It is permanent.
+type Revocation struct {
+	Name  string
+	Index uint64 // later commands in that name are refused
+	Time  int64
+	By    string
+}
+
+// revocations are immutable, like the upgrades that hold them.
+type revocations struct {
+	byName map[string]Revocation
+	sum    table.Sum // kept apart, so that only a revocation hashes them
+}
+
+func newRevocations(byName map[string]Revocation) revocations {
+	r := revocations{byName: byName}
+	if len(byName) > 0 {
+		var e encoder
+		r.encode(&e)
+		r.sum = table.Hash(e, 0)
+	}
+	return r
+}
+
+func (r revocations) encode(e *encoder) {
+	e.count(len(r.byName))
+	for _, name := range slices.Sorted(maps.Keys(r.byName)) {
+		one := r.byName[name]
+		e.string(name)
+		e.uint64(one.Index)
+		e.int64(one.Time)
+		e.string(one.By)
+	}
+}
+
+func decodeRevocations(d *decoder) revocations {
+	byName := map[string]Revocation{}
+	for range d.count() {
+		one := Revocation{Name: d.string(), Index: d.uint64(), Time: d.int64(), By: d.string()}
+		byName[one.Name] = one
+	}
+	return newRevocations(byName)
+}
+
+// revoke cannot lock out every operator. Its sender is not revoked, or the command would
+// have been refused, and may not revoke itself. So the last one to revoke is always left.
+func (m *Machine) revoke(c *Command) {
+	u := *m.upgrades
+	if c.Name == c.By || c.Name == "" {
+		m.refuse(protocol.CannotRevoke, "an operator cannot revoke its own credentials, since no operator might be left; use another operator's")
+	} else if _, already := u.revoked.byName[c.Name]; !already {
+		byName := map[string]Revocation{c.Name: {c.Name, m.receipt.Index, m.time, c.By}}
+		maps.Copy(byName, u.revoked.byName)
+		u.revoked = newRevocations(byName)
+		m.publish(u)
+	}
+}
+
+// refuseRevoked answers a command in a revoked name, and reports whether it was one. This comes
+// before looking for a resend, so even a replica that has yet to hear of it gives no receipt away.
+func (m *Machine) refuseRevoked(by []byte) bool {
+	r, revoked := m.upgrades.revoked.byName[string(by)]
+	if revoked {
+		m.refuse(protocol.Revoked, "the credentials of %s were revoked at index %d; ask an operator for new ones", r.Name, r.Index)
+	}
+	return revoked
+}
+
+// privateID returns the id under which a sender's receipt is kept. Two senders that choose the
+// same id get different ones, so neither can read the other's receipt, or take its id first.
+func (m *Machine) privateID(id ID, by []byte) ID {
+	if id == (ID{}) || len(by) == 0 {
+		return id
+	}
+	m.buf = append(append(m.buf[:0], id[:]...), by...)
+	return bytesOf(table.Hash(m.buf, m.seed))
+}
