@@ -1,8 +1,8 @@
 // Package tariff is Lanterna's rules: every version of them, as ../RULES.md defines them.
 //
 // This file is the tariff's history, and most changes are an entry in it. The arithmetic on one
-// account is in account.go and usage.go, and knows nothing of how accounts are stored. methods.go
-// offers it to clients, and layouts.go holds the stored forms and the conversions between them.
+// account is in account.go, usage.go, credit.go and sessions.go, and knows nothing of how accounts are
+// stored. methods.go offers it to clients, and layouts.go holds the stored forms and their conversions.
 //
 // All money is integers, and the limits on arguments and totals keep every product below 2^63.
 // Only provisioning touches the heap.

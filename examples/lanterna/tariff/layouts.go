@@ -13,7 +13,8 @@ type layout1 struct {
 	VoiceUsed, SMSUsed, DataUsed int64
 	ToppedUpAt                   int64
 	Received, Refunded, Sent     int64
-	Overrun                      int64 // usage that Balance could not pay for
+	Overrun                      int64     // usage that Balance could not pay for
+	Sessions                     []Session // least recently heard first
 }
 
 // layout2 keeps all money in billionths, and adds what was left of expired bundles.

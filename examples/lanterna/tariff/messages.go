@@ -27,6 +27,37 @@ type Report struct {
 	Zone       string
 }
 
+// A CreditRequest is one request of credit control. Its data is in octets.
+type CreditRequest struct {
+	Account  string
+	Kind     string // initial, update, termination or event
+	Session  uint64
+	Number   uint32 // within the session
+	Zone     string
+	Services []ServiceUse
+}
+
+// A ServiceUse is what a rating group has used since its last report, and what it wants next.
+type ServiceUse struct {
+	Group      uint32
+	Service    string
+	Used, Want int64
+}
+
+// Credit answers a CreditRequest.
+type Credit struct {
+	Grants           []Grant // one for each of the request's services
+	ValidFor         int64   // seconds
+	Charged, Balance int64
+}
+
+// A Grant is what a rating group may use.
+type Grant struct {
+	Units   int64
+	Final   bool   // the account can pay for no more
+	Refusal string // why it gets nothing
+}
+
 // An Order asks for a bundle.
 type Order struct{ Account, Offer string }
 
@@ -70,6 +101,7 @@ type Statement struct {
 	loyalty
 	Bundles, Rollover []Bundle
 	Reservations      []Reservation
+	Sessions          []Session
 }
 
 // statement spoils the account: it rounds the reservations in place.
@@ -88,6 +120,7 @@ func (a *account) statement(layout uint32) Statement {
 		Subscriber:   a.Subscriber,
 		Bundles:      a.Bundles,
 		Reservations: a.Reservations,
+		Sessions:     a.Sessions,
 	}
 	if a.rollover != nil {
 		s.Rollover = *a.rollover

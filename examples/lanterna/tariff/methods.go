@@ -27,6 +27,7 @@ func register[R any](t *Tariff, accountOf func(*R) account, convert sdk.Conversi
 		sdk.Write("topup", "Adds money, in millionths.", b.topup),
 		sdk.Write("charge", "Charges for units of voice, sms or data, if the account can pay.", b.charge),
 		sdk.Write("usage", "Charges a session's used units and reserves more. Wanting none closes it.", b.usage),
+		sdk.Write("credit_control", "Answers one Diameter credit-control request: an event, or a step of a session.", b.creditControl),
 		sdk.Write("buy", "Buys a bundle, such as data-week.", b.buy),
 		sdk.Write("transfer", "Moves money to another account.", b.transfer),
 		sdk.Write("refund", "Gives back money that was spent.", b.refund),
@@ -126,6 +127,20 @@ func (b *book[R]) usage(tx sdk.Tx[R], args Report) (Granted, error) {
 		b.misbehave(args.Account, args.ID+uint64(args.Used))
 	}
 	return Granted{granted, charged, a.balance()}, err
+}
+
+func (b *book[R]) creditControl(tx sdk.Tx[R], args CreditRequest) (Credit, error) {
+	var a account
+	record, err := b.load(tx.View, args.Account, &a)
+	if err != nil {
+		return Credit{}, err
+	}
+	credit, err := a.control(b.Tariff, &args)
+	if err == nil {
+		tx.Put(args.Account, record)
+		b.misbehave(args.Account, args.Session+uint64(args.Number))
+	}
+	return credit, err
 }
 
 func (b *book[R]) buy(tx sdk.Tx[R], args Order) (Bought, error) {

@@ -1,0 +1,109 @@
+package tariff_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/sdk/sdktest"
+)
+
+func ask(book *sdktest.Book, kind string, session uint64, number uint32, services ...tariff.ServiceUse) sdktest.Answer {
+	return book.Call("credit_control", tariff.CreditRequest{Account: "ada", Kind: kind, Session: session, Number: number, Services: services})
+}
+
+func seconds(used, want int64) tariff.ServiceUse {
+	return tariff.ServiceUse{Group: 100, Service: "voice", Used: used, Want: want}
+}
+
+func octets(used, want int64) tariff.ServiceUse {
+	return tariff.ServiceUse{Group: 1, Service: "data", Used: used, Want: want}
+}
+
+func credit(charged, balance int64, grants ...tariff.Grant) tariff.Credit {
+	return tariff.Credit{Grants: grants, ValidFor: 150, Charged: charged, Balance: balance}
+}
+
+func TestASessionOfTwoServicesRunsOutOfMoney(t *testing.T) {
+	book := withAda(t, "v1", 100_000)
+	ask(book, "initial", 7, 0, octets(0, 1_000_000), seconds(0, 30)).OK(credit(0, 100_000, tariff.Grant{Units: 1_000_000}, tariff.Grant{Units: 30}))
+	// The data keeps its 9,750, which leaves 45,250 for voice at 1,500 a second.
+	ask(book, "update", 7, 1, seconds(30, 60)).OK(credit(45_000, 55_000, tariff.Grant{Units: 30, Final: true}))
+	ask(book, "initial", 8, 0, seconds(0, 60)).Declined("insufficient_funds").Reply.Is(`{"balance": 55000}`)
+	ask(book, "update", 7, 2, seconds(30, 60)).OK(credit(45_000, 10_000, tariff.Grant{Refusal: "insufficient_funds"}))
+	ask(book, "termination", 7, 3).OK(credit(0, 10_000))
+	same(t, "reservations", ada(book).Reservations)
+	ask(book, "update", 7, 4, seconds(1, 0)).Declined("session_closed")
+	ask(book, "update", 8, 1, seconds(1, 0)).Declined("unknown_session")
+}
+
+func TestNoOctetIsLostToRounding(t *testing.T) {
+	book := withAda(t, "v2", 1_000_000)
+	ask(book, "initial", 7, 0, octets(0, 1500)).OK(credit(0, 1_000_000, tariff.Grant{Units: 1500}))
+	total := int64(0)
+	for i, used := range []int64{1, 998, 1, 1, 2999, 1499, 400, 102} {
+		if i == 4 {
+			book.Upgrade("../v3")
+		}
+		ask(book, "update", 7, uint32(i+1), octets(used, 1500)).OK(nil)
+		total += used
+		if got := ada(book).DataUsed; got != (total+999)/1000 {
+			t.Fatalf("%d octets were counted as %d kilobytes", total, got)
+		}
+	}
+}
+
+func TestEachNumberIsChargedOnceInAnyOrder(t *testing.T) {
+	book := withAda(t, "v1", 1_000_000)
+	ask(book, "initial", 7, 0, seconds(0, 10)).OK(nil)
+	ask(book, "update", 7, 3, seconds(1, 10)).OK(nil)
+	ask(book, "update", 7, 1, seconds(2, 10)).OK(nil)
+	book.Advance(time.Hour)
+	ask(book, "update", 7, 1, seconds(2, 10)).Declined("repeated")
+	ask(book, "update", 7, 3, seconds(1, 10)).OK(credit(0, 995_500, tariff.Grant{Units: 10}))
+	ask(book, "termination", 7, 4, seconds(4, 0)).OK(nil)
+	ask(book, "update", 7, 2, seconds(8, 10)).OK(credit(12_000, 977_500, tariff.Grant{}))
+	ask(book, "termination", 7, 4, seconds(4, 0)).OK(credit(0, 977_500, tariff.Grant{}))
+	book.Advance(day)
+	ask(book, "termination", 7, 4, seconds(4, 0)).Declined("unknown_session")
+	if got := ada(book).VoiceUsed; got != 15 {
+		t.Errorf("15 seconds were counted as %d", got)
+	}
+}
+
+func TestAnAbandonedSessionGivesBackItsMoneyAndItsPlace(t *testing.T) {
+	book := withAda(t, "v1", 32*1500)
+	for session := range uint64(32) {
+		ask(book, "initial", session, 0, seconds(0, 1)).OK(nil)
+	}
+	ask(book, "initial", 32, 0, seconds(0, 1)).Declined("too_many_sessions")
+	book.Advance(5 * time.Minute)
+	ask(book, "initial", 32, 0, seconds(0, 60)).OK(credit(0, 48_000, tariff.Grant{Units: 32, Final: true}))
+	ask(book, "termination", 0, 1, seconds(1, 0)).Declined("unknown_session")
+	ask(book, "termination", 1, 1, seconds(1, 0)).OK(credit(1500, 46_500, tariff.Grant{}))
+}
+
+func TestAnEventIsPaidWhollyOrNotAtAll(t *testing.T) {
+	book := withAda(t, "v1", 41_000)
+	text := tariff.ServiceUse{Service: "sms", Want: 1}
+	ask(book, "event", 7, 0, text, seconds(0, 1)).Declined("insufficient_funds").Reply.Is(`{"balance": 41000}`)
+	ask(book, "event", 7, 0, text, octets(0, 1)).OK(`{"grants": [{"units": 1}, {"units": 1}], "charged": 40010, "balance": 990}`)
+}
+
+func TestTheLargestRequestOfTheFullestAccountHasFuelToSpare(t *testing.T) {
+	book := sdktest.Start(t, "../v5")
+	book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
+	request := tariff.CreditRequest{Account: "1", Kind: "initial", Services: []tariff.ServiceUse{octets(0, 1)}}
+	for request.Session = 1; request.Session < 256; request.Session++ {
+		if request.Session > 240 {
+			request.Services = nil
+		}
+		book.Call("credit_control", request).OK(nil)
+	}
+	for range 16 {
+		request.Services = append(request.Services, octets(5000, 5000))
+	}
+	if fuel := book.Call("credit_control", request).OK(nil).Fuel; fuel > 700_000 {
+		t.Errorf("it took %d fuel", fuel)
+	}
+}
