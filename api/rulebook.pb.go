@@ -1015,7 +1015,9 @@ type Version struct {
 	// The version whose rules it brought back, or 0.
 	Restores uint32 `protobuf:"varint,15,opt,name=restores,proto3" json:"restores,omitempty"`
 	// Absent if it had none.
-	Probation     *Probation `protobuf:"bytes,16,opt,name=probation,proto3" json:"probation,omitempty"`
+	Probation *Probation `protobuf:"bytes,16,opt,name=probation,proto3" json:"probation,omitempty"`
+	// The id of the Activation that brought it about, or zeros.
+	Request       []byte `protobuf:"bytes,17,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1160,13 @@ func (x *Version) GetRestores() uint32 {
 func (x *Version) GetProbation() *Probation {
 	if x != nil {
 		return x.Probation
+	}
+	return nil
+}
+
+func (x *Version) GetRequest() []byte {
+	if x != nil {
+		return x.Request
 	}
 	return nil
 }
@@ -1574,7 +1583,9 @@ type Schedule struct {
 	Replaces uint32                 `protobuf:"varint,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	By       string                 `protobuf:"bytes,7,opt,name=by,proto3" json:"by,omitempty"`
 	// The code of its refusal, if it was refused when due.
-	Lapsed        string `protobuf:"bytes,8,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	Lapsed string `protobuf:"bytes,8,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	// The id of the Activation that scheduled it.
+	Request       []byte `protobuf:"bytes,9,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1663,6 +1674,13 @@ func (x *Schedule) GetLapsed() string {
 		return x.Lapsed
 	}
 	return ""
+}
+
+func (x *Schedule) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
 }
 
 type Staged struct {
@@ -2934,7 +2952,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x0fVersionsRequest\"U\n" +
 	"\vVersionList\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\bversions\x18\x02 \x03(\v2\x14.rulebook.v1.VersionR\bversions\"\xc3\x03\n" +
+	"\bversions\x18\x02 \x03(\v2\x14.rulebook.v1.VersionR\bversions\"\xdd\x03\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2954,7 +2972,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\trehearsal\x18\r \x01(\tR\trehearsal\x12\x10\n" +
 	"\x03why\x18\x0e \x01(\tR\x03why\x12\x1a\n" +
 	"\brestores\x18\x0f \x01(\rR\brestores\x124\n" +
-	"\tprobation\x18\x10 \x01(\v2\x16.rulebook.v1.ProbationR\tprobation\"\x89\x01\n" +
+	"\tprobation\x18\x10 \x01(\v2\x16.rulebook.v1.ProbationR\tprobation\x12\x18\n" +
+	"\arequest\x18\x11 \x01(\fR\arequest\"\x89\x01\n" +
 	"\tProbation\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\rR\x06window\x12\x18\n" +
 	"\aallowed\x18\x02 \x01(\rR\aallowed\x12\x18\n" +
@@ -2979,7 +2998,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\tmigration\x18\x03 \x01(\v2\x16.rulebook.v1.MigrationR\tmigration\x121\n" +
 	"\bschedule\x18\x04 \x01(\v2\x15.rulebook.v1.ScheduleR\bschedule\x120\n" +
 	"\bfallback\x18\x05 \x01(\v2\x14.rulebook.v1.VersionR\bfallback\x12\x1a\n" +
-	"\bobstacle\x18\x06 \x01(\tR\bobstacle\"\xb8\x01\n" +
+	"\bobstacle\x18\x06 \x01(\tR\bobstacle\"\xd2\x01\n" +
 	"\bSchedule\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x10R\x02at\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\tR\x06module\x12\x12\n" +
@@ -2988,7 +3007,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x06layout\x18\x05 \x01(\rR\x06layout\x12\x1a\n" +
 	"\breplaces\x18\x06 \x01(\rR\breplaces\x12\x0e\n" +
 	"\x02by\x18\a \x01(\tR\x02by\x12\x16\n" +
-	"\x06lapsed\x18\b \x01(\tR\x06lapsed\"}\n" +
+	"\x06lapsed\x18\b \x01(\tR\x06lapsed\x12\x18\n" +
+	"\arequest\x18\t \x01(\fR\arequest\"}\n" +
 	"\x06Staged\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\rR\breceived\x12\x1a\n" +

@@ -37,6 +37,7 @@ type UpgradeOptions struct {
 	// Probation replaces the usual terms, by which 100 of the first 10,000 calls may fail.
 	Probation *Terms
 	// At, unless zero, only schedules the activation, for this time on the cluster's clock.
+	// If the time passes before the module is compiled, the upgrade fails with time_passed.
 	At time.Time
 	// Grace is how long to wait for the other serving voters once a majority has
 	// compiled the module. One that is late delays its own clients. It is also how long
@@ -99,16 +100,17 @@ func (c *Client) newUpgrade(module []byte, options UpgradeOptions, report func(P
 		report = func(Progress) {}
 	}
 	options.Grace = cmp.Or(options.Grace, 15*time.Second)
-	u := &upgrade{client: c, module: module, options: options, report: report}
+	u := &upgrade{client: c, module: module, options: options, report: report, attempts: map[string]bool{}}
 	u.Module, u.Size = protocol.HashOf(module).String(), len(module)
 	return u
 }
 
 type upgrade struct {
-	client  *Client
-	module  []byte
-	options UpgradeOptions
-	report  func(Progress)
+	client   *Client
+	module   []byte
+	options  UpgradeOptions
+	report   func(Progress)
+	attempts map[string]bool // the ids of the activations that it has sent
 	Progress
 }
 
@@ -139,12 +141,12 @@ func (u *upgrade) run(ctx context.Context) error {
 	return u.follow(ctx)
 }
 
-// finalRefusals follow from the module and the version that it replaces.
+// finalRefusals follow from the module, the version that it replaces, or a time that has passed.
 // One settles an attempt that a failover cut off: had that run, its receipt would have
 // come instead, and if it is still on its way, it can only be refused too.
 var finalRefusals = []string{
 	protocol.WrongPredecessor, protocol.WrongRules, protocol.WrongLayout,
-	protocol.MissingConversion, protocol.RecordChanged, protocol.ArgumentsChanged, protocol.CannotRollBack,
+	protocol.MissingConversion, protocol.RecordChanged, protocol.ArgumentsChanged, protocol.CannotRollBack, protocol.TimePassed,
 }
 
 // approach goes as far as an attempt to activate, or waits for what is in its way.
@@ -169,13 +171,17 @@ func (u *upgrade) approach(ctx context.Context) error {
 		return err
 	case refusal.Code == protocol.MigrationRunning:
 		return u.awaitTurn(ctx, func(s *api.ProgressReply) bool { return s.Migration == nil })
-	case refusal.Code == protocol.WrongPredecessor || refusal.Code == protocol.NotStaged:
-		return u.recognise(ctx, refusal)
 	case refusal.Retryable:
 		sleep(ctx, migrationPoll)
 		return nil
 	}
-	return err
+	if found, err := u.recognise(ctx); found || err != nil {
+		return err
+	}
+	if refusal.Code == protocol.NotStaged { // It was evicted, so stage it again.
+		return nil
+	}
+	return refusal
 }
 
 func (u *upgrade) look(ctx context.Context) (state *api.ProgressReply, err error) {
@@ -195,6 +201,7 @@ func (u *upgrade) activate(ctx context.Context) error {
 		activation.Probation = &api.Probation{Window: terms.Window, Allowed: terms.Allowed}
 	}
 	err := u.client.decide(ctx, &activation.Id, &activation.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
+		u.attempts[string(activation.Id)] = true
 		activated, err := rpc.Activate(ctx, activation)
 		if err == nil {
 			u.Version, u.Index, u.ActivatedAt = activated.Version, activated.Index, api.Time(activated.Time)
@@ -202,25 +209,46 @@ func (u *upgrade) activate(ctx context.Context) error {
 		return err
 	})
 	if err == nil && activation.At != 0 {
-		u.ActivatedAt = u.options.At.UTC()
-		u.enter(Scheduled)
+		u.scheduled()
 	}
 	return err
 }
 
-// recognise asks whether the version that got in first is this very module, as
-// it is when a stray copy of an earlier attempt has been ordered after all.
-func (u *upgrade) recognise(ctx context.Context, refusal *Error) error {
-	versions, err := u.client.Versions(ctx)
-	if err != nil || len(versions) <= int(u.options.Replaces) {
-		return err
+func (u *upgrade) scheduled() {
+	u.ActivatedAt = u.options.At.UTC()
+	u.enter(Scheduled)
+}
+
+// recognise follows a refusal, and reports whether a stray copy of an earlier attempt has taken effect after all.
+// It goes by the attempt's id, since a rollback or another operator may have brought in the same module.
+func (u *upgrade) recognise(ctx context.Context) (found bool, err error) {
+	if len(u.attempts) == 1 { // There was no earlier one.
+		return false, nil
 	}
-	next := versions[u.options.Replaces]
-	if next.Module != u.Module {
-		return refusal
+	state, err := u.look(ctx) // before the versions, because a schedule may become one meanwhile
+	if err != nil {
+		return false, inDoubt(err)
 	}
-	u.Version, u.Index, u.ActivatedAt = next.Number, next.First-1, next.ActivatedAt
-	return nil
+	if s := state.Schedule; u.attempts[string(s.GetRequest())] && s.Lapsed == "" {
+		u.scheduled()
+		return true, nil
+	}
+	versions, err := u.client.versions(ctx)
+	for _, v := range versions {
+		if u.attempts[string(v.Request)] {
+			u.Version, u.Index, u.ActivatedAt = v.Number, v.FirstIndex-1, api.Time(v.ActivatedAt)
+			return true, nil
+		}
+	}
+	return false, inDoubt(err)
+}
+
+// inDoubt marks an error as leaving it open whether the activation happened.
+func inDoubt(err error) error {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		failure.Unknown = true
+	}
+	return err
 }
 
 func (u *upgrade) awaitTurn(ctx context.Context, turn func(*api.ProgressReply) bool) error {

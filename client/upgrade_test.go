@@ -191,3 +191,66 @@ func TestTheRulesAreChangedOnlyThroughVoters(t *testing.T) {
 	_, err := c.Upgrade(t.Context(), servertest.Module(t, "v2"), client.UpgradeOptions{}, nil)
 	must(t, err)
 }
+
+// meanwhile returns a report function that runs f once, when the module is compiled and about to be activated.
+func meanwhile(f func()) func(client.Progress) {
+	once := sync.OnceFunc(f)
+	return func(p client.Progress) {
+		if p.Phase == client.Compiling && p.Ready == p.Voters {
+			once()
+		}
+	}
+}
+
+func TestAScheduleIsRefusedIfItsTimePassesDuringCompilation(t *testing.T) {
+	c, ctx := connect(t, servertest.Start(t, true, "a"), "a"), t.Context()
+	module := servertest.Module(t, "v2")
+	at := c.Now().Add(200 * time.Millisecond)
+	_, err := c.Upgrade(ctx, module, client.UpgradeOptions{At: at}, meanwhile(func() {
+		servertest.Eventually(t, "the old rules have run a command after that time", func() bool {
+			answer, err := c.Call(ctx, "add", change{Account: "ann", Amount: 1}, nil)
+			return err == nil && !answer.Time.Before(at)
+		})
+	}))
+	wantError(t, err, "time_passed", false)
+	outlook, err := c.Outlook(ctx)
+	if must(t, err); outlook.Active.Number != 1 || outlook.Schedule != nil {
+		t.Errorf("got %+v", outlook)
+	}
+}
+
+func TestOnlyOneOperatorIsToldThatAVersionIsTheirs(t *testing.T) {
+	cluster, ctx := servertest.Start(t, true, "a"), t.Context()
+	c, rival := connect(t, cluster, "a"), connect(t, cluster, "a")
+	module := servertest.Module(t, "v2")
+	upgrade := func() {
+		_, err := rival.Upgrade(ctx, module, client.UpgradeOptions{}, nil)
+		must(t, err)
+	}
+	rollBack := func() {
+		_, err := rival.Rollback(ctx, 3)
+		must(t, err)
+	}
+	upgrade()
+	upgrade()
+	// Either way, the rival's version has the very module that the loser wanted.
+	for _, win := range []func(){rollBack, upgrade} {
+		progress, err := c.Upgrade(ctx, module, client.UpgradeOptions{}, meanwhile(win))
+		if wantError(t, err, "wrong_predecessor", false); progress.Version != 0 {
+			t.Errorf("the loser claims %+v", progress)
+		}
+	}
+}
+
+func TestAnUpgradeRecognisesItsOwnEarlierAttempt(t *testing.T) {
+	c, ctx := connect(t, servertest.Start(t, true, "a"), "a"), t.Context()
+	module := servertest.Module(t, "v2")
+	progress, err := c.UpgradeAfterAStrayAttempt(ctx, module, client.UpgradeOptions{})
+	if must(t, err); progress.Phase != client.Done || progress.Version != 2 {
+		t.Errorf("got %+v", progress)
+	}
+	progress, err = c.UpgradeAfterAStrayAttempt(ctx, module, client.UpgradeOptions{At: c.Now().Add(time.Hour)})
+	if must(t, err); progress.Phase != client.Scheduled {
+		t.Errorf("got %+v", progress)
+	}
+}

@@ -13,11 +13,17 @@ type Version = protocol.Version
 
 // Versions lists every version, oldest first. The last is active.
 func (c *Client) Versions(ctx context.Context) (versions []Version, err error) {
+	list, err := c.versions(ctx)
+	for _, v := range list {
+		versions = append(versions, v.Plain())
+	}
+	return versions, err
+}
+
+func (c *Client) versions(ctx context.Context) (versions []*api.Version, err error) {
 	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
 		list, err := rpc.Versions(ctx, &api.VersionsRequest{})
-		for _, v := range list.GetVersions() {
-			versions = append(versions, v.Plain())
-		}
+		versions = list.GetVersions()
 		return err
 	})
 	return versions, err

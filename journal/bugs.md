@@ -17,6 +17,8 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | Another product's rules were accepted as an upgrade, if the records matched | The audit, `hostile` | 332c8a0 |
 | An observer's key [could change the rules](attacks.md#what-got-through), and a web page could call a `dev` cluster | Attacking it | 7a75414, 7044822 |
 | The Go client could send a call twice in one attempt, if it left a link and came back while that link's writer was held up. One copy could be refused and the other run, and the caller be told that it certainly had not. No run has shown it | Review, then `TestACallThatComesBackIsSentOnce` | 21f7e5e |
+| A schedule whose time passed during compilation was accepted, so commands logged after that time ran the old rules. The machine now refuses it | An independent check | `TestAScheduleIsRefusedIfItsTimePassesDuringCompilation` |
+| An upgrade that lost a race to a rollback, or to another upgrade, reported success if the winner had the same module. A version now records the id of the command that made it, and the client goes by that | An independent check | `TestOnlyOneOperatorIsToldThatAVersionIsTheirs` |
 | **Stopped or slowed a replica, or the cluster** | | |
 | An observer's key [could halt every voter](attacks.md#what-got-through), or silence one | Attacking it | 7a75414 |
 | Strangers could use up a replica's connections and files, and empty commands its memory | Attacking it | 7044822 |

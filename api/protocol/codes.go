@@ -64,6 +64,7 @@ const (
 	NothingToRepair   = "nothing_to_repair"
 	CannotRollBack    = "cannot_roll_back"
 	AlreadyScheduled  = "already_scheduled"
+	TimePassed        = "time_passed" // a schedule reached the log at or after its own time
 	NothingScheduled  = "nothing_scheduled"
 	NoMigration       = "no_migration"
 )

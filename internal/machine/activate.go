@@ -168,7 +168,7 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 	s := u.staged[position]
 	next := Version{
 		Number: c.Replaces + 1, Module: c.Module, Size: s.Size, Why: why, Repair: c.Repair, Description: d,
-		By: clip(c.By, byBytes), Rehearsal: clip(c.Rehearsal, rehearsalBytes),
+		Request: c.ID, By: clip(c.By, byBytes), Rehearsal: clip(c.Rehearsal, rehearsalBytes),
 	}
 	if c.Probation.Window > 0 {
 		next.Probation = protocol.Probation{Verdict: protocol.ProbationRunning, Terms: c.Probation}

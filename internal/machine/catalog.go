@@ -45,6 +45,7 @@ type Version struct {
 	Size        uint32
 	First, Last uint64 // Last is 0 while it is active
 	ActivatedAt int64
+	Request     ID // of the command that activated or scheduled it
 	By          string
 	Rehearsal   string // its verdict, as the operator's client gave it; empty if there was none
 	Repair      bool

@@ -35,6 +35,7 @@ func (u *upgrades) encodeVersions(e *encoder) {
 		e.uint64(v.First)
 		e.uint64(v.Last)
 		e.int64(v.ActivatedAt)
+		e.id(v.Request)
 		e.string(v.By)
 		e.string(v.Rehearsal)
 		e.flag(v.Repair)
@@ -47,6 +48,12 @@ func (u *upgrades) encodeVersions(e *encoder) {
 	}
 }
 
+func (e *encoder) id(id ID) {
+	if e.flag(id != ID{}); id != (ID{}) {
+		*e = append(*e, id[:]...)
+	}
+}
+
 func (e *encoder) terms(t protocol.Terms) {
 	e.uint32(t.Window)
 	e.uint32(t.Allowed)
@@ -55,6 +62,13 @@ func (e *encoder) terms(t protocol.Terms) {
 func (e *encoder) tally(t protocol.Tally) {
 	e.uint32(t.Calls)
 	e.uint32(t.Failures)
+}
+
+func (d *decoder) id() (id ID) {
+	if d.flag() {
+		copy(id[:], d.take(len(id)))
+	}
+	return id
 }
 
 func (d *decoder) terms() protocol.Terms {
@@ -97,7 +111,7 @@ func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
 		}
 		v := Version{
 			Number: uint32(i + 1), Module: hash, Size: mod.code.size, First: d.uint64(), Last: d.uint64(),
-			ActivatedAt: d.int64(), By: d.string(), Rehearsal: d.string(), Repair: d.flag(), MigratedAt: d.uint64(),
+			ActivatedAt: d.int64(), Request: d.id(), By: d.string(), Rehearsal: d.string(), Repair: d.flag(), MigratedAt: d.uint64(),
 			Why: protocol.Why(d.string()), Restores: d.uint32(),
 			Probation:   protocol.Probation{Verdict: protocol.Verdict(d.string()), Terms: d.terms(), Tally: d.tally()},
 			Description: descriptions[mod.description.sum],
@@ -152,6 +166,7 @@ func (s *Schedule) encode(e *encoder) {
 	e.uint32(s.Layout)
 	e.uint32(s.Replaces)
 	e.flag(s.Repair)
+	e.id(s.Request)
 	e.string(s.By)
 	e.string(s.Rehearsal)
 	e.terms(s.Probation)
@@ -161,7 +176,7 @@ func (s *Schedule) encode(e *encoder) {
 func decodeSchedule(d *decoder) *Schedule {
 	return &Schedule{
 		At: d.int64(), Module: d.hash(), Name: d.string(), Label: d.string(), Layout: d.uint32(), Replaces: d.uint32(), Repair: d.flag(),
-		By: d.string(), Rehearsal: d.string(), Probation: d.terms(), Lapsed: d.string(),
+		Request: d.id(), By: d.string(), Rehearsal: d.string(), Probation: d.terms(), Lapsed: d.string(),
 	}
 }
 

@@ -15,6 +15,7 @@ type Schedule struct {
 	Layout      uint32
 
 	// As in the command.
+	Request       ID
 	Replaces      uint32
 	Repair        bool
 	By, Rehearsal string
@@ -40,16 +41,22 @@ func (c *Catalog) Due(time int64) bool {
 // schedule keeps an activation that has passed its checks for later.
 func (m *Machine) schedule(c *Command, d *schema.Description) {
 	u := *m.upgrades
+	if c.At <= m.time { // Commands of that time may already have run under the active rules.
+		m.refuse(protocol.TimePassed, "the upgrade was to be scheduled for %s, but the cluster's time was %s when it was ready", rfc3339(c.At), rfc3339(m.time))
+		return
+	}
 	if s := u.schedule; s.Pending() {
-		m.refuse(protocol.AlreadyScheduled, "%s %s is already scheduled, for %s; cancel that first", s.Name, s.Label, time.Unix(0, s.At).UTC().Format(time.RFC3339))
+		m.refuse(protocol.AlreadyScheduled, "%s %s is already scheduled, for %s; cancel that first", s.Name, s.Label, rfc3339(s.At))
 		return
 	}
 	u.schedule = &Schedule{
-		At: c.At, Module: c.Module, Name: d.Name, Label: d.Label, Layout: d.Layout, Replaces: c.Replaces, Repair: c.Repair,
+		At: c.At, Module: c.Module, Name: d.Name, Label: d.Label, Layout: d.Layout, Request: c.ID, Replaces: c.Replaces, Repair: c.Repair,
 		By: clip(c.By, byBytes), Rehearsal: clip(c.Rehearsal, rehearsalBytes), Probation: c.Probation,
 	}
 	m.publish(u)
 }
+
+func rfc3339(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
 
 func (m *Machine) cancel() {
 	u := *m.upgrades
@@ -84,7 +91,7 @@ func (m *Machine) applyOnSchedule(o *order) error {
 // keepSchedule judges the schedule again, and activates it or lets it lapse.
 func (m *Machine) keepSchedule() error {
 	s := *m.upgrades.schedule
-	c := &Command{Module: s.Module, Replaces: s.Replaces, Repair: s.Repair, By: s.By, Rehearsal: s.Rehearsal, Probation: s.Probation}
+	c := &Command{ID: s.Request, Module: s.Module, Replaces: s.Replaces, Repair: s.Repair, By: s.By, Rehearsal: s.Rehearsal, Probation: s.Probation}
 	d, err := m.judge(c)
 	switch {
 	case d != nil:

@@ -81,7 +81,7 @@ func versionOf(v *machine.Version) *api.Version {
 		Number: v.Number, Name: text(v.Description.Name), Label: text(v.Description.Label), Layout: v.Description.Layout,
 		Module: v.Module.String(), Size: v.Size, FirstIndex: v.First, LastIndex: v.Last,
 		ActivatedAt: v.ActivatedAt, By: text(v.By), Repair: v.Repair, MigratedIndex: v.MigratedAt, Rehearsal: text(v.Rehearsal),
-		Why: string(v.Why), Restores: v.Restores, Probation: probationOf(v.Probation),
+		Why: string(v.Why), Restores: v.Restores, Probation: probationOf(v.Probation), Request: v.Request[:],
 	}
 }
 

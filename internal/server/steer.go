@@ -100,6 +100,6 @@ func scheduleOf(s *machine.Schedule) *api.Schedule {
 	}
 	return &api.Schedule{
 		At: s.At, Module: s.Module.String(), Name: text(s.Name), Label: text(s.Label), Layout: s.Layout,
-		Replaces: s.Replaces, By: text(s.By), Lapsed: s.Lapsed,
+		Replaces: s.Replaces, By: text(s.By), Lapsed: s.Lapsed, Request: s.Request[:],
 	}
 }
