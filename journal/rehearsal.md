@@ -29,6 +29,10 @@ Instead the chosen replicas are told a random id, and pin the end of the batch t
 keeps no receipt. The view waits for its attestation beside the batch's receipts, and a rewind drops both.
 In 40 simulated storms, 1,373 comparisons of scenes for one cue found no difference, and 266 waits were abandoned.
 
+At first a replica searched a batch's bytes for the id, to save parsing it. That was wrong once batches of over 4 KiB were compressed: a match that ends inside
+the id hides it. In 50,000 batches of 100 charges, 331 random ids (0.7%) could not be found, and each would have cost a rehearsal a 15 s wait and another try.
+The replica now looks at the parsed commands, which it needs anyway (`TestACueIsFoundInACompressedBatch`).
+
 Budgets are in fuel and bytes, never in time, and tallies are added in the table's order. Otherwise two replicas would stop at different
 records, and could not be compared.
 

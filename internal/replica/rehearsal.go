@@ -1,12 +1,11 @@
 package replica
 
 import (
-	"bytes"
 	"errors"
+	"slices"
 
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/rehearsal/past"
-	"example.com/rulebook/internal/replica/consensus"
 )
 
 // Audience is a rehearsal, as the replica sees it. Its methods run on the loop, and must be quick.
@@ -39,15 +38,12 @@ type rehearsals struct {
 	rehearsing uint32     // the version that was active when it came
 }
 
-// untilCue cuts a job short after the batch that holds a cue, if one does. The cue is
-// 16 random bytes, and every replica finds them in the same batch, so no more need be parsed.
-func untilCue(batches []consensus.Batch, cue machine.ID) (_ []consensus.Batch, cued bool) {
-	for i := 0; i < len(batches) && cue != (machine.ID{}); i++ {
-		if bytes.Contains(batches[i].Data, cue[:]) {
-			return batches[:i+1], true
-		}
-	}
-	return batches, false
+// holdsCue reports whether a batch has the ping that a rehearsal waits for.
+func (b *batch) holdsCue(cue machine.ID) bool {
+	return cue != machine.ID{} && slices.ContainsFunc(b.commands, func(command []byte) bool {
+		var c machine.Command
+		return machine.KindOf(command) == machine.Ping && c.Parse(command) == nil && c.ID == cue
+	})
 }
 
 // showScene follows the release of each batch.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -104,5 +105,28 @@ func TestScenesAgreeThroughStorms(t *testing.T) {
 	}
 	if t.Log(stats); stats["compared scenes"] == 0 || stats["abandoned a rehearsal"] == 0 {
 		t.Errorf("the storms tested too little: %v", stats)
+	}
+}
+
+// A large batch is compressed, and then the bytes of a cue need not appear in it.
+func TestACueIsFoundInACompressedBatch(t *testing.T) {
+	t.Parallel()
+	w := newWorld(rules(t), rand.New(rand.NewPCG(1, 0)), 3, nil)
+	err := w.play(w.pickSizes(), func() {
+		a, b := &audience{w: w, cue: machine.ID([]byte("a cue, of sorts."))}, w.machines[1].boot
+		w.runUntil(time.Minute, func() bool { return b.replica.Admit(a) == nil })
+		echo := machine.Command{Kind: machine.Call, Method: "unknown", Args: bytes.Repeat(a.cue[:12], 1000)}
+		b.on(0, func() {
+			for _, c := range []machine.Command{echo, {Kind: machine.Ping, ID: a.cue}} {
+				b.replica.Submit(c.Append(nil), func(machine.Receipt, error) {})
+			}
+		})
+		if !w.runUntil(time.Minute, func() bool { return a.scene != nil }) {
+			w.fail("scenes", "the replica missed its cue")
+		}
+		a.scene.Close()
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
