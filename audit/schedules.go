@@ -2,20 +2,28 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/audit/history"
 	"example.com/rulebook/client"
 )
 
-// plan schedules a module for a little while after it has been compiled. If that took too long, it is due at once.
+// plan schedules a module for a little while after it has been compiled.
+// If that time has passed before the schedule is logged, the cluster must refuse it, and plan chooses a later one.
 func (a *audit) plan(m *module, delay time.Duration) (due time.Time) {
 	_, _ = a.operator.Rehearse(context.Background(), m.code, client.UpgradeOptions{}, nil) // only to stage it
-	due = time.Now().Add(delay)
-	a.mustSucceed(a.submit(m, client.UpgradeOptions{At: due}, client.Scheduled))
-	m.planned = m.progress.Index
-	return due
+	for code := m.code; ; m.code, delay = code, 2*delay {
+		due = time.Now().Add(delay)
+		wait := a.submit(m, client.UpgradeOptions{At: due}, client.Scheduled)
+		if e, _ := errors.AsType[*client.Error](wait()); e == nil || e.Code != protocol.TimePassed || time.Now().Before(due) {
+			a.mustSucceed(wait)
+			return due
+		}
+		a.mustRefuse("schedule", "a schedule whose time had passed", m.err)
+	}
 }
 
 // schedule lets the time of an upgrade come in the middle of a fault, and then with every member down.

@@ -27,7 +27,6 @@ type module struct {
 	again    *module // a later submission of the same code
 	terms    client.Terms
 	due      time.Time // if it was scheduled
-	planned  uint64    // an index by which that schedule was in place
 	dropped  bool      // its schedule was canceled, or must lapse
 }
 
@@ -142,7 +141,7 @@ func (a *audit) checkVersions() (versions []history.Version) {
 			a.checkActivation(v, m)
 			entry.Window, entry.Allowed = m.terms.Window, m.terms.Allowed
 			if !m.due.IsZero() {
-				entry.Due, entry.Held = m.due.UnixNano(), max(m.planned, heldUntil(list[:i], v))
+				entry.Due, entry.Held = m.due.UnixNano(), heldUntil(list[:i], v)
 			}
 		}
 		if v.Probation.Terms != (client.Terms{Window: entry.Window, Allowed: entry.Allowed}) {

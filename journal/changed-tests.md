@@ -11,3 +11,12 @@ The file is now byte for byte what it was before that commit. Review: pending.
 
 A second bit of a command's first byte now says that the sender's name follows, so 63 is the highest kind.
 The story still sends the highest kind, and expects the same halt. Review: pending.
+
+## Two tests relied on schedules for the past
+
+The machine now refuses a schedule whose time has passed. Review: pending.
+
+- **`audit/schedules.go`** took such a schedule as due at once, and excused commands that ran the old rules before it was logged. That excuse is gone.
+  If the cluster answers `time_passed`, the audit requires that the time has indeed passed and that the refusal is certain, and schedules again with twice the delay.
+- **`author.apply` in `internal/machine/history_test.go`** chose a schedule's time before staging, during which its clock jumps at random.
+  A time that has passed by then is now moved to a nanosecond after the command. The seeds, the random draws and the assertions are unchanged.

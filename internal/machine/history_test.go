@@ -53,6 +53,9 @@ func (a *author) apply(c Command) {
 	if a.IntN(8) == 0 {
 		a.now += []int64{1e6, 1e9, 1e9, 3e9, 3e9, 20e9, 3600e9}[a.IntN(7)]
 	}
+	if c.At != 0 { // The time may have jumped during staging, and a schedule for the past is refused.
+		c.At = max(c.At, a.now+1)
+	}
 	now := moment{time: a.now, command: c.Append(nil)}
 	if err := a.m.Apply(a.now, [][]byte{now.command}, func(_ int, r *Receipt) { now.receipt = text(r) }); err != nil {
 		a.t.Fatal(err)
