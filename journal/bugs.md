@@ -79,6 +79,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | When a connection failed, a request could report only that it was closing, and not why | CI, once. On busy cores it was 44 of 1,500 tries, and then none | 73b98d5 |
 | Rules that imported `text/template` or `net` were refused for using files. The Go client ran a command before it refused the place for its reply | [A second new user](new-user.md#a-second-newcomer) | 270ff53, 1a4beb1 |
 | After all had restarted, the new alarm [blamed the right clocks](the-loop.md#time) for a slow one | The audit, `skew` | d1f8d26 |
+| A snapshot with a flipped bit in the byte that names its first partition could be restored. The state was still right | `TestRestoreRefusesWhatIsCutOrChanged`, when a longer header moved which bit it flips | The byte is followed by its complement |
 | **In the checks themselves** | | |
 | `TestEnginesThatDisagreeBlock` [passed by an accident of fuel](new-user.md#a-second-newcomer) | A change to the SDK | 3050706 |
 | `TestReplayRepeatsHistory` had to compile within a seat's 30 s, which it missed under the race detector on busy cores | All of CI, beside the audit | Its seat no longer expires |
