@@ -25,3 +25,16 @@ mistake goes unnoticed once in four billion times.
 With Lanterna's mix, 3.35 million receipts counted 57 bytes each against their quota, 16 of them for the index. The
 default quota of 4 GiB therefore holds a minute of over a million commands a second. It is not a memory budget: a
 small replica needs a smaller one at genesis. An activation is exempt, so that a flood of calls cannot keep an upgrade out.
+
+## Five minutes of every call
+
+An HTTP caller's key used to be kept for a day, in the quota of long-lived receipts. That quota, 512 MiB, is a day of 105 calls a second,
+so at 60,000 a second every call was refused after 158 s. The store was sound, and the policy was wrong.
+
+A key now lives five minutes unless its caller asks for longer, and each receipt says until when it is kept. The line between the two quotas
+moved from ten minutes to six, just above the default, so that any caller who asks for much more draws on the second quota and cannot fill the first.
+Evicting the oldest receipts when a quota is full was never an option: a key that is forgotten early charges twice.
+
+The quotas moved from the constants of genesis into the immutable part of the state that upgrades already replace. The command that changes them
+therefore needed no code for rewinding, hashing or snapshots. Entries are now aligned to eight bytes and not four, which costs two bytes each
+on average and doubles what a 32-bit reference can reach, so each of the two quotas may be raised to 12 GiB.

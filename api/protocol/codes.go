@@ -27,6 +27,9 @@ const (
 	CannotRevoke = "cannot_revoke" // they are the sender's own, or a voter's
 )
 
+// BadQuota refuses a quota that no host could hold.
+const BadQuota = "bad_quota"
+
 // DeadlinePassed is the reason of every expired receipt.
 const DeadlinePassed = "deadline_passed"
 

@@ -15,7 +15,7 @@ func TestNoCommandRewritesMoreThanOneStep(t *testing.T) {
 		}
 		for ; left > 0; left = m.Usage().Unconverted {
 			apply(t, m, Command{Kind: Sweep, Records: 1 << 30})
-			if done := left - m.Usage().Unconverted; done == 0 || done > uint64(m.limits.SweepRecords) {
+			if done := left - m.Usage().Unconverted; done == 0 || done > uint64(m.upgrades.limits.SweepRecords) {
 				t.Fatalf("a step converted %d of %d records", done, left)
 			}
 		}

@@ -103,11 +103,12 @@ type Usage struct {
 	Layout  uint32 // the active one
 	Records uint64 // in all
 	// Unconverted of the records are still in the layout before, the stuck ones included.
-	Unconverted  uint64
-	Bytes        uint64 // of keys and records
-	Receipts     uint64
-	ReceiptBytes uint64
-	Probation    protocol.Tally // so far, if the active version is on probation
+	Unconverted      uint64
+	Bytes            uint64 // of keys and records
+	Receipts         uint64
+	ReceiptBytes     uint64         // in all
+	LongReceiptBytes uint64         // of those, the long-lived receipts'
+	Probation        protocol.Tally // so far, if the active version is on probation
 }
 
 // Layouts counts the records by layout.

@@ -12,17 +12,11 @@ import (
 func (c *constants) encode(e *encoder) {
 	e.uint64(c.seed)
 	e.count(c.voters)
-	for _, f := range c.limits.each() {
-		e.int64(*f.value)
-	}
 }
 
 func (c *constants) decode(d *decoder) {
 	c.seed, c.voters = d.uint64(), int(d.uint32())
-	for _, f := range c.limits.each() {
-		*f.value = d.int64()
-	}
-	d.require(c.complete() == nil)
+	d.require(c.check() == nil)
 }
 
 func (u *upgrades) encodeVersions(e *encoder) {
@@ -131,8 +125,11 @@ func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
 	return nil
 }
 
-// encodeWork encodes what is under way: the staged modules, the migration and the schedule.
+// encodeWork encodes all but the versions: the limits, the staged modules, the migration and the schedule.
 func (u *upgrades) encodeWork(e *encoder) {
+	for _, f := range u.limits.each() {
+		e.int64(*f.value)
+	}
 	e.count(len(u.staged))
 	for i := range u.staged {
 		u.staged[i].encode(e)
@@ -146,6 +143,10 @@ func (u *upgrades) encodeWork(e *encoder) {
 }
 
 func (u *upgrades) decodeWork(d *decoder, b blobs, voters int) {
+	for _, f := range u.limits.each() {
+		*f.value = d.int64()
+	}
+	d.require(u.limits.complete() == nil)
 	for n := d.count(); n > 0 && !d.bad; n-- {
 		u.staged = append(u.staged, decodeStaged(d, b, voters))
 	}

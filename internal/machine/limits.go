@@ -3,12 +3,11 @@ package machine
 import (
 	"fmt"
 
-	"example.com/rulebook/internal/machine/kept"
 	"example.com/rulebook/internal/machine/table"
 )
 
-// Limits bound what the state may hold and what a command may do. They are
-// fixed at genesis and replicated. A zero field takes its default.
+// Limits bound what the state may hold and what a command may do. They are replicated,
+// and all but the Quotas are fixed at genesis. A zero field takes its default.
 type Limits struct {
 	KeyBytes    int64 `json:"key_bytes"`    // at most 255, the default
 	RecordBytes int64 `json:"record_bytes"` // at most 64 KiB, the default
@@ -19,9 +18,9 @@ type Limits struct {
 	// only commands that would add bytes, so deletes, sweeps and upgrades go on.
 	StateBytes int64 `json:"state_bytes"`
 
-	// A receipt whose deadline is within ShortLife (10 minutes) counts against
-	// ReceiptBytes (4 GiB, a minute of 500,000 commands a second and to spare).
-	// Others, up to LongLife (25 hours), count against LongReceiptBytes (512 MiB).
+	// A receipt whose deadline is within ShortLife (6 minutes) counts against ReceiptBytes
+	// (4 GiB, which is five minutes of 200,000 small replies a second). Others, up to LongLife
+	// (25 hours), count against LongReceiptBytes (512 MiB), so they cannot crowd out the rest.
 	ShortLife        int64 `json:"short_life_ns"`
 	LongLife         int64 `json:"long_life_ns"`
 	ReceiptBytes     int64 `json:"receipt_bytes"`
@@ -38,9 +37,6 @@ type Limits struct {
 
 	DigestEvery int64 `json:"digest_every"` // 10,000 commands
 }
-
-// The largest quotas that a host supports.
-const MostStateBytes, MostReceiptBytes = 24 << 30, kept.MaxBytes / 4 * 3
 
 // recordOverhead is what a record counts against StateBytes beside its key and value.
 const recordOverhead = 32
@@ -62,10 +58,10 @@ func (l *Limits) each() []limit {
 		{"ReplyBytes", &l.ReplyBytes, 128 << 10, 128 << 10},
 		{"Touches", &l.Touches, 128, 1 << 16},
 		{"StateBytes", &l.StateBytes, 16 << 30, MostStateBytes},
-		{"ShortLife", &l.ShortLife, 10 * minute, hour},
+		{"ShortLife", &l.ShortLife, 6 * minute, hour},
 		{"LongLife", &l.LongLife, 25 * hour, 8 * 24 * hour},
 		{"ReceiptBytes", &l.ReceiptBytes, 4 << 30, MostReceiptBytes},
-		{"LongReceiptBytes", &l.LongReceiptBytes, 512 << 20, kept.MaxBytes / 4},
+		{"LongReceiptBytes", &l.LongReceiptBytes, 512 << 20, MostReceiptBytes},
 		{"ModuleBytes", &l.ModuleBytes, 16 << 20, 64 << 20},
 		{"StagedModules", &l.StagedModules, 8, 64},
 		{"StagedBytes", &l.StagedBytes, 64 << 20, 1 << 30},

@@ -28,8 +28,11 @@ func (o Outcome) String() string {
 type Receipt struct {
 	Index uint64
 	// Version was active at Index. An activation names the version that it replaced.
-	Version   uint32
-	Time      int64
+	Version uint32
+	Time    int64
+	// KeptUntil is the logged time before which a resend gets this receipt. It is later
+	// than the first copy's deadline, and 0 if the receipt is not kept.
+	KeptUntil int64
 	Outcome   Outcome
 	Reason    string // the rules' reason, or a fixed code
 	Detail    string // for people, when Refused or Expired

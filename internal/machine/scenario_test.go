@@ -63,6 +63,8 @@ type story struct {
 	names  map[protocol.Hash]string
 	out    strings.Builder
 	quiet  bool // say nothing of commands that succeed
+
+	keptUntil int64 // of the latest receipt
 }
 
 func (s *story) play(input string) string {
@@ -169,7 +171,7 @@ func (s *story) do(l line) {
 	case "host": // host cannot=VARIANT, or can=VARIANT
 		s.loader.cannot[s.hash(l.take("cannot", "none"))] = true
 		delete(s.loader.cannot, s.hash(l.take("can", "none")))
-	case "show": // show versions, trail, schedule, staged, migration, usage or checkpoint
+	case "show": // show versions, trail, schedule, staged, migration, usage, quotas, kept or checkpoint
 		s.show(l.subject)
 	case "raw": // raw BYTES, with escapes
 		raw, err := strconv.Unquote(`"` + l.subject + `"`)
@@ -208,6 +210,10 @@ func (s *story) do(l line) {
 		s.apply(c.Append(nil))
 	case "revoke": // revoke NAME by=NAME
 		c.Kind, c.Name = Revoke, l.subject
+		s.apply(c.Append(nil))
+	case "quotas": // quotas [records=N] [receipts=N] [longreceipts=N]
+		c.Kind = SetQuotas
+		s.check(json.Unmarshal(l.json(), &c.Quotas))
 		s.apply(c.Append(nil))
 	case "sweep": // sweep [records=N]
 		c.Kind, c.Records = Sweep, l.number("records", 0)
@@ -309,7 +315,7 @@ func (s *story) apply(batch ...[]byte) {
 }
 
 func (s *story) sayReceipt(command []byte, r *Receipt) {
-	if s.quiet && r.Outcome == OK {
+	if s.keptUntil = r.KeptUntil; s.quiet && r.Outcome == OK {
 		return
 	}
 	text := fmt.Sprintf("index=%d version=%d", r.Index, r.Version)
@@ -381,6 +387,10 @@ func (s *story) show(what string) {
 	case "usage":
 		u := s.m.Usage()
 		s.say("records=%v bytes=%d receipts=%d", u.Layouts(), u.Bytes, u.Receipts)
+	case "quotas":
+		s.say("%v", s.m.Usage().Quotas(&c.Limits))
+	case "kept":
+		s.say("kept until %v", time.Duration(s.keptUntil))
 	case "checkpoint":
 		s.say("index=%d current=%v", s.m.Checkpoint().Index, s.m.Checkpoint().Digest == s.m.Digest())
 	default:

@@ -39,7 +39,7 @@ func (m *Machine) followMigration() {
 	}
 	// If the trouble is real, a step meets it again.
 	if program, err := m.load(m.upgrades, m.upgrades.migration.Version); err == nil {
-		sweep, limits := s.sweep, m.limits
+		sweep, limits := s.sweep, m.upgrades.limits
 		s.crew.Start(1, func(i int) bool { return s.prepare(i, sweep, program, c, &limits) })
 	}
 }

@@ -28,8 +28,8 @@ func chunksIn(size uint32) int {
 
 // stage stores one chunk of a module.
 func (m *Machine) stage(c *Command) {
-	if int64(c.Size) > m.limits.ModuleBytes {
-		m.refuse(protocol.TooLarge, "the module has %d bytes, and the limit is %d", c.Size, m.limits.ModuleBytes)
+	if int64(c.Size) > m.upgrades.limits.ModuleBytes {
+		m.refuse(protocol.TooLarge, "the module has %d bytes, and the limit is %d", c.Size, m.upgrades.limits.ModuleBytes)
 		return
 	}
 	if c.Offset >= c.Size || c.Offset%protocol.ChunkSize != 0 || len(c.Chunk) > 0 && len(c.Chunk) != int(min(c.Size-c.Offset, protocol.ChunkSize)) {
@@ -125,7 +125,7 @@ func (m *Machine) evict(list []staged) []staged {
 	var total int64
 	for i := len(list) - 1; i >= 0; i-- {
 		total += int64(list[i].Size)
-		if n := int64(len(list) - i); n > 1 && (n > m.limits.StagedModules || total > m.limits.StagedBytes) {
+		if n := int64(len(list) - i); n > 1 && (n > m.upgrades.limits.StagedModules || total > m.upgrades.limits.StagedBytes) {
 			s := m.upgrades.schedule
 			spared := slices.DeleteFunc(slices.Clone(list[:i+1]), func(old staged) bool { return !s.Pending() || old.Module != s.Module })
 			return append(spared, list[i+1:]...)

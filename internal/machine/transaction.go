@@ -53,7 +53,7 @@ func (tx *transaction) touch(key []byte) (int, error) {
 		return i, nil
 	}
 	i := len(tx.touched)
-	if most := tx.worker.limits.Touches; int64(i) == most {
+	if most := tx.worker.upgrades.limits.Touches; int64(i) == most {
 		return 0, beyond(protocol.TooManyRecords, "one command may touch at most %d records", most)
 	}
 	value, found, err := tx.worker.touch(key)
@@ -81,7 +81,7 @@ func (tx *transaction) Get(key []byte) ([]byte, bool, error) {
 
 // Put implements sandbox.Records.
 func (tx *transaction) Put(key, value []byte) error {
-	limits := &tx.worker.limits
+	limits := &tx.worker.upgrades.limits
 	if len(key) == 0 || int64(len(key)) > limits.KeyBytes {
 		return beyond(protocol.BadKey, "a key has %d bytes, and must have 1 to %d", len(key), limits.KeyBytes)
 	}

@@ -21,9 +21,9 @@ type module struct {
 	description blob
 }
 
-// upgrades is the state of the rules: what ran, what is staged, and what is left to
-// convert. It is immutable once published. A command that changes it publishes a
-// copy, so a snapshot or an undo need only keep the pointer.
+// upgrades is the state of the rules: what ran, what is staged, what is left to convert,
+// and the limits that they run under. It is immutable once published. A command that
+// changes it publishes a copy, so a snapshot or an undo need only keep the pointer.
 type upgrades struct {
 	versions    []Version
 	modules     []module  // of the versions
@@ -32,6 +32,7 @@ type upgrades struct {
 	migration   *migration
 	schedule    *Schedule
 	revoked     revocations
+	limits      Limits
 
 	sum     table.Sum
 	catalog *Catalog
@@ -69,7 +70,7 @@ func (m *Machine) publish(u upgrades) {
 	e.sum(u.versionsSum.Plus(u.revoked.sum))
 	u.encodeWork(&e)
 	u.sum, m.buf = table.Hash(e, m.seed), e
-	u.catalog = &Catalog{Versions: u.versions, Schedule: u.schedule, Revoked: u.revoked.byName, Limits: m.limits, modules: u.modules}
+	u.catalog = &Catalog{Versions: u.versions, Schedule: u.schedule, Revoked: u.revoked.byName, Limits: u.limits, modules: u.modules}
 	for i := range u.staged {
 		u.catalog.Staged = append(u.catalog.Staged, u.staged[i].Staged)
 	}

@@ -16,6 +16,7 @@ type Receipt struct {
 	Index         uint64
 	Version       uint32
 	Time          int64
+	Until         int64 // when it expires
 	Reason, Reply []byte
 }
 
@@ -25,16 +26,16 @@ type Receipt struct {
 // then the reason and the reply. In memory it is padded to a whole number of
 // units, so its length never lies across pages.
 const (
-	unit       = 4
+	unit       = 8
 	fixedBytes = 16 + 4 + 1
 	maxEntry   = 1 << 20
 )
 
-func appendFields(dst []byte, r *Receipt, end int64) []byte {
+func appendFields(dst []byte, r *Receipt) []byte {
 	dst = append(binary.LittleEndian.AppendUint32(append(dst, r.ID[:]...), r.Fingerprint), r.Outcome)
 	dst = binary.AppendUvarint(dst, r.Index)
 	dst = binary.AppendUvarint(dst, uint64(r.Version))
-	dst = binary.AppendUvarint(dst, uint64(end-r.Time))
+	dst = binary.AppendUvarint(dst, uint64(r.Until-r.Time))
 	dst = binary.AppendUvarint(dst, uint64(len(r.Reason)))
 	return append(append(dst, r.Reason...), r.Reply...)
 }
@@ -44,7 +45,7 @@ func parseFields(b []byte, end int64) (r Receipt, ok bool) {
 	if len(b) < fixedBytes {
 		return r, false
 	}
-	r = Receipt{ID: [16]byte(b), Fingerprint: binary.LittleEndian.Uint32(b[16:]), Outcome: b[20]}
+	r = Receipt{ID: [16]byte(b), Fingerprint: binary.LittleEndian.Uint32(b[16:]), Outcome: b[20], Until: end}
 	b = b[fixedBytes:]
 	var numbers [4]uint64
 	for i := range numbers {

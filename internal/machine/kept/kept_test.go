@@ -87,9 +87,9 @@ func (tr *trial) apply(t *rapid.T) {
 		if _, ok := m.receipts[idOf(n)]; ok {
 			continue
 		}
-		r := Receipt{idOf(n), uint32(n), uint8(n % 3), uint64(m.now), uint32(from), m.now, []byte("why")[:n%4], reply}
 		deadline := m.now + life + int64(n%3)*1e9
-		tr.set.Keep(&r, deadline, class, &b.undo)
+		r := Receipt{idOf(n), uint32(n), uint8(n % 3), uint64(m.now), uint32(from), m.now, Until(deadline, class), []byte("why")[:n%4], reply}
+		tr.set.Keep(&r, class, &b.undo)
 		m.receipts[r.ID] = expiring{r, deadline - deadline%grain[class] + grain[class]}
 	}
 	m.sum, tr.unsettled = tr.set.Sum(), append(tr.unsettled, b)
@@ -155,7 +155,7 @@ func TestMemoryIsReused(t *testing.T) {
 	for n := range 5 * life * perSecond {
 		now := int64(n) * 1e9 / perSecond
 		s.SetTime(now)
-		s.Keep(&Receipt{ID: idOf(n), Index: 1<<30 + uint64(n), Version: 3, Time: now, Reply: make([]byte, 10)}, now+life*1e9, Short, &u)
+		s.Keep(&Receipt{ID: idOf(n), Index: 1<<30 + uint64(n), Version: 3, Time: now, Until: Until(now+life*1e9, Short), Reply: make([]byte, 10)}, Short, &u)
 		u.Reset()
 		s.Clear(now, 2)
 	}
@@ -167,7 +167,7 @@ func TestMemoryIsReused(t *testing.T) {
 func TestWriteFindsDamage(t *testing.T) {
 	for _, offset := range []int{0, 5, 28} {
 		s := New(seed, 0)
-		s.Keep(&Receipt{Reply: make([]byte, 10)}, 0, Short, new(Undo))
+		s.Keep(&Receipt{Until: 1e9, Reply: make([]byte, 10)}, Short, new(Undo))
 		s.pool.Peek(s.buckets[0].chain.Start())[offset] ^= 0x40
 		if err := s.View().Write(bufio.NewWriter(io.Discard)); !errors.Is(err, ErrDamaged) {
 			t.Errorf("with byte %d damaged, Write = %v", offset, err)

@@ -1,7 +1,7 @@
 package pages
 
 // Addr is the place of one byte. It is never zero, and since Size is a multiple
-// of 16, appending only multiples of 4 or 16 bytes yields multiples of the same.
+// of 16, appending only multiples of 8 or 16 bytes yields multiples of the same.
 type Addr uint64
 
 const offsetBits = 12
