@@ -89,10 +89,3 @@ func (m *Machine) privateID(id ID, by []byte) ID {
 	m.buf = append(append(m.buf[:0], id[:]...), by...)
 	return bytesOf(table.Hash(m.buf, m.seed))
 }
-
-// asSent returns the command with the id that its sender gave it, in place of the private one.
-func (o *order) asSent() *Command {
-	c := new(Command)
-	c.Parse(o.encoded) // It has been parsed before.
-	return c
-}

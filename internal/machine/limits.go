@@ -18,7 +18,7 @@ type Limits struct {
 	// only commands that would add bytes, so deletes, sweeps and upgrades go on.
 	StateBytes int64 `json:"state_bytes"`
 
-	// A receipt whose deadline is within ShortLife (6 minutes) counts against ReceiptBytes
+	// A receipt that is kept for no more than ShortLife (6 minutes) counts against ReceiptBytes
 	// (4 GiB, which is five minutes of 200,000 small replies a second). Others, up to LongLife
 	// (25 hours), count against LongReceiptBytes (512 MiB), so they cannot crowd out the rest.
 	ShortLife        int64 `json:"short_life_ns"`

@@ -30,8 +30,8 @@ type Receipt struct {
 	// Version was active at Index. An activation names the version that it replaced.
 	Version uint32
 	Time    int64
-	// KeptUntil is the logged time before which a resend gets this receipt. It is later
-	// than the first copy's deadline, and 0 if the receipt is not kept.
+	// KeptUntil is the logged time before which a resend gets this receipt. It covers
+	// the first copy's deadline and life, and is 0 if the receipt is not kept.
 	KeptUntil int64
 	Outcome   Outcome
 	Reason    string // the rules' reason, or a fixed code

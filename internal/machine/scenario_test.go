@@ -157,7 +157,7 @@ func (s *story) do(l line) {
 	c := Command{By: l.take("by", "")}
 	if id := l.take("id", ""); id != "" {
 		copy(c.ID[:], id)
-		c.Deadline = s.now + s.duration(l.take("deadline", "1m"))
+		c.Deadline, c.Life = s.now+s.duration(l.take("deadline", "1m")), s.duration(l.take("life", "0s"))
 	}
 	switch l.verb {
 	case "start": // start VARIANT [voters=3] [LIMIT=N ...]
