@@ -28,3 +28,18 @@ compared exactly, and others' only beyond that bound and an allowance for drift.
 
 They did show that the lead could move to a replica that was still catching up, and then move again three times in 1.5 s. And `smoke`,
 on two cores that other work also used, had one election and one refusal while its replicas compiled an upgrade.
+
+## A repaired fork is still a fork
+
+An independent review found that the drill would pass a run in which a replica miscomputed and then rebuilt itself, because the digests that it reports are
+attested ones. On separate machines it also excused any replica that did not serve, and a command with no answer never failed a run.
+
+The watch now keeps a diary of each replica's forks, disputes, halts, restarts and alarms, and the faults must explain every entry. It counts forks by the
+counter in the status and not by the alarm, since a repair can fall between two polls. We considered a table of which fault explains which alarm,
+and rejected it: alarms are prose, and the table would rot in silence. So any fault explains any alarm that begins and ends with it, while forks, halts and
+restarts, which have fields of their own, need the right fault on the right replica.
+
+On separate machines the operator declares faults by adding lines to a file. Times on the command line were the alternative, but nobody knows beforehand
+when the load will start, or who will lead. The file also gives those runs the gap and catching-up figures, which used to be worked out by hand.
+
+One weakness remains. The checker polls from one place, so if it is cut off it sees an outage that the clients do not, and excuses their unanswered commands.

@@ -158,6 +158,7 @@ type checkCommand struct {
 	clusterFlags
 	Listen  string        `required:"" placeholder:"HOST:PORT" help:"Take the load processes' histories here. They are not encrypted, so keep to a private network."`
 	Modules string        `placeholder:"DIR" help:"Take v2.wasm, v3-bad.wasm and so on from this folder, and do not build them."`
+	Faults  string        `placeholder:"FILE" help:"Follow this file, to which you add a line such as 'isolate A' before you inject a fault, and 'undo isolate A' after you end it."`
 	Drift   time.Duration `default:"100ms" help:"How far another machine's clock may gain or lose on this one's during the load."`
 }
 
@@ -172,7 +173,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	checker := drill.Checker{Options: c.options(file), Operator: config, Listener: listener, Shares: c.Shares, Drift: c.Drift, Modules: c.Modules}
+	checker := drill.Checker{Options: c.options(file), Operator: config, Listener: listener, Shares: c.Shares, Drift: c.Drift, Modules: c.Modules, Faults: c.Faults}
 	return c.present(checker.Run(ctx))
 }
 

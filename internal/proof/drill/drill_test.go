@@ -84,30 +84,36 @@ func TestFailover(t *testing.T) { run(t, "testdata/failover.json") }
 
 func TestStutterACutLinkAndAVerySlowDisk(t *testing.T) { run(t, "testdata/slow-and-cut.json") }
 
-func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
-	file := read(t, "../../../workloads/smoke.json")
-	file.Accounts, file.Duration, file.ResendShare = file.Accounts/5, 6, 0.02
-	file.Events = []workload.Event{{At: 1, Upgrade: "v3"}, {At: 1, Upgrade: "v4"}, {At: 1, Upgrade: "v5"}} // they wait their turn
+// startElsewhere starts a cluster that the drill will take to be on other machines, and a listener for its checker.
+func startElsewhere(t *testing.T, file *workload.File, faults bool) (*local.Workshop, *local.Cluster, net.Listener) {
 	shop, err := local.Open("")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer shop.Close()
+	t.Cleanup(func() { shop.Close() })
 	if _, err := buildModules(t.Context(), shop, file); err != nil {
 		t.Fatal(err)
 	}
-	if err := shop.BuildBinary(t.Context(), false); err != nil {
+	if err := shop.BuildBinary(t.Context(), faults); err != nil {
 		t.Fatal(err)
 	}
 	cluster, err := shop.Start(t.Context(), local.Options{OnCrash: func(name string, err error) { t.Errorf("%s: %v", name, err) }})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer cluster.Stop()
+	t.Cleanup(cluster.Stop)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
+	return shop, cluster, listener
+}
+
+func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
+	file := read(t, "../../../workloads/smoke.json")
+	file.Accounts, file.Duration, file.ResendShare = file.Accounts/5, 6, 0.02
+	file.Events = []workload.Event{{At: 1, Upgrade: "v3"}, {At: 1, Upgrade: "v4"}, {At: 1, Upgrade: "v5"}} // they wait their turn
+	shop, cluster, listener := startElsewhere(t, file, false)
 
 	sites := []string{"A", "B", "C", "A"}
 	group, ctx := errgroup.WithContext(t.Context())
@@ -125,7 +131,7 @@ func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
 		}.Run(ctx)
 		return err
 	})
-	err = group.Wait()
+	err := group.Wait()
 	mustPass(t, file, result, err)
 }
 

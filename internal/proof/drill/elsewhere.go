@@ -30,6 +30,8 @@ type Checker struct {
 	Drift time.Duration
 	// Modules is a folder with a LABEL.wasm for each upgrade. If it is empty, they are built.
 	Modules string
+	// Faults is the file in which the operator declares each fault, as it is injected. It may be empty.
+	Faults string
 }
 
 // Run opens the accounts, starts the load once every share has joined, submits
@@ -40,9 +42,15 @@ func (c Checker) Run(ctx context.Context) (*report.Result, error) {
 	d.direct, d.observers = c.Operator.Split()
 	d.operator = d.direct
 	if c.File.HasFaults() {
-		d.notef("the workload's faults are left to whoever runs the machines")
+		d.notef("the workload's faults are left to whoever runs the machines, who declares them with --faults")
 	}
 	var err error
+	if c.Faults != "" {
+		if d.declared, err = openDeclared(c.Faults); err != nil {
+			return nil, err
+		}
+		defer d.declared.Close()
+	}
 	if d.modules, err = c.modules(ctx); err != nil {
 		return nil, err
 	}

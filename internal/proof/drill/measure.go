@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/proof/drill/figures"
+	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/report"
 )
 
@@ -28,7 +29,7 @@ func (d *drill) measure(ctx context.Context) error {
 		gaps = append(gaps, tally.Follow(time.Duration(f.At), time.Duration(f.At)+figures.Window))
 	}
 	all := tally.Follow(0, figures.Forever)
-	if err := d.history.Scan(ctx, tally.Add); err != nil {
+	if err := d.history.Scan(ctx, func(r *history.Record) { tally.Add(r); d.checkAnswered(r) }); err != nil {
 		return err
 	}
 
@@ -50,6 +51,14 @@ func (d *drill) measure(ctx context.Context) error {
 		r.Faults[i].ServedWithin2s = span.ServedWithin(servedWithin, d.File.Clients)
 	}
 	return nil
+}
+
+// checkAnswered requires an answer to every command that had a majority to serve it all its life.
+func (d *drill) checkAnswered(r *history.Record) {
+	if !r.Fate.Answered() && !d.watch.OutageBetween(d.start.Add(r.Sent), d.start.Add(r.Done)) {
+		d.violations.Addf("unanswered", "client %d got no answer (%s) from %v to %v, although a majority served throughout",
+			r.Client, r.Reason, report.Seconds(r.Sent), report.Seconds(r.Done))
+	}
 }
 
 func windows(tally *figures.Tally, length time.Duration, clients int) (list []report.Window) {

@@ -24,7 +24,7 @@ func (d *drill) followObservers(ctx context.Context) {
 	for clock.Wait(ctx, watch.ObserverPoll) == nil {
 		for i, s := range d.watch.View()[voters:] {
 			each := &result.Each[i]
-			if d.cluster != nil && d.excused(voters+i, s) {
+			if d.excused(voters + i) {
 				continue
 			}
 			if !s.Serving(time.Time{}) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/drill/report"
@@ -87,7 +86,7 @@ func (d *drill) upgrade(ctx context.Context, operator *client.Client, u workload
 func (d *drill) holdOnly(v watch.View, layout uint32) bool {
 	healthy, v := 0, v[:len(d.direct.Replicas)]
 	for i, s := range v {
-		if d.excused(i, s) {
+		if d.excused(i) {
 			continue
 		}
 		if healthy++; s.OldestLayout() < layout {
@@ -97,12 +96,8 @@ func (d *drill) holdOnly(v watch.View, layout uint32) bool {
 	return healthy > len(v)/2
 }
 
-// excused reports whether a replica has reason to be behind. Here that is only a
-// fault of the drill's. On other machines the drill must judge by what it sees.
-func (d *drill) excused(i int, s watch.Sighting) bool {
-	if d.cluster == nil {
-		return !s.Serving(time.Time{})
-	}
+// excused reports whether a replica has yet to catch up from a fault, which is its only reason to be behind.
+func (d *drill) excused(i int) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.struck[i] > 0

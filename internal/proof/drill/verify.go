@@ -108,7 +108,7 @@ func (d *drill) readAccounts(ctx context.Context, parts chan<- *history.Log) err
 func (d *drill) agreedVersions(ctx context.Context) (agreed []client.Version, err error) {
 	view := d.watch.View()
 	for i, r := range d.replicas() {
-		if d.excused(i, view[i]) {
+		if d.excused(i) {
 			d.notef("%s had not caught up by the end, so its versions and last digest were not compared", r.Name)
 			continue
 		}
@@ -190,7 +190,7 @@ func (d *drill) awaitLastDigest(ctx context.Context) {
 	view, err := d.watch.Await(ctx, func(v watch.View) bool {
 		last := d.watch.Frontier(time.Now()) / watch.DigestEvery * watch.DigestEvery
 		for i, s := range v {
-			if !d.excused(i, s) && !(s.Serving(since) && s.Digest.Index == last) {
+			if !d.excused(i) && !(s.Serving(since) && s.Digest.Index == last) {
 				return false
 			}
 		}

@@ -12,6 +12,9 @@ const shownOfEachKind = 5
 
 // Violations lists broken promises. Any goroutine may use it.
 type Violations struct {
+	// OnFirst, if it is set, is told at once of the first violation of each kind.
+	OnFirst func(violation string)
+
 	mu     sync.Mutex
 	shown  []string
 	counts map[string]int
@@ -26,6 +29,9 @@ func (v *Violations) Addf(kind, format string, args ...any) {
 	}
 	if v.counts[kind]++; v.counts[kind] <= shownOfEachKind {
 		v.shown = append(v.shown, kind+": "+fmt.Sprintf(format, args...))
+	}
+	if v.counts[kind] == 1 && v.OnFirst != nil {
+		v.OnFirst(v.shown[len(v.shown)-1])
 	}
 }
 

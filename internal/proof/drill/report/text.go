@@ -95,7 +95,7 @@ func (r *Result) verdict() string {
 		return "FAILED: promises were broken."
 	}
 	if r.Unanswered > 0 {
-		return fmt.Sprintf("No violations, but %s commands got no answer.", Count(r.Unanswered))
+		return fmt.Sprintf("No violations, but %s commands got no answer while no majority served.", Count(r.Unanswered))
 	}
 	return "No violations."
 }

@@ -1,7 +1,8 @@
 // Package watch asks every replica for its status, twenty times a second, or
 // twice if it is an observer.
 //
-// It holds what they say to the promises about digests and versions, and tells
+// It holds what they say to the promises about digests and versions, and notes
+// every fork, alarm and outage, so that each can be matched with a fault. It tells
 // the drill who leads, how far a migration has got and who has caught up. All of
 // it comes through the public client.
 package watch
@@ -41,10 +42,11 @@ func (s Sighting) Serving(since time.Time) bool {
 	return s.State == status.Serving && s.At.After(since)
 }
 
-// Watch follows one cluster. Replicas are numbered as in the client's configuration.
+// Watch follows one cluster. Replicas are numbered as in the client's configuration, which lists the voters first.
 type Watch struct {
 	violations *check.Violations
 	stop       func()
+	voters     []string
 
 	mu        sync.Mutex
 	sightings []Sighting
@@ -52,13 +54,20 @@ type Watch struct {
 	digests   map[uint64]*digest
 	versions  map[uint32]span
 	terms     map[uint64]bool // that had a leader
-	frontier  []mark          // the highest index, over time
+	diaries   []diary         // nil until Begin
+	outages   []outage
+	frontier  []mark // the highest index, over time
 }
 
 type digest struct {
 	value    string
 	replica  string
 	compared bool
+}
+
+// An outage is a time in which no majority of the voters was seen to serve.
+type outage struct {
+	from, until time.Time // until is zero while it lasts
 }
 
 type span struct{ lowest, highest uint64 }
@@ -79,6 +88,11 @@ func newWatch(replicas int, violations *check.Violations) *Watch {
 func Start(c *client.Client, violations *check.Violations) *Watch {
 	replicas := c.Replicas()
 	w := newWatch(len(replicas), violations)
+	for _, r := range replicas {
+		if !r.Observer {
+			w.voters = append(w.voters, r.Name)
+		}
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var polls sync.WaitGroup
 	for i, r := range replicas {
@@ -99,6 +113,13 @@ func Start(c *client.Client, violations *check.Violations) *Watch {
 	return w
 }
 
+// Begin starts to note incidents. Call it once the cluster has finished starting.
+func (w *Watch) Begin() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.diaries = make([]diary, len(w.sightings))
+}
+
 // Stop ends the polling. What has been seen can still be asked for.
 func (w *Watch) Stop() { w.stop() }
 
@@ -115,8 +136,12 @@ func poll(ctx context.Context, c *client.Client, name string, asked time.Time) S
 func (w *Watch) note(i int, s Sighting) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.sightings[i] = s; s.At.IsZero() {
+	w.sightings[i] = s
+	if w.noteOutage(); s.At.IsZero() {
 		return
+	}
+	if w.diaries != nil {
+		w.diaries[i].note(s)
 	}
 	if s.State != status.Serving || len(s.Alarms) > 0 {
 		w.troubled[i] = s.At
@@ -137,6 +162,31 @@ func (w *Watch) note(i int, s Sighting) {
 	if s.Digest.Value != "" {
 		w.compare(s.Name, s.Digest)
 	}
+}
+
+func (w *Watch) noteOutage() {
+	serving := 0
+	for _, s := range w.sightings[:len(w.voters)] {
+		if s.State == status.Serving {
+			serving++
+		}
+	}
+	last := len(w.outages) - 1
+	switch out, wasOut := serving <= len(w.voters)/2, last >= 0 && w.outages[last].until.IsZero(); {
+	case out && !wasOut:
+		w.outages = append(w.outages, outage{from: time.Now()})
+	case wasOut && !out:
+		w.outages[last].until = time.Now()
+	}
+}
+
+// OutageBetween reports whether, at some time between two others, no majority of the voters was seen to serve.
+func (w *Watch) OutageBetween(from, until time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.outages, func(o outage) bool {
+		return o.from.Before(until) && (o.until.IsZero() || o.until.After(from))
+	})
 }
 
 func (w *Watch) compare(name string, d status.Digest) {
