@@ -18,6 +18,7 @@ import (
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/drill"
+	"example.com/rulebook/internal/proof/drill/load"
 	"example.com/rulebook/internal/proof/drill/local"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
@@ -116,8 +117,18 @@ func writePage(path string, result *report.Result) error {
 	return errors.Join(result.WritePage(file), file.Close())
 }
 
+// wayFlags say how the load is sent.
+type wayFlags struct {
+	Via string `default:"go" enum:"go" help:"Send the load this way: through the Go client (go)."`
+}
+
+func (f wayFlags) way() load.Way {
+	return new(load.GoClient)
+}
+
 type runCommand struct {
 	workloadFlags
+	wayFlags
 	resultFlags
 	KeepLogs    bool `help:"Keep the replicas' logs even if all goes well."`
 	Observers   uint `help:"Start this many observers too. Clients use them as they do voters."`
@@ -133,6 +144,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	options := c.options(file)
 	options.KeepLogs, options.Observers = c.KeepLogs, int(c.Observers)
 	options.Pinning = local.Pinning{Cores: int(max(c.Cores, c.SharedCores)), Shared: c.SharedCores > 0}
+	options.Way = c.way()
 	return c.present(drill.Run(ctx, options))
 }
 
@@ -179,6 +191,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 
 type loadCommand struct {
 	workloadFlags
+	wayFlags
 	clusterFlags
 	Share   int    `required:"" help:"Which share this is, from 0."`
 	Checker string `required:"" placeholder:"HOST:PORT" help:"Where the checker listens."`
@@ -190,5 +203,5 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	if err := errors.Join(fileErr, configErr); err != nil {
 		return err
 	}
-	return drill.Share{File: file, Caller: config, Checker: c.Checker, Number: c.Share, Of: c.Shares}.Run(ctx)
+	return drill.Share{File: file, Way: c.way(), Caller: config, Checker: c.Checker, Number: c.Share, Of: c.Shares}.Run(ctx)
 }

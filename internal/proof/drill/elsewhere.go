@@ -90,6 +90,8 @@ func (c Checker) modules(ctx context.Context) (modules map[string][]byte, err er
 // Share is a process that runs some of a workload's clients for a Checker.
 type Share struct {
 	File *workload.File
+	// Way is how its commands are sent. The default is through the Go client.
+	Way load.Way
 	// Caller reaches the cluster, and names the site of these clients.
 	Caller client.Config
 	// Checker is the address of its listener.
@@ -110,7 +112,7 @@ func (s Share) Run(ctx context.Context) error {
 	for number := s.Number; number < s.File.Clients; number += s.Of {
 		configs[number] = s.Caller
 	}
-	l, err := load.Connect(ctx, s.File, configs)
+	l, err := load.Connect(ctx, s.File, s.Way, configs)
 	if err != nil {
 		return err
 	}

@@ -115,7 +115,7 @@ func (d *drill) ownLoad(ctx context.Context) (func(context.Context) error, error
 		site := sites[number%len(sites)]
 		configs[number] = configOf(d.cluster.Callers[site], d.cluster.Callers[site].File, site)
 	}
-	l, err := load.Connect(ctx, d.File, configs)
+	l, err := load.Connect(ctx, d.File, d.Way, configs)
 	return func(ctx context.Context) error {
 		defer l.Close()
 		defer local.ShareCores()()

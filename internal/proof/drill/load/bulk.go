@@ -42,11 +42,11 @@ func (b Bulk) Run(ctx context.Context, ops iter.Seq[workload.Op], sink func(hist
 			break
 		}
 		k := r.begin(op, r.now())
-		clients[sent%len(clients)].Go(k.command, func(answer client.Answer, err error) {
-			if err != nil {
-				fail(err)
+		sendThrough(clients[sent%len(clients)], "", &k.Request, func(r Result) {
+			if r.Failure != nil {
+				fail(r.Failure)
 			}
-			k.end(answer, err)
+			k.end(r)
 			<-waiting
 		})
 		sent++

@@ -32,12 +32,12 @@ func must(t testing.TB, err error) {
 }
 
 func TestACommandSentTwiceBecomesOneRecord(t *testing.T) {
-	answered := func(index uint64) result { return result{answer: client.Answer{Outcome: client.OK, Index: index}} }
-	unknown := result{err: &client.Error{Code: api.CodeTimeout, Retryable: true, Unknown: true}}
-	refused := result{err: &client.Error{Code: api.CodeOverloaded, Retryable: true}}
-	reused := result{err: &client.Error{Code: protocol.IDReused}}
+	answered := func(index uint64) Result { return Result{Receipt: history.Receipt{Fate: history.OK, Index: index}} }
+	unknown := Failed(&client.Error{Code: api.CodeTimeout, Retryable: true, Unknown: true})
+	refused := Failed(&client.Error{Code: api.CodeOverloaded, Retryable: true})
+	reused := Failed(&client.Error{Code: protocol.IDReused})
 	for name, c := range map[string]struct {
-		first, second result
+		first, second Result
 		fate          history.Fate
 		compared      bool
 	}{
@@ -114,7 +114,7 @@ func BenchmarkOffer(b *testing.B) {
 	for number := range file.Clients {
 		configs[number] = config
 	}
-	l, err := Connect(b.Context(), file, configs)
+	l, err := Connect(b.Context(), file, new(GoClient), configs)
 	must(b, err)
 	defer l.Close()
 	for b.Loop() {
