@@ -18,6 +18,21 @@ type Audit struct {
 
 func (a *Audit) add(sum *big.Int, x int64) { sum.Add(sum, a.term.SetInt64(x)) }
 
+// Merge adds what another Audit has counted.
+func (a *Audit) Merge(other *Audit) {
+	theirs := other.sums()
+	for i, sum := range a.sums() {
+		sum.Add(sum, theirs[i])
+	}
+}
+
+func (a *Audit) sums() []*big.Int {
+	return []*big.Int{
+		&a.accounts.credited, &a.accounts.refunded, &a.accounts.sent, &a.received,
+		&a.answers.credited, &a.answers.refunded, &a.answers.sent,
+	}
+}
+
 // Account counts one account, and returns an error if its balance does not follow from its totals.
 func (a *Audit) Account(r *AccountReply) error {
 	a.add(&a.accounts.credited, r.Credited)

@@ -17,7 +17,8 @@ import (
 )
 
 // Ledger holds every account and the active version. Read-only commands and comparisons may run
-// concurrently; anything else needs the ledger to itself.
+// concurrently, and so may commands that open no account and share none. Anything else needs the
+// ledger to itself.
 type Ledger struct {
 	version   Version
 	activated [4]int64 // when each layout became active

@@ -16,11 +16,27 @@ import (
 	"example.com/rulebook/internal/proof/drill/watch"
 )
 
-// The final accounts are read and checked this many at a time, so that they never fill a disk.
-const auditPart = 1 << 19
+// The final accounts are read in parts of about 700 MB. So many parts may wait on disk for the replay to reach them.
+const auditPart, partsAhead = 1 << 21, 8
 
 // verify works out the figures, and checks the history, the final accounts and the replicas.
+// Reading the accounts takes longest, so it starts first and everything else happens meanwhile.
 func (d *drill) verify(ctx context.Context) error {
+	began := time.Now()
+	defer func() { d.result.Checking = report.Seconds(time.Since(began)) }()
+	ctx, stopReading := context.WithCancel(ctx)
+	parts, readErr := make(chan *history.Log, partsAhead), make(chan error, 1)
+	go func() {
+		defer close(parts)
+		readErr <- d.readAccounts(ctx, parts)
+	}()
+	defer func() {
+		stopReading()
+		for part := range parts {
+			part.Close()
+		}
+	}()
+
 	if err := d.measure(ctx); err != nil {
 		return err
 	}
@@ -33,7 +49,7 @@ func (d *drill) verify(ctx context.Context) error {
 	if run.Versions, err = d.describe(ctx, versions); err != nil {
 		return err
 	}
-	if err := d.replay(ctx, run); err != nil {
+	if err := d.replay(ctx, run, parts, readErr); err != nil {
 		return err
 	}
 	d.awaitLastDigest(ctx)
@@ -42,22 +58,7 @@ func (d *drill) verify(ctx context.Context) error {
 	return nil
 }
 
-func (d *drill) replay(ctx context.Context, run check.Run) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	parts := make(chan *history.Log, 4)
-	var auditErr error
-	go func() {
-		defer close(parts)
-		auditErr = d.readAccounts(ctx, parts)
-	}()
-	defer func() {
-		cancel()
-		for part := range parts {
-			part.Close()
-		}
-	}()
-
+func (d *drill) replay(ctx context.Context, run check.Run, parts <-chan *history.Log, readErr <-chan error) error {
 	checker, census := check.New(run, &d.violations), make(check.Census, d.File.Accounts)
 	if err := d.history.Scan(ctx, func(r *history.Record) { checker.Survey(r); census.Add(r) }); err != nil {
 		return err
@@ -68,18 +69,25 @@ func (d *drill) replay(ctx context.Context, run check.Run) error {
 	if err := d.opening.Replay(ctx, func(r *history.Record) { r.Sent -= early; r.Done -= early; visit(r) }); err != nil {
 		return err
 	}
-	checker.Checked = 0
+	count := func() (checked int) {
+		checker.Flush()
+		checked, checker.Checked = checker.Checked, 0
+		return checked
+	}
+	count()
 	if err := d.history.Replay(ctx, visit); err != nil {
 		return err
 	}
-	d.result.Checked, checker.Checked = checker.Checked, 0
+	d.result.Checked = count()
+	d.eventf("the answers are checked")
 	for part := range parts {
 		if err := errors.Join(part.Replay(ctx, visit), part.Close()); err != nil {
 			return err
 		}
 	}
-	if d.result.AccountsChecked = checker.Checked; auditErr != nil {
-		return fmt.Errorf("reading the final accounts: %w", auditErr)
+	d.result.AccountsChecked = count()
+	if err := <-readErr; err != nil {
+		return fmt.Errorf("reading the final accounts: %w", err)
 	}
 	checker.Finish()
 	d.result.Linearizable, d.result.Undecided = sample.Check(&d.violations)
@@ -101,6 +109,7 @@ func (d *drill) readAccounts(ctx context.Context, parts chan<- *history.Log) err
 		}
 		parts <- part
 	}
+	d.eventf("the final accounts are read")
 	return nil
 }
 

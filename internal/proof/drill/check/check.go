@@ -56,7 +56,7 @@ func (run *Run) latest(r *history.Record) time.Duration   { return r.Done + run.
 var outcomes = [...]string{history.OK: model.OK, history.Declined: model.Declined, history.Failed: model.Failed}
 
 // answer decodes what the cluster said to r.
-func (run *Run) answer(r *history.Record, method string) (model.Answer, error) {
+func (run *Run) answer(r *history.Receipt, method string) (model.Answer, error) {
 	answer := model.Answer{Outcome: outcomes[r.Fate], Reason: string(r.Reason)}
 	if r.Version < 1 || int(r.Version) > len(run.Versions) {
 		return answer, fmt.Errorf("there is no version %d", r.Version)
@@ -71,23 +71,23 @@ func (run *Run) answer(r *history.Record, method string) (model.Answer, error) {
 
 // Checker checks one history. Give it every record with Survey, then the answered ones with Replay.
 type Checker struct {
-	// Checked counts the answers that were compared with the model's.
+	// Checked counts the answers that were compared with the model's, as of the last Flush.
 	Checked int
 
 	run        Run
 	violations *Violations
-	ledger     *model.Ledger
+	replayer   *replayer
 	version    uint32
 	order      order
-	money      money
+	uncertain  bool             // some write's fate is unknown
 	unknown    []history.Record // writes, latest first, that have not yet cast doubt
 	doubted    map[uint32]bool
 }
 
 // New returns a Checker that adds what it finds to violations.
 func New(run Run, violations *Violations) *Checker {
-	c := &Checker{run: run, violations: violations, ledger: model.New(), version: 1, doubted: map[uint32]bool{}}
-	c.order = newOrder(&c.run, violations)
+	c := &Checker{run: run, violations: violations, version: 1, doubted: map[uint32]bool{}}
+	c.order, c.replayer = newOrder(&c.run, violations), newReplayer(&c.run, violations)
 	return c
 }
 
@@ -98,42 +98,32 @@ func (c *Checker) Survey(r *history.Record) {
 	}
 	if r.Fate == history.Unknown && !r.Op.Kind.ReadOnly() {
 		c.unknown = append(c.unknown, history.Record{Op: r.Op, Clock: r.Clock, Sent: r.Sent})
-		c.money.uncertain = true
+		c.uncertain = true
 	}
 }
 
 // Replay checks the answered record that comes next in order of index.
+// It keeps the bytes that the record points to, and may not compare them before Flush.
 func (c *Checker) Replay(r *history.Record) {
 	if c.order.index == 0 {
 		slices.SortFunc(c.unknown, func(a, b history.Record) int { return cmp.Compare(c.run.earliest(&b), c.run.earliest(&a)) })
 	}
 	c.activateBefore(r.Index)
 	c.order.add(r)
-	args := c.run.People.Args(r.Op)
 	if r.Version != c.version {
-		c.violations.Addf("version", "%s ran under version %d at index %d, where version %d is active", describe(args), r.Version, r.Index, c.version)
+		c.violations.Addf("version", "%s ran under version %d at index %d, where version %d is active", describe(c.run.People.Args(r.Op)), r.Version, r.Index, c.version)
 	}
-	want := c.ledger.Apply(time.Unix(0, r.Time), args)
-	got, err := c.run.answer(r, args.Method())
-	if err != nil {
-		c.violations.Addf("answer", "the reply to %s at index %d cannot be read: %v", describe(args), r.Index, err)
-		return
-	}
-	c.money.add(args, got, c.violations)
-	if c.inDoubt(r) {
-		return
-	}
-	c.Checked++
-	if !got.Equal(want) {
-		c.violations.Addf("answer", "%s at index %d, version %d, got %v; the model says %v", describe(args), r.Index, r.Version, got, want)
-	}
+	c.replayer.add(step{r.Op, r.Receipt, c.inDoubt(r)})
 }
+
+// Flush returns once every record given to Replay has been checked.
+func (c *Checker) Flush() { c.Checked += c.replayer.flush() }
 
 func (c *Checker) activateBefore(index uint64) {
 	for int(c.version) < len(c.run.Versions) && c.run.Versions[c.version].Index < index {
 		next := &c.run.Versions[c.version]
 		c.order.add(&history.Record{Sent: next.Submitted, Done: next.Active, Receipt: history.Receipt{Index: next.Index, Time: next.Time.UnixNano()}})
-		if err := c.ledger.Activate(next.Rules, next.Time); err != nil {
+		if err := c.replayer.activate(next.Rules, next.Time); err != nil {
 			c.violations.Addf("version", "at index %d: %v", next.Index, err)
 		}
 		c.version++
@@ -163,6 +153,9 @@ func (c *Checker) doubt(op workload.Op) {
 }
 
 // Finish checks what needs the whole history, which must end with a reading of every account.
-func (c *Checker) Finish() { c.money.finish(int(c.run.People.Accounts), c.violations) }
+func (c *Checker) Finish() {
+	c.Flush()
+	c.replayer.money().finish(int(c.run.People.Accounts), c.uncertain, c.violations)
+}
 
 func describe(args model.Args) string { return args.Method() + fmt.Sprintf("%+v", args)[1:] }

@@ -171,6 +171,6 @@ func (o oneAccount) apply(ledger *model.Ledger, r *history.Record) bool {
 	if transfer, ok := args.(*model.TransferArgs); ok && op.To != op.Account {
 		transfer.To = outside
 	}
-	got, err := o.run.answer(r, args.Method())
+	got, err := o.run.answer(&r.Receipt, args.Method())
 	return err == nil && got.Equal(ledger.Apply(at, args))
 }

@@ -55,6 +55,7 @@ func (r *Result) lines() []line {
 	add("generator", "late by %v at p99 and %v at most, which the waits include", r.LagP99, r.LagMax)
 	add("checked", "%s answers and %s final accounts against the model, %s digests, %s histories with Porcupine",
 		Count(r.Checked), Count(r.AccountsChecked), Count(r.DigestsCompared), Count(r.Linearizable))
+	add("took", "%v to open the accounts, and %v to read them back and check everything", r.Opening, r.Checking)
 	for _, note := range r.Notes {
 		add("note", "%s", note)
 	}

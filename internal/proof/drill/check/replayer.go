@@ -1,0 +1,160 @@
+package check
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/model"
+	"example.com/rulebook/internal/proof/drill/history"
+	"example.com/rulebook/internal/proof/drill/workload"
+)
+
+const (
+	// A batch is long enough that waiting for its last lane costs little, and
+	// short enough that its transfers do not join most of its accounts.
+	batchLength = 1 << 15
+	// There are many more lanes than cores, since a hot account makes its lane long.
+	laneCount = 127
+)
+
+// A step is one answered command.
+type step struct {
+	op workload.Op
+	history.Receipt
+	inDoubt bool // the model runs it, but cannot know its answer
+}
+
+// replayer runs commands through the model on every core, and compares the answers.
+//
+// A command depends only on the version, on its logged time, and on the earlier
+// commands on its own accounts. So a batch is dealt into lanes such that all commands
+// on an account, and on any account that a transfer in the batch joins to it, share a lane.
+// Each lane runs in order of index, and a batch ends before the next begins or the
+// version changes. Every answer is therefore the one that a single thread would get.
+type replayer struct {
+	run        *Run
+	violations *Violations
+	ledger     *model.Ledger
+
+	filling, running []step
+	busy             sync.WaitGroup // with running
+	lanes            [laneCount]lane
+}
+
+type lane struct {
+	steps   []*step
+	money   money
+	checked int
+}
+
+func newReplayer(run *Run, violations *Violations) *replayer {
+	return &replayer{run: run, violations: violations, ledger: model.New()}
+}
+
+func (p *replayer) add(s step) {
+	if p.filling = append(p.filling, s); len(p.filling) == batchLength {
+		p.launch()
+	}
+}
+
+func (p *replayer) activate(rules model.Version, at time.Time) error {
+	p.launch()
+	p.busy.Wait()
+	return p.ledger.Activate(rules, at)
+}
+
+// flush checks what is left, and returns how many answers were compared since the last flush.
+func (p *replayer) flush() (checked int) {
+	p.launch()
+	p.busy.Wait()
+	for i := range p.lanes {
+		checked, p.lanes[i].checked = checked+p.lanes[i].checked, 0
+	}
+	return checked
+}
+
+// money sums up the lanes, after a flush.
+func (p *replayer) money() *money {
+	var sum money
+	for i := range p.lanes {
+		sum.merge(&p.lanes[i].money)
+	}
+	return &sum
+}
+
+// launch starts the batch that has been filled, once the one before it has ended.
+func (p *replayer) launch() {
+	p.busy.Wait()
+	p.running, p.filling = p.filling, p.running[:0]
+	p.deal()
+	var taken atomic.Int32
+	for range runtime.GOMAXPROCS(0) {
+		p.busy.Go(func() {
+			for n := taken.Add(1); n <= laneCount; n = taken.Add(1) {
+				l := &p.lanes[n-1]
+				for _, s := range l.steps {
+					p.replay(l, s)
+				}
+				l.steps = l.steps[:0]
+			}
+		})
+	}
+}
+
+func (p *replayer) deal() {
+	joined, opens := partners{}, false
+	for i := range p.running {
+		switch op := &p.running[i].op; op.Kind {
+		case workload.Transfer:
+			joined.join(op.Account, op.To)
+		case workload.Provision:
+			opens = true
+		}
+	}
+	for i := range p.running {
+		s, l := &p.running[i], &p.lanes[0]
+		if !opens { // which needs the ledger to itself
+			l = &p.lanes[joined.root(s.op.Account)%laneCount]
+		}
+		l.steps = append(l.steps, s)
+	}
+}
+
+func (p *replayer) replay(l *lane, s *step) {
+	args := p.run.People.Args(s.op)
+	want := p.ledger.Apply(time.Unix(0, s.Time), args)
+	got, err := p.run.answer(&s.Receipt, args.Method())
+	if err != nil {
+		p.violations.Addf("answer", "the reply to %s at index %d cannot be read: %v", describe(args), s.Index, err)
+		return
+	}
+	if l.money.add(args, got, p.violations); s.inDoubt {
+		return
+	}
+	if l.checked++; !got.Equal(want) {
+		p.violations.Addf("answer", "%s at index %d, version %d, got %v; the model says %v", describe(args), s.Index, s.Version, got, want)
+	}
+}
+
+// partners is a union-find of accounts. One that is absent is its own root.
+type partners map[uint32]uint32
+
+func (p partners) root(account uint32) uint32 {
+	parent, ok := p[account]
+	if !ok {
+		return account
+	}
+	root := p.root(parent)
+	if root != parent {
+		p[account] = root
+	}
+	return root
+}
+
+func (p partners) join(from, to uint32) {
+	if from, to = p.root(from), p.root(to); from != to {
+		p[to] = from
+	}
+}
