@@ -20,3 +20,9 @@ The machine now refuses a schedule whose time has passed. Review: pending.
   If the cluster answers `time_passed`, the audit requires that the time has indeed passed and that the refusal is certain, and schedules again with twice the delay.
 - **`author.apply` in `internal/machine/history_test.go`** chose a schedule's time before staging, during which its clock jumps at random.
   A time that has passed by then is now moved to a nanosecond after the command. The seeds, the random draws and the assertions are unchanged.
+
+## The simulator's damaged snapshot names its error
+
+**What:** in `sim/disk.go`, reading a damaged snapshot returns `consensus.ErrDamaged`, as the real disk does, and no longer the error of a failed disk.
+The stories' `vouch` verb passes `false` for the new argument that accepts a loss. No story, seed or limit changed.
+**Why:** a replica now discards a snapshot only on proven damage, and halts on any other error. Review: pending.

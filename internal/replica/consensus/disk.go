@@ -1,6 +1,13 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// ErrDamaged means that stored bytes are proven not to be those that were written.
+var ErrDamaged = errors.New("damaged on disk")
 
 // Position names one batch, which is one Raft entry.
 type Position struct {
