@@ -2743,7 +2743,9 @@ func (x *BackupPart) GetData() []byte {
 }
 
 type VouchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without this, a replica refuses if its disk is damaged or in doubt, as its status says.
+	AcceptLoss    bool `protobuf:"varint,1,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2776,6 +2778,13 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
 	return file_rulebook_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *VouchRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
 }
 
 type VouchReply struct {
@@ -3084,8 +3093,10 @@ const file_rulebook_proto_rawDesc = "" +
 	"\rBackupRequest\" \n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x0e\n" +
-	"\fVouchRequest\"\f\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"/\n" +
+	"\fVouchRequest\x12\x1f\n" +
+	"\vaccept_loss\x18\x01 \x01(\bR\n" +
+	"acceptLoss\"\f\n" +
 	"\n" +
 	"VouchReply\"\x10\n" +
 	"\x0eResolveRequest\"\x0e\n" +

@@ -3,6 +3,7 @@
 package status
 
 import (
+	"fmt"
 	"time"
 
 	"example.com/rulebook/api/protocol"
@@ -37,7 +38,8 @@ type Status struct {
 	Role    Role   `json:"role"`
 	State   State  `json:"state"`
 	Reason  string `json:"reason,omitempty"` // why it is not serving, and what to do
-	Blank   bool   `json:"blank"`            // its disk was found empty, and has not yet been filled
+	Blank   bool   `json:"blank"`            // its disk was found empty or damaged, and has not yet been filled
+	Doubt   *Doubt `json:"doubt,omitempty"`
 	PID     int    `json:"pid"`
 	Binary  string `json:"binary"` // the start of its program's SHA-256
 	Leader  string `json:"leader,omitempty"`
@@ -69,6 +71,25 @@ type Status struct {
 	Forks  uint64   `json:"forks"` // of its own, since it started
 	// Authorities are those that it trusts. The first signed its own certificate.
 	Authorities []string `json:"authorities,omitempty"`
+}
+
+// Doubt says that a voter's disk may have lost commands that it had saved. It ends
+// once the voter has caught up from the others.
+type Doubt struct {
+	// Damaged is true if synced writes are certainly lost. Otherwise the damage
+	// cannot be told from a write that a power cut tore, which loses nothing.
+	Damaged bool `json:"damaged"`
+	// From is the first index in doubt. How many followed it, the disk cannot tell.
+	From  uint64 `json:"from"`
+	Cause string `json:"cause"`
+}
+
+func (d *Doubt) String() string {
+	verdict := "in doubt"
+	if d.Damaged {
+		verdict = "damaged"
+	}
+	return fmt.Sprintf("its disk is %s, and may lack answered commands from index %d on: %s", verdict, d.From, d.Cause)
 }
 
 // Digest is the state's digest at one index.

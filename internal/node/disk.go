@@ -52,6 +52,12 @@ func openDisk(ctx context.Context, fs vfs.FS, cfg Config) (*disk, error) {
 	return &disk{Disk: d, ctx: ctx, dir: cfg.Data, file: cfg.File, log: cfg.Log}, nil
 }
 
+func (d *disk) Saved() consensus.Saved {
+	saved := d.Disk.Saved()
+	saved.Doubt = d.Doubt()
+	return saved
+}
+
 // Entries sets a damaged log aside, so that the next start repairs it from peers.
 func (d *disk) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries, err := d.Disk.Entries(lo, hi, maxBytes)

@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/attest"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 const fetchRetryTicks = 20
@@ -52,19 +55,30 @@ func (r *Replica) load() {
 			return yield{halt: err}
 		}
 		defer state.Close()
-		return r.executor.load(state, meta.Position)
+		y := r.executor.load(state, meta.Position)
+		if y.halt != nil {
+			// Only the file's checksums can prove damage, so they have the last word.
+			_, err := io.Copy(io.Discard, state)
+			y.halt = cmp.Or(err, y.halt)
+		}
+		return y
 	}, func(y yield) {
 		r.loading = false
 		switch _, unable := errors.AsType[*machine.Halt](y.halt); {
 		case unable:
 			r.haltBecause(haltReason(y.halt))
-		case y.halt != nil:
+		case errors.Is(y.halt, consensus.ErrDamaged):
 			r.Log.Error("the snapshot is damaged; setting it aside to fetch another", "error", y.halt)
 			r.copy(r.Disk.DiscardSnapshot, func(err error) {
 				if err != nil {
 					r.haltBecause(haltReason(errors.Join(y.halt, err)))
 				}
 			})
+		case y.halt != nil && r.Disk.Snapshot() != meta:
+			r.noteSnapshot() // it proved damaged while a peer was copying it
+		case y.halt != nil:
+			r.haltBecause(fmt.Sprintf("it cannot load its snapshot: %v. That proves no damage, so the snapshot was kept. "+
+				"Start it again with the rulebook that wrote the snapshot, and replace the disk if an I/O error lasts", y.halt))
 		default:
 			r.Log.Info("snapshot loaded", "index", meta.Command, "version", meta.Version, "took", r.World.Elapsed()-began)
 			r.stops, r.tally = y.stops, attest.NewTally(r.voters(), y.stops[0].Attestation, meta.Decided)

@@ -48,6 +48,7 @@ type Disk interface {
 
 	// Snapshot returns zero if there is none.
 	Snapshot() consensus.SnapshotMeta
+	// ReadSnapshot and its reader report proven damage, and only that, as consensus.ErrDamaged.
 	ReadSnapshot() (io.ReadCloser, error)
 	WriteSnapshot(consensus.SnapshotMeta, io.WriterTo) error
 	// FetchSnapshot replaces the snapshot with a copy of another replica's. Unless

@@ -1,7 +1,8 @@
 // Package storage owns a replica's disk: its log, and its latest snapshot.
 //
 //	identity     whose disk this is
-//	log/         batches and hard state, in Pebble
+//	log/         batches and hard state, in Pebble, and the count of synced saves
+//	doubt        what the log may have lost, until the replica has caught up
 //	snapshots/   the latest snapshot, and at most one more on its way in or out
 //	aside/       the last damaged log and snapshot, kept as evidence
 //
@@ -9,7 +10,8 @@
 // Everything read is checked against a checksum. A log appears only by the rename
 // of a complete one, and it holds the blank mark itself, so whatever is missing,
 // and wherever a crash fell, a disk that has lost its log comes back blank. Only
-// Create makes a log that is not.
+// Create makes a log that is not. A log that has lost only its end keeps the rest,
+// and the disk reports a [Disk.Doubt].
 package storage
 
 import (
@@ -19,6 +21,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -37,7 +40,7 @@ const (
 
 var (
 	// ErrDamaged means that stored bytes are not those that were written.
-	ErrDamaged = errors.New("damaged on disk")
+	ErrDamaged = consensus.ErrDamaged
 	// ErrNoSnapshot means that there is no snapshot, or no longer the one named.
 	ErrNoSnapshot = errors.New("no such snapshot")
 	// ErrClosed means that the disk was closed.
@@ -46,7 +49,9 @@ var (
 
 // Disk is an open disk. Save belongs to one goroutine; the rest is safe from any.
 type Disk struct {
+	root  folder
 	lock  io.Closer
+	doubt *consensus.Doubt
 	log   *batchLog
 	saved consensus.Saved
 	shelf *shelf
@@ -106,10 +111,13 @@ func open(fs vfs.FS, dir string, id Identity, log *slog.Logger, tableSize int) (
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{lock: lock}
+	d := &Disk{root: root, lock: lock}
 	d.SetPace(DefaultPace)
 	if err := d.load(root, id, log, tableSize); err != nil {
 		lock.Close()
+		if errors.Is(err, syscall.EIO) {
+			err = fmt.Errorf("%w. That proves no damage, so nothing was discarded. Start the replica again, and replace the disk if the error lasts", err)
+		}
 		return nil, fmt.Errorf("open the disk in %s: %w", dir, err)
 	}
 	return d, nil
@@ -127,6 +135,13 @@ func (d *Disk) load(root folder, id Identity, log *slog.Logger, tableSize int) (
 		return err
 	}
 	d.saved = d.log.head.Saved
+	if d.doubt, err = readDoubt(root); err != nil {
+		d.shelf.close()
+		return errors.Join(err, d.log.close())
+	}
+	if d.doubt != nil {
+		log.Warn("this disk may have lost writes, until it has caught up", "why", d.doubt.Cause, "certain", d.doubt.Damaged, "after batch", d.doubt.After)
+	}
 	return nil
 }
 
@@ -137,11 +152,14 @@ func recoverLog(root folder, log *slog.Logger, tableSize int) (*batchLog, error)
 		return nil, err
 	}
 	if found {
-		l, err := openLog(root.sub(logName), log, tableSize)
+		l, err := openLog(root, log, tableSize)
 		if !errors.Is(err, ErrDamaged) {
 			return l, err
 		}
 		log.Error("the log is damaged: setting it aside", "error", err, "kept", root.sub(asideName).file(logName))
+		if err := writeLogLost(root, "it was "+err.Error()); err != nil {
+			return nil, err
+		}
 		if err := root.moveTo(logName, root.sub(asideName), logName); err != nil {
 			return nil, err
 		}
@@ -150,7 +168,7 @@ func recoverLog(root folder, log *slog.Logger, tableSize int) (*batchLog, error)
 	if err := createLog(root, log, consensus.Saved{Blank: true}); err != nil {
 		return nil, err
 	}
-	return openLog(root.sub(logName), log, tableSize)
+	return openLog(root, log, tableSize)
 }
 
 // Saved returns what the disk held when it was opened.
@@ -162,7 +180,14 @@ func (d *Disk) Saved() consensus.Saved {
 
 // Save applies the writes in order, atomically, with one sync. Once the disk has
 // failed a write or a sync, this and every later Save returns that failure.
-func (d *Disk) Save(writes []consensus.Write) error { return d.log.save(writes) }
+func (d *Disk) Save(writes []consensus.Write) error {
+	err := d.log.save(writes)
+	if err != nil || !slices.ContainsFunc(writes, func(w consensus.Write) bool { return w.Proven }) {
+		return err
+	}
+	d.log.fuse.change(func() error { return settleDoubt(d.root) })
+	return d.log.fuse.err()
+}
 
 // Entries returns the batches in [lo, hi): as many as fit in maxBytes, and at
 // least one. Outside the log it returns raft.ErrCompacted or raft.ErrUnavailable.

@@ -1,12 +1,15 @@
 package storage
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 )
 
 // folder is one directory. Its methods that change it return only once the
@@ -69,6 +72,39 @@ func (f folder) sync() error {
 func (f folder) create(name string) (vfs.File, error) {
 	return f.fs.Create(f.file(name), vfs.WriteCategoryUnspecified)
 }
+
+// read returns the whole of a file.
+func (f folder) read(name string) ([]byte, error) {
+	file, err := f.fs.Open(f.file(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// writeSealed writes v as a line of JSON, and its checksum as a second line.
+func (f folder) writeSealed(name string, v any) error {
+	line, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return f.write(name, sealLine(line))
+}
+
+func (f folder) readSealed(name string, v any) error {
+	data, err := f.read(name)
+	if err != nil {
+		return err
+	}
+	line, _, _ := bytes.Cut(data, []byte("\n"))
+	if !bytes.Equal(data, sealLine(line)) || json.Unmarshal(line, v) != nil {
+		return damaged("the %s file fails its checksum", name)
+	}
+	return nil
+}
+
+func sealLine(line []byte) []byte { return fmt.Appendf(nil, "%s\n%016x\n", line, xxh3.Hash(line)) }
 
 // write replaces a small file atomically.
 func (f folder) write(name string, data []byte) error {

@@ -23,6 +23,8 @@ type Saved struct {
 	HardState
 	// Blank marks a disk that was found empty, and has not been proven since.
 	Blank bool
+	// Doubt is nil unless the disk may have lost writes that it had synced.
+	Doubt *Doubt
 	// Base is the position just before the first batch kept.
 	Base Position
 	// Terms holds, for each term in the log, its first batch after Base.

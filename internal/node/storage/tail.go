@@ -1,0 +1,152 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"strconv"
+	"strings"
+)
+
+// Pebble replays its newest write-ahead file up to the first record that it cannot
+// read, and does not say that it stopped early. It takes that for a torn write, even
+// if sound records follow in the same block. So we look at the file's end ourselves.
+//
+// The file is a run of blocks. A record, which is one save, is one or more
+// fragments, and no fragment crosses the end of a block:
+//
+//	checksum (4 bytes), length (2), kind (1), file number (4), synced offset (8), payload
+//
+// A file may be reused, so what follows its last record may be left from another number.
+const (
+	walSuffix      = ".log"
+	walBlockSize   = 32 << 10
+	fragmentHeader = 19
+	kindAt         = 6
+	fileNumberAt   = 7
+	trailerSize    = 11 // what Pebble appends as it closes a file, under the next file number
+)
+
+// The kinds of fragment.
+const (
+	wholeRecord = 9 + iota
+	recordStart
+	recordMiddle
+	recordEnd
+)
+
+// ending says what follows the last record that Pebble can replay.
+type ending int
+
+const (
+	// Nothing of this file does.
+	endsCleanly ending = iota
+	// The remains of one record do. Either a power cut tore it before it was
+	// synced, or it was synced and then damaged.
+	endsTorn
+	// A later record does. Each save is synced before the next begins, so the
+	// record that cannot be read had been synced.
+	endsDamaged
+)
+
+// walFile is a write-ahead file, read whole.
+type walFile struct {
+	number uint32
+	data   []byte
+}
+
+// newestWAL returns an empty file if there is none.
+func newestWAL(dir folder) (w walFile, err error) {
+	names, err := dir.list()
+	var newest string
+	var highest uint64
+	for _, name := range names {
+		if digits, ok := strings.CutSuffix(name, walSuffix); ok {
+			if number, _ := strconv.ParseUint(digits, 10, 64); number > highest {
+				newest, highest = name, number
+			}
+		}
+	}
+	if newest != "" {
+		w.number = uint32(highest)
+		w.data, err = dir.read(newest)
+	}
+	return w, err
+}
+
+func (w walFile) ending() ending {
+	broken, found := w.replayable(), endsCleanly
+	if w.beginsFragment(broken) {
+		found = endsTorn
+	}
+	// The broken fragment's length cannot be trusted, so look for others at every offset.
+	number := binary.LittleEndian.AppendUint32(nil, w.number)
+	for at := broken + 1; at+fragmentHeader <= len(w.data); at++ {
+		skip := bytes.Index(w.data[at+fileNumberAt:], number)
+		if skip < 0 {
+			break
+		}
+		at += skip
+		switch kind, _ := w.fragment(at); kind {
+		case wholeRecord, recordStart:
+			return endsDamaged
+		case recordMiddle, recordEnd:
+			found = endsTorn
+		}
+	}
+	return found
+}
+
+// replayable returns the offset of the first record that is not all there.
+func (w walFile) replayable() (end int) {
+	for at := 0; ; {
+		kind, next := w.fragment(at)
+		if kind == 0 {
+			return end
+		}
+		if room := walBlockSize - next%walBlockSize; room < fragmentHeader {
+			next += room // padding
+		}
+		if at = next; kind == wholeRecord || kind == recordEnd {
+			end = at
+		}
+	}
+}
+
+// fragment returns the kind and the end of a sound fragment of this file, or zeros.
+func (w walFile) fragment(at int) (kind byte, end int) {
+	if end, ok := w.checksOut(at); ok && w.numberAt(at) == w.number {
+		return w.data[at+kindAt], end
+	}
+	return 0, 0
+}
+
+// beginsFragment reports whether a fragment of this file, sound or not, begins at an offset.
+func (w walFile) beginsFragment(at int) bool {
+	if left := len(w.data) - at; left < trailerSize {
+		return left > 0 && bytes.Count(w.data[at:], []byte{0}) < left // cut short within its header
+	}
+	_, ok := w.checksOut(at)
+	return ok || w.numberAt(at) == w.number
+}
+
+func (w walFile) numberAt(at int) uint32 { return binary.LittleEndian.Uint32(w.data[at+fileNumberAt:]) }
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksOut tests a fragment's checksum with this file's number in place of the one
+// that it bears. So a flipped bit in that number is not taken for a reused file's leftovers.
+func (w walFile) checksOut(at int) (end int, ok bool) {
+	if at+fragmentHeader > len(w.data) {
+		return 0, false
+	}
+	f := w.data[at:]
+	size := fragmentHeader + int(binary.LittleEndian.Uint16(f[4:]))
+	if kind := f[kindAt]; kind < wholeRecord || kind > recordEnd || size > len(f) {
+		return 0, false
+	}
+	sum := crc32.Checksum(binary.LittleEndian.AppendUint32([]byte{f[kindAt]}, w.number), castagnoli)
+	sum = crc32.Update(sum, castagnoli, f[fileNumberAt+4:size])
+	masked := (sum>>15 | sum<<17) + 0xa282ead8 // as LevelDB's format has it
+	return at + size, masked == binary.LittleEndian.Uint32(f)
+}

@@ -1,0 +1,55 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Doubt says that a disk may have lost writes that it had acknowledged. It lasts
+// until a boot on that disk is proven.
+type Doubt struct {
+	// Damaged is true if the loss is certain, and such a disk counts as blank.
+	// Otherwise it may hold a mere torn write, as any power cut can leave.
+	Damaged bool `json:"damaged"`
+	// After is a batch up to which the log is whole.
+	After uint64 `json:"after"`
+	Cause string `json:"cause"`
+}
+
+func (d *Doubt) damaged() bool { return d != nil && d.Damaged }
+
+// Doubt returns what this voter's disk may have lost, or nil once it has caught up.
+func (n *Node) Doubt() *Doubt {
+	if n.Standing() == Proven {
+		return nil
+	}
+	return n.cfg.Saved.Doubt
+}
+
+// checkVouchable says why an operator's word for this disk cannot be taken, if it cannot.
+func (n *Node) checkVouchable(acceptLoss bool) error {
+	switch doubt := n.Doubt(); {
+	case n.Standing() == Blank && !doubt.damaged():
+		return errors.New("its disk was found empty, so there is nothing to vouch for")
+	case doubt != nil && !acceptLoss:
+		return fmt.Errorf("%s. That may lose answered commands, and the loss was not accepted", doubt.Cause)
+	}
+	return nil
+}
+
+// resumeFromSnapshot restarts a log that no longer reaches this voter's own snapshot.
+// A snapshot holds only final batches, so the answers in it need not be lost with the
+// log's end, and no leader may order other batches in their place.
+func (n *Node) resumeFromSnapshot() {
+	if n.snapshot.Index <= n.hard.Commit || n.Holds(n.snapshot.Position) {
+		return
+	}
+	_ = n.raft.Step(&raftpb.Message{ // neither this nor the next can fail
+		Type: raftpb.MsgSnap.Enum(), From: new(uint64(n.cfg.Self)),
+		Term: new(max(n.hard.Term, n.snapshot.Term, n.snapshot.Decided)), Snapshot: n.log.snapshotAt(n.snapshot.Position),
+	})
+	_ = n.raft.ForgetLeader()
+	n.drain()
+}
