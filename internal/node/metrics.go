@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/loop"
 )
 
 const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
@@ -78,7 +78,7 @@ type metrics struct {
 	registry *prometheus.Registry
 	descs    []*prometheus.Desc
 
-	lanes     [replica.Lanes]prometheus.Observer
+	lanes     [loop.Lanes]prometheus.Observer
 	snapshots *prometheus.CounterVec
 }
 
@@ -87,10 +87,10 @@ func newMetrics(n *Node, cfg Config) *metrics {
 	for _, r := range readings {
 		m.descs = append(m.descs, prometheus.NewDesc("rulebook_"+r.name, r.help, nil, nil))
 	}
-	m.lanes[replica.LogLane] = m.timer("sync", "Saving a run of batches to the log, with its sync.", 100*time.Microsecond)
-	m.lanes[replica.MachineLane] = m.timer("execute", "Executing a run of batches, or loading the state.", 100*time.Microsecond)
-	m.lanes[replica.SnapshotLane] = m.timer("snapshot", "Writing, checking or fetching a snapshot.", 10*time.Millisecond)
-	m.lanes[replica.CompileLane] = m.timer("compile", "Compiling a staged module.", 10*time.Millisecond)
+	m.lanes[loop.LogLane] = m.timer("sync", "Saving a run of batches to the log, with its sync.", 100*time.Microsecond)
+	m.lanes[loop.MachineLane] = m.timer("execute", "Executing a run of batches, or loading the state.", 100*time.Microsecond)
+	m.lanes[loop.SnapshotLane] = m.timer("snapshot", "Writing, checking or fetching a snapshot.", 10*time.Millisecond)
+	m.lanes[loop.CompileLane] = m.timer("compile", "Compiling a staged module.", 10*time.Millisecond)
 	m.snapshots = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "rulebook_snapshots_total", Help: "The snapshots that it has made or copied, or failed to.",
 	}, []string{"result"})
@@ -115,7 +115,7 @@ func (m *metrics) timer(name, help string, least time.Duration) prometheus.Obser
 }
 
 // noteJob times one job of a lane, if that lane has a timer.
-func (m *metrics) noteJob(lane replica.Lane, took time.Duration) {
+func (m *metrics) noteJob(lane loop.Lane, took time.Duration) {
 	if timer := m.lanes[lane]; timer != nil {
 		timer.Observe(took.Seconds())
 	}

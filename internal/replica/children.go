@@ -5,6 +5,7 @@ import (
 
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/tree"
+	"example.com/rulebook/internal/replica/wire"
 )
 
 // Any replica may feed a few observers. Their parcels join its own, so the
@@ -22,7 +23,7 @@ func (r *Replica) newFeeder(fanout int, gap time.Duration) *tree.Feeder {
 		Site: r.who.Site, Fanout: fanout, Gap: gap, Batches: r.ordered.Batches, Send: r.World.SendDown,
 		Stock: func() tree.Stock {
 			s := r.role.stock()
-			s.Time, s.Snapshot = r.clock.agreedAt(r.World.Elapsed()), r.snapshot.Index
+			s.Time, s.Snapshot = r.clock.AgreedAt(r.loop.Elapsed()), r.keeper.Snapshots.OnDisk().Index
 			return s
 		},
 	})
@@ -35,31 +36,30 @@ func (r *Replica) FromChild(name string, u tree.Up) {
 	}
 	if u.Plea != nil && u.Plea.From.Name == name {
 		_, seal := r.role.supply()
-		r.feeder.Hear(r.World.Elapsed(), *u.Plea, seal)
+		r.feeder.Hear(r.loop.Elapsed(), *u.Plea, seal)
 	}
 	if u.Leave {
 		r.feeder.Drop(name)
 	}
-	if u.Term != 0 && validParcels(u.Parcels, mayComeFromObserver) {
-		r.carry(Parcel{u.Term, u.Parcels})
+	if u.Term != 0 && wire.ValidParcels(u.Parcels, mayComeFromObserver) {
+		r.intake.Carry(wire.Parcels{Term: u.Term, Data: u.Parcels})
 	}
-	if u.Aside == nil || r.ticks < r.testifyAt {
+	if u.Aside == nil || r.loop.Ticks() < r.testifyAt {
 		return
 	}
-	r.testifyAt = r.ticks + testifyTicks // whatever it says, since reading it takes time too
+	r.testifyAt = r.loop.Ticks() + testifyTicks // whatever it says, since reading it takes time too
 	if n := parseAside(u.Aside); n.Inquiry != nil {
-		r.onInquiry(*n.Inquiry, func(n *Note) { r.World.SendDown(name, tree.Down{Aside: n.aside()}) })
+		r.keeper.Forks.Inquest.Testify(*n.Inquiry, func(steps []machine.Step) {
+			r.World.SendDown(name, tree.Down{Aside: (&Note{Testimony: steps}).aside()})
+		})
 	}
 }
 
 // mayComeFromObserver gives an observer a caller's rights, and no more. It cannot change
 // the rules, halt the voters with a command that they cannot read, or pass for one of them.
 func mayComeFromObserver(boot uint64, command []byte) bool {
-	return isObserverBoot(boot) && machine.IsCallOrPing(command)
+	return wire.IsObserverBoot(boot) && machine.IsCallOrPing(command)
 }
-
-// isObserverBoot tells an observer's boot, which is even, from a voter's.
-func isObserverBoot(boot uint64) bool { return boot%2 == 0 }
 
 // LostChild reports that an observer's connection has ended.
 func (r *Replica) LostChild(name string) { r.feeder.Drop(name) }

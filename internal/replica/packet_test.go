@@ -14,18 +14,20 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/attest"
 	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/state"
+	"example.com/rulebook/internal/replica/wire"
 )
 
 // FuzzPacket checks that whatever parses is encoded stably, and that a leader
 // can put its parcels in a batch from which every replica reads just those.
 func FuzzPacket(f *testing.F) {
-	one := appendParcel(nil, 7, 1, appendSized(nil, []byte("command")))
+	one := wire.AppendParcel(nil, 7, 1, wire.AppendSized(nil, []byte("command")))
 	full := Packet{
 		Packet: consensus.Packet{FromBoot: 7, ToBoot: 9, Standing: consensus.Proven, Base: 3,
 			Raft: &raftpb.Message{From: new(uint64(1)), Entries: []*raftpb.Entry{{Data: []byte("batch")}}}},
 		Attestation: attest.Attestation{Position: consensus.Position{Term: 2, Index: 5}, Hash: attest.Hash{1}},
-		Parcel:      Parcel{2, appendParcel(one, 7, 2, sizedAll([][]byte{[]byte("two"), []byte("more")}))},
-		Note:        &Note{Inquiry: &Inquiry{1, 2, true}},
+		Parcels:     wire.Parcels{Term: 2, Data: wire.AppendParcel(one, 7, 2, sizedAll([][]byte{[]byte("two"), []byte("more")}))},
+		Note:        &Note{Inquiry: &state.Inquiry{First: 1, Last: 2, Disputed: true}},
 	}
 	encoded := full.Marshal()
 	if p, err := ParsePacket(1, 2, encoded); err != nil || !bytes.Equal(p.Marshal(), encoded) {
@@ -43,16 +45,16 @@ func FuzzPacket(f *testing.F) {
 		if err != nil || !bytes.Equal(again.Marshal(), p.Marshal()) {
 			t.Fatalf("%+v came back as %+v, %v", p, again, err)
 		}
-		if p.Parcel.Term != 0 {
-			var b batch
-			if err := b.parse(append(appendBatchHeader(nil, 1, seal{}), p.Parcel.Data...)); err != nil {
+		if p.Parcels.Term != 0 {
+			var b wire.Batch
+			if err := b.Parse(append(wire.AppendBatchHeader(nil, 1, wire.Seal{}), p.Parcels.Data...)); err != nil {
 				t.Fatalf("its parcels make no batch: %v", err)
 			}
 			var got []plainParcel
-			for _, s := range b.parcels {
-				got = append(got, plainParcel{s.boot, s.number, b.commands[s.first:s.end]})
+			for _, s := range b.Parcels {
+				got = append(got, plainParcel{s.Boot, s.Number, b.Commands[s.First:s.End]})
 			}
-			if want := readPlainly(t, p.Parcel.Data); !reflect.DeepEqual(got, want) {
+			if want := readPlainly(t, p.Parcels.Data); !reflect.DeepEqual(got, want) {
 				t.Fatalf("its parcels %v came out of a batch as %v", want, got)
 			}
 		}
@@ -92,7 +94,7 @@ func readPlainly(t *testing.T, data []byte) (parcels []plainParcel) {
 
 func sizedAll(commands [][]byte) (b []byte) {
 	for _, command := range commands {
-		b = appendSized(b, command)
+		b = wire.AppendSized(b, command)
 	}
 	return b
 }
@@ -101,40 +103,40 @@ func sizedAll(commands [][]byte) (b []byte) {
 // one parcel, and that whatever an observer may put in one is a command that no voter halts at.
 func FuzzBatch(f *testing.F) {
 	call := machine.Command{Kind: machine.Call, ID: machine.ID{1}, Method: "pay", Args: []byte{8, 1}}
-	parcels := appendParcel(nil, 6, 1, sizedAll([][]byte{call.Append(nil), {byte(machine.Ping)}}))
-	whole := slices.Concat(appendBatchHeader(nil, 1, seal{index: 3}), parcels, parcels)
+	parcels := wire.AppendParcel(nil, 6, 1, sizedAll([][]byte{call.Append(nil), {byte(machine.Ping)}}))
+	whole := slices.Concat(wire.AppendBatchHeader(nil, 1, wire.Seal{Index: 3}), parcels, parcels)
 	f.Add(parcels)
 	f.Add(whole)
-	f.Add(pack(nil, whole))
-	var b, packed batch
+	f.Add(wire.Pack(nil, whole))
+	var b, packed wire.Batch
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if validParcels(data, mayComeFromObserver) {
-			if err := b.parse(append(appendBatchHeader(nil, 1, seal{}), data...)); err != nil {
+		if wire.ValidParcels(data, mayComeFromObserver) {
+			if err := b.Parse(append(wire.AppendBatchHeader(nil, 1, wire.Seal{}), data...)); err != nil {
 				t.Fatal(err)
 			}
-			for _, command := range b.commands {
+			for _, command := range b.Commands {
 				var c machine.Command
 				if err := c.Parse(command); err != nil || c.Kind != machine.Call && c.Kind != machine.Ping {
 					t.Fatalf("an observer may send %+v: %v", c, err)
 				}
 			}
 		}
-		if b.parse(data) != nil || len(data) == 0 {
+		if b.Parse(data) != nil || len(data) == 0 {
 			return
 		}
 		next := 0
-		for _, s := range b.parcels {
-			if s.first != next {
-				t.Fatalf("the parcels %v leave a gap", b.parcels)
+		for _, s := range b.Parcels {
+			if s.First != next {
+				t.Fatalf("the parcels %v leave a gap", b.Parcels)
 			}
-			next = s.end
+			next = s.End
 		}
-		if next != len(b.commands) {
-			t.Fatalf("the parcels %v hold %d commands", b.parcels, len(b.commands))
+		if next != len(b.Commands) {
+			t.Fatalf("the parcels %v hold %d commands", b.Parcels, len(b.Commands))
 		}
-		if data[0] == batchFormat {
-			if err := packed.parse(pack(nil, data)); err != nil || !slices.EqualFunc(packed.commands, b.commands, bytes.Equal) {
-				t.Fatalf("packed, it holds %q: %v", packed.commands, err)
+		if data[0] == whole[0] {
+			if err := packed.Parse(wire.Pack(nil, data)); err != nil || !slices.EqualFunc(packed.Commands, b.Commands, bytes.Equal) {
+				t.Fatalf("packed, it holds %q: %v", packed.Commands, err)
 			}
 		}
 	})

@@ -20,22 +20,23 @@ type spare struct {
 	restUntil time.Duration
 }
 
-func (r *Replica) reviewSpare() {
-	if r.working {
-		r.worked++
+func (r *voting) reviewSpare() {
+	s := &r.spare
+	if r.applier.Working() {
+		s.worked++
 	}
-	if r.ticks%spareTicks != 0 {
+	if r.loop.Ticks()%spareTicks != 0 {
 		return
 	}
 	// Clients that wait for their answers can take all its time, and never be refused.
-	overloaded := r.refused || r.worked > spareTicks*9/10
-	gap, before, rested := r.gapToSpare(), r.spareGap, r.resting
+	overloaded := s.refused || s.worked > spareTicks*9/10
+	gap, before, rested := r.gapToSpare(), s.spareGap, s.resting
 	if rested {
-		r.resting = gap != 0 && gap < before // otherwise it is no help
+		s.resting = gap != 0 && gap < before // otherwise it is no help
 	} else {
-		r.resting = overloaded && before != 0 && gap > before*9/10
+		s.resting = overloaded && before != 0 && gap > before*9/10
 	}
-	if r.spareGap, r.refused, r.worked = gap, false, 0; r.resting && !rested {
+	if s.spareGap, s.refused, s.worked = gap, false, 0; s.resting && !rested {
 		r.Log.Warn("slowing down, so that another voter can catch up", "commands_behind", gap)
 	}
 }
@@ -44,26 +45,26 @@ func (r *Replica) reviewSpare() {
 // has yet to replay, or 0 if there is none, or the majority can do without it.
 func (r *Replica) gapToSpare() (gap uint64) {
 	serving := 1
-	for voter, p := range r.peers {
+	for voter, p := range r.roster.Others() {
 		switch {
-		case !r.reachable(voter):
-		case p.report.State == status.Serving:
+		case !r.roster.Reachable(voter):
+		case p.Report.State == status.Serving:
 			serving++
-		case p.report.State == status.Joining && p.report.Index < r.shown.command && p.report.Last > p.report.Released:
-			if behind := r.shown.command - p.report.Index; gap == 0 || behind < gap {
+		case p.Report.State == status.Joining && p.Report.Index < r.applier.Shown().Command && p.Report.Last > p.Report.Released:
+			if behind := r.applier.Shown().Command - p.Report.Index; gap == 0 || behind < gap {
 				gap = behind
 			}
 		}
 	}
-	if r.refusal != nil || serving > r.majority() {
+	if r.refusal != nil || serving > r.roster.Majority() {
 		return 0
 	}
 	return gap
 }
 
 // restAfter follows a turn of the machine lane that began at the given time.
-func (r *Replica) restAfter(began time.Duration) {
-	if now := r.World.Elapsed(); r.resting {
-		r.restUntil = now + (now-began)/2
+func (s *spare) restAfter(began, now time.Duration) {
+	if s.resting {
+		s.restUntil = now + (now-began)/2
 	}
 }

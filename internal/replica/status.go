@@ -8,33 +8,35 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/apply"
+	"example.com/rulebook/internal/replica/state"
 )
 
 // Status describes the replica and its peers.
 func (r *Replica) Status() status.Status {
-	self, s := r.who, &r.shown
+	self, s := r.who, r.applier.Shown()
 	own := status.Status{
 		Name: self.Name, Site: self.Site, Address: self.Client, State: r.state(), Term: r.ordered.Term(),
-		Index: s.command, Time: r.Now().UTC(),
-		Layouts: map[uint32]uint64{}, Bytes: s.usage.Bytes, Receipts: s.usage.Receipts, Busy: r.own.Busy,
-		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.forksSeen,
+		Index: s.Command, Time: r.Now().UTC(),
+		Layouts: map[uint32]uint64{}, Bytes: s.Usage.Bytes, Receipts: s.Usage.Receipts, Busy: r.roster.Own().Busy,
+		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.keeper.Forks.Seen(),
 	}
 	r.role.describe(&own)
 	if r.refusal != nil {
 		own.Reason = r.refusal.Message
 	}
-	if s.catalog != nil {
-		own.Version, own.Layouts = s.catalog.Active().Number, s.usage.Layouts()
-		own.Digest = status.Digest{Index: s.checkpoint.Index, Value: s.checkpoint.Digest.String()}
-		if m := s.catalog.Migration; m != nil {
+	if s.Catalog != nil {
+		own.Version, own.Layouts = s.Catalog.Active().Number, s.Usage.Layouts()
+		own.Digest = status.Digest{Index: s.Checkpoint.Index, Value: s.Checkpoint.Digest.String()}
+		if m := s.Catalog.Migration; m != nil {
 			own.Migration = &status.Migration{
-				Version: m.Version, From: m.From, To: m.To, Total: m.Total, Converted: m.Total - s.usage.Unconverted, Stuck: m.Stuck, Paused: m.Paused,
+				Version: m.Version, From: m.From, To: m.To, Total: m.Total, Converted: m.Total - s.Usage.Unconverted, Stuck: m.Stuck, Paused: m.Paused,
 			}
 		}
-		own.Probation, own.Schedule = s.probation(), s.schedule()
+		own.Probation, own.Schedule = probationOf(s), scheduleOf(s)
 	}
-	if r.snapshot.Index != 0 {
-		own.Snapshot = &status.Snapshot{Index: r.snapshot.Command, Version: r.snapshot.Version, Unconverted: r.snapshot.Unconverted}
+	if meta := r.keeper.Snapshots.OnDisk(); meta.Index != 0 {
+		own.Snapshot = &status.Snapshot{Index: meta.Command, Version: meta.Version, Unconverted: meta.Unconverted}
 	}
 	for _, child := range r.feeder.Children() {
 		own.Feeds = append(own.Feeds, status.Child{Name: child.Name, Site: child.Site, Address: child.Client})
@@ -44,7 +46,7 @@ func (r *Replica) Status() status.Status {
 
 func (r *Replica) state() status.State {
 	switch {
-	case r.halt != "":
+	case r.keeper.Phase() == state.Halted:
 		return status.Halted
 	case r.refusal != nil:
 		return status.Joining
@@ -53,32 +55,31 @@ func (r *Replica) state() status.State {
 }
 
 func (r *Replica) peerStatus(voter int) status.Peer {
-	who, p := r.File.Voter(voter), &r.peers[voter]
-	seen := status.Peer{Voter: voter, Name: who.Name, Site: who.Site, Address: who.Client, Reachable: r.reachable(voter), Digests: status.NotCompared}
+	who, p := r.File.Voter(voter), r.roster.Peer(voter)
+	seen := status.Peer{Voter: voter, Name: who.Name, Site: who.Site, Address: who.Client, Reachable: r.roster.Reachable(voter), Digests: status.NotCompared}
 	if !seen.Reachable {
 		return seen
 	}
-	seen.State, seen.Index = p.report.State, p.report.Index
-	seen.RoundTripMS = float64(p.roundTrip().Microseconds()) / 1000
-	for _, theirs := range p.checkpoints {
-		at := slices.IndexFunc(r.checkpoints, func(c machine.Checkpoint) bool { return c.Index == theirs.Index })
-		if at >= 0 && theirs.Digest != (protocol.Digest{}) {
-			if seen.Digests, seen.DigestIndex = status.Agreed, theirs.Index; r.checkpoints[at] != theirs {
+	seen.State, seen.Index = p.Report.State, p.Report.Index
+	seen.RoundTripMS = float64(p.RoundTrip().Microseconds()) / 1000
+	for _, theirs := range p.Checkpoints {
+		if ours, ok := r.applier.Checkpoint(theirs.Index); ok && theirs.Digest != (protocol.Digest{}) {
+			if seen.Digests, seen.DigestIndex = status.Agreed, theirs.Index; ours != theirs {
 				seen.Digests = status.Differs
 			}
 		}
 	}
-	if r.tally != nil && r.tally.Disputes(voter) {
+	if r.keeper.Live() && r.applier.Tally().Disputes(voter) {
 		seen.Digests = status.Differs
 	}
 	return seen
 }
 
-// probation returns the active version's, while it runs or if it has failed.
-func (s *stop) probation() *protocol.Probation {
-	switch p := s.catalog.Active().Probation; p.Verdict {
+// probationOf returns the active version's, while it runs or if it has failed.
+func probationOf(s *apply.Batch) *protocol.Probation {
+	switch p := s.Catalog.Active().Probation; p.Verdict {
 	case protocol.ProbationRunning:
-		p.Tally = s.usage.Probation
+		p.Tally = s.Usage.Probation
 		return &p
 	case protocol.ProbationFailed:
 		return &p
@@ -86,8 +87,8 @@ func (s *stop) probation() *protocol.Probation {
 	return nil
 }
 
-func (s *stop) schedule() *status.Schedule {
-	next := s.catalog.Schedule
+func scheduleOf(s *apply.Batch) *status.Schedule {
+	next := s.Catalog.Schedule
 	if next == nil {
 		return nil
 	}
@@ -98,17 +99,17 @@ func (s *stop) schedule() *status.Schedule {
 }
 
 func (r *Replica) alarms() []string {
-	alarms := []string{r.forkAlarm, r.snapshotAlarm, r.clockAlarm()}
+	alarms := []string{r.keeper.Forks.Alarm(), r.keeper.Snapshots.Alarm(), r.clock.Alarm()}
 	if r.refusal != nil && (r.refusal.Code == protocol.Halted || r.refusal.Code == protocol.NoMajority) {
 		alarms = append(alarms, r.refusal.Message)
 	}
-	if r.diskIsSlow() {
+	if r.syncs.slow(r.loop.Elapsed()) {
 		alarms = append(alarms, "its disk is slow to sync, so it will not lead")
 	}
-	if c := r.shown.catalog; c != nil && c.Migration != nil && c.Migration.Stuck > 0 {
+	if c := r.Catalog(); c != nil && c.Migration != nil && c.Migration.Stuck > 0 {
 		alarms = append(alarms, fmt.Sprintf("%d of the records could not be converted; see `rulebook upgrade --repair`", c.Migration.Stuck))
 	}
-	if c := r.shown.catalog; c != nil {
+	if c := r.Catalog(); c != nil {
 		alarms = append(alarms, probationAlarm(c, r.Now()), scheduleAlarm(c))
 	}
 	return slices.DeleteFunc(alarms, func(a string) bool { return a == "" })

@@ -30,15 +30,15 @@ type sweeper struct {
 	sweepSteps int // unanswered
 }
 
-func (r *Replica) sweeping() bool {
-	if !r.raft.Leads() || r.refusal != nil || r.tally == nil {
+func (r *voting) sweeping() bool {
+	if !r.raft.Leads() || r.refusal != nil {
 		return false
 	}
-	return r.head().catalog.Sweeping()
+	return r.applier.Head().Catalog.Sweeping()
 }
 
 // paceSweep goes as fast as the most pressed serving replica allows.
-func (r *Replica) paceSweep() {
+func (r *voting) paceSweep() {
 	if !r.sweeping() {
 		r.sweepRate = r.pace.slowestSweep
 		return
@@ -53,7 +53,7 @@ func (r *Replica) paceSweep() {
 	if backlog > allowed || r.sweepSteps >= mostSweepSteps {
 		change = min(change, 0.9)
 	}
-	r.sweepRate = max(min(r.sweepRate*change, mostSweep(r.head().usage)), r.pace.slowestSweep)
+	r.sweepRate = max(min(r.sweepRate*change, mostSweep(r.applier.Head().Usage)), r.pace.slowestSweep)
 }
 
 // mostSweep keeps the sweep slower than a snapshot is written. A snapshot
@@ -64,7 +64,7 @@ func mostSweep(usage machine.Usage) float64 {
 }
 
 // sweep orders the migration's next step, if one is due.
-func (r *Replica) sweep(now time.Duration) (wait time.Duration) {
+func (r *voting) sweep(now time.Duration) (wait time.Duration) {
 	if !r.sweeping() || r.sweepSteps >= mostSweepSteps {
 		return 0
 	}
@@ -77,6 +77,6 @@ func (r *Replica) sweep(now time.Duration) (wait time.Duration) {
 	r.nextSweep = max(r.nextSweep+gap, now+gap/2)
 	r.sweepSteps++
 	c := machine.Command{Kind: machine.Sweep, Records: uint32(records)}
-	r.admit(c.Append(nil), func(machine.Receipt, error) { r.sweepSteps-- })
+	r.intake.Admit(c.Append(nil), func(machine.Receipt, error) { r.sweepSteps-- })
 	return r.nextSweep - now
 }

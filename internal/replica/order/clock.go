@@ -1,4 +1,4 @@
-package replica
+package order
 
 import (
 	"cmp"
@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/loop"
+	"example.com/rulebook/internal/replica/members"
 )
 
 const (
@@ -20,18 +22,29 @@ const (
 	farOff = 5 * time.Second
 )
 
-// clock is the cluster's time, which any goroutine may read.
+// Clock is the cluster's time, which any goroutine may read.
 //
 // Logged time never goes back, so running ahead is for good, and lagging heals. But standing
 // still is no refuge: no receipt would expire. So each voter reckons the time by how much of it
 // has elapsed, and only a majority of all the voters' clocks can make that reckoning jump.
 // With every voter heard, it is their median.
-type clock struct {
+type Clock struct {
+	host loop.Host
+
 	agreed atomic.Int64 // the time at which Elapsed was 0; 0 until a majority is heard
 	floor  atomic.Int64 // the last logged time
 
 	proven bounds // on the true time at which Elapsed was 0. Only the loop may use it
 }
+
+// NewClock returns a clock that knows no time yet.
+func NewClock(host loop.Host) *Clock { return &Clock{host: host} }
+
+// Follow sets an observer's clock by its parent's.
+func (c *Clock) Follow(t int64) { c.agreed.Store(t - int64(c.host.Elapsed())) }
+
+// Logged takes the time of the last released batch, which this clock never goes below.
+func (c *Clock) Logged(t int64) { c.floor.Store(t) }
 
 // bounds say where the true time lies.
 type bounds struct{ earliest, latest int64 }
@@ -46,14 +59,14 @@ func boundsOf(walls []int64, majority int) bounds {
 func (b bounds) nearest(t int64) int64 { return min(max(t, b.earliest), b.latest) }
 
 // prove keeps what more clocks have shown before, as far as those that are heard now allow.
-func (c *clock) prove(heard bounds, elapsed time.Duration) {
+func (c *Clock) prove(heard bounds, elapsed time.Duration) {
 	heard = bounds{heard.earliest - int64(elapsed), heard.latest - int64(elapsed)}
 	before := cmp.Or(c.proven, heard)
 	c.proven = bounds{heard.nearest(before.earliest), heard.nearest(before.latest)}
 }
 
-// agreedAt returns the time to log, or 0 until a majority has been heard.
-func (c *clock) agreedAt(elapsed time.Duration) int64 {
+// AgreedAt returns the time to log, or 0 until a majority has been heard.
+func (c *Clock) AgreedAt(elapsed time.Duration) int64 {
 	if agreed := c.agreed.Load(); agreed != 0 {
 		return agreed + int64(elapsed)
 	}
@@ -61,16 +74,16 @@ func (c *clock) agreedAt(elapsed time.Duration) int64 {
 }
 
 // Now returns the cluster's time. Any goroutine may call it.
-func (r *Replica) Now() time.Time {
-	return time.Unix(0, max(r.clock.agreedAt(r.World.Elapsed()), r.clock.floor.Load()))
+func (c *Clock) Now() time.Time {
+	return time.Unix(0, max(c.AgreedAt(c.host.Elapsed()), c.floor.Load()))
 }
 
-// clockAlarm tells of a voter's wrong clock. The others mask it, so nothing else would until too many are wrong.
+// Alarm tells of a voter's wrong clock. The others mask it, so nothing else would until too many are wrong.
 // It does not go by the reckoning, which may lag while voters are away, and would then blame the right ones.
-func (r *Replica) clockAlarm() string {
-	own := r.World.Wall().UnixNano() - int64(r.World.Elapsed())
-	off, side := time.Duration(own-r.clock.proven.nearest(own)), "ahead of"
-	if r.clock.proven == (bounds{}) || off.Abs() < farOff {
+func (c *Clock) Alarm() string {
+	own := c.host.Wall().UnixNano() - int64(c.host.Elapsed())
+	off, side := time.Duration(own-c.proven.nearest(own)), "ahead of"
+	if c.proven == (bounds{}) || off.Abs() < farOff {
 		return ""
 	}
 	if off < 0 {
@@ -79,26 +92,26 @@ func (r *Replica) clockAlarm() string {
 	return fmt.Sprintf("its clock is %v %s a majority of the voters' clocks; check that this machine keeps time", off.Abs().Round(time.Second), side)
 }
 
-// setClock corrects the reckoning by what the voters have reported.
-func (r *Replica) setClock() {
-	walls, reckonings := append(make([]int64, 0, 16), r.World.Wall().UnixNano()), make([]int64, 0, 16)
-	now := r.World.Elapsed() // second, so that a pause in between makes this clock look slow, and not fast
-	for _, p := range r.peers {
+// Set corrects the reckoning by what the voters have reported.
+func (c *Clock) Set(roster *members.Roster) {
+	walls, reckonings := append(make([]int64, 0, 16), c.host.Wall().UnixNano()), make([]int64, 0, 16)
+	now := c.host.Elapsed() // second, so that a pause in between makes this clock look slow, and not fast
+	for _, p := range roster.Reporting() {
 		// An old report says nothing, since that clock may have been set. The echo dates one that was long on its way.
-		age := int64(now - p.reportedAt)
-		if p.report == nil || age > int64(silenceTicks*consensus.TickInterval) || p.report.Echo == 0 || int64(now-p.report.Echo) > closeBy {
+		age := int64(now - p.ReportedAt)
+		if age > int64(members.SilenceTicks*consensus.TickInterval) || p.Report.Echo == 0 || int64(now-p.Report.Echo) > closeBy {
 			continue
 		}
-		if walls = append(walls, p.report.Wall+age); p.report.Time != 0 {
-			reckonings = append(reckonings, p.report.Time+age)
+		if walls = append(walls, p.Report.Wall+age); p.Report.Time != 0 {
+			reckonings = append(reckonings, p.Report.Time+age)
 		}
 	}
-	if len(walls) >= r.majority() {
-		r.clock.prove(boundsOf(walls, r.majority()), now)
+	if len(walls) >= roster.Majority() {
+		c.prove(boundsOf(walls, roster.Majority()), now)
 	}
-	known := max(fallIn(r.clock.agreedAt(now), reckonings), r.clock.floor.Load())
-	if t, ok := correct(known, walls, r.majority()); ok {
-		r.clock.agreed.Store(t - int64(now))
+	known := max(fallIn(c.AgreedAt(now), reckonings), c.floor.Load())
+	if t, ok := correct(known, walls, roster.Majority()); ok {
+		c.agreed.Store(t - int64(now))
 	}
 }
 

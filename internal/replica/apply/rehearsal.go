@@ -1,4 +1,4 @@
-package replica
+package apply
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/rehearsal/past"
+	"example.com/rulebook/internal/replica/wire"
 )
 
 // Audience is a rehearsal, as the replica sees it. Its methods run on the loop, and must be quick.
@@ -20,40 +21,36 @@ type Audience interface {
 	Abandon(error)
 }
 
-// Admit has the replica watch for a rehearsal's cue, in place of any other, until Dismiss.
-func (r *Replica) Admit(a Audience) error {
-	if r.refusal != nil {
-		return r.refusal
-	}
-	r.rehearsals = rehearsals{a, a.Cue(), r.released().catalog.Active().Number}
-	return nil
+// Rehearse watches for a rehearsal's cue, in place of any other, until Dismiss.
+func (a *Applier) Rehearse(audience Audience) {
+	a.rehearsal = rehearsal{audience, audience.Cue(), a.Base().Catalog.Active().Number}
 }
 
 // Dismiss forgets the rehearsal.
-func (r *Replica) Dismiss() { r.rehearsals = rehearsals{} }
+func (a *Applier) Dismiss() { a.rehearsal = rehearsal{} }
 
-type rehearsals struct {
-	audience   Audience   // nil if there is none
-	cue        machine.ID // zero unless it waits for its scene
-	rehearsing uint32     // the version that was active when it came
+type rehearsal struct {
+	audience Audience   // nil if there is none
+	cue      machine.ID // zero unless it waits for its scene
+	version  uint32     // that was active when it came
 }
 
 // holdsCue reports whether a batch has the ping that a rehearsal waits for.
-func (b *batch) holdsCue(cue machine.ID) bool {
-	return cue != machine.ID{} && slices.ContainsFunc(b.commands, func(command []byte) bool {
+func holdsCue(b *wire.Batch, cue machine.ID) bool {
+	return cue != machine.ID{} && slices.ContainsFunc(b.Commands, func(command []byte) bool {
 		var c machine.Command
 		return machine.KindOf(command) == machine.Ping && c.Parse(command) == nil && c.ID == cue
 	})
 }
 
-// showScene follows the release of each batch.
-func (r *Replica) showScene(s *stop) {
+// released shows the scene that a batch holds, if it is the one awaited.
+func (r *rehearsal) released(b *Batch) {
 	// The plan would be out of date, and a new sweep would make the scene hold a second copy of the records.
-	if r.audience != nil && s.catalog.Active().Number != r.rehearsing {
-		r.abandonRehearsal("another version was activated")
+	if r.audience != nil && b.Catalog.Active().Number != r.version {
+		r.abandon("another version was activated")
 	}
-	scene := s.scene
-	switch s.scene = nil; {
+	scene := b.scene
+	switch b.scene = nil; {
 	case scene == nil:
 	case scene.Cue == r.cue:
 		r.cue = machine.ID{}
@@ -63,18 +60,18 @@ func (r *Replica) showScene(s *stop) {
 	}
 }
 
-func (r *Replica) abandonRehearsal(why string) {
+func (r *rehearsal) abandon(why string) {
 	if r.audience != nil {
 		r.audience.Abandon(errors.New(why))
-		r.Dismiss()
+		*r = rehearsal{}
 	}
 }
 
-func dropScenes(stops []stop) {
-	for i := range stops {
-		if s := &stops[i]; s.scene != nil {
-			s.scene.Close()
-			s.scene = nil
+func dropScenes(batches []Batch) {
+	for i := range batches {
+		if b := &batches[i]; b.scene != nil {
+			b.scene.Close()
+			b.scene = nil
 		}
 	}
 }

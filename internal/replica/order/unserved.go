@@ -1,4 +1,4 @@
-package replica
+package order
 
 import "fmt"
 
@@ -13,6 +13,7 @@ type Unserved struct {
 
 func (u *Unserved) Error() string { return u.Message }
 
-func (r *Replica) unserved(code, what string) *Unserved {
-	return &Unserved{Code: code, Message: fmt.Sprintf("replica %s %s", r.who.Name, what)}
+// Refusal says what a named replica does, or lacks, that keeps it from answering.
+func Refusal(replica, code, what string) *Unserved {
+	return &Unserved{Code: code, Message: fmt.Sprintf("replica %s %s", replica, what)}
 }

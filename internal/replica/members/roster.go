@@ -1,0 +1,225 @@
+// Package members knows who votes, which of them this replica can reach, and
+// what each last said of itself.
+package members
+
+import (
+	"iter"
+	"time"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/loop"
+)
+
+const (
+	// ReportTicks is the time between a voter's reports.
+	ReportTicks = 5
+	// SilenceTicks is the time after which a voter counts as unreachable.
+	SilenceTicks = 30
+	// presentTicks is less than a lease, so that the voters lost with a leader
+	// are known to be gone by the time of the election.
+	presentTicks = 15
+	// A round trip is the shortest seen in the last one or two of these spells,
+	// which leaves out the time spent in queues.
+	roundTripTicks = 200
+)
+
+// Report is what each voter keeps telling the others about itself. Reports
+// steer and inform. Only the logged time rests on them.
+type Report struct {
+	State         status.State
+	Fit           bool    // to lead
+	Split, Chosen bool    // a fork holds it up; an operator chose its results
+	Busy          float64 // the share of its time spent executing
+	Backlog       uint64  // the most batches that have lately waited for a turn to be executed
+	Wall, Time    int64   // by its own clock; the cluster's as it reckons it, or 0
+	Index         uint64  // the last command released
+	Checkpoint    machine.Checkpoint
+
+	Released, Last, Snapshot uint64 // batches
+	Vacancy                  int    `json:",omitempty"` // the least depth at which its observers have a free place
+
+	// RoundTrips is by voter, and 0 for one that the sender does not hear.
+	RoundTrips []time.Duration
+	// Sent is the sender's clock, and Echo the receiver's last Sent plus the
+	// time for which the sender held it. It is 0 unless that came from the receiver's present boot.
+	Sent, Echo time.Duration
+}
+
+// Peer is another voter, as this one last heard it.
+type Peer struct {
+	Report      *Report
+	ReportedAt  time.Duration
+	Standing    consensus.Standing
+	Base        uint64                // where its log starts
+	Checkpoints [2]machine.Checkpoint // its last two, in case it is just ahead of us
+
+	heardAt    int              // tick, plus one; 0 if never
+	reportedBy uint64           // its boot
+	roundTrips [2]time.Duration // this spell's shortest, and the last one's
+}
+
+// RoundTrip returns the time that a packet takes to the peer and back.
+func (p *Peer) RoundTrip() time.Duration {
+	return max(loop.Sooner(p.roundTrips[0], p.roundTrips[1]), time.Microsecond)
+}
+
+// Roster is the voters, numbered from 1, as one boot of one replica knows them.
+// An observer hears from none.
+type Roster struct {
+	loop  *loop.Loop
+	file  cluster.File
+	self  int
+	boot  uint64
+	peers []Peer // by voter
+	own   Report // the last one sent
+}
+
+// NewRoster takes this replica's number, which is 0 for an observer.
+func NewRoster(l *loop.Loop, file cluster.File, self int, boot uint64) *Roster {
+	return &Roster{loop: l, file: file, self: self, boot: boot, peers: make([]Peer, len(file.Replicas)+1)}
+}
+
+// Voters returns how many there are.
+func (r *Roster) Voters() int { return len(r.file.Replicas) }
+
+// Majority returns how many make one.
+func (r *Roster) Majority() int { return r.Voters()/2 + 1 }
+
+// Name returns a voter's.
+func (r *Roster) Name(voter int) string { return r.file.Voter(voter).Name }
+
+// Own returns the last report that this voter sent.
+func (r *Roster) Own() *Report { return &r.own }
+
+// Peer returns what is known of a voter.
+func (r *Roster) Peer(voter int) *Peer { return &r.peers[voter] }
+
+// Others yields every voter but this one.
+func (r *Roster) Others() iter.Seq2[int, *Peer] { return r.those(func(int) bool { return true }) }
+
+// Reporting yields the other voters that have ever reported.
+func (r *Roster) Reporting() iter.Seq2[int, *Peer] {
+	return r.those(func(voter int) bool { return r.peers[voter].Report != nil })
+}
+
+// InReach yields the other voters that are reachable.
+func (r *Roster) InReach() iter.Seq2[int, *Peer] { return r.those(r.Reachable) }
+
+func (r *Roster) those(wanted func(voter int) bool) iter.Seq2[int, *Peer] {
+	return func(yield func(int, *Peer) bool) {
+		for voter := 1; voter < len(r.peers); voter++ {
+			if voter != r.self && wanted(voter) && !yield(voter, &r.peers[voter]) {
+				return
+			}
+		}
+	}
+}
+
+// Reachable reports whether packets pass both ways between us and another voter.
+func (r *Roster) Reachable(voter int) bool {
+	return r.heardWithin(voter, SilenceTicks+r.loop.Slack()) && r.peers[voter].Report.RoundTrips[r.self] != 0
+}
+
+// Present is like Reachable, but ends after a shorter silence.
+func (r *Roster) Present(voter int) bool {
+	return r.heardWithin(voter, presentTicks) && r.Reachable(voter)
+}
+
+func (r *Roster) heardWithin(voter, ticks int) bool {
+	p := &r.peers[voter]
+	return p.heardAt != 0 && r.loop.Ticks()+1-p.heardAt <= ticks && p.Report != nil
+}
+
+// Informed reports whether a majority has reported lately. When a partition heals, any packet
+// makes a voter reachable again, by an old report that says neither whom it hears nor how far it is.
+func (r *Roster) Informed() bool {
+	fresh := 1
+	for _, p := range r.InReach() {
+		// The echo dates a report by our clock, however long it was on its way.
+		if r.loop.Elapsed()-p.Report.Echo < p.RoundTrip()+SilenceTicks*consensus.TickInterval+r.loop.SlackTime() {
+			fresh++
+		}
+	}
+	return fresh >= r.Majority()
+}
+
+// Silent names the voters that are out of reach.
+func (r *Roster) Silent() (names []string) {
+	for voter := range r.Others() {
+		if !r.Reachable(voter) {
+			names = append(names, r.Name(voter))
+		}
+	}
+	return names
+}
+
+// OutOfAction names the voters within reach that cannot attest, and reports
+// whether a fork is the reason for any.
+func (r *Roster) OutOfAction() (names []string, split bool) {
+	for voter, p := range r.InReach() {
+		if p.Report.Split || p.Report.State == status.Halted {
+			names, split = append(names, r.Name(voter)), split || p.Report.Split
+		}
+	}
+	return names, split
+}
+
+// AnyServing reports whether another voter within reach serves.
+func (r *Roster) AnyServing() bool {
+	for _, p := range r.InReach() {
+		if p.Report.State == status.Serving {
+			return true
+		}
+	}
+	return false
+}
+
+// Heard notes any packet from a voter.
+func (r *Roster) Heard(voter int) { r.peers[voter].heardAt = r.loop.Ticks() + 1 }
+
+// Lost notes that a voter's connection was closed.
+func (r *Roster) Lost(voter int) { r.peers[voter].heardAt = 0 }
+
+// Publish completes this voter's report with its clock and its round trips, and
+// has send take it to each of the others, in the given envelope.
+func (r *Roster) Publish(own Report, envelope func(to int) consensus.Packet, send func(consensus.Packet, *Report)) {
+	now := r.loop.Elapsed()
+	own.RoundTrips, own.Sent = make([]time.Duration, len(r.peers)), now
+	for voter, p := range r.Others() {
+		if r.loop.Ticks()%roundTripTicks == 1 && p.roundTrips[0] != 0 {
+			p.roundTrips = [2]time.Duration{0, p.roundTrips[0]}
+		}
+		if r.heardWithin(voter, SilenceTicks+r.loop.Slack()) {
+			own.RoundTrips[voter] = p.RoundTrip()
+		}
+	}
+	r.own = own
+	for voter, p := range r.Others() {
+		report, to := own, envelope(voter)
+		if p.Report != nil && p.reportedBy == to.ToBoot {
+			report.Echo = p.Report.Sent + now - p.ReportedAt
+		}
+		send(to, &report)
+	}
+}
+
+// Take notes another voter's report.
+func (r *Roster) Take(envelope consensus.Packet, report *Report) {
+	if len(report.RoundTrips) != len(r.peers) {
+		return
+	}
+	if envelope.ToBoot != r.boot {
+		report.Echo = 0
+	}
+	p, now := &r.peers[envelope.From], r.loop.Elapsed()
+	p.Standing, p.Base, p.Report, p.ReportedAt, p.reportedBy = envelope.Standing, envelope.Base, report, now, envelope.FromBoot
+	if report.Checkpoint != p.Checkpoints[1] {
+		p.Checkpoints = [2]machine.Checkpoint{p.Checkpoints[1], report.Checkpoint}
+	}
+	if report.Echo != 0 && now > report.Echo {
+		p.roundTrips[0] = loop.Sooner(p.roundTrips[0], now-report.Echo)
+	}
+}
