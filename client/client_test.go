@@ -198,7 +198,7 @@ func TestCalls(t *testing.T) {
 		wantError(t, err, "overloaded", false)
 
 		other := client.Addresses(cluster.Replicas[0].Client)
-		other.Credentials = cluster.Credentials(t, "caller")
+		other.Credentials = cluster.Credentials(t, "operator") // as c, since an id is private to its sender
 		witness, err := client.New(other)
 		must(t, err)
 		defer witness.Close()

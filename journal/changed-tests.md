@@ -26,3 +26,8 @@ The machine now refuses a schedule whose time has passed. Review: pending.
 **What:** in `sim/disk.go`, reading a damaged snapshot returns `consensus.ErrDamaged`, as the real disk does, and no longer the error of a failed disk.
 The stories' `vouch` verb passes `false` for the new argument that accepts a loss. No story, seed or limit changed.
 **Why:** a replica now discards a snapshot only on proven damage, and halts on any other error. Review: pending.
+
+## client/client_test.go, "giving up": the second client has the same credentials as the first
+
+It resends the first client's lost command under the same id. It used to do so as `caller`, where the first was `operator`.
+Ids are now private to a name, so that was a new command. Its assertions are unchanged, and `TestAKeyIsPrivateToItsCaller` covers two names. Review: pending.
