@@ -2278,6 +2278,112 @@ func (x *SteerReply) GetIndex() uint64 {
 	return 0
 }
 
+type RevokeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in a Command.
+	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline      int64  `protobuf:"fixed64,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeRequest) Reset() {
+	*x = RevokeRequest{}
+	mi := &file_rulebook_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeRequest) ProtoMessage() {}
+
+func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
+func (*RevokeRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *RevokeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *RevokeRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+type RevokeReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No command in that name runs after this index.
+	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeReply) Reset() {
+	*x = RevokeReply{}
+	mi := &file_rulebook_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeReply) ProtoMessage() {}
+
+func (x *RevokeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
+func (*RevokeReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *RevokeReply) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type DownloadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2288,7 +2394,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2406,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2419,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{30}
+	return file_rulebook_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -2349,7 +2455,7 @@ type Direction struct {
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2467,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2480,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{31}
+	return file_rulebook_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -2437,7 +2543,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2555,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2568,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{32}
+	return file_rulebook_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -2510,7 +2616,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2628,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2641,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{33}
+	return file_rulebook_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Plan) GetJson() string {
@@ -2554,7 +2660,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2672,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2685,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{34}
+	return file_rulebook_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -2597,7 +2703,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2715,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2728,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{35}
+	return file_rulebook_proto_rawDescGZIP(), []int{37}
 }
 
 type PostPlanReply struct {
@@ -2633,7 +2739,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2751,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2764,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{36}
+	return file_rulebook_proto_rawDescGZIP(), []int{38}
 }
 
 type BackupRequest struct {
@@ -2669,7 +2775,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2787,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2800,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{37}
+	return file_rulebook_proto_rawDescGZIP(), []int{39}
 }
 
 // BackupPart is the next bytes of a snapshot's file, which has its own checksums.
@@ -2707,7 +2813,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2825,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2838,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{38}
+	return file_rulebook_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -2752,7 +2858,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2870,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2883,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{39}
+	return file_rulebook_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -2795,7 +2901,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2913,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2926,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{40}
+	return file_rulebook_proto_rawDescGZIP(), []int{42}
 }
 
 type ResolveRequest struct {
@@ -2831,7 +2937,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +2949,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +2962,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{41}
+	return file_rulebook_proto_rawDescGZIP(), []int{43}
 }
 
 type ResolveReply struct {
@@ -2867,7 +2973,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2985,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2998,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{42}
+	return file_rulebook_proto_rawDescGZIP(), []int{44}
 }
 
 var File_rulebook_proto protoreflect.FileDescriptor
@@ -3065,6 +3171,12 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"\"\n" +
 	"\n" +
 	"SteerReply\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"O\n" +
+	"\rRevokeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
+	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"#\n" +
+	"\vRevokeReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"C\n" +
 	"\x0fDownloadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
@@ -3111,7 +3223,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\xe9\b\n" +
+	"\rACTION_RESUME\x10\x032\xa9\t\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x128\n" +
@@ -3124,7 +3236,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bActivate\x12\x17.rulebook.v1.Activation\x1a\x16.rulebook.v1.Activated\x12@\n" +
 	"\bRollback\x12\x1c.rulebook.v1.RollbackRequest\x1a\x16.rulebook.v1.Activated\x12;\n" +
 	"\x05Steer\x12\x19.rulebook.v1.SteerRequest\x1a\x17.rulebook.v1.SteerReply\x12<\n" +
-	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12D\n" +
+	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12>\n" +
+	"\x06Revoke\x12\x1a.rulebook.v1.RevokeRequest\x1a\x18.rulebook.v1.RevokeReply\x12D\n" +
 	"\bRehearse\x12\x16.rulebook.v1.Direction\x1a\x1c.rulebook.v1.RehearsalReport(\x010\x01\x125\n" +
 	"\x03Cue\x12\x17.rulebook.v1.CueRequest\x1a\x15.rulebook.v1.CueReply\x129\n" +
 	"\bPostPlan\x12\x11.rulebook.v1.Plan\x1a\x1a.rulebook.v1.PostPlanReply\x12?\n" +
@@ -3145,7 +3258,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),            // 0: rulebook.v1.Outcome
 	(Action)(0),             // 1: rulebook.v1.Action
@@ -3179,27 +3292,29 @@ var file_rulebook_proto_goTypes = []any{
 	(*RollbackRequest)(nil), // 29: rulebook.v1.RollbackRequest
 	(*SteerRequest)(nil),    // 30: rulebook.v1.SteerRequest
 	(*SteerReply)(nil),      // 31: rulebook.v1.SteerReply
-	(*DownloadRequest)(nil), // 32: rulebook.v1.DownloadRequest
-	(*Direction)(nil),       // 33: rulebook.v1.Direction
-	(*RehearsalReport)(nil), // 34: rulebook.v1.RehearsalReport
-	(*Plan)(nil),            // 35: rulebook.v1.Plan
-	(*CueRequest)(nil),      // 36: rulebook.v1.CueRequest
-	(*CueReply)(nil),        // 37: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),   // 38: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),   // 39: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),      // 40: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),    // 41: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),      // 42: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),  // 43: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),    // 44: rulebook.v1.ResolveReply
-	nil,                     // 45: rulebook.v1.Answers.DescriptionsEntry
+	(*RevokeRequest)(nil),   // 32: rulebook.v1.RevokeRequest
+	(*RevokeReply)(nil),     // 33: rulebook.v1.RevokeReply
+	(*DownloadRequest)(nil), // 34: rulebook.v1.DownloadRequest
+	(*Direction)(nil),       // 35: rulebook.v1.Direction
+	(*RehearsalReport)(nil), // 36: rulebook.v1.RehearsalReport
+	(*Plan)(nil),            // 37: rulebook.v1.Plan
+	(*CueRequest)(nil),      // 38: rulebook.v1.CueRequest
+	(*CueReply)(nil),        // 39: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),   // 40: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),   // 41: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),      // 42: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),    // 43: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),      // 44: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),  // 45: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),    // 46: rulebook.v1.ResolveReply
+	nil,                     // 47: rulebook.v1.Answers.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	45, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	47, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	12, // 6: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
 	15, // 7: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
@@ -3212,7 +3327,7 @@ var file_rulebook_proto_depIdxs = []int32{
 	25, // 14: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
 	16, // 15: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 16: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	35, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	37, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
 	2,  // 18: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
 	5,  // 19: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
 	8,  // 20: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
@@ -3224,33 +3339,35 @@ var file_rulebook_proto_depIdxs = []int32{
 	27, // 26: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
 	29, // 27: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
 	30, // 28: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	32, // 29: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	33, // 30: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	36, // 31: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	35, // 32: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	39, // 33: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	41, // 34: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	43, // 35: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	3,  // 36: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 37: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 38: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	11, // 39: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	14, // 40: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	18, // 41: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	20, // 42: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	22, // 43: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	28, // 44: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	28, // 45: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	31, // 46: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	19, // 47: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	34, // 48: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	37, // 49: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	38, // 50: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	40, // 51: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	42, // 52: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	44, // 53: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	36, // [36:54] is the sub-list for method output_type
-	18, // [18:36] is the sub-list for method input_type
+	34, // 29: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	32, // 30: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	35, // 31: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	38, // 32: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	37, // 33: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	41, // 34: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	43, // 35: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	45, // 36: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	3,  // 37: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 38: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 39: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	11, // 40: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	14, // 41: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	18, // 42: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	20, // 43: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	22, // 44: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	28, // 45: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	28, // 46: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	31, // 47: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	19, // 48: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	33, // 49: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	36, // 50: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	39, // 51: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	40, // 52: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	42, // 53: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	44, // 54: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	46, // 55: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	37, // [37:56] is the sub-list for method output_type
+	18, // [18:37] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -3267,7 +3384,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,7 @@ const (
 	Rulebook_Rollback_FullMethodName = "/rulebook.v1.Rulebook/Rollback"
 	Rulebook_Steer_FullMethodName    = "/rulebook.v1.Rulebook/Steer"
 	Rulebook_Download_FullMethodName = "/rulebook.v1.Rulebook/Download"
+	Rulebook_Revoke_FullMethodName   = "/rulebook.v1.Rulebook/Revoke"
 	Rulebook_Rehearse_FullMethodName = "/rulebook.v1.Rulebook/Rehearse"
 	Rulebook_Cue_FullMethodName      = "/rulebook.v1.Rulebook/Cue"
 	Rulebook_PostPlan_FullMethodName = "/rulebook.v1.Rulebook/PostPlan"
@@ -72,6 +73,8 @@ type RulebookClient interface {
 	Steer(ctx context.Context, in *SteerRequest, opts ...grpc.CallOption) (*SteerReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error)
+	// Revoke ends the credentials with one name, for good. Operators only.
+	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeReply, error)
 	// Rehearse has this replica try a staged module on the live state, changing
 	// nothing. docs/rehearsal.md gives the steps. These three are for operators only.
 	Rehearse(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Direction, RehearsalReport], error)
@@ -218,6 +221,16 @@ func (c *rulebookClient) Download(ctx context.Context, in *DownloadRequest, opts
 	return out, nil
 }
 
+func (c *rulebookClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeReply)
+	err := c.cc.Invoke(ctx, Rulebook_Revoke_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rulebookClient) Rehearse(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Direction, RehearsalReport], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[1], Rulebook_Rehearse_FullMethodName, cOpts...)
@@ -320,6 +333,8 @@ type RulebookServer interface {
 	Steer(context.Context, *SteerRequest) (*SteerReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(context.Context, *DownloadRequest) (*Chunk, error)
+	// Revoke ends the credentials with one name, for good. Operators only.
+	Revoke(context.Context, *RevokeRequest) (*RevokeReply, error)
 	// Rehearse has this replica try a staged module on the live state, changing
 	// nothing. docs/rehearsal.md gives the steps. These three are for operators only.
 	Rehearse(grpc.BidiStreamingServer[Direction, RehearsalReport]) error
@@ -378,6 +393,9 @@ func (UnimplementedRulebookServer) Steer(context.Context, *SteerRequest) (*Steer
 }
 func (UnimplementedRulebookServer) Download(context.Context, *DownloadRequest) (*Chunk, error) {
 	return nil, status.Error(codes.Unimplemented, "method Download not implemented")
+}
+func (UnimplementedRulebookServer) Revoke(context.Context, *RevokeRequest) (*RevokeReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
 }
 func (UnimplementedRulebookServer) Rehearse(grpc.BidiStreamingServer[Direction, RehearsalReport]) error {
 	return status.Error(codes.Unimplemented, "method Rehearse not implemented")
@@ -623,6 +641,24 @@ func _Rulebook_Download_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Revoke(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Revoke_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Revoke(ctx, req.(*RevokeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Rehearse_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(RulebookServer).Rehearse(&grpc.GenericServerStream[Direction, RehearsalReport]{ServerStream: stream})
 }
@@ -763,6 +799,10 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Download",
 			Handler:    _Rulebook_Download_Handler,
+		},
+		{
+			MethodName: "Revoke",
+			Handler:    _Rulebook_Revoke_Handler,
 		},
 		{
 			MethodName: "Cue",

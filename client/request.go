@@ -101,6 +101,7 @@ func (c *Client) ask(ctx context.Context, replica Replica, r request) (*link, *E
 
 // explain turns a request's failure into an Error, and drops the link if it is to blame.
 func (c *Client) explain(ctx context.Context, l *link, failure error) *Error {
+	c.endIfRevoked(failure)
 	if refusal := api.RefusalOf(failure); refusal != nil {
 		return refused(refusal)
 	}

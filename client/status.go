@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
@@ -50,9 +51,15 @@ func (c *Client) firstStatus(ctx context.Context) (Status, error) {
 	}
 	var last result
 	for range c.preferred {
-		if last = <-results; last.err == nil {
+		if last = <-results; last.err == nil || forbidden(last.err) {
 			break
 		}
 	}
 	return last.own, last.err
+}
+
+// forbidden reports whether err is about the credentials, so that every replica would say the same.
+func forbidden(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Code == api.CodeForbidden
 }

@@ -99,6 +99,18 @@ func (c *Client) ResumeSweep(ctx context.Context) error {
 	return c.steer(ctx, api.Action_ACTION_RESUME)
 }
 
+// Revoke ends the credentials with the given name, for good. No command in that name runs after the
+// index that it returns, and each replica closes the name's connections when it gets that far.
+func (c *Client) Revoke(ctx context.Context, name string) (index uint64, err error) {
+	request := &api.RevokeRequest{Name: name}
+	err = c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
+		reply, err := rpc.Revoke(ctx, request)
+		index = reply.GetIndex()
+		return err
+	})
+	return index, err
+}
+
 func (c *Client) steer(ctx context.Context, action api.Action) error {
 	request := &api.SteerRequest{Action: action}
 	return c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {

@@ -71,6 +71,10 @@ type Status struct {
 	Forks  uint64   `json:"forks"` // of its own, since it started
 	// Authorities are those that it trusts. The first signed its own certificate.
 	Authorities []string `json:"authorities,omitempty"`
+	// Revoked are the names that it turns away, and would after a restart.
+	Revoked []string `json:"revoked,omitempty"`
+	// Connections counts those of its clients and observers, by the name in their credentials.
+	Connections map[string]int `json:"connections,omitempty"`
 }
 
 // Doubt says that a voter's disk may have lost commands that it had saved. It ends

@@ -44,7 +44,7 @@ func (c *callCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	cluster, _, err := c.connect(ctx)
+	cluster, err := c.connectToCall(ctx)
 	if err != nil {
 		return err
 	}

@@ -12,16 +12,20 @@ import (
 )
 
 type credentialsCommand struct {
-	Name      string `arg:"" help:"Who they are for. An operator's name is recorded with each upgrade. An observer is NAME@SITE=HOST:CLIENTPORT:PEERPORT."`
-	Dir       string `required:"" placeholder:"DIR" help:"The folder made by init, with cluster.json and authority/."`
-	Role      string `default:"caller" enum:"caller,operator,observer" placeholder:"ROLE" help:"caller, the default, may call methods; operator may also change the rules; observer is a replica without a vote."`
-	FrontDoor bool   `help:"List the observer in DIR/caller and DIR/operator, so that clients with those files send it commands."`
-	Output    string `short:"o" placeholder:"DIR" help:"An empty or absent folder to write them to (default DIR/NAME)."`
+	Name      string  `arg:"" help:"Who they are for. The rules can read the name, and an operator's is recorded with each upgrade. An observer is NAME@SITE=HOST:CLIENTPORT:PEERPORT."`
+	Dir       string  `required:"" placeholder:"DIR" help:"The folder made by init, with cluster.json and authority/."`
+	Role      string  `default:"caller" enum:"caller,operator,observer" placeholder:"ROLE" help:"caller, the default, may call methods; operator may also change the rules; observer is a replica without a vote."`
+	Methods   *string `placeholder:"A,B" help:"The only methods that a caller may call, or * for all."`
+	Read      *string `placeholder:"WHAT" help:"What a caller may read: status, which covers the versions, the metrics and the console."`
+	FrontDoor bool    `help:"List the observer in DIR/caller and DIR/operator, so that clients with those files send it commands."`
+	Output    string  `short:"o" placeholder:"DIR" help:"An empty or absent folder to write them to (default DIR/NAME)."`
 }
 
 func (*credentialsCommand) Help() string {
-	return `The replicas need not be told. Only ` + "`rulebook rotate`" + ` revokes credentials. A voter's name gives that voter's, for a new machine.
+	return `A caller may do only what --methods and --read name. With neither, it may call every method and read the status. The replicas need not be told, and ` + "`rulebook revoke`" + ` ends the credentials. A voter's name gives that voter's, for a new machine.
 
+	rulebook credentials shop --methods topup,balance --dir prod
+	rulebook credentials grafana --read status --dir prod
 	rulebook credentials maria --role operator --dir prod
 	rulebook credentials o1@A=10.0.1.9:7100:7200 --role observer --dir prod`
 }
@@ -47,7 +51,7 @@ func (c *credentialsCommand) Run(ctx context.Context, out *output) error {
 	} else if _, voter := file.Number(c.Name); voter {
 		c.Role, advice = string(cluster.Voter), "On its machine, run rulebook serve --dir"
 	}
-	credentials, err := authority.Issue(file, c.Name, cluster.Role(c.Role))
+	credentials, err := c.issue(authority, file)
 	if err != nil {
 		return err
 	}
@@ -62,7 +66,30 @@ func (c *credentialsCommand) Run(ctx context.Context, out *output) error {
 			return err
 		}
 	}
-	return out.result(map[string]string{"name": c.Name, "role": c.Role, "folder": c.Output}, func(w io.Writer) {
+	return out.result(map[string]any{"name": c.Name, "role": c.Role, "folder": c.Output, "grant": credentials.Grant}, func(w io.Writer) {
 		fmt.Fprintf(w, "Admitted %s as %s. %s %s.\n", c.Name, c.Role, advice, c.Output)
+		if credentials.Role == cluster.Caller {
+			fmt.Fprintf(w, "It may %v.\n", credentials.Grant)
+		}
 	})
+}
+
+func (c *credentialsCommand) issue(authority *cluster.Authority, file cluster.File) (*cluster.Credentials, error) {
+	role := cluster.Role(c.Role)
+	if c.Methods == nil && c.Read == nil {
+		return authority.Issue(file, c.Name, role)
+	}
+	if role != cluster.Caller {
+		return nil, fmt.Errorf("--methods and --read limit only a caller, and %s would have the role %s", c.Name, role)
+	}
+	var grant cluster.Grant
+	if c.Methods != nil {
+		grant.Methods = strings.Split(*c.Methods, ",")
+	}
+	if c.Read != nil {
+		for topic := range strings.SplitSeq(*c.Read, ",") {
+			grant.Reads = append(grant.Reads, cluster.Topic(topic))
+		}
+	}
+	return authority.IssueCaller(file, c.Name, grant)
 }

@@ -95,7 +95,10 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 		return err
 	}
 	defer n.Close()
-	s := server.New(server.Config{Backend: n, Recovery: n, Rehearser: n, Credentials: config.Credentials, Log: config.Log, Metrics: n.Metrics()})
+	s := server.New(server.Config{
+		Backend: n, Recovery: n, Rehearser: n, Credentials: config.Credentials, Revocations: n.Revocations(),
+		Log: config.Log, Metrics: n.Metrics(),
+	})
 	defer s.Stop()
 	failed := make(chan error, 2)
 	if monitor != "" {

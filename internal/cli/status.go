@@ -97,6 +97,9 @@ func (r roster) show(w io.Writer) {
 	}
 	showProbation(w, lead.Probation)
 	showSchedule(w, lead.Schedule)
+	if len(lead.Revoked) > 0 {
+		fmt.Fprintf(w, "Revoked: %s\n", strings.Join(lead.Revoked, ", "))
+	}
 
 	fmt.Fprintf(w, "\nREPLICA\tSITE\tADDRESS\tROLE\tSTATE\tINDEX\tVERSION\tDIGEST\tAGAINST %s\n", lead.Name)
 	for _, m := range voters {

@@ -3,12 +3,15 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
@@ -74,6 +77,25 @@ func memberFolder(dir, name string) string {
 // connect returns a client and one replica's status. Where the client alone
 // would keep trying, it fails at once if no replica is there.
 func (t *target) connect(ctx context.Context) (*client.Client, client.Status, error) {
+	c, own, err := t.reach(ctx)
+	if err != nil && c != nil {
+		c.Close()
+		c = nil
+	}
+	return c, own, err
+}
+
+// connectToCall is connect for a command that does not need the right to read the status.
+func (t *target) connectToCall(ctx context.Context) (*client.Client, error) {
+	c, _, err := t.reach(ctx)
+	if c != nil {
+		err = nil
+	}
+	return c, err
+}
+
+// reach returns a client if a replica answers, even if only to say that these credentials may not read its status.
+func (t *target) reach(ctx context.Context) (*client.Client, client.Status, error) {
 	config, err := t.config()
 	if err != nil {
 		return nil, client.Status{}, err
@@ -83,10 +105,13 @@ func (t *target) connect(ctx context.Context) (*client.Client, client.Status, er
 		return nil, client.Status{}, err
 	}
 	own, err := c.Status(ctx, "")
-	if err == nil {
-		return c, own, nil
+	refusal, _ := errors.AsType[*client.Error](err)
+	if err == nil || refusal != nil && refusal.Code == api.CodeForbidden {
+		return c, own, err
 	}
-	c.Close()
+	if c.Close(); refusal != nil && refusal.Code == protocol.Revoked {
+		return nil, own, err
+	}
 	hint := "Start a cluster with `rulebook dev`, or name one with --addr. One made by `rulebook init` also needs --credentials."
 	if config.Credentials != nil {
 		hint = "Check that the replicas run, and that the credentials are this cluster's. A dev cluster takes none."

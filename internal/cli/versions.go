@@ -129,7 +129,7 @@ func (*describeCommand) Help() string {
 }
 
 func (c *describeCommand) Run(ctx context.Context, out *output) error {
-	cluster, _, err := c.connect(ctx)
+	cluster, err := c.connectToCall(ctx)
 	if err != nil {
 		return err
 	}

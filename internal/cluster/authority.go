@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -67,15 +68,27 @@ func (a *Authority) Save(folder string) error {
 	return writePair(folder, AuthorityFile, a.cert, a.key)
 }
 
-// Issue makes credentials for one holder. A voter must be in the file.
+// Issue makes credentials for one holder. A voter must be in the file. A caller gets FullGrant.
 func (a *Authority) Issue(f File, name string, role Role) (*Credentials, error) {
-	if err := checkName("name", name); err != nil {
+	return a.issue(f, name, role, FullGrant())
+}
+
+// IssueCaller makes credentials for a caller that may do only what the grant allows.
+func (a *Authority) IssueCaller(f File, name string, g Grant) (*Credentials, error) {
+	return a.issue(f, name, Caller, g)
+}
+
+func (a *Authority) issue(f File, name string, role Role, g Grant) (*Credentials, error) {
+	if err := cmp.Or(CheckName("name", name), g.check()); err != nil {
 		return nil, err
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{Organization: []string{f.ID}, OrganizationalUnit: []string{string(role)}, CommonName: name},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if role == Caller {
+		template.URIs = g.uris()
 	}
 	if role.IsReplica() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

@@ -18,8 +18,8 @@ type Role string
 const (
 	Voter    Role = "voter"    // a replica that votes and attests
 	Observer Role = "observer" // a replica that only follows
-	Caller   Role = "caller"   // may call methods
-	Operator Role = "operator" // may also change the rules
+	Caller   Role = "caller"   // may do what its Grant allows
+	Operator Role = "operator" // may call every method, change the rules and revoke credentials
 )
 
 // IsReplica reports whether the role may use the peer port, and serve clients.
@@ -39,6 +39,7 @@ type Member struct {
 type Credentials struct {
 	File File
 	Member
+	Grant Grant
 
 	authorities []*x509.Certificate // the first signed pair
 	roots       *x509.CertPool
@@ -73,6 +74,7 @@ func newCredentials(f File, authorities []*x509.Certificate, pair tls.Certificat
 	if c.Member, err = c.holder(pair.Leaf); err != nil {
 		return nil, err
 	}
+	c.Grant = GrantOf(c.Role, pair.Leaf)
 	return c, nil
 }
 

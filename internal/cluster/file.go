@@ -115,7 +115,7 @@ func (f File) Find(name string) (r Replica, ok bool) {
 
 // Validate reports the first thing wrong with the file.
 func (f File) Validate() error {
-	if err := checkName("cluster id", f.ID); err != nil {
+	if err := CheckName("cluster id", f.ID); err != nil {
 		return err
 	}
 	if n := len(f.Replicas); n == 0 || n > MaxVoters {
@@ -157,13 +157,13 @@ func ParseReplica(s string) (Replica, error) {
 }
 
 func (r Replica) validate() error {
-	if err := checkName("replica name", r.Name); err != nil {
+	if err := CheckName("replica name", r.Name); err != nil {
 		return err
 	}
 	if slices.Contains([]string{AuthorityFolder, string(Operator), string(Caller), FileName}, strings.ToLower(r.Name)) {
 		return fmt.Errorf("the name %s is reserved: give the replica another", r.Name)
 	}
-	if err := errors.Join(checkName("site", r.Site), checkAddress(r.Client), checkAddress(r.Peer)); err != nil {
+	if err := errors.Join(CheckName("site", r.Site), checkAddress(r.Client), checkAddress(r.Peer)); err != nil {
 		return fmt.Errorf("replica %s: %w", r.Name, err)
 	}
 	return nil
@@ -171,7 +171,8 @@ func (r Replica) validate() error {
 
 var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
-func checkName(what, name string) error {
+// CheckName says what is wrong with the name of a member or a site.
+func CheckName(what, name string) error {
 	if !plainName.MatchString(name) {
 		return fmt.Errorf("%s %q: use 1 to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit", what, name)
 	}

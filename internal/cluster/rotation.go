@@ -72,7 +72,7 @@ func Rotate(dir string, step Step) ([]Member, error) {
 	}
 	var members []Member
 	for _, h := range holders {
-		c, err := authority.Issue(h.file, h.Name, h.Role)
+		c, err := authority.issue(h.file, h.Name, h.Role, h.grant)
 		if err != nil {
 			return nil, err
 		}
@@ -117,6 +117,7 @@ type holder struct {
 	Member
 	folder string
 	file   File
+	grant  Grant
 }
 
 // findHolders reads no key, so it also knows a folder that was left half written.
@@ -140,11 +141,12 @@ func findHolders(dir string, cluster File) (holders []holder, err error) {
 		if h.file, err = Load(filepath.Join(h.folder, FileName)); err != nil {
 			return nil, err
 		}
+		h.grant = GrantOf(h.Role, certificates[0])
 		holders = append(holders, h)
 	}
 	for _, r := range cluster.Replicas {
 		if !slices.ContainsFunc(holders, func(h holder) bool { return h.Name == r.Name }) {
-			holders = append(holders, holder{Member{r.Name, Voter}, filepath.Join(dir, r.Name), cluster})
+			holders = append(holders, holder{Member: Member{r.Name, Voter}, folder: filepath.Join(dir, r.Name), file: cluster})
 		}
 	}
 	return holders, nil

@@ -33,6 +33,8 @@ const (
 func (s *Server) newGRPC() *grpc.Server {
 	server := grpc.NewServer(
 		grpc.Creds(greeted{insecure.NewCredentials()}),
+		grpc.UnaryInterceptor(s.gateUnary),
+		grpc.StreamInterceptor(s.gateStream),
 		grpc.ForceServerCodecV2(frugal{encoding.GetCodecV2(proto.Name)}),
 		experimental.BufferPool(mem.NopBufferPool{}), // The usual one gives a frame up to four times the room that is charged.
 		grpc.StatsHandler(budget.Messages(func(ctx context.Context) *budget.Account { return connOf(ctx).account })),
@@ -74,10 +76,7 @@ type service struct {
 }
 
 func (s *service) Call(ctx context.Context, command *api.Command) (*api.Answer, error) {
-	if refusal := mayCall(connOf(ctx).member); refusal != nil {
-		return nil, grpcError(refusal)
-	}
-	answer, refusal := s.call(ctx, command)
+	answer, refusal := s.call(ctx, connOf(ctx), command)
 	return answer, grpcError(refusal)
 }
 
@@ -108,7 +107,7 @@ func (s *service) Status(context.Context, *api.StatusRequest) (*api.StatusReply,
 const smallChunkPause = 50 * time.Millisecond
 
 func (s *service) Stage(ctx context.Context, chunk *api.Chunk) (*api.StageReply, error) {
-	if refusal := s.mayChange(connOf(ctx).member); refusal != nil {
+	if refusal := s.mayChange(); refusal != nil {
 		return nil, grpcError(refusal)
 	}
 	module, refusal := parseModule(chunk.Module)
@@ -123,7 +122,7 @@ func (s *service) Stage(ctx context.Context, chunk *api.Chunk) (*api.StageReply,
 		defer s.staging.Unlock()
 		time.Sleep(smallChunkPause)
 	}
-	command := machine.Command{Kind: machine.Stage, Module: module, Size: chunk.Size, Offset: chunk.Offset, Chunk: chunk.Data}
+	command := machine.Command{Kind: machine.Stage, By: connOf(ctx).member.Name, Module: module, Size: chunk.Size, Offset: chunk.Offset, Chunk: chunk.Data}
 	receipt, refusal := s.order(ctx, command.Append(nil))
 	if refusal == nil && receipt.Outcome != machine.OK {
 		refusal = refuse(receipt.Reason, "the chunks do not match the module's hash, and were dropped: stage it again")

@@ -69,7 +69,7 @@ func (s *Server) newHTTP() *http.Server {
 	origins.SetDenyHandler(endpoint(func(*http.Request) (any, *api.Refusal) {
 		return nil, refuse(api.CodeForbidden, "a page from another site may not call methods")
 	}))
-	handler := origins.Handler(http.MaxBytesHandler(mux, api.MaxMessageBytes))
+	handler := origins.Handler(s.gateHTTP(http.MaxBytesHandler(mux, api.MaxMessageBytes)))
 	if s.credentials == nil {
 		handler = OnlyAsLoopback(handler)
 	}
@@ -121,9 +121,6 @@ func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
-	if refusal := mayCall(r.Context().Value(connKey{}).(*conn).member); refusal != nil {
-		return nil, refusal
-	}
 	arguments, err := io.ReadAll(r.Body)
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return nil, refuse(api.CodeTooLarge, "a body takes at most %d bytes", api.MaxMessageBytes)
@@ -135,7 +132,7 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 		id := api.KeyID(key)
 		command.Id, command.Deadline = id[:], s.backend.Now().Add(api.KeyLife).UnixNano()
 	}
-	a, refusal := s.call(r.Context(), command)
+	a, refusal := s.call(r.Context(), connOfRequest(r), command)
 	if refusal != nil {
 		return nil, refusal
 	}

@@ -11,7 +11,6 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 )
@@ -47,29 +46,6 @@ func refusalOf(r *machine.Receipt, err error) *api.Refusal {
 	}
 }
 
-func mayCall(m cluster.Member) *api.Refusal {
-	if m.Role == cluster.Caller || m.Role == cluster.Operator {
-		return nil
-	}
-	return refuse(api.CodeForbidden, "%s has the role %s: calling a method needs a caller's or an operator's credentials", m.Name, m.Role)
-}
-
-func mayUpgrade(m cluster.Member) *api.Refusal {
-	if m.Role == cluster.Operator {
-		return nil
-	}
-	return refuse(api.CodeForbidden, "%s has the role %s: changing the rules needs an operator's credentials", m.Name, m.Role)
-}
-
-// mayChange is mayUpgrade for a command that goes into the log. The voters take
-// none from an observer, whose key would otherwise be as good as an operator's.
-func (s *Server) mayChange(m cluster.Member) *api.Refusal {
-	if refusal := mayUpgrade(m); refusal != nil || s.credentials == nil || s.credentials.Role != cluster.Observer {
-		return refusal
-	}
-	return refuse(api.CodeCannot, "replica %s is an observer, and cannot change the rules: name a voter", s.credentials.Name)
-}
-
 // statusOf returns how HTTP and gRPC each say what a refusal says.
 func statusOf(r *api.Refusal) (int, codes.Code) {
 	if r.Retryable {
@@ -78,7 +54,7 @@ func statusOf(r *api.Refusal) (int, codes.Code) {
 	switch r.Code {
 	case api.CodeBadRequest, protocol.BadArguments, protocol.BadChunk, protocol.DeadlineTooFar:
 		return http.StatusBadRequest, codes.InvalidArgument
-	case api.CodeForbidden:
+	case api.CodeForbidden, protocol.Revoked:
 		return http.StatusForbidden, codes.PermissionDenied
 	case api.CodeNotFound, api.CodeUnknownVersion, protocol.UnknownMethod:
 		return http.StatusNotFound, codes.NotFound

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,9 +28,6 @@ type rehearsalStream = grpc.BidiStreamingServer[api.Direction, api.RehearsalRepo
 
 func (s *service) Rehearse(stream rehearsalStream) error {
 	operator := connOf(stream.Context()).member
-	if refusal := mayUpgrade(operator); refusal != nil {
-		return grpcError(refusal)
-	}
 	if s.rehearser == nil {
 		return grpcError(refuse(api.CodeNotFound, "this server does not rehearse"))
 	}
@@ -137,7 +133,7 @@ func run(seat *rehearsal.Seat, stream rehearsalStream, request rehearsal.Request
 
 func (s *service) Cue(ctx context.Context, request *api.CueRequest) (*api.CueReply, error) {
 	cue, refusal := parseCue(request.Cue)
-	if refusal = cmp.Or(mayUpgrade(connOf(ctx).member), refusal); refusal == nil {
+	if refusal == nil {
 		// Its deadline has passed, so it keeps no receipt and no quota can refuse it. Being in the log is all that it is for.
 		if _, refusal = s.order(ctx, (&machine.Command{Kind: machine.Ping, ID: cue}).Append(nil)); refusal.GetCode() == protocol.DeadlinePassed {
 			refusal = nil
@@ -146,10 +142,7 @@ func (s *service) Cue(ctx context.Context, request *api.CueRequest) (*api.CueRep
 	return &api.CueReply{}, grpcError(refusal)
 }
 
-func (s *service) PostPlan(ctx context.Context, posted *api.Plan) (*api.PostPlanReply, error) {
-	if refusal := mayUpgrade(connOf(ctx).member); refusal != nil {
-		return nil, grpcError(refusal)
-	}
+func (s *service) PostPlan(_ context.Context, posted *api.Plan) (*api.PostPlanReply, error) {
 	p := new(plan.Plan)
 	if err := json.Unmarshal([]byte(posted.Json), p); err != nil {
 		return nil, grpcError(refuse(api.CodeBadRequest, "that is not a plan: %v", err))
@@ -158,7 +151,6 @@ func (s *service) PostPlan(ctx context.Context, posted *api.Plan) (*api.PostPlan
 	return &api.PostPlanReply{}, nil
 }
 
-// getRehearsal needs the right to call methods, since a plan quotes their answers.
-func (s *Server) getRehearsal(r *http.Request) (any, *api.Refusal) {
-	return s.lastPlan.Load(), mayCall(r.Context().Value(connKey{}).(*conn).member)
+func (s *Server) getRehearsal(*http.Request) (any, *api.Refusal) {
+	return s.lastPlan.Load(), nil
 }

@@ -13,11 +13,10 @@ const downloadBytes = 8 * protocol.ChunkSize
 
 // decide orders an operator's command, under that operator's name.
 func (s *service) decide(ctx context.Context, command machine.Command, id []byte, deadline int64) (*machine.Receipt, *api.Refusal) {
-	operator := connOf(ctx).member
-	if refusal := s.mayChange(operator); refusal != nil {
+	if refusal := s.mayChange(); refusal != nil {
 		return nil, refusal
 	}
-	command.By = operator.Name
+	command.By = connOf(ctx).member.Name
 	if refusal := s.identify(&command, id, deadline); refusal != nil {
 		return nil, refusal
 	}
@@ -72,9 +71,6 @@ func (s *service) Steer(ctx context.Context, r *api.SteerRequest) (*api.SteerRep
 }
 
 func (s *service) Download(ctx context.Context, r *api.DownloadRequest) (*api.Chunk, error) {
-	if refusal := mayUpgrade(connOf(ctx).member); refusal != nil {
-		return nil, grpcError(refuse(refusal.Code, "downloading rules needs an operator's credentials"))
-	}
 	if r.Version == 0 {
 		return nil, grpcError(refuse(api.CodeUnknownVersion, "there is no version 0: the first is 1"))
 	}

@@ -90,7 +90,7 @@ func Start(t testing.TB, secure bool, sites ...string) *Cluster {
 			File: c.seenFrom(t, r), Self: i + 1, Credentials: credentials, Data: cluster.DataDir(c.Dir, r.Name), Peers: peers[i], Log: log,
 		})
 		must(t, err)
-		r.Server = server.New(server.Config{Backend: r.Node, Rehearser: r.Node, Credentials: credentials, Log: log})
+		r.Server = server.New(server.Config{Backend: r.Node, Rehearser: r.Node, Credentials: credentials, Revocations: r.Node.Revocations(), Log: log})
 		go r.Server.Serve(clients[i])
 		t.Cleanup(r.Stop)
 	}
@@ -121,6 +121,16 @@ func (c *Cluster) Credentials(t testing.TB, name string) *cluster.Credentials {
 	credentials, err := cluster.LoadCredentials(filepath.Join(c.Dir, name))
 	must(t, err)
 	return credentials
+}
+
+// Admit makes a folder of credentials for a caller, which Credentials then finds.
+func (c *Cluster) Admit(t testing.TB, name string, grant cluster.Grant) {
+	t.Helper()
+	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
+	must(t, err)
+	credentials, err := authority.IssueCaller(c.File, name, grant)
+	must(t, err)
+	must(t, credentials.Save(filepath.Join(c.Dir, name)))
 }
 
 // Frugal starts a second server for a replica, with a budget of so many bytes, and returns its address.

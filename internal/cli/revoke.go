@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/rulebook/client"
+)
+
+type revokeCommand struct {
+	Name string `arg:"" help:"The name in a caller's, an operator's or an observer's credentials."`
+	target
+}
+
+func (*revokeCommand) Help() string {
+	return `From one index on, the cluster refuses every command in that name, and each replica closes its connections. It is permanent, so give the holder new credentials under another name. An operator cannot revoke itself, so one is always left. A voter's key is replaced with ` + "`rulebook rotate`" + `.
+
+	rulebook revoke shop --credentials prod/operator`
+}
+
+type revokeReport struct {
+	Name  string `json:"name"`
+	Index uint64 `json:"index"`
+	// Connections is how many it had just before. None may mean that the name was mistyped.
+	Connections int `json:"connections"`
+	// Pending are the replicas that have not confirmed it.
+	Pending []string `json:"pending"`
+}
+
+func (c *revokeCommand) Run(ctx context.Context, out *output) error {
+	cluster, _, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	config, members, err := c.survey(ctx)
+	if err == nil {
+		members, err = c.withObservers(ctx, config, members)
+	}
+	if err != nil {
+		return err
+	}
+	report := revokeReport{Name: c.Name}
+	for _, m := range members {
+		if m.Status != nil {
+			report.Connections += m.Status.Connections[c.Name]
+		}
+	}
+	if report.Index, err = cluster.Revoke(ctx, c.Name); err != nil {
+		return err
+	}
+	report.Pending = c.unconfirmed(ctx, config, members).names()
+	return out.result(report, report.show)
+}
+
+// unconfirmed waits for the replicas that serve to turn the name away, and returns all that do not yet.
+// The revocation stands whatever happens here, so it gives up quietly.
+func (c *revokeCommand) unconfirmed(ctx context.Context, config client.Config, members roster) roster {
+	for began := time.Now(); ; {
+		members = members.where(func(m member) bool {
+			return m.Name != c.Name && (m.Status == nil || !slices.Contains(m.Status.Revoked, c.Name))
+		})
+		if len(members.serving()) == 0 || time.Since(began) > c.Timeout || pause(ctx, pollEvery) != nil {
+			return members
+		}
+		config.Replicas = nil
+		for _, m := range members {
+			config.Replicas = append(config.Replicas, client.Replica{Name: m.Name, Site: m.Site, Address: m.Address, Observer: m.observer})
+		}
+		if later, err := poll(ctx, config); err == nil {
+			members = later
+		}
+	}
+}
+
+func (r revokeReport) show(w io.Writer) {
+	fmt.Fprintf(w, "Revoked %s at index %s.", r.Name, count(r.Index))
+	if r.Connections == 0 {
+		fmt.Fprintln(w, " It had no connection, so check that the name is spelled as in its credentials.")
+	} else {
+		fmt.Fprintf(w, " Connections closed: %d.\n", r.Connections)
+	}
+	if len(r.Pending) > 0 {
+		fmt.Fprintf(w, "Not yet confirmed by %s. No command of %s can run there either, and the rest follows when they catch up.\n", strings.Join(r.Pending, ", "), r.Name)
+	}
+}

@@ -1,0 +1,139 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// Revocations is one replica's copy of the revoked names, and the connections that it
+// must close when a name is added. The replicated state is the authority on them. The
+// copy is also kept in a file, so that it holds from the moment a replica starts, before
+// that has loaded its state or found a majority. Names are never removed, so the copy can
+// be behind but not wrong. The zero value is empty, and all methods are safe for concurrent use.
+type Revocations struct {
+	mu      sync.RWMutex
+	revoked map[string]bool
+	open    map[string]map[*func()]bool // how to close each connection, by the name at its other end
+
+	saving sync.Mutex
+	saved  []string // guarded by mu
+}
+
+// Has reports whether a name is revoked.
+func (r *Revocations) Has(name string) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.revoked[name]
+}
+
+// Track arranges to call end, which must not block, if the name is revoked before
+// forget is called. It arranges nothing, and reports false, if the name is revoked already.
+func (r *Revocations) Track(name string, end func()) (forget func(), ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.revoked[name] {
+		return func() {}, false
+	}
+	if r.open == nil {
+		r.open = map[string]map[*func()]bool{}
+	}
+	if r.open[name] == nil {
+		r.open[name] = map[*func()]bool{}
+	}
+	r.open[name][&end] = true
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if delete(r.open[name], &end); len(r.open[name]) == 0 {
+			delete(r.open, name)
+		}
+	}, true
+}
+
+// Connections counts those that are tracked, by name.
+func (r *Revocations) Connections() map[string]int {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	counts := map[string]int{}
+	for name, open := range r.open {
+		counts[name] = len(open)
+	}
+	return counts
+}
+
+// Add revokes a name, and reports whether that was news. It closes the name's
+// connections on another goroutine, since there may be thousands.
+func (r *Revocations) Add(name string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.revoked[name] {
+		return false
+	}
+	if r.revoked == nil {
+		r.revoked = map[string]bool{}
+	}
+	open := r.open[name]
+	r.revoked[name] = true
+	delete(r.open, name)
+	go func() {
+		for end := range open {
+			(*end)()
+		}
+	}()
+	return true
+}
+
+// Saved returns the names that would outlast a restart, in order. The caller must not change them.
+func (r *Revocations) Saved() []string {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.saved
+}
+
+// Save writes the names to a file, after a checksum: a flipped bit could otherwise revoke someone else.
+func (r *Revocations) Save(path string) error {
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	r.mu.RLock()
+	names := slices.Sorted(maps.Keys(r.revoked))
+	r.mu.RUnlock()
+	lines := strings.Join(names, "\n") + "\n"
+	if err := writeFile(path, []byte(checksum(lines)+"\n"+lines), 0o600); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.saved = names
+	return nil
+}
+
+// Load adds the names that Save wrote, if it has written any.
+func (r *Revocations) Load(path string) error {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	sum, lines, _ := strings.Cut(string(text), "\n")
+	if sum != checksum(lines) {
+		return fmt.Errorf("%s is damaged", path)
+	}
+	names := strings.Fields(lines)
+	for _, name := range names {
+		r.Add(name)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.saved = names
+	return nil
+}
+
+func checksum(text string) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(text))) }

@@ -1,0 +1,144 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
+)
+
+// Every request on the client port passes one of the two gates in this file, and every
+// call of a method then passes mayCall. A request that the tables do not list needs the
+// most that its protocol has to offer, so a forgotten entry shuts people out, and lets none in.
+
+// A need is what a request asks of its sender's credentials.
+type need uint8
+
+const (
+	needOperator   need = iota
+	needEverything      // the status and every method, for what quotes the answers of any
+	needStatus
+	needMember // what a client must have in order to call at all
+)
+
+func rpcNeed(method string) need {
+	switch method {
+	case api.Rulebook_Call_FullMethodName, api.Rulebook_Stream_FullMethodName,
+		api.Rulebook_Ping_FullMethodName, api.Rulebook_Describe_FullMethodName:
+		return needMember
+	case api.Rulebook_Status_FullMethodName, api.Rulebook_Versions_FullMethodName, api.Rulebook_Progress_FullMethodName:
+		return needStatus
+	}
+	if strings.HasPrefix(method, "/grpc.health.") || strings.HasPrefix(method, "/grpc.reflection.") {
+		return needMember
+	}
+	return needOperator
+}
+
+func pathNeed(path string) need {
+	switch {
+	case strings.HasPrefix(path, "/v1/call/"), path == "/v1/describe", path == "/livez", path == "/readyz":
+		return needMember
+	case path == "/v1/status", path == "/v1/versions", path == "/v1/vitals", path == "/v1/survey", path == "/metrics",
+		path == "/", strings.HasPrefix(path, "/console/"):
+		return needStatus
+	}
+	return needEverything
+}
+
+func (s *Server) gateUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+	if refusal := s.permit(connOf(ctx), rpcNeed(info.FullMethod), info.FullMethod); refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	return next(ctx, request)
+}
+
+func (s *Server) gateStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
+	if refusal := s.permit(connOf(stream.Context()), rpcNeed(info.FullMethod), info.FullMethod); refusal != nil {
+		return grpcError(refusal)
+	}
+	return next(service, stream)
+}
+
+func (s *Server) gateHTTP(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		refusal := s.permit(connOfRequest(r), pathNeed(r.URL.Path), r.URL.Path)
+		if refusal == nil {
+			next.ServeHTTP(w, r)
+			return
+		}
+		if refusal.Code == protocol.Revoked {
+			w.Header().Set("Connection", "close")
+		}
+		endpoint(func(*http.Request) (any, *api.Refusal) { return nil, refusal }).ServeHTTP(w, r)
+	})
+}
+
+func connOfRequest(r *http.Request) *conn { return r.Context().Value(connKey{}).(*conn) }
+
+// permit returns why a connection may not make a request, or nil if it may.
+func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
+	name := c.member.Name
+	switch {
+	case s.revocations.Has(name):
+		return refuse(protocol.Revoked, "the credentials of %s are revoked: ask an operator for new ones, under another name", name)
+	case n == needOperator && c.member.Role != cluster.Operator:
+		return refuse(api.CodeForbidden, "%s has the role %s: %s needs an operator's credentials", name, c.member.Role, request[strings.LastIndex(request, "/")+1:])
+	case n <= needStatus && !c.grant.MayRead(cluster.Status):
+		return refuse(api.CodeForbidden, "%s may not read the status: that needs credentials made with --read status", name)
+	case n == needEverything && !c.grant.MayCall(cluster.AllMethods):
+		return refuse(api.CodeForbidden, "%s needs credentials that may call every method, and %s may %v", request, name, c.grant)
+	}
+	return nil
+}
+
+// mayCall comes before anything else is said about a call, such as whether its method exists.
+func (c *conn) mayCall(method string) *api.Refusal {
+	if c.grant.MayCall(method) {
+		return nil
+	}
+	return refuse(api.CodeForbidden, "%s may not call %.64q: its credentials may %v", c.member.Name, method, c.grant)
+}
+
+// mayChange refuses an operator's command at an observer. The voters take none
+// from there, since an observer's key would otherwise be as good as an operator's.
+func (s *Server) mayChange() *api.Refusal {
+	if s.credentials == nil || s.credentials.Role != cluster.Observer {
+		return nil
+	}
+	return refuse(api.CodeCannot, "replica %s is an observer, and cannot change the rules: name a voter", s.credentials.Name)
+}
+
+// track has a connection closed when its name is revoked. If that has happened already it
+// reports false, and the connection lasts just long enough to be told so.
+func (s *Server) track(c *conn) (ok bool) {
+	end := func() { c.raw.Close() }
+	if c.untrack, ok = s.revocations.Track(c.member.Name, end); !ok {
+		timer := time.AfterFunc(greetWithin, end)
+		c.untrack = func() { timer.Stop() }
+	}
+	return ok
+}
+
+func (s *service) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.RevokeReply, error) {
+	if err := cluster.CheckName("name", r.Name); err != nil {
+		return nil, grpcError(refuse(api.CodeBadRequest, "%v", err))
+	}
+	if s.credentials != nil {
+		if _, voter := s.credentials.File.Number(r.Name); voter {
+			return nil, grpcError(refuse(protocol.CannotRevoke, "%s is a voter, which the cluster cannot do without: replace its key with `rulebook rotate`", r.Name))
+		}
+	}
+	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.Revoke, Name: r.Name}, r.Id, r.Deadline)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	return &api.RevokeReply{Index: receipt.Index}, nil
+}

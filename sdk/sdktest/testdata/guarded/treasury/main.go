@@ -1,0 +1,7 @@
+package main
+
+import "example.com/rulebook/sdk/sdktest/testdata/guarded/supply"
+
+func init() { supply.Register("treasury") }
+
+func main() {}
