@@ -63,6 +63,9 @@ func Init(dir string, f File) error {
 // AvoidRevoked follows Init for a cluster whose state comes from a backup, with the names that were revoked
 // in it. If operator or caller is one, that folder gets the first free name of the form operator-2.
 func AvoidRevoked(dir string, f File, revoked func(name string) bool) error {
+	if !exists(dir, AuthorityFolder) {
+		return nil // a development cluster has no credentials
+	}
 	for _, r := range f.Replicas {
 		if revoked(r.Name) {
 			return fmt.Errorf("the name %s was revoked before the backup was taken: give the replica another", r.Name)
