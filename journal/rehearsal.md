@@ -47,6 +47,28 @@ Lanterna's `bad` showed 10 new failures in 19,257 commands, with the panic's tex
 the version can be rolled back, and probation does so by itself above 1%. A method that is removed on purpose looks just the same.
 If every such plan needed `--force`, people would pass it by habit, and it also overrides lost money.
 
+## Claiming no more than it saw
+
+An independent check found four ways in which a plan overstated. The console said "Total money unchanged" of a sample of 45%. A rehearsal that replayed nothing "passed".
+So did a conversion that blanked 500,000 records. And a replica that had been away showed an older plan as the latest. We had decided only what *blocks* an upgrade,
+and had let "not blocked" be shown as "passed". A plan now has one of four outcomes, and every total carries the share that it covers.
+
+**Fields.** Totals see only what the rules declare, so the plan also compares each record before and after, field by field. We tried two ways, on 200,000 of Lanterna's records
+(v1 to v3, one thread, a busy machine, from a profile of four rehearsals). The rest of a rehearsal takes 3.8 µs a record.
+
+| | µs a record |
+|---|--:|
+| Write both records as JSON, and compare the text of each field | 6.8 |
+| Take both apart with `schema.Record`, and write JSON only for examples, and for fields whose type changed | 1.5 |
+
+We had guessed that the first would add about half, and it nearly tripled the time. The rehearsal's times under "Figures" are from before either.
+An emptied field warns and does not block: Lanterna's own conversion drops what has expired, and a block that people force by habit would also wave through lost money.
+A list is one field, so a conversion that keeps its length and blanks its elements shows as a change with examples, and raises no warning.
+
+**The latest plan.** The client leaves a plan at the voters that serve. We could have put plans in the replicated state, but they run to hundreds of kilobytes, and a dry run
+should leave nothing behind. We could have logged only the index of the last cue, but then a replica that missed the plan, or any observer, could say only that it does not know.
+Instead a replica asks the voters for anything later than its own, as the console's survey does, and will not answer without a majority.
+
 ## Too slow
 
 A clock on a busy machine says little. So we take the thread's processor time, the least of the replicas' figures, and block only if fuel,

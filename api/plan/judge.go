@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 )
@@ -26,9 +27,56 @@ func Judge(accounts []*Plan) *Plan {
 		p.Records.MigrationSeconds = min(p.Records.MigrationSeconds, a.Records.MigrationSeconds)
 	}
 	p.judgeAgreement()
+	p.Records.measure()
 	p.judgeRecords()
+	p.judgeFields()
 	p.judgeCommands()
+	p.Outcome = p.outcome()
 	return &p
+}
+
+func (p *Plan) outcome() Outcome {
+	switch {
+	case len(p.Blocks) > 0:
+		return Blocked
+	case p.Commands.Replayed == 0:
+		return Inconclusive
+	case len(p.Warnings) > 0:
+		return Warned
+	}
+	return Passed
+}
+
+// measure works out the shares of the records that were tried and compared.
+func (r *Records) measure() {
+	share := func(n uint64) float64 {
+		if r.Total == 0 {
+			return 1
+		}
+		return float64(n) / float64(r.Total)
+	}
+	r.SampledShare, r.Totals = share(r.Sampled), slices.Clone(r.Totals)
+	compared := r.Sampled - min(r.Stuck+r.Uncounted, r.Sampled)
+	for i := range r.Totals {
+		r.Totals[i].Compared, r.Totals[i].ComparedShare = compared, share(compared)
+	}
+}
+
+// some names a number of the records that were tried, and says if those were only a sample.
+func (r *Records) some(n uint64) string {
+	text := fmt.Sprintf("%d of %d records", n, r.Sampled)
+	if r.Sampled < r.Total {
+		text += fmt.Sprintf(" (a sample of %s)", Percent(r.SampledShare))
+	}
+	return text
+}
+
+// Percent rounds a share down to a tenth of a percent, so that only the whole is 100%.
+func Percent(share float64) string {
+	if 0 < share && share < 0.001 {
+		return "under 0.1%"
+	}
+	return fmt.Sprint(math.Floor(1000*share)/10, "%")
 }
 
 func (p *Plan) block(code, format string, args ...any) {
@@ -58,11 +106,11 @@ func (p *Plan) judgeAgreement() {
 func (p *Plan) judgeRecords() {
 	r := &p.Records
 	if r.Stuck > 0 {
-		p.block(RecordsStuck, "the conversion fails on %d of %d records, which would be stuck", r.Stuck, r.Sampled)
+		p.block(RecordsStuck, "the conversion fails on %s, which would be stuck", r.some(r.Stuck))
 	}
 	for _, t := range r.Totals {
 		if t.Changed > 0 {
-			p.block(TotalChanged, "the total %q changes in %d of %d records", t.Name, t.Changed, r.Sampled)
+			p.block(TotalChanged, "the total %q changes in %s", t.Name, r.some(t.Changed))
 		}
 	}
 	for _, name := range r.DroppedTotals {
@@ -72,7 +120,20 @@ func (p *Plan) judgeRecords() {
 		p.warn("the active rules declare no totals, so nothing shows that the conversion loses no money: see sdk.Sum")
 	}
 	if r.Uncounted > 0 {
-		p.warn("the active rules fail to give the totals of %d of %d records, so those were not compared", r.Uncounted, r.Sampled)
+		p.warn("the active rules fail to give the totals of %s, so those were not compared", r.some(r.Uncounted))
+	}
+}
+
+// judgeFields only warns, since a conversion may well mean to clear what has expired.
+func (p *Plan) judgeFields() {
+	r := &p.Records
+	moved := slices.ContainsFunc(r.Fields, func(f Field) bool { return f.Kind == Added && f.Changed > 0 })
+	for _, f := range r.Fields {
+		if f.Emptied > 0 {
+			p.warn("the conversion empties the field %q in %s", f.Name, r.some(f.Emptied))
+		} else if f.Kind == Removed && f.Changed > 0 && !moved {
+			p.warn("the field %q is removed, with its value in %s, and no new field gets a value", f.Name, r.some(f.Changed))
+		}
 	}
 }
 
@@ -97,7 +158,7 @@ func (c *Commands) Differences() (differ, newFailures int) {
 
 // Verdict is the plan in a line, for the list of versions of an upgrade that goes ahead.
 func (p *Plan) Verdict() string {
-	verdict := "passed"
+	verdict := string(p.Outcome)
 	if len(p.Blocks) > 0 {
 		var codes []string
 		for _, b := range p.Blocks {
@@ -106,6 +167,13 @@ func (p *Plan) Verdict() string {
 		verdict = "forced past " + strings.Join(slices.Compact(codes), ", ")
 	}
 	differ, failures := p.Commands.Differences()
-	return fmt.Sprintf("%s at index %d: %d of %d records tried; %d of %d answers differ, %d fail", verdict, p.Index,
-		p.Records.Sampled, p.Records.Total, differ, p.Commands.Replayed, failures)
+	r := &p.Records
+	verdict += fmt.Sprintf(" at index %d: %d of %d records tried (%s)", p.Index, r.Sampled, r.Total, Percent(r.SampledShare))
+	if len(r.Fields) > 0 && r.Fields[0].Emptied > 0 {
+		verdict += fmt.Sprintf("; empties %s in %d", r.Fields[0].Name, r.Fields[0].Emptied)
+	}
+	if p.Commands.Replayed == 0 {
+		return verdict + "; no call replayed"
+	}
+	return verdict + fmt.Sprintf("; %d of %d answers differ, %d fail", differ, p.Commands.Replayed, failures)
 }

@@ -28,11 +28,23 @@ type Plan struct {
 	Commands Commands  `json:"commands"`
 	Replicas []Replica `json:"replicas"`
 
+	Outcome Outcome `json:"outcome"`
 	// Blocks stop the upgrade unless it is forced. Warnings do not.
 	Blocks   []Block  `json:"blocks"`
 	Warnings []string `json:"warnings"`
 	Seconds  float64  `json:"seconds"` // that the rehearsal took
 }
+
+// Outcome sums up a plan.
+type Outcome string
+
+// The outcomes. A plan has the first that fits, and only Blocked stops the upgrade.
+const (
+	Blocked      Outcome = "blocked"
+	Inconclusive Outcome = "inconclusive" // no call was replayed
+	Warned       Outcome = "warned"
+	Passed       Outcome = "passed"
+)
 
 // Rules name one version.
 type Rules struct {
@@ -48,7 +60,8 @@ type Records struct {
 	Converts bool   `json:"converts"` // if not, they stay as they are, and only their totals are compared
 	Total    uint64 `json:"total"`    // in a repair, those that are still in the old layout
 	// Sampled of them were tried, chosen by a hash of their keys. All that follows is of those.
-	Sampled uint64 `json:"sampled"`
+	Sampled      uint64  `json:"sampled"`
+	SampledShare float64 `json:"sampled_share"` // of Total, from 0 to 1
 
 	Stuck         uint64   `json:"stuck"`
 	StuckExamples []Mishap `json:"stuck_examples"`
@@ -57,6 +70,9 @@ type Records struct {
 	Totals        []Total  `json:"totals"`    // those that both versions declare
 	Uncounted     uint64   `json:"uncounted"` // records whose shares the active rules cannot give
 	DroppedTotals []string `json:"dropped_totals"`
+	// Fields are those that a conversion adds, removes or changes, the most often emptied first.
+	Fields     []Field `json:"fields"`
+	MoreFields int     `json:"more_fields,omitempty"` // left out of a long list
 	// MigrationSeconds is a rough estimate for all of them, beside the present traffic.
 	MigrationSeconds float64 `json:"migration_seconds"`
 }
@@ -75,6 +91,37 @@ type Total struct {
 	// Changed counts the records whose share differs, so a loss cannot hide behind a gain.
 	Changed  uint64   `json:"changed"`
 	Examples []Mishap `json:"examples"`
+	// The sums are over this many records, which are this share of them all.
+	Compared      uint64  `json:"compared"`
+	ComparedShare float64 `json:"compared_share"`
+}
+
+// Field is what a conversion does to one field of the sampled records.
+type Field struct {
+	Name string    `json:"name"` // such as balance or address.city; a list counts as one field
+	Kind FieldKind `json:"kind"`
+	// Changed counts the records in which it differs. A field that a layout lacks counts as empty there.
+	Changed uint64 `json:"changed"`
+	// Emptied counts those of them in which a kept field had a value, and becomes zero or empty.
+	Emptied  uint64   `json:"emptied"`
+	Examples []Change `json:"examples"`
+}
+
+// FieldKind says which layouts have a field.
+type FieldKind string
+
+// The kinds of field.
+const (
+	Kept    FieldKind = "kept"
+	Added   FieldKind = "added"
+	Removed FieldKind = "removed"
+)
+
+// Change is a field of one record, as JSON text that is shortened if it is long.
+type Change struct {
+	Key    string `json:"key"`
+	Before string `json:"before,omitempty"`
+	After  string `json:"after,omitempty"`
 }
 
 // Commands compares the answers to some real calls. The two versions each run

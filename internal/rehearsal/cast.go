@@ -26,6 +26,7 @@ type cast struct {
 	before       *sandbox.Program // whose totals are the ones to keep
 	interpreted  *sandbox.Program // next in the other engine, or nil
 
+	fields  *comparer // nil unless the records are converted
 	plan    plan.Plan
 	digest  *xxh3.Hasher
 	checked plan.Interpreted

@@ -53,6 +53,9 @@ func (c *cast) scan() error {
 	if c.plan.Repair {
 		found.Total = usage.Unconverted
 	}
+	if found.Converts {
+		c.fields = c.newComparer()
+	}
 	stripes, fuel := c.sampleSize()
 	c.sample.Store(found.Total * uint64(stripes) / table.Stripes)
 
@@ -177,6 +180,9 @@ func (c *cast) report(sum *tally) {
 	found := &c.plan.Records
 	found.Sampled, found.Stuck, found.StuckExamples, found.Uncounted = sum.sampled, sum.stuck, sum.stuckExamples, sum.uncounted
 	found.BytesBefore, found.BytesAfter, found.Totals = sum.bytesBefore, sum.bytesAfter, sum.totals
+	if found.Fields = []plan.Field{}; c.fields != nil {
+		found.Fields, found.MoreFields = c.fields.report(sum.fields)
+	}
 	found.DroppedTotals = slices.DeleteFunc(append([]string{}, c.before.Description().Totals...), func(name string) bool {
 		return slices.Contains(c.next.Description().Totals, name)
 	})

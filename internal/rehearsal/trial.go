@@ -20,6 +20,7 @@ type tally struct {
 	stuckExamples             []plan.Mishap
 	bytesBefore, bytesAfter   uint64
 	totals                    []plan.Total
+	fields                    []fieldTally // if the records are converted
 
 	sum                  table.Sum // of every outcome
 	fuel, conversionFuel int64
@@ -33,6 +34,9 @@ func (c *cast) newTally() tally {
 			t.totals = append(t.totals, plan.Total{Name: name, Before: new(big.Int), After: new(big.Int), Examples: []plan.Mishap{}})
 		}
 	}
+	if c.fields != nil {
+		t.fields = make([]fieldTally, len(c.fields.pairs))
+	}
 	return t
 }
 
@@ -42,6 +46,10 @@ func (t *tally) add(u *tally) {
 	t.fuel, t.conversionFuel, t.took = t.fuel+u.fuel, t.conversionFuel+u.conversionFuel, t.took+u.took
 	t.failures += u.failures
 	t.stuckExamples = addMishaps(t.stuckExamples, u.stuckExamples...)
+	for i := range u.fields {
+		t.fields[i].emptied.add(&u.fields[i].emptied)
+		t.fields[i].altered.add(&u.fields[i].altered)
+	}
 	for i, more := range u.totals {
 		total := &t.totals[i]
 		total.Before.Add(total.Before, more.Before)
@@ -59,6 +67,7 @@ type trial struct {
 	*player
 	running, upgrade conversion // either may be from layout 0, which no record has
 	before, after    counter
+	fields           *comparer // nil unless the records are converted
 
 	scratch []byte
 	share   big.Int
@@ -76,11 +85,16 @@ func (c *cast) newTrial(next *sandbox.Program) *trial {
 	list := c.conversions(next, true, c.scene.Time())
 	if c.plan.Records.Converts {
 		t.upgrade, list = list[len(list)-1], list[:len(list)-1]
+		t.fields = c.newComparer()
 	}
 	if len(list) > 0 {
 		t.running = list[0]
 	}
 	return t
+}
+
+func (c *cast) newComparer() *comparer {
+	return newComparer(c.next.Description().Previous, c.next.Description().Record)
 }
 
 func (t *trial) try(r table.Record, into *tally) error {
@@ -113,6 +127,12 @@ func (t *trial) follow(r table.Record, into *tally) error {
 		return nil
 	}
 	into.bytesBefore, into.bytesAfter = into.bytesBefore+uint64(len(r.Key)+len(old)), into.bytesAfter+uint64(len(r.Key)+len(r.Value))
+	if t.fields != nil {
+		t.fuel += comparingFuel * int64(len(old)+len(r.Value))
+		if err := t.fields.compare(r.Key, old, r.Value, into.fields); err != nil {
+			return err
+		}
+	}
 	if len(into.totals) == 0 {
 		return nil
 	}

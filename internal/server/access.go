@@ -23,6 +23,7 @@ type need uint8
 
 const (
 	needOperator   need = iota
+	needReplica         // or an operator
 	needEverything      // the status and every method, for what quotes the answers of any
 	needStatus
 	needMember // what a client must have in order to call at all
@@ -49,6 +50,8 @@ func pathNeed(path string) need {
 	case path == "/v1/status", path == "/v1/versions", path == "/v1/vitals", path == "/v1/survey", path == "/metrics",
 		path == "/", strings.HasPrefix(path, "/console/"):
 		return needStatus
+	case path == "/v1/rehearsal/held":
+		return needReplica
 	}
 	return needEverything
 }
@@ -91,6 +94,8 @@ func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
 		return refuse(protocol.Revoked, "the credentials of %s are revoked: ask an operator for new ones, under another name", name)
 	case n == needOperator && c.member.Role != cluster.Operator:
 		return refuse(api.CodeForbidden, "%s has the role %s: %s needs an operator's credentials", name, c.member.Role, request[strings.LastIndex(request, "/")+1:])
+	case n == needReplica && c.member.Role != cluster.Operator && !c.member.Role.IsReplica():
+		return refuse(api.CodeForbidden, "%s has the role %s: only replicas ask each other for %s", name, c.member.Role, request)
 	case n <= needStatus && !c.grant.MayRead(cluster.Status):
 		return refuse(api.CodeForbidden, "%s may not read the status: that needs credentials made with --read status", name)
 	case n == needEverything && !c.grant.MayCall(cluster.AllMethods):

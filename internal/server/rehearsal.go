@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -147,10 +148,22 @@ func (s *service) PostPlan(_ context.Context, posted *api.Plan) (*api.PostPlanRe
 	if err := json.Unmarshal([]byte(posted.Json), p); err != nil {
 		return nil, grpcError(refuse(api.CodeBadRequest, "that is not a plan: %v", err))
 	}
-	s.lastPlan.Store(p)
+	s.plans.Keep(p)
 	return &api.PostPlanReply{}, nil
 }
 
-func (s *Server) getRehearsal(*http.Request) (any, *api.Refusal) {
-	return s.lastPlan.Load(), nil
+func (s *Server) getRehearsal(r *http.Request) (any, *api.Refusal) {
+	if own := s.backend.Status(); !s.surveyor.Refresh(r.Context(), &own, &s.plans) {
+		return nil, &api.Refusal{Code: api.CodeNoMajority, Message: "too few voters answer, so this replica cannot tell which rehearsal was the latest", Retryable: true}
+	}
+	return s.plans.Held(), nil
+}
+
+// getHeldPlan gives another replica this one's plan, if that is later than a time in nanoseconds.
+func (s *Server) getHeldPlan(r *http.Request) (any, *api.Refusal) {
+	after, _ := strconv.ParseInt(r.URL.Query().Get("after"), 10, 64) // Without it, any plan is later.
+	if held := s.plans.Held(); held != nil && held.Time.UnixNano() > after {
+		return held, nil
+	}
+	return nil, nil
 }

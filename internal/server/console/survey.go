@@ -76,10 +76,8 @@ func NewSurveyor(credentials *cluster.Credentials) *Surveyor {
 // Survey starts from a replica's own vitals, and goes on to every replica that
 // is named in any status. It asks each for the last so many seconds.
 func (s *Surveyor) Survey(ctx context.Context, own *Vitals, last int64) Survey {
-	s.turns <- struct{}{} // Any member may ask, so the work for all of them is bounded.
-	defer func() { <-s.turns }()
-	ctx, cancel := context.WithTimeout(ctx, surveyWithin)
-	defer cancel()
+	ctx, done := s.begin(ctx)
+	defer done()
 
 	type reply struct {
 		member int
@@ -113,6 +111,16 @@ func (s *Surveyor) Survey(ctx context.Context, own *Vitals, last int64) Survey {
 	return Survey{members, summarise(seconds)}
 }
 
+// begin waits for a turn. Any member may ask, so the work for all of them is bounded.
+func (s *Surveyor) begin(ctx context.Context) (_ context.Context, done func()) {
+	s.turns <- struct{}{}
+	ctx, cancel := context.WithTimeout(ctx, surveyWithin)
+	return ctx, func() {
+		cancel()
+		<-s.turns
+	}
+}
+
 func neighbours(s *status.Status) (members []Member) {
 	for _, p := range s.Peers {
 		members = append(members, Member{Name: p.Name, Site: p.Site, Address: p.Address, Voter: true})
@@ -124,24 +132,30 @@ func neighbours(s *status.Status) (members []Member) {
 }
 
 func (s *Surveyor) ask(ctx context.Context, m Member, last int64) (*Vitals, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s://%s/v1/vitals?seconds=%d", s.scheme, m.Address, last), nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := s.client.Do(request)
-	if err != nil {
-		return nil, cmp.Or(ctx.Err(), errors.Unwrap(err), err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("it answered %s", response.Status)
-	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, mostVitalBytes))
 	vitals := new(Vitals)
-	if err = cmp.Or(err, json.Unmarshal(body, vitals)); err == nil && vitals.Status.Name != m.Name {
+	err := s.get(ctx, m.Address, fmt.Sprint("/v1/vitals?seconds=", last), mostVitalBytes, vitals)
+	if err == nil && vitals.Status.Name != m.Name {
 		err = fmt.Errorf("replica %s answered in its place", vitals.Status.Name)
 	}
 	return vitals, err
+}
+
+// get reads at most so many bytes of JSON from another replica.
+func (s *Surveyor) get(ctx context.Context, address, path string, most int64, into any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.scheme+"://"+address+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := s.client.Do(request)
+	if err != nil {
+		return cmp.Or(ctx.Err(), errors.Unwrap(err), err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("it answered %s", response.Status)
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, most))
+	return cmp.Or(err, json.Unmarshal(body, into))
 }
 
 func addSeconds(sums map[int64]*traffic.Second, seconds []traffic.Second) {

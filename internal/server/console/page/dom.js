@@ -23,10 +23,11 @@ export function svg(selector, ...children) {
   return build(document.createElementNS("http://www.w3.org/2000/svg", tag), classes, children);
 }
 
-// show fills an element, unless it would look the same, so that a selection survives.
+// show fills an element, unless it would look the same, so that a selection survives. A part that the reader has unfolded stays so.
 export function show(id, ...children) {
   const old = document.getElementById(id);
   const fresh = build(old.cloneNode(false), [], children);
+  if (old.querySelector("details[open]")) fresh.querySelector("details")?.setAttribute("open", "");
   if (!fresh.isEqualNode(old)) old.replaceChildren(...fresh.childNodes);
 }
 

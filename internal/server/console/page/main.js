@@ -77,7 +77,7 @@ async function refresh() {
   const { span } = view;
   const asked = Date.now() / 1000;
   const wanted = Math.ceil(span > history.span ? span : Math.min(Math.abs(asked - history.askedAt), span)) + overlap;
-  const [survey, plan] = await Promise.all([get(`v1/survey?seconds=${wanted}`), get("v1/rehearsal").catch(() => null)]);
+  const [survey, plan] = await Promise.all([get(`v1/survey?seconds=${wanted}`), get("v1/rehearsal").catch(() => undefined)]);
   const lead = leadOf(survey.replicas);
   const now = seconds(lead.time) || asked; // A replica that has heard no majority knows no time.
   Object.assign(history, { span, askedAt: asked });

@@ -4,6 +4,8 @@ import { bar, count, date, faint, h, heading, percent, pill, prose, row, sentenc
 
 const mostVersions = 50;
 const mostMethods = 3;
+const mostFields = 5;
+const tones = { passed: "good", blocked: "bad" }; // of a rehearsal's outcomes; the rest are warnings
 
 const rules = (v) => `${v.name} ${v.label}`.trim();
 const sum = (list, of) => list.reduce((total, item) => total + of(item), 0);
@@ -40,9 +42,44 @@ function scheduled(s) {
     row(`by ${s.by}`, `${date(s.at)} UTC`));
 }
 
+// portion rounds down, so that only the whole is 100%.
+const portion = (share) => (share > 0 && share < 0.001 ? "under 0.1%" : `${Math.floor(1000 * share) / 10}%`);
+
+function total(t) {
+  const whole = t.compared_share === 1;
+  const among = whole ? "every record" : `${portion(t.compared_share)} of the records`;
+  if (t.changed) return toned("bad", `differs in ${some(t.changed, "record")}${whole ? "" : `, comparing ${among}`}`);
+  if (!t.compared && !whole) return toned("warn", "not compared");
+  return [toned(whole ? "good" : "plain", `${whole ? "✓ " : ""}unchanged`), faint(` in ${among}`)];
+}
+
+// field shows what a conversion does to one. Its examples are spelled out if it is emptied, and otherwise in a tooltip.
+function field(f) {
+  const examples = (f.examples ?? []).map((e) => `${e.key}: ${[e.before, e.after].filter(Boolean).join(" → ")}`);
+  const what = { added: "added, set in", removed: "removed, was set in" }[f.kind] ?? "changes in";
+  return [
+    h("div.row.within.faint", { title: examples.join("\n") }, h("code", f.name),
+      f.emptied ? toned("warn", `emptied in ${count(f.emptied)}`) : h("span", `${what} ${count(f.changed)}`)),
+    f.emptied > 0 && h("code.example.faint", { title: examples[0] }, examples[0]),
+  ];
+}
+
+function fields(records) {
+  const list = records.fields ?? [];
+  const all = list.length + (records.more_fields ?? 0);
+  return [
+    row("Fields that differ", all ? count(all) : "none"),
+    list.slice(0, mostFields).map(field),
+    list.length > mostFields && h("details", h("summary.faint", `${list.length - mostFields} more`), list.slice(mostFields).map(field)),
+  ];
+}
+
+// showRehearsal takes null if there has been none, and undefined if the replica would not say.
 export function showRehearsal(plan) {
   if (!plan) {
-    show("rehearsal", heading("Last rehearsal"), h("p.faint", prose("This replica has heard of none. To hold one, run `rulebook upgrade --dry-run`.")));
+    show("rehearsal", heading("Last rehearsal"), h("p.faint", prose(plan === null
+      ? "The replicas have heard of none. To hold one, run `rulebook upgrade --dry-run`."
+      : "Not known: that needs a majority of the voters, and credentials that may call every method.")));
     return;
   }
   const { records, commands } = plan;
@@ -52,14 +89,17 @@ export function showRehearsal(plan) {
   const growth = records.bytes_after / records.bytes_before - 1;
   const agree = !blocks.some((block) => block.code === "disagreement");
   show("rehearsal",
-    heading("Last rehearsal", blocks.length ? pill("bad", "blocked") : pill("good", "passed")),
-    row(h("b", `${rules(plan.active)} → ${plan.next.label}`), faint(`at ${date(plan.time).slice(11)}`)),
+    heading("Last rehearsal", pill(tones[plan.outcome] ?? "warn", plan.outcome)),
+    row(h("b", `${rules(plan.active)} → ${plan.next.label}`), faint(date(plan.time))),
+    row("Records tried", records.sampled < records.total
+      ? `a sample of ${portion(records.sampled_share)}: ${count(records.sampled)} of ${count(records.total)}` : `all ${count(records.total)}`),
     records.converts && row("Records converted", [count(records.sampled - records.stuck), records.stuck > 0 && toned("bad", `, ${count(records.stuck)} stuck`)]),
     records.converts && records.bytes_before > 0 && row("Their size", `${growth > 0 ? "+" : ""}${percent(growth)}`),
-    (records.totals ?? []).map((t) => row(`Total ${t.name}`, t.changed ? toned("bad", `differs in ${some(t.changed, "record")}`) : toned("good", "✓ unchanged"))),
-    row("Answers that differ", `${count(sum(methods, (m) => m.differ))} of ${count(commands.replayed)}`),
+    records.converts && records.sampled > records.stuck && fields(records),
+    (records.totals ?? []).map((t) => row(`Total ${t.name}`, total(t))),
+    row("Answers that differ", commands.replayed ? `${count(sum(methods, (m) => m.differ))} of ${count(commands.replayed)}` : toned("warn", "unknown: no call was replayed")),
     differing.slice(0, mostMethods).map((m) => h("div.row.within.faint", h("code", m.name), h("span", `${count(m.differ)} of ${count(m.calls)}`))),
-    row("New failures", failures ? toned("warn", count(failures)) : "none"),
+    commands.replayed > 0 && row("New failures", failures ? toned("warn", count(failures)) : "none"),
     row("Rehearsed on", [(plan.replicas ?? []).map((r) => r.name).join(", "), !agree && toned("bad", ", which disagree")]),
     blocks.map((block) => h("p.remark.toned.bad", sentence(block.message))),
     (plan.warnings ?? []).map((warning) => h("p.remark.toned.warn", sentence(warning))));
