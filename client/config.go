@@ -36,6 +36,10 @@ type Config struct {
 	// MaxOutstanding bounds the unanswered commands. Those beyond it fail at once,
 	// as "overloaded". The default is 65,536.
 	MaxOutstanding int
+	// MaxConnections bounds the open connections, for a program that holds thousands of clients.
+	// Fewer mean fewer standbys, and so a slower move to another site. The default is 7, and the
+	// least 3. Only commands and requests that name their replica can open more.
+	MaxConnections int
 	// Dial replaces the plain TCP dialler.
 	Dial func(ctx context.Context, to Replica) (net.Conn, error)
 	// OnAttempt hears of every attempt at a command as it ends. It must be quick,

@@ -18,10 +18,9 @@ const (
 	// long, and every client dialling every replica meanwhile would drag it out.
 	dialAfter    = 300 * time.Millisecond
 	probeTimeout = 2 * time.Second
-	// A search courts this many replicas at a time, and takes others in their
-	// place every so often. So a fleet's clients do not all dial all of it.
-	mostCourted = 7
-	courtFor    = 3 * time.Second
+	// A search courts one replica for each connection that the client may have. It keeps to the
+	// first, and takes others in place of the rest this often. So a fleet's clients do not all dial all of it.
+	courtFor = 3 * time.Second
 	// An overloaded replica sets off a search at most this often.
 	overloadSearchEvery = 2 * time.Second
 	// A client returns to a replica that it prefers only if that is no slower, and answers within this.
@@ -70,9 +69,10 @@ func afterTrouble(preferred []Replica, troubled Replica) []Replica {
 
 // race courts the candidates one after another. So many of them, after the first, have a connection open.
 func (c *Client) race(ctx context.Context, candidates []Replica, open int, gap time.Duration) {
-	for first := range min(len(candidates), mostCourted) {
-		var turns []Replica
-		for i := first; i < len(candidates); i += mostCourted {
+	atOnce := c.config.MaxConnections
+	for first := range min(len(candidates), atOnce) {
+		turns := []Replica{candidates[first]}
+		for i := first + atOnce - 1; first > 0 && i < len(candidates); i += atOnce - 1 {
 			turns = append(turns, candidates[i])
 		}
 		failed := make(chan struct{}, 1)

@@ -90,7 +90,8 @@ func (c *Client) standbys() (list []Replica) {
 			list = append(list, r)
 		}
 	}
-	return list[:min(len(list), mostStandbys)]
+	// The current replica takes one connection, and one is left for trying to return.
+	return list[:min(len(list), mostStandbys, c.config.MaxConnections-2)]
 }
 
 // keepStandbys opens the standby connections, or keeps them from being closed as idle.

@@ -25,3 +25,16 @@ After SIGINT or SIGKILL in mid-load, all was gone in 0.13 s.
 
 **A disk to rewind to** is copied while its replica is stopped with SIGSTOP, which gives what a crash at that instant would have left. Copying the disk that
 `init` wrote would be simpler, but it holds no accounts, and so would be little different from a wipe.
+
+## Five thousand clients
+
+With 3,000 clients, killing every replica took the drill to its limit of 20,000 open files, and it printed "no answers" for minutes. There were three causes.
+A client keeps four connections and opens seven in a search. A link holds four files for each connection, all in one process. And a link whose
+`accept` failed once stopped accepting for good, in silence.
+
+We could have split the clients among processes, as on separate machines. That would have cost the exact comparison of times between all clients, and a gateway that
+holds thousands of clients has the same problem anyway. So the client has `MaxConnections`, which the drill lowers only when its clients would not fit.
+The links have no such reason to stay together, and are spread over as many processes as their worst case needs.
+
+In one run of `workloads/crowd.json` on a very busy machine, the drill held 10,070 files before the fault, 15,013 at most, and 10,076 fifteen seconds after the replicas had caught up.
+No link process held more than 5,134. Every command was answered.

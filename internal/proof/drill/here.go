@@ -39,7 +39,7 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	d.sayf("Starting seven voters and %d observers in three sites.", o.Observers)
 	d.cluster, err = shop.Start(ctx, local.Options{
 		LinkWithinSites: slices.ContainsFunc(o.File.Events, isolatesOne),
-		Observers:       o.Observers, Pinning: o.Pinning,
+		Observers:       o.Observers, Clients: o.File.Clients, Pinning: o.Pinning,
 		OnCrash: func(name string, err error) { d.violations.Addf("crash", "replica %s ended by itself: %v", name, err) },
 	})
 	if err != nil {

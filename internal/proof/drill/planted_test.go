@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -101,4 +102,28 @@ func TestAnUndeclaredForkRestartOrLostCommandFailsTheRun(t *testing.T) {
 	if found("c1 was started again") || len(result.Faults) != 1 {
 		t.Error("the declared fault did not count")
 	}
+}
+
+func TestAStepOfAFaultThatFailsEndsTheRunAtOnce(t *testing.T) {
+	file := read(t, "../../../workloads/smoke.json")
+	file.Accounts, file.Duration, file.Rate = 1000, 3600, []workload.Step{{PerSecond: 100}}
+	file.Events = []workload.Event{{At: 1, Fault: workload.Kill, Target: workload.All}}
+	dir := t.TempDir()
+	// Without their program, the replicas cannot be started again.
+	progress := onLine(func(line []byte) {
+		if binaries, _ := filepath.Glob(filepath.Join(dir, "*", "rulebook")); bytes.HasPrefix(line, []byte("Running")) {
+			os.Remove(binaries[0])
+		}
+	})
+	_, err := Run(t.Context(), Options{File: file, Dir: dir, Progress: progress})
+	if err == nil || !strings.Contains(err.Error(), "could not carry out its kill") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+type onLine func([]byte)
+
+func (do onLine) Write(line []byte) (int, error) {
+	do(line)
+	return len(line), nil
 }

@@ -33,6 +33,7 @@ func (w *GoClient) resender(ctx context.Context, config client.Config) (*client.
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.resenders[config.Site] == nil {
+		config.MaxConnections = 0 // it sends to every replica
 		c, err := connectClient(ctx, config)
 		if err != nil {
 			return nil, err

@@ -34,7 +34,8 @@ func (w *Workshop) Delay(to string, roundTrip time.Duration) (string, error) {
 	if roundTrip == 0 {
 		return to, nil
 	}
-	return w.wan.Open(wan.Route{To: to, RoundTrip: roundTrip})
+	l, err := w.open(wan.Route{To: to, RoundTrip: roundTrip}, peerConnections)
+	return l.addr, err
 }
 
 // Guest prepares a program of another system, which runs in the workshop's folder and ends with it.

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/proof/drill/wan"
 )
 
 // admitObservers issues their credentials as an operator would, by turns at each site.
@@ -54,10 +53,9 @@ func (c *Cluster) linkToOtherSites(from *Replica, voters []cluster.Replica) (err
 		if to.Site == from.Site {
 			continue
 		}
-		if voters[i].Peer, err = c.shop.wan.Open(wan.Route{To: voters[i].Peer, RoundTrip: RoundTrip(from.Site, to.Site)}); err != nil {
+		if voters[i].Peer, err = c.link(from.Site, from, to, voters[i].Peer, peerConnections); err != nil {
 			return err
 		}
-		c.links = append(c.links, link{from.Site, from, to, voters[i].Peer})
 	}
 	return nil
 }

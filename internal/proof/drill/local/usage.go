@@ -30,7 +30,11 @@ func (r *Replica) usage() Usage {
 
 // OwnCPU returns what the drill and its network have used.
 func (c *Cluster) OwnCPU() time.Duration {
-	return usageOf(os.Getpid()).CPU + usageOf(c.shop.network.cmd.Process.Pid).CPU
+	used := usageOf(os.Getpid()).CPU
+	for _, n := range c.shop.networks {
+		used += usageOf(n.cmd.Process.Pid).CPU
+	}
+	return used
 }
 
 // DiskBytes returns the size of the replica's files, leaving out any that vanish meanwhile.

@@ -39,7 +39,7 @@ func (c *Cluster) pin(ctx context.Context, p Pinning) error {
 		return fmt.Errorf("the drill may use only %d cores: give the replicas fewer", len(cores))
 	}
 	if p.Shared {
-		for _, pid := range []int{os.Getpid(), c.shop.network.cmd.Process.Pid} {
+		for _, pid := range []int{os.Getpid(), c.shop.group()} {
 			rest := strings.Join(cores[p.Cores:], ",")
 			if err := run(c.shop.command(ctx, "taskset", "--all-tasks", "-pc", rest, strconv.Itoa(pid))); err != nil {
 				return err

@@ -6,6 +6,8 @@
 package wan
 
 import (
+	"errors"
+	"log"
 	"net"
 	"sync"
 	"time"
@@ -19,6 +21,9 @@ const (
 	slabsInFlight = 128
 	readsInFlight = 1024
 )
+
+// FilesPerConnection is what a link holds open for each: two sockets and two timers.
+const FilesPerConnection = 4
 
 // Route says where a link leads, and how far.
 type Route struct {
@@ -81,12 +86,18 @@ func (l *Link) awaitWhole() (waited bool) {
 }
 
 func (l *Link) accept() {
+	var complain sync.Once
 	for {
 		near, err := l.listener.Accept()
-		if err != nil {
+		switch {
+		case errors.Is(err, net.ErrClosed):
 			return
+		case err != nil:
+			complain.Do(func() { log.Printf("drill: a link cannot take connections, and will keep trying: %v", err) })
+			time.Sleep(10 * time.Millisecond)
+		default:
+			go l.connect(near)
 		}
-		go l.connect(near)
 	}
 }
 
