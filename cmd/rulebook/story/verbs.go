@@ -33,6 +33,7 @@ var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []stri
 	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "flip-log": flipLog, "reformat": reformat, "repeat": repeat,
 	"traffic": traffic, "replace": replace, "await-url": awaitURL, "has-metrics": hasMetrics,
 	"provision": provision, "load": load, "unload": unload, "roll": roll, "hold": hold, "hung-up": hungUp,
+	"shows": shows, "edit": edit, "pause": pause,
 }
 
 type processesKey struct{}
@@ -70,6 +71,17 @@ func signal(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Check(running(ts)[name].Process.Signal(signals[args[0]]))
 	}
 	finish(ts, args[0] == "KILL", args[1:])
+}
+
+// [!] pause NAMES... freezes programs, or lets them go on.
+func pause(ts *testscript.TestScript, negated bool, names []string) {
+	signal := syscall.SIGSTOP
+	if negated {
+		signal = syscall.SIGCONT
+	}
+	for _, name := range names {
+		ts.Check(running(ts)[name].Process.Signal(signal))
+	}
 }
 
 // [!] finish NAMES... waits for programs to succeed, or to fail.
