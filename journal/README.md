@@ -38,6 +38,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 **Disk and network**
 
 - [Where the log lives](log-store.md): Pebble, the one store that noticed all damage.
+- [Damage at the end of the log](log-tail.md): telling a lost write from a torn one, without a second sync in each save.
 - [Snapshots on disk and in transit](snapshot-files.md): chained checksums, out of the log's way.
 - [Connections between replicas](peer-connections.md): frames on TCP, and partitions that heal at once.
 - [Observers, and machines of one core](observers.md): a tree of final batches, and slow work that yields.

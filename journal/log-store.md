@@ -44,7 +44,7 @@ that grows with the square of the block. We halved the blocks, and scale them do
 | The same, after a clean close | 792 | 488 blank, 173 reported, 131 harmless |
 
 The 14 are damage in the newest write-ahead file that looks like a torn write. That disk is an old disk, which is why
-a replica distrusts its disk at every start.
+a replica distrusts its disk at every start. That was not enough once an operator vouched for it, so such damage is [now reported](log-tail.md).
 
 ## Measured
 

@@ -39,6 +39,7 @@ type Report struct {
 	Checkpoint    machine.Checkpoint
 
 	Released, Last, Snapshot uint64 // batches
+	Withheld                 bool   `json:",omitempty"` // its snapshot is not to be copied
 	Vacancy                  int    `json:",omitempty"` // the least depth at which its observers have a free place
 
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.

@@ -16,7 +16,7 @@ const distanceWeight = 200
 func (r *Roster) SnapshotSources(needed uint64, leader int, batchGap time.Duration) (sources []int) {
 	var base, newest uint64
 	for voter, p := range r.InReach() {
-		if base, newest = max(base, p.Base), max(newest, p.Report.Snapshot); p.Report.Snapshot >= needed {
+		if base, newest = max(base, p.Base), max(newest, p.Report.Snapshot); p.Report.Snapshot >= needed && !p.Report.Withheld {
 			sources = append(sources, voter)
 		}
 	}

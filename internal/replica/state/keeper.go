@@ -107,9 +107,10 @@ type Config struct {
 
 // Keeper moves the state from one phase to the next.
 type Keeper struct {
-	cfg   Config
-	phase Phase // never Fetching, which follows from what the snapshot lane does
-	halt  string
+	cfg        Config
+	phase      Phase // never Fetching, which follows from what the snapshot lane does
+	halt       string
+	unreadable consensus.SnapshotMeta // a snapshot that it kept, but could not load
 
 	fetchAt       int // tick
 	fetchFailures int
@@ -147,6 +148,12 @@ func (k *Keeper) WhyHalted() string { return k.halt }
 
 // Sourceless reports whether nobody within reach had the snapshot that it last wanted.
 func (k *Keeper) Sourceless() bool { return k.sourceless }
+
+// Withholds reports whether others should not copy its snapshot, because it could not
+// be loaded or is still being tried. A copy in an unknown format would halt them too.
+func (k *Keeper) Withholds() bool {
+	return k.phase == Loading || k.phase == Halted && k.Snapshots.onDisk == k.unreadable
+}
 
 // Halt ends execution for good.
 func (k *Keeper) Halt(reason string) {
@@ -220,6 +227,7 @@ func (k *Keeper) load() {
 			k.phase = Empty
 			k.Snapshots.note()
 		case r.Err != nil:
+			k.unreadable = meta
 			k.Halt(fmt.Sprintf("it cannot load its snapshot: %v. That proves no damage, so the snapshot was kept. "+
 				"Start it again with the rulebook that wrote the snapshot, and replace the disk if an I/O error lasts", r.Err))
 		default:

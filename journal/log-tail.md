@@ -1,0 +1,71 @@
+# Damage at the end of the log
+
+## The problem
+
+An independent check cut off three voters, kept writing, and cut the power to all seven. It flipped one bit in the last 20 kB of an up-to-date voter's
+write-ahead file, started that voter with the three laggards, and ran `vouch`. Nothing reported damage, and 277 indexes were answered twice.
+`damage.txtar` reproduced it at the first try: about 200 commands had been answered, and the cluster came back at index 181.
+
+We had [seen this](log-store.md) in 14 of 828 damaged disks, and guessed that it was harmless, since no disk is trusted at a start. But `vouch` is the one place
+where a disk is trusted, and the operator was told nothing. We had also guessed that Pebble misses only damage to the last record. It looks for later records
+only from the next 32 KiB block on, so it takes any damage in the last block for a torn write, however many synced records follow.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Sync a count of saves after each save | Exact, but a second sync, of about 0.4 ms, would precede every answer. Not built |
+| Call every disk that was not closed cleanly "in doubt" | Free, but `--accept-loss` would be needed after every power cut, and would soon mean nothing |
+| Read the end of the write-ahead file ourselves | Free while running. It cannot see a file that was cut or zeroed between two records |
+| Write the count after each save, and sync it in the background | One write of 24 bytes in each save. After a power cut it trails by up to 100 ms, which under load is more than the last 20 kB |
+
+We use the last two together, since each covers what the other misses.
+
+- Each save is synced before the next begins. So a sound record after an unreadable one proves damage, and so does a log with fewer saves than the count, which we call the *mark*.
+- The remains of one last record, with neither proof, are *in doubt*. Such a voter still counts in a restart of all seven, or an ordinary power cut would need an operator.
+- The mark names the machine's boot. If the machine has stayed up, the mark is exact, and a write that a kill tore raises no doubt.
+  The fault build loses unsynced writes at a kill, so it never makes that claim.
+- Opening Pebble deletes the evidence, so the doubt goes to a file of its own first. It ends with the save that proves the voter.
+
+A log that has lost only its end keeps the rest, and counts as blank. Setting it aside whole, as for other damage, was simpler, but an operator who accepted the loss
+would then have lost everything since the snapshot. For the same reason, a voter that is vouched for with a log short of its own snapshot starts its log again from that snapshot.
+
+At first `--accept-loss` vouched for every damaged disk. In `damaged-logs.txtar` two voters that knew little then elected each other, past a third that knew more, and lost
+indexes that had not been named. Now it takes only as many doubtful disks as make a bare majority, the fullest first, so that the longest log wins.
+
+Storage knows batches, and operators know the indexes of commands. The status translates by what the replica has executed, and counts from the last saved commit index,
+since a lost write may have replaced uncommitted batches. It gives no upper bound, because the disk cannot know one.
+
+## Results
+
+`TestHarmToTheLogsEndIsNeverSilent` harms the newest file at 158 places. With an up-to-date mark, all 632 cases are reported as damaged. With a mark that knows nothing:
+
+| Harm | Damaged | In doubt | Unnoticed |
+|---|---|---|---|
+| A flipped bit | 134 | 24 | 0 |
+| A zeroed sector | 133 | 25 | 0 |
+| Zeros from a sector to the end | 5 | 153 | 0 |
+| Cut short | 5 | 150 | 3, each exactly between two records |
+
+Of 1,300 power cuts, one before every change to the disk, none was taken for damage. 476 left a doubt, as most of those cuts fall in mid-write. Of 300 between saves, none did.
+
+`BenchmarkSave` cannot tell the mark's cost from noise. These are three alternating runs of 3,000 saves, on a machine with a load average of up to 45:
+
+| Median save, ms | Before | With the mark |
+|---|---|---|
+| 4 KiB | 0.37, 0.64, 0.42 | 0.46, 0.48, 0.38 |
+| 40 KiB | 0.31, 0.51, 0.36 | 0.40, 0.44, 0.35 |
+
+## What is left
+
+- Saves of the last 100 ms before a power cut that vanish whole leave no trace. Only a second sync in each save would show them.
+- We now parse Pebble's write-ahead format. The tests above fail if it changes.
+- A caller could put bytes that look like a record in a command, and a reused file could later show them past its end. That would be a false report of damage, and never a lost answer.
+
+## Snapshots are discarded only on proof
+
+A replica used to discard any snapshot that it failed to load, and storage took `EIO` for damage. So a binary that was too old, or a disk that failed one read,
+threw away a sound file, and could do so on every voter at once. Now only a failed checksum or a missing file is damage, for the log too. Otherwise the replica halts,
+or refuses to start, and keeps the file. A digest that differs under sound checksums halts it as well, since another binary may compute digests differently.
+Keeping such a file had a side effect, which `kept-snapshot.txtar` found: a peer copied it, and halted too. So a voter now offers no snapshot that it is still loading, or failed to load.
+The price is that a sector which stays unreadable now needs an operator.
