@@ -18,8 +18,8 @@ import (
 const (
 	// DefaultLife is how far ahead a deadline lies when the caller sets none.
 	DefaultLife = time.Minute
-	// KeyLife is how long the receipt of a command with an idempotency key is kept.
-	KeyLife = 24 * time.Hour
+	// KeyLife is how long the receipt of a command is kept, if its caller chose the key or id and asks for nothing else.
+	KeyLife = 5 * time.Minute
 	// MaxMessageBytes bounds a gRPC message or an HTTP body that a replica accepts.
 	MaxMessageBytes = 1 << 20
 	// MaxMessageCommands bounds the commands in one message of a stream.

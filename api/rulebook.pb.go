@@ -141,13 +141,17 @@ type Command struct {
 	// The arguments, in one form or the other. With JSON, the reply is JSON too.
 	Arguments []byte `protobuf:"bytes,3,opt,name=arguments,proto3" json:"arguments,omitempty"`
 	Json      string `protobuf:"bytes,4,opt,name=json,proto3" json:"json,omitempty"`
-	// 16 bytes. Sent again with the same id before its deadline, a command does
-	// not run again. Without an id, no receipt is kept.
+	// 16 bytes. Sent again with the same id while its receipt is kept, a command
+	// does not run again. Without an id, no receipt is kept.
 	Id []byte `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
-	// Goes with an id. If it is 0, the deadline is a minute from now.
-	Deadline      int64 `protobuf:"fixed64,6,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Goes with an id. The command does not run after this time, and its receipt is
+	// kept at least until then. If it is 0, the deadline is a minute from now.
+	Deadline int64 `protobuf:"fixed64,6,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Goes with an id. The receipt is kept at least this long after the command ran.
+	// If both this and the deadline are 0, it is kept for five minutes.
+	LifetimeSeconds uint32 `protobuf:"varint,7,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -222,6 +226,13 @@ func (x *Command) GetDeadline() int64 {
 	return 0
 }
 
+func (x *Command) GetLifetimeSeconds() uint32 {
+	if x != nil {
+		return x.LifetimeSeconds
+	}
+	return 0
+}
+
 // Answer is the result of a command that was ordered, saved and attested.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -237,7 +248,9 @@ type Answer struct {
 	Reply []byte `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`
 	Json  string `protobuf:"bytes,8,opt,name=json,proto3" json:"json,omitempty"`
 	// On a stream, this takes the place of everything but the tag.
-	Refusal       *Refusal `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal *Refusal `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Until this time, the same id gets this same answer. 0 if the command had no id.
+	KeptUntil     int64 `protobuf:"fixed64,10,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +346,13 @@ func (x *Answer) GetRefusal() *Refusal {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *Answer) GetKeptUntil() int64 {
+	if x != nil {
+		return x.KeptUntil
+	}
+	return 0
 }
 
 // Refusal says why there is no answer.
@@ -3005,14 +3025,15 @@ var File_rulebook_proto protoreflect.FileDescriptor
 
 const file_rulebook_proto_rawDesc = "" +
 	"\n" +
-	"\x0erulebook.proto\x12\vrulebook.v1\"\x91\x01\n" +
+	"\x0erulebook.proto\x12\vrulebook.v1\"\xbc\x01\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x1c\n" +
 	"\targuments\x18\x03 \x01(\fR\targuments\x12\x12\n" +
 	"\x04json\x18\x04 \x01(\tR\x04json\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\fR\x02id\x12\x1a\n" +
-	"\bdeadline\x18\x06 \x01(\x10R\bdeadline\"\x80\x02\n" +
+	"\bdeadline\x18\x06 \x01(\x10R\bdeadline\x12)\n" +
+	"\x10lifetime_seconds\x18\a \x01(\rR\x0flifetimeSeconds\"\x9f\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
@@ -3022,7 +3043,10 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05reply\x18\a \x01(\fR\x05reply\x12\x12\n" +
 	"\x04json\x18\b \x01(\tR\x04json\x12.\n" +
-	"\arefusal\x18\t \x01(\v2\x14.rulebook.v1.RefusalR\arefusal\"\x85\x01\n" +
+	"\arefusal\x18\t \x01(\v2\x14.rulebook.v1.RefusalR\arefusal\x12\x1d\n" +
+	"\n" +
+	"kept_until\x18\n" +
+	" \x01(\x10R\tkeptUntil\"\x85\x01\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 	"time"
 
@@ -23,6 +24,10 @@ func NewID() (id ID) {
 	return id
 }
 
+// KeyID returns the id that a key of your own stands for, such as an order's number.
+// It is the same id that the key has as an Idempotency-Key over HTTP.
+func KeyID(key string) ID { return api.KeyID(key) }
+
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
 
 // Command asks for one method of the rules to be run. Only Method is required.
@@ -32,16 +37,29 @@ type Command struct {
 	// names, or a json.RawMessage. It must not change until the command is done.
 	Args any
 
-	// ID and Deadline are chosen by the client if they are zero. To send a command
-	// again, repeat both. The deadline is in the cluster's time: see Client.Now.
-	ID       ID
+	// ID is chosen by the client for a write, if it is zero. While the command's receipt is
+	// kept, sending the same ID again, with the same credentials, gets the first answer.
+	ID ID
+	// Deadline is when the command may run at the latest, in the cluster's time: see Client.Now.
+	// The default is Config.Timeout from now. The receipt is kept at least until then.
 	Deadline time.Time
+	// Lifetime is how long the receipt is kept after the command ran, at least.
+	// The default is five minutes if you give an ID and no Deadline.
+	Lifetime time.Duration
 	// Replica names where the first attempt goes, in place of the current replica.
 	Replica string
 	// Once allows no second attempt.
 	Once bool
 	// Tag is handed to Config.OnAttempt.
 	Tag any
+}
+
+func (c *Command) lifetimeSeconds() uint32 {
+	life := c.Lifetime
+	if life <= 0 && c.ID != (ID{}) && c.Deadline.IsZero() {
+		life = api.KeyLife
+	}
+	return uint32(min(max(math.Ceil(life.Seconds()), 0), math.MaxUint32))
 }
 
 // Outcome says what the rules made of a command.
@@ -65,9 +83,11 @@ type Answer struct {
 	Index   uint64
 	Version uint32 // that ran the command
 	Time    time.Time
-	Outcome Outcome
-	Reason  string // why it was declined, or failed
-	Replica string // that answered
+	// KeptUntil is how long the command's id gets this same answer. It is zero if there was no id.
+	KeptUntil time.Time
+	Outcome   Outcome
+	Reason    string // why it was declined, or failed
+	Replica   string // that answered
 
 	method      string
 	description *Description

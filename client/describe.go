@@ -115,7 +115,7 @@ func (k *call) encode(method *Method) *Error {
 		return &Error{Code: api.CodeTooLarge, Message: fmt.Sprintf("the arguments take %d bytes: send less at a time", len(arguments))}
 	}
 	k.message.Method, k.message.Arguments = method.Name, arguments
-	if k.command.ID == (ID{}) && !method.ReadOnly {
+	if k.command.ID == (ID{}) && (!method.ReadOnly || k.command.Lifetime > 0) {
 		k.command.ID = NewID()
 	}
 	if k.command.ID != (ID{}) {

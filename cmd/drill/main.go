@@ -119,10 +119,13 @@ func writePage(path string, result *report.Result) error {
 
 // wayFlags say how the load is sent.
 type wayFlags struct {
-	Via string `default:"go" enum:"go" help:"Send the load this way: through the Go client (go)."`
+	Via string `default:"go" enum:"go,http" help:"Send the load this way: through the Go client (go), or as JSON with a key on every write (http)."`
 }
 
 func (f wayFlags) way() load.Way {
+	if f.Via == "http" {
+		return new(load.HTTP)
+	}
 	return new(load.GoClient)
 }
 

@@ -10,15 +10,15 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/sandbox"
 )
 
 type callCommand struct {
-	Method    string `arg:"" help:"One of the methods that rulebook describe lists."`
-	Arguments string `arg:"" optional:"" name:"json" default:"{}" help:"Its arguments as a JSON object, or - to read them from standard input."`
-	Key       string `placeholder:"KEY" help:"An idempotency key. For a day, a call with the same key gets the first answer, and does not run again."`
+	Method    string        `arg:"" help:"One of the methods that rulebook describe lists."`
+	Arguments string        `arg:"" optional:"" name:"json" default:"{}" help:"Its arguments as a JSON object, or - to read them from standard input."`
+	Key       string        `placeholder:"KEY" help:"An idempotency key. While it is kept, a call with the same key gets the first answer, and does not run again."`
+	Lifetime  time.Duration `default:"24h" help:"How long the key is kept."`
 	target
 }
 
@@ -31,12 +31,13 @@ func (*callCommand) Help() string {
 
 // answerReport has the shape of an answer over HTTP.
 type answerReport struct {
-	Index   uint64          `json:"index"`
-	Version uint32          `json:"version"`
-	Time    time.Time       `json:"time"`
-	Outcome client.Outcome  `json:"outcome"`
-	Reason  string          `json:"reason,omitempty"`
-	Reply   json.RawMessage `json:"reply"`
+	Index     uint64          `json:"index"`
+	Version   uint32          `json:"version"`
+	Time      time.Time       `json:"time"`
+	KeptUntil time.Time       `json:"kept_until,omitzero"`
+	Outcome   client.Outcome  `json:"outcome"`
+	Reason    string          `json:"reason,omitempty"`
+	Reply     json.RawMessage `json:"reply"`
 }
 
 func (c *callCommand) Run(ctx context.Context, out *output) error {
@@ -51,10 +52,7 @@ func (c *callCommand) Run(ctx context.Context, out *output) error {
 	defer cluster.Close()
 	command := client.Command{Method: c.Method, Args: arguments}
 	if c.Key != "" {
-		if err := cluster.Connect(ctx); err != nil {
-			return err
-		}
-		command.ID, command.Deadline = api.KeyID(c.Key), cluster.Now().Add(api.KeyLife)
+		command.ID, command.Lifetime = client.KeyID(c.Key), c.Lifetime
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
@@ -71,7 +69,7 @@ func (c *callCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	report := answerReport{answer.Index, answer.Version, answer.Time, answer.Outcome, answer.Reason, reply}
+	report := answerReport{answer.Index, answer.Version, answer.Time, answer.KeptUntil, answer.Outcome, answer.Reason, reply}
 	if err := out.result(report, report.show); err != nil || answer.Outcome != client.Failed {
 		return err
 	}

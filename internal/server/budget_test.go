@@ -115,6 +115,8 @@ func hoards() map[string]func(io.Writer) {
 				r.open("/rulebook.v1.Rulebook/Call", slices.Repeat([]string{"x", ""}, 400)...)
 			}
 		},
+		"half bodies over HTTP/2":    posts(128, "add", "{", false),
+		"unread answers over HTTP/2": posts(16, "pad", `{"amount": 100000}`, true),
 		"half a body": func(w io.Writer) {
 			fmt.Fprintf(w, "POST /v1/call/add HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(large), most)
 		},
@@ -214,6 +216,7 @@ func TestHonestClientsGetBackAllThatTheyHeld(t *testing.T) {
 	operator, err := client.Load(filepath.Join(cluster.Dir, "operator"))
 	must(t, err)
 	web := newCurl(t, replica.Client, operator.Credentials.ClientTLS(""))
+	web2 := speaking(t, 2, replica.Client, operator.Credentials.ClientTLS(""))
 	rpc := api.NewRulebookClient(dial(t, cluster, "caller"))
 	stream := open(t, rpc)
 	c, err := client.New(operator)
@@ -228,6 +231,7 @@ func TestHonestClientsGetBackAllThatTheyHeld(t *testing.T) {
 		for range 20 {
 			rpc.Call(ctx, command)
 			web.do("POST /v1/call/"+command.Method, command.Json)
+			web2.do("POST /v1/call/"+command.Method, command.Json)
 			must(t, stream.Send(&api.Commands{Commands: []*api.Command{command}}))
 			_, err := stream.Recv()
 			must(t, err)

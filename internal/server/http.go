@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -20,7 +21,14 @@ import (
 	"example.com/rulebook/internal/server/console"
 )
 
-const requestWithin = 10 * time.Second
+const (
+	requestWithin = 10 * time.Second
+	idleWithin    = 2 * time.Minute
+	// maxHTTP2Requests is how many a connection carries at once. At 30 ms each, that is 34,000 a second.
+	maxHTTP2Requests = 1024
+	// maxUnreadBytes is how much of its bodies a client may send ahead of their being read.
+	maxUnreadBytes = 256 << 10
+)
 
 var outcomeNames = [...]string{
 	api.Outcome_OUTCOME_OK:       "ok",
@@ -29,12 +37,13 @@ var outcomeNames = [...]string{
 }
 
 type answerBody struct {
-	Index   uint64          `json:"index"`
-	Version uint32          `json:"version"`
-	Time    time.Time       `json:"time"`
-	Outcome string          `json:"outcome"`
-	Reason  string          `json:"reason,omitempty"`
-	Reply   json.RawMessage `json:"reply"`
+	Index     uint64          `json:"index"`
+	Version   uint32          `json:"version"`
+	Time      time.Time       `json:"time"`
+	KeptUntil time.Time       `json:"kept_until,omitzero"`
+	Outcome   string          `json:"outcome"`
+	Reason    string          `json:"reason,omitempty"`
+	Reply     json.RawMessage `json:"reply"`
 }
 
 type errorBody struct {
@@ -74,11 +83,19 @@ func (s *Server) newHTTP() *http.Server {
 	if s.credentials == nil {
 		handler = OnlyAsLoopback(handler)
 	}
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true) // The port has dealt with TLS.
 	return &http.Server{
-		Handler:        handler,
+		Handler:   handler,
+		Protocols: &protocols,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxHTTP2Requests, MaxReceiveBufferPerConnection: maxUnreadBytes,
+			MaxReadFrameSize: maxHeaderBytes, WriteByteTimeout: readWithin,
+		},
 		ReadTimeout:    requestWithin,
 		WriteTimeout:   requestWithin + 2*answerWithin,
-		IdleTimeout:    2 * time.Minute,
+		IdleTimeout:    idleWithin,
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 		ConnContext:    func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
@@ -110,15 +127,25 @@ type endpoint func(*http.Request) (body any, refusal *api.Refusal)
 
 func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, refusal := e(r)
-	w.Header().Set("Content-Type", "application/json")
+	status := http.StatusOK
 	if refusal != nil {
 		body = errorBody{Code: refusal.Code, Message: refusal.Message, Retryable: refusal.Retryable, Unknown: refusal.Unknown}
-		status, _ := statusOf(refusal)
-		w.WriteHeader(status)
+		if status, _ = statusOf(refusal); refusal.Retryable {
+			w.Header().Set("Retry-After", "1")
+		}
 	}
-	encoder := json.NewEncoder(w)
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false)
-	encoder.Encode(body) // It fails only if the client has gone.
+	encoder.Encode(body)
+	if c, ok := r.Context().Value(connKey{}).(*conn); ok && r.ProtoMajor == 2 {
+		// The client decides when an answer may leave, and the connection's account cannot see it wait.
+		c.account.Hold(text.Len())
+		defer c.account.Hold(-text.Len())
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	w.Write(text.Bytes()) // It fails only if the client has gone.
 }
 
 func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
@@ -129,18 +156,33 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 		return nil, refuse(api.CodeBadRequest, "the body must arrive whole, within %v: %v", requestWithin, err)
 	}
 	command := &api.Command{Method: r.PathValue("method"), Json: cmp.Or(string(arguments), "{}")}
-	if key := r.Header.Get("Idempotency-Key"); key != "" {
-		id := api.KeyID(key)
-		command.Id, command.Deadline = id[:], s.backend.Now().Add(api.KeyLife).UnixNano()
+	if refusal := readKey(r.Header, command); refusal != nil {
+		return nil, refusal
 	}
 	a, refusal := s.call(r.Context(), connOfRequest(r), command)
 	if refusal != nil {
 		return nil, refusal
 	}
 	return answerBody{
-		Index: a.Index, Version: a.Version, Time: api.Time(a.Time),
+		Index: a.Index, Version: a.Version, Time: api.Time(a.Time), KeptUntil: api.Time(a.KeptUntil),
 		Outcome: outcomeNames[a.Outcome], Reason: a.Reason, Reply: json.RawMessage(a.Json),
 	}, nil
+}
+
+// readKey gives a command the id and lifetime that its request's headers ask for.
+func readKey(header http.Header, command *api.Command) *api.Refusal {
+	if key := header.Get("Idempotency-Key"); key != "" {
+		id := api.KeyID(key)
+		command.Id = id[:]
+	}
+	if lifetime := header.Get("Idempotency-Lifetime"); lifetime != "" {
+		seconds, err := strconv.ParseUint(lifetime, 10, 32)
+		if err != nil || seconds == 0 || command.Id == nil {
+			return refuse(api.CodeBadRequest, "Idempotency-Lifetime is a whole number of seconds, above 0, and goes with an Idempotency-Key")
+		}
+		command.LifetimeSeconds = uint32(seconds)
+	}
+	return nil
 }
 
 func (s *Server) getDescription(r *http.Request) (any, *api.Refusal) {

@@ -28,14 +28,14 @@ func must(t testing.TB, err error) {
 	}
 }
 
-// curl offers HTTP/2 as well as HTTP/1.1, as the real one does.
+// curl makes requests, over HTTP/1.1 unless it comes from speaking.
 type curl struct {
 	base   string
 	client *http.Client
 }
 
 func newCurl(t *testing.T, address string, config *tls.Config) curl {
-	transport := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}
+	transport := &http.Transport{TLSClientConfig: config}
 	t.Cleanup(transport.CloseIdleConnections)
 	if config == nil {
 		return curl{"http://" + address, &http.Client{Transport: transport}}

@@ -17,7 +17,7 @@ func (s *service) decide(ctx context.Context, command machine.Command, id []byte
 		return nil, refusal
 	}
 	command.By = connOf(ctx).member.Name
-	if refusal := s.identify(&command, id, deadline); refusal != nil {
+	if refusal := s.identify(&command, id, deadline, 0); refusal != nil {
 		return nil, refusal
 	}
 	return s.order(ctx, command.Append(nil))

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/rulebook/internal/proof/drill/load"
 	"example.com/rulebook/internal/proof/drill/local"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
@@ -107,6 +108,12 @@ func startElsewhere(t *testing.T, file *workload.File, faults bool) (*local.Work
 		t.Fatal(err)
 	}
 	return shop, cluster, listener
+}
+
+func TestFailoverOverHTTP(t *testing.T) {
+	file := read(t, "testdata/failover.json")
+	result, err := Run(t.Context(), Options{File: file, Way: new(load.HTTP), Progress: t.Output()})
+	mustPass(t, file, result, err)
 }
 
 func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {

@@ -1,0 +1,171 @@
+package load
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/rulebook/client"
+)
+
+const (
+	probeEvery  = 100 * time.Millisecond
+	probeWithin = 500 * time.Millisecond
+	dialWithin  = 5 * time.Second
+	// A connection that was opened during a failover is closed once it has been idle for this long.
+	idleWithin = 20 * time.Second
+)
+
+// balancer tells one site's HTTP callers which replicas to use. Like a load
+// balancer's health check, it knows only what each replica says at /readyz.
+type balancer struct {
+	site    string
+	targets []*target
+	callers atomic.Int32
+}
+
+// target is a replica, as a balancer sees it.
+type target struct {
+	client.Replica
+	transport *http.Transport
+	ready     atomic.Bool
+	// Requests are sent within a spell, which ends when the replica is found
+	// not to be ready while another is. They are then sent again elsewhere.
+	spell atomic.Pointer[spell]
+}
+
+type spell struct {
+	context.Context
+	end context.CancelFunc
+}
+
+// newBalancer returns one that probes until ctx ends.
+func newBalancer(ctx context.Context, config client.Config) *balancer {
+	b := &balancer{site: config.Site}
+	for _, replica := range config.Replicas {
+		t := &target{Replica: replica, transport: newTransport(config.Credentials.ClientTLS(replica.Name))}
+		t.ready.Store(true)
+		t.beginSpell(ctx)
+		b.targets = append(b.targets, t)
+	}
+	for _, t := range b.targets {
+		go b.watch(ctx, t)
+	}
+	return b
+}
+
+func newTransport(config *tls.Config) *http.Transport {
+	transport := &http.Transport{TLSClientConfig: config, Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: idleWithin}
+	transport.Protocols.SetHTTP2(true)
+	return transport
+}
+
+func (t *target) beginSpell(ctx context.Context) {
+	next := new(spell)
+	next.Context, next.end = context.WithCancel(ctx)
+	if last := t.spell.Swap(next); last != nil {
+		last.end()
+	}
+}
+
+func (b *balancer) watch(ctx context.Context, t *target) {
+	probes := &route{target: t, life: ctx}
+	for tick := time.Tick(probeEvery); ctx.Err() == nil; <-tick {
+		ready := probes.isReady(ctx)
+		t.ready.Store(ready)
+		if !ready && slices.ContainsFunc(b.targets, func(other *target) bool { return other.ready.Load() }) {
+			t.beginSpell(ctx)
+		}
+	}
+}
+
+// routes returns a new caller's routes, best first: its own site's replicas, and then
+// each other site's. Successive callers start at different replicas of each site.
+func (b *balancer) routes(ctx context.Context) []*route {
+	turn, sites := int(b.callers.Add(1)), []string{b.site}
+	for _, t := range b.targets {
+		if !slices.Contains(sites, t.Site) {
+			sites = append(sites, t.Site)
+		}
+	}
+	var routes []*route
+	for _, site := range sites {
+		local := slices.DeleteFunc(slices.Clone(b.targets), func(t *target) bool { return t.Site != site })
+		for i := range local {
+			routes = append(routes, &route{target: local[(turn+i)%len(local)], life: ctx})
+		}
+	}
+	return routes
+}
+
+// route is one caller's HTTP/2 connection to one replica, which is opened when it is needed.
+type route struct {
+	*target
+	life context.Context // closes it
+
+	mu   sync.Mutex
+	dial *dial // the latest
+}
+
+// dial is an attempt to connect, which all the requests that need it share.
+type dial struct {
+	ended chan struct{}
+	conn  *http.ClientConn
+	err   error
+}
+
+func (d *dial) failed() bool {
+	select {
+	case <-d.ended:
+		return d.err != nil || d.conn.Err() != nil
+	default:
+		return false
+	}
+}
+
+func (r *route) connect(ctx context.Context) (*http.ClientConn, error) {
+	r.mu.Lock()
+	if r.dial == nil || r.dial.failed() {
+		r.dial = &dial{ended: make(chan struct{})}
+		go r.open(r.dial)
+	}
+	d := r.dial
+	r.mu.Unlock()
+	select {
+	case <-d.ended:
+		return d.conn, d.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (r *route) open(d *dial) {
+	defer close(d.ended)
+	ctx, cancel := context.WithTimeout(r.life, dialWithin)
+	defer cancel()
+	if d.conn, d.err = r.transport.NewClientConn(ctx, "https", r.Address); d.err == nil {
+		context.AfterFunc(r.life, func() { d.conn.Close() })
+	}
+}
+
+func (r *route) isReady(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeWithin)
+	defer cancel()
+	conn, err := r.connect(ctx)
+	if err != nil {
+		return false
+	}
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+r.Address+"/readyz", nil)
+	response, err := conn.RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	io.Copy(io.Discard, response.Body)
+	return response.StatusCode == http.StatusOK
+}

@@ -1,0 +1,232 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/model"
+	"example.com/rulebook/internal/proof/drill/history"
+)
+
+// HTTP is the way of a caller who has only Go's standard library: JSON over HTTP/2 and mutual TLS,
+// one connection for each of the workload's clients, and an Idempotency-Key on every write.
+type HTTP struct {
+	mu    sync.Mutex
+	sites map[string]*httpSite
+}
+
+// httpSite is what the callers at one site share.
+type httpSite struct {
+	*balancer
+	copies []*route // so that every caller keeps to its one connection
+	// describer gives each version's types, with which replies are put in the history's form.
+	describer *client.Client
+}
+
+// Connect implements Way.
+func (w *HTTP) Connect(ctx context.Context, _ int, config client.Config) (Sender, error) {
+	site, err := w.site(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	s := &httpSender{httpSite: site, life: ctx, routes: site.routes(ctx)}
+	_, err = s.routes[0].connect(ctx)
+	return s, err
+}
+
+func (w *HTTP) site(ctx context.Context, config client.Config) (*httpSite, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if site := w.sites[config.Site]; site != nil {
+		return site, nil
+	}
+	describer, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, describer.Close)
+	if err := describer.Connect(ctx); err != nil {
+		return nil, err
+	}
+	if w.sites == nil {
+		w.sites = map[string]*httpSite{}
+	}
+	b := newBalancer(ctx, config)
+	w.sites[config.Site] = &httpSite{balancer: b, copies: b.routes(ctx), describer: describer}
+	return w.sites[config.Site], nil
+}
+
+type httpSender struct {
+	*httpSite
+	life   context.Context
+	routes []*route
+}
+
+func (s *httpSender) Send(r *Request, done func(Result)) {
+	go func() { done(s.deliver(r, s.routes, choose(s.routes, nil))) }()
+}
+
+func (s *httpSender) SendCopy(r *Request, done func(Result)) {
+	first := rand.N(len(s.copies))
+	if s.copies[first].target == choose(s.routes, nil).target {
+		first = (first + 1) % len(s.copies)
+	}
+	go func() { done(s.deliver(r, s.copies, s.copies[first])) }()
+}
+
+// choose returns the best route whose replica is ready, other than one that has just failed.
+// If none is ready, any may be the first to recover.
+func choose(routes []*route, failed *route) *route {
+	for _, r := range routes {
+		if r != failed && r.ready.Load() {
+			return r
+		}
+	}
+	if failed == nil {
+		return routes[0]
+	}
+	return routes[rand.N(len(routes))]
+}
+
+// deliver sends a request until it is answered, is refused for good, or has had its minute.
+func (s *httpSender) deliver(r *Request, routes []*route, via *route) Result {
+	body, _ := json.Marshal(r.Args)
+	header := http.Header{"Content-Type": {"application/json"}}
+	keyed := !r.Op.Kind.ReadOnly()
+	if id := r.ID; keyed {
+		if id == (client.ID{}) {
+			id = client.NewID()
+		}
+		header["Idempotency-Key"] = []string{id.String()}
+	}
+	giveUp, unknown := time.Now().Add(api.DefaultLife), false
+	for tries := 1; ; tries++ {
+		answer, failure := via.post(r.Args.Method(), header, body, giveUp)
+		if failure == nil {
+			return s.resultOf(answer, r.Args.Method(), keyed)
+		}
+		if isRefusal(failure) {
+			r.Refused(failure.Code)
+		}
+		unknown = unknown || keyed && failure.Unknown
+		var pause time.Duration
+		stay := failure.Code == api.CodeOverloaded || failure.Code == protocol.ReceiptsFull
+		if stay || tries > 1 {
+			pause = backoff(tries)
+		}
+		if !failure.Retryable || time.Until(giveUp) <= pause || s.life.Err() != nil {
+			failure.Unknown = unknown
+			return Failed(failure)
+		}
+		if time.Sleep(pause); stay {
+			via = nil
+		}
+		via = choose(routes, via)
+	}
+}
+
+// backoff is about 40 ms after the first try, and doubles up to 1.3 s.
+func backoff(tries int) time.Duration {
+	usual := 20 * time.Millisecond << min(tries, 6)
+	return usual/2 + rand.N(usual)
+}
+
+// httpAnswer is the body of a 200.
+type httpAnswer struct {
+	Index     uint64
+	Version   uint32
+	Time      time.Time
+	KeptUntil time.Time `json:"kept_until"`
+	Outcome   client.Outcome
+	Reason    string
+	Reply     json.RawMessage
+
+	at time.Time
+}
+
+// post makes one attempt.
+func (r *route) post(method string, header http.Header, body []byte, giveUp time.Time) (*httpAnswer, *client.Error) {
+	ctx, cancel := context.WithDeadline(r.spell.Load(), giveUp)
+	defer cancel()
+	conn, err := r.connect(ctx)
+	if err != nil {
+		return nil, &client.Error{Code: client.CodeUnreachable, Message: err.Error(), Retryable: true}
+	}
+	request := http.Request{
+		Method: http.MethodPost, URL: &url.URL{Scheme: "https", Host: r.Address, Path: "/v1/call/" + method},
+		Header: header, Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)),
+	}
+	var text []byte
+	response, err := conn.RoundTrip(request.WithContext(ctx))
+	if err == nil {
+		text, err = io.ReadAll(response.Body)
+		response.Body.Close()
+	}
+	if err != nil {
+		return nil, &client.Error{Code: client.CodeUnreachable, Message: err.Error(), Retryable: true, Unknown: true}
+	}
+	if response.StatusCode == http.StatusOK {
+		answer := &httpAnswer{at: time.Now()}
+		if err := json.Unmarshal(text, answer); err != nil {
+			return nil, badReply(err)
+		}
+		return answer, nil
+	}
+	refusal := new(client.Error)
+	if err := json.Unmarshal(text, refusal); err != nil {
+		return nil, badReply(err)
+	}
+	return nil, refusal
+}
+
+// badReply stands for an answer that breaks the API. The run then fails for want of one.
+func badReply(err error) *client.Error {
+	return &client.Error{Code: client.CodeBadReply, Message: err.Error(), Unknown: true}
+}
+
+func (s *httpSender) resultOf(a *httpAnswer, method string, keyed bool) Result {
+	fate, known := fates[a.Outcome]
+	reply, err := s.wireForm(a, method)
+	switch {
+	case !known:
+		err = fmt.Errorf("the outcome is %q", a.Outcome)
+	case keyed && a.KeptUntil.Sub(a.Time) < 5*time.Minute:
+		err = fmt.Errorf("a key that was used at %v is kept only until %v", a.Time, a.KeptUntil)
+	}
+	if err != nil {
+		return Failed(badReply(err))
+	}
+	return Result{At: a.at, Receipt: history.Receipt{
+		Fate: fate, Index: a.Index, Version: a.Version, Time: a.Time.UnixNano(), Reason: []byte(a.Reason), Reply: reply,
+	}}
+}
+
+// wireForm reads a reply with the standard library, into the model's own type, so that the checks cover the replica's JSON.
+func (s *httpSender) wireForm(a *httpAnswer, method string) ([]byte, error) {
+	if a.Outcome == client.Failed {
+		return nil, nil
+	}
+	description, _, err := s.describer.Describe(s.life, a.Version)
+	if err != nil {
+		return nil, err
+	}
+	described, reply := description.Find(method), model.NewReply(method, model.Version{Number: 1})
+	if described == nil {
+		return nil, fmt.Errorf("version %d has no method %s", a.Version, method)
+	}
+	if err := json.Unmarshal(a.Reply, reply); err != nil {
+		return nil, err
+	}
+	return described.Reply.Marshal(nil, reply)
+}

@@ -1,0 +1,63 @@
+package server_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+// wantKept allows for the rounding up of a receipt's end: to a second, or to a minute if it is long.
+func wantKept(t *testing.T, ran, until time.Time, life time.Duration) {
+	t.Helper()
+	if kept := until.Sub(ran); kept < life || kept > life+max(life/20, 10*time.Second) {
+		t.Errorf("asked for %v, and the key is kept for %v", life, kept)
+	}
+}
+
+func TestAnAnswerSaysHowLongItsKeyIsKept(t *testing.T) {
+	cluster := servertest.Start(t, true, "a")
+	credentials := cluster.Credentials(t, "caller")
+	web := newCurl(t, cluster.Replicas[0].Client, credentials.ClientTLS(""))
+	const add, pay = "POST /v1/call/add", `{"account": "ann", "amount": 1}`
+
+	for lifetime, want := range map[string]time.Duration{"": 5 * time.Minute, "90": 90 * time.Second, "86400": 24 * time.Hour} {
+		first := web.want(t, "200 ", add, pay, "Idempotency-Key", "k"+lifetime, "Idempotency-Lifetime", lifetime)
+		var answer struct {
+			Time      time.Time
+			KeptUntil time.Time `json:"kept_until"`
+		}
+		must(t, json.Unmarshal([]byte(first[len("200 "):]), &answer))
+		wantKept(t, answer.Time, answer.KeptUntil, want)
+		// A resend cannot prolong the key, and does not pretend to.
+		web.want(t, first, add, pay, "Idempotency-Key", "k"+lifetime, "Idempotency-Lifetime", "90000")
+	}
+	if got := web.want(t, "200 ", add, pay); strings.Contains(got, "kept_until") {
+		t.Errorf("without a key, got %s", got)
+	}
+	for _, lifetime := range []string{"0", "-1", "1h", "1.5", "99999999999"} {
+		web.want(t, `400 ...Idempotency-Lifetime is`, add, pay, "Idempotency-Key", "bad", "Idempotency-Lifetime", lifetime)
+	}
+	web.want(t, `400 ...Idempotency-Key`, add, pay, "Idempotency-Lifetime", "600")
+	web.want(t, `400 {"code":"deadline_too_far"...at most`, add, pay, "Idempotency-Key", "bad", "Idempotency-Lifetime", "4294967295")
+
+	rpc := api.NewRulebookClient(dial(t, cluster, "caller"))
+	c, err := client.New(client.Config{Credentials: credentials, Replicas: []client.Replica{{Address: cluster.Replicas[0].Client}}})
+	must(t, err)
+	defer c.Close()
+	for ask, want := range map[time.Duration]time.Duration{0: 5 * time.Minute, time.Hour: time.Hour} {
+		id := client.NewID()
+		a, err := rpc.Call(t.Context(), &api.Command{Method: "add", Json: pay, Id: id[:], LifetimeSeconds: uint32(ask.Seconds())})
+		must(t, err)
+		wantKept(t, api.Time(a.Time), api.Time(a.KeptUntil), want)
+
+		answer, err := c.Do(t.Context(), client.Command{Method: "add", Args: json.RawMessage(pay), ID: client.KeyID(ask.String()), Lifetime: ask})
+		must(t, err)
+		wantKept(t, answer.Time, answer.KeptUntil, want)
+		web.want(t, `200 ...`+answer.KeptUntil.Format(time.RFC3339), add, pay, "Idempotency-Key", ask.String())
+	}
+}
