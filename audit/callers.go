@@ -105,6 +105,7 @@ func (k *callers) viaHTTP(web *http.Client, replica int, c *history.Command) his
 	request.GetBody = nil // or net/http would resend it unseen
 	if keyed(c) {
 		request.Header.Set("Idempotency-Key", fmt.Sprint("audit-", c.Args.Token))
+		request.Header.Set("Idempotency-Lifetime", "86400") // so that it outlasts any run
 	}
 	response, err := web.Do(request)
 	if err != nil {
