@@ -26,6 +26,10 @@ The *older* are from the other machine, with f80f9cd, and of one to three runs. 
 | PostgreSQL, gateway, one worker | 4.2 s, 88 ms | 4.0 s, 80 ms |
 | The same, four workers | 2.2 s, 737 ms | 2.3 s, 563 to 987 ms |
 
+An independent check repeated the search for the highest rate at 6f13989, on 32 cores, in one run. Rulebook sustained 285,400 a second on 24 connections
+and 142,700 on 1,000. PostgreSQL sustained 240,000 batched at each site, and 339,400 behind the gateway. The README at first left out PostgreSQL's better runs,
+and the p99 at the top rate, both of which favour PostgreSQL.
+
 **What it shows.** PostgreSQL's rate doubled in one row with no change of ours, so the two columns prove no gain for Rulebook.
 
 - With clients at their own sites, Rulebook sustains 1.4 times batched PostgreSQL's rate on as many connections, and less than it on 1,000. At 120,000/s its p99 is 33 ms against 174.
