@@ -31,3 +31,8 @@ The stories' `vouch` verb passes `false` for the new argument that accepts a los
 
 It resends the first client's lost command under the same id. It used to do so as `caller`, where the first was `operator`.
 Ids are now private to a name, so that was a new command. Its assertions are unchanged, and `TestAKeyIsPrivateToItsCaller` covers two names. Review: pending.
+
+## The rehearsal's scripts expect its new wording
+
+`rehearsal.txtar` expected "passed" of a repair that replayed no call, and now expects "inconclusive". It also expects a share of 5.1% where it had 5%.
+`console.txtar` and `console-upgrades.txtar` only gain steps and longer patterns. Review: pending.
