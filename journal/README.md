@@ -23,6 +23,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [The digest and the chain](digest.md): a sum of hashes, and what it cannot see.
 - [Keeping receipts](kept-receipts.md): millions of them, expiring by the bucket.
 - [Executing on several cores](parallel-execution.md): attempt ahead, adopt in order.
+- [Using every core](using-every-core.md): executing, validating and committing blocks, and the designs that lost.
 - [Converting ahead of the sweep](converting-ahead.md): whole partitions, prepared by scouts, which a step only adopts.
 
 **Rules**

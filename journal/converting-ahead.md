@@ -8,7 +8,7 @@ A sweep of 500,000 a second filled it, with only 60,000 commands a second beside
 
 A record in the old layout cannot change, except by its conversion, and that is a pure function of it. So nothing ties the work to its step.
 
-*Scouts* ([scouts.go](../internal/machine/scouts.go)) convert the next 128 partitions, each into a new chain of pages, with the hashing done ([rewrite.go](../internal/machine/table/rewrite.go)).
+*Scouts* (whose work idle workers have [since taken over](using-every-core.md)) convert the next 128 partitions, each into a new chain of pages, with the hashing done ([rewrite.go](../internal/machine/table/rewrite.go)).
 Meanwhile such a partition only appends, as it does under a view. So a slot that has not changed means a record that has not.
 A step adds up the sums and points the slots at the new cells. It converts whatever is not ready itself, which is all of it when there is one worker.
 Once a partition is passed, the few records that commands had converted move to the new chain, and the old one is freed whole. Nothing is left to compact.

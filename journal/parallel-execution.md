@@ -4,11 +4,11 @@ One goroutine applied a Lanterna command in 4.5 to 5 µs and converted a record 
 200,000 commands a second, and near 100,000 if a record is swept for each. We want 500,000 of each, which leaves 2 µs
 for the pair. **We did not get there.** With six workers and quiet cores, a command takes about 2 µs and the pair 4 to 5.
 
-The sweep has since [left the workers](converting-ahead.md). What this page says of it is how it was until then.
+This page records the first design. The sweep has since [left the workers](converting-ahead.md), and the rest was [reshaped into blocks](using-every-core.md).
 
 ## What we kept
 
-Only the rules know which records a command touches, so we guess, and check the guess ([attempt.go](../internal/machine/attempt.go)).
+Only the rules know which records a command touches, so we guess, and check the guess.
 Calls and a sweep step's conversions are dealt into *strands* by their probable key. Workers *attempt* each strand in order
 on a *draft* of the table, which notes every read and write. Close behind them, one goroutine goes through the commands in
 order. It adopts an attempt whose reads are still the latest, and otherwise runs the command itself. Receipts, the chain and

@@ -180,10 +180,10 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 		g := u.migration
 		u.migration = &migration{Migration: Migration{Version: next.Number, From: g.From, To: g.To, StartedAt: g.StartedAt, Total: g.Total, Left: left}}
 	case d.Layout == u.layout():
-	case m.records.Len() == 0:
+	case m.table.Len() == 0:
 		next.MigratedAt = last
 	default:
-		total := m.records.Len()
+		total := m.table.Len()
 		u.migration = &migration{Migration: Migration{Version: next.Number, From: u.layout(), To: d.Layout, StartedAt: m.time, Total: total, Left: total}}
 	}
 	mod, ok := u.retained(c.Module)

@@ -124,5 +124,5 @@ func (u Usage) Layouts() map[uint32]uint64 {
 type Step struct {
 	Index uint64
 	Chain [16]byte // after the command
-	Keys  []string // the first few that it wrote
+	Keys  []string // the first few that it wrote, if it was a call
 }

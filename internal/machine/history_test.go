@@ -213,7 +213,7 @@ func TestRewindLeavesNoTrace(t *testing.T) {
 					snapshots = snapshots[1:]
 				}
 			case 5:
-				scout(m)
+				convertAhead(m)
 			default:
 				replay(t, m, history, 1+r.IntN(20))
 				boundaries = append(boundaries, m.Index())
@@ -232,12 +232,11 @@ func TestRewindLeavesNoTrace(t *testing.T) {
 	}
 }
 
-// scout prepares all that lies ahead of the sweep, which real scouts may or may not find the time for.
-func scout(m *Machine) {
+// convertAhead prepares all that lies ahead of the sweep, which idle workers may or may not find the time for.
+func convertAhead(m *Machine) {
 	if g := m.upgrades.migration; g != nil {
-		m.workers[0].upgrades = m.upgrades
-		m.scouts.sweep.Lend([]byte(g.cursor))
-		for m.scouts.sweep.Prepare(m.workers[0].conversion, math.MaxInt64) {
+		m.running.sweep.Lend([]byte(g.cursor))
+		for m.running.sweep.Prepare(m.workers[0].conversion, math.MaxInt64, func() bool { return false }) {
 		}
 	}
 }

@@ -70,17 +70,18 @@ func (m *Machine) cancel() {
 
 // applyOnSchedule applies a command, after the schedule if that is due. The schedule takes no
 // index of its own, so that every command logged from its time on runs the new version.
-func (m *Machine) applyOnSchedule(o *order) error {
+func (m *Machine) applyOnSchedule(o *order, r *result) error {
 	if !m.Catalog().Due(m.time) {
-		return m.apply(o)
+		return m.apply(o, r)
 	}
 	before := m.head
 	err := m.keepSchedule()
 	if err == nil {
-		// The command is a run of its own, so the other workers are idle.
-		m.workers[0].upgrades = m.upgrades
-		m.closeIdleRunners()
-		err = m.apply(o)
+		m.followUpgrades() // the command is a block of its own, so the other workers are idle
+		if o.Kind == Sweep {
+			o.Kind = Ping // the schedule may have changed the migration, so this step does nothing
+		}
+		err = m.apply(o, r)
 	}
 	if err != nil {
 		m.head = before

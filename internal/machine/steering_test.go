@@ -58,7 +58,7 @@ func composeSteering(t *testing.T, seed uint64) []moment {
 	return a.history
 }
 
-// Workers attempt commands far ahead, under rules that a call or the time then replaces.
+// Workers execute calls far ahead, under rules that a call or the time then replaces.
 func TestSteeringIsTheSameHoweverItIsRun(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(seeds()) {

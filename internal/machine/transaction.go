@@ -3,9 +3,9 @@ package machine
 import (
 	"bytes"
 	"fmt"
+	"math"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/machine/table"
 )
 
 // limitError stops rules that go beyond a limit.
@@ -20,25 +20,33 @@ func beyond(reason, format string, args ...any) error {
 // transaction is the records as one call sees them. Its writes wait here until
 // the call has succeeded, so a call that has not leaves no trace.
 type transaction struct {
+	execution
 	worker  *worker
+	method  []byte
 	touched []touched
 	byKey   map[string]int // positions of the touched records after the first few
-	writes  []int          // positions of those that it wrote
 	arena   []byte         // their keys and values
-	growth  int64          // of stateBytes, if the writes are kept
+	// These are in bytes of Limits.StateBytes.
+	growth, converted int64 // by the call's own writes, and by conversions
 }
 
 // touched is a record, or the lack of one, as the call has left it so far.
 type touched struct {
 	key, value     []byte
 	found, written bool
+	converted      bool
+	conversion     []byte // the record in the active layout, before the call wrote it
+	access         int    // the recorder's number for it
 }
+
+// noRoom is what a call needs if it adds no bytes. It runs however full the state is.
+const noRoom = math.MinInt64
 
 // fewRecords are quicker to search than to look up.
 const fewRecords = 8
 
-func (tx *transaction) reset(w *worker) {
-	*tx = transaction{worker: w, touched: tx.touched[:0], writes: tx.writes[:0], arena: tx.arena[:0]}
+func (tx *transaction) reset(w *worker, o *order) {
+	*tx = transaction{execution: execution{needs: noRoom}, worker: w, method: o.method, touched: tx.touched[:0], arena: tx.arena[:0]}
 }
 
 // touch returns the position of a key's record. Every key counts against the limit,
@@ -56,7 +64,7 @@ func (tx *transaction) touch(key []byte) (int, error) {
 	if most := tx.worker.upgrades.limits.Touches; int64(i) == most {
 		return 0, beyond(protocol.TooManyRecords, "one command may touch at most %d records", most)
 	}
-	value, found, err := tx.worker.touch(key)
+	r, err := tx.read(key)
 	if err != nil {
 		return 0, err
 	}
@@ -66,8 +74,30 @@ func (tx *transaction) touch(key []byte) (int, error) {
 	if tx.byKey != nil {
 		tx.byKey[string(key)] = i
 	}
-	tx.touched = append(tx.touched, touched{key: tx.hold(key), value: value, found: found})
+	tx.touched = append(tx.touched, r)
 	return i, nil
+}
+
+// read returns a record in the active layout, converting it first if need be.
+func (tx *transaction) read(key []byte) (touched, error) {
+	w := tx.worker
+	record, found, access := w.recorder.Get(key)
+	r := touched{key: tx.hold(key), value: record.Value, found: found, access: access}
+	if g := w.upgrades.migration; !found || g == nil || record.Layout == g.To {
+		return r, nil
+	}
+	c, err := w.conversion(record)
+	if err != nil {
+		return r, err
+	}
+	if stuck, ok := c.Stuck.(*stuckError); ok {
+		w.report(stuck.method(), stuck.reason, stuck.printed)
+		return r, stuck
+	}
+	tx.converted += int64(len(c.Value) - len(r.value))
+	r.value = tx.hold(c.Value)
+	r.converted, r.conversion = true, r.value
+	return r, nil
 }
 
 // Get implements sandbox.Records.
@@ -102,9 +132,6 @@ func (tx *transaction) write(key, value []byte, present bool) error {
 		return err
 	}
 	r := &tx.touched[i]
-	if !r.written {
-		tx.writes = append(tx.writes, i)
-	}
 	tx.growth -= r.size()
 	r.value, r.found, r.written = tx.hold(value), present, true
 	tx.growth += r.size()
@@ -125,17 +152,31 @@ func (tx *transaction) hold(b []byte) []byte {
 	return tx.arena[len(tx.arena)-len(b):]
 }
 
-func (tx *transaction) commit() {
-	w := tx.worker
-	for _, i := range tx.writes {
-		r := &tx.touched[i]
-		if !r.found {
-			w.records.Delete(r.key)
-			continue
-		}
-		if w.task.strand == nil { // a fault in an attempt might be thrown away
-			r.value = w.m.faults.tamper(r.value)
-		}
-		w.records.Put(table.Record{Key: r.key, Value: r.value, Layout: w.upgrades.layout()})
+// roomNeeded returns how much the state must have left for the call's writes to be kept.
+func (tx *transaction) roomNeeded() int64 {
+	if tx.growth <= 0 {
+		return noRoom
 	}
+	return tx.growth + tx.converted
+}
+
+// end records the call's writes if it succeeded. Its conversions stay whatever became of it, since no command can tell.
+func (tx *transaction) end(inTurn bool) execution {
+	w := tx.worker
+	for i := range tx.touched {
+		switch r := &tx.touched[i]; {
+		case !r.written || tx.outcome != OK:
+			if r.converted {
+				w.recorder.Put(r.access, r.conversion, w.upgrades.layout())
+			}
+		case !r.found:
+			w.recorder.Delete(r.access)
+		case inTurn: // a fault in an optimistic execution might be thrown away
+			w.recorder.Put(r.access, w.m.faults.tamper(r.value), w.upgrades.layout())
+		default:
+			w.recorder.Put(r.access, r.value, w.upgrades.layout())
+		}
+	}
+	tx.accesses = w.recorder.End()
+	return tx.execution
 }

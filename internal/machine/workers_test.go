@@ -12,7 +12,7 @@ import (
 	"example.com/rulebook/api/protocol"
 )
 
-// A whole history goes in at once, so runs are as long as they can be, and cross batches and sweep steps.
+// A whole history goes in at once, so blocks are as long as they can be, and cross batches.
 func TestWorkersChangeNothing(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(seeds()) {
@@ -55,8 +55,8 @@ func replayAtOnce(t *testing.T, history []moment, seed uint64, workers int) (fai
 	return failures, trace
 }
 
-// Each strand has room for its own records, and only all of them together fill the state.
-func TestAttemptsCannotOverfillTheState(t *testing.T) {
+// Each group has room for its own records, and only all of them together fill the state.
+func TestWorkersCannotOverfillTheState(t *testing.T) {
 	var states []outside
 	for _, workers := range []int{1, 4} {
 		m := start(t, Genesis{Voters: 1, Module: variant(t, "whole"), Limits: Limits{StateBytes: 2000}}, Options{Workers: workers, Grain: 1})
@@ -71,8 +71,8 @@ func TestAttemptsCannotOverfillTheState(t *testing.T) {
 	}
 }
 
-// The workers have attempted the calls after the one that halts. None of that may remain.
-func TestAHaltAmongAttempts(t *testing.T) {
+// The workers have executed the calls after the one that halts. None of that may remain.
+func TestAHaltInABlock(t *testing.T) {
 	var states []outside
 	for _, workers := range []int{1, 4} {
 		m := start(t, Genesis{Voters: 1, Module: variant(t, "whole")}, Options{Workers: workers, Grain: 1})
@@ -104,7 +104,7 @@ func adds(t *testing.T, m *Machine, prefix string, n int) (commands [][]byte) {
 // What was prepared for one conversion must not be adopted under another, after a rewind or a repair.
 func TestPreparedWorkEndsWithItsConverter(t *testing.T) {
 	var states []outside
-	for _, prepare := range []func(*Machine){func(*Machine) {}, scout} {
+	for _, prepare := range []func(*Machine){func(*Machine) {}, convertAhead} {
 		m := start(t, Genesis{Voters: 1, Module: variant(t, "whole")}, Options{PartitionBits: 2})
 		defer m.Close()
 		for i := range 60 {
@@ -139,17 +139,20 @@ func TestPreparedWorkEndsWithItsConverter(t *testing.T) {
 	}
 }
 
-func TestAttemptsHoldFewLargeReplies(t *testing.T) {
+func TestWorkersHoldFewLargeReplies(t *testing.T) {
 	var states []outside
 	for _, workers := range []int{1, 2} {
 		m := start(t, Genesis{Voters: 1, Module: variant(t, "whole")}, Options{Workers: workers, Grain: 1})
 		defer m.Close()
 		apply(t, m, call(t, m, "set", `{"key": "k", "note": %q}`, strings.Repeat("x", 50_000)))
-		apply(t, m, slices.Repeat([]Command{call(t, m, "get", `{"key": "k"}`), call(t, m, "add", `{"key": "k", "amount": 1}`)}, 100)...)
-		for _, s := range m.spareStrands {
-			if cap(s.replies) > 2*strandReplies {
-				t.Errorf("a strand keeps %d bytes of replies", cap(s.replies))
+		get, add := call(t, m, "get", `{"key": "k"}`), call(t, m, "add", `{"key": "k", "amount": 1}`)
+		err := m.Apply(0, slices.Repeat([][]byte{get.Append(nil), add.Append(nil)}, 100), func(i int, _ *Receipt) {
+			if held := m.block.results[i].executed; held && i > 2*mostHeld/50_000 {
+				t.Fatalf("a worker held the reply of call %d", i)
 			}
+		})
+		if err != nil {
+			t.Fatal(err)
 		}
 		states = append(states, observe(m))
 	}

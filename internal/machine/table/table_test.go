@@ -128,6 +128,7 @@ type trial struct {
 	marks    []mark
 	writings []*writing
 	random   *rand.ChaCha8
+	recorder *Recorder
 	sweep    *Sweep
 	cursor   []byte
 }
@@ -157,41 +158,40 @@ func (tr *trial) value(most int) []byte {
 
 func (tr *trial) put(t *rapid.T) {
 	keys, most := tr.keys(t), rapid.SampledFrom([]int{0, 20, 300, pages.Size, MaxValue}).Draw(t, "size")
-	d, layout := tr.table.NewDraft(), uint32(rapid.IntRange(1, 2).Draw(t, "layout"))
+	layout := uint32(rapid.IntRange(1, 2).Draw(t, "layout"))
 	for _, key := range keys[:min(len(keys), 2<<20/(most+1))] {
 		r := Record{[]byte(key), tr.value(most), layout}
-		d.Put(r)
+		tr.write(key, func(number int) { tr.recorder.Put(number, r.Value, layout) })
 		tr.model[key] = r
 	}
-	tr.store(t, d)
+	tr.commit(t)
 }
 
 func (tr *trial) delete(t *rapid.T) {
-	d := tr.table.NewDraft()
 	for _, key := range tr.keys(t) {
-		d.Delete([]byte(key))
+		tr.write(key, tr.recorder.Delete)
 		delete(tr.model, key)
-		if _, ok := d.Get([]byte(key)); ok {
+		tr.recorder.Begin(tr.table.Pending())
+		if _, found, _ := tr.recorder.Get([]byte(key)); found {
 			t.Fatalf("%q is still there", key)
 		}
 	}
-	tr.store(t, d)
+	tr.commit(t)
 }
 
-func (tr *trial) store(t *rapid.T, d *Draft) {
-	tr.marks[len(tr.marks)-1].undo.Note(d.Since(0))
-	totals := func(of interface {
-		Sum() Sum
-		Len() uint64
-		Bytes() uint64
-		Count(uint32) uint64
-	}) string {
-		return fmt.Sprint(of.Sum(), of.Len(), of.Bytes(), of.Count(1), of.Count(2))
-	}
-	want := totals(d)
-	if tr.table.Store(d); totals(tr.table) != want {
-		t.Fatalf("the table's totals are %s, and the draft's were %s", totals(tr.table), want)
-	}
+func (tr *trial) undo() *Undo { return tr.marks[len(tr.marks)-1].undo }
+
+// write is a call that writes one key.
+func (tr *trial) write(key string, write func(number int)) {
+	tr.recorder.Begin(tr.table.Pending())
+	_, _, number := tr.recorder.Get([]byte(key))
+	write(number)
+	tr.table.Accept(tr.recorder.End(), tr.undo())
+}
+
+func (tr *trial) commit(*rapid.T) {
+	tr.table.Commit()
+	tr.recorder.Reset(1, 0)
 }
 
 var errStuck, errTrouble = errors.New("stuck"), errors.New("trouble")
@@ -210,7 +210,7 @@ func convert(r Record) (Conversion, error) {
 	return c, nil
 }
 
-// step takes a few steps in one draft, from the cursor or from some key, which need not be in the table.
+// step takes a few steps, from the cursor or from some key, which need not be in the table.
 func (tr *trial) step(t *rapid.T) {
 	switch rapid.IntRange(0, 5).Draw(t, "from") {
 	case 0:
@@ -225,22 +225,20 @@ func (tr *trial) step(t *rapid.T) {
 		want = with.ordered()
 		want = want[slices.IndexFunc(want, func(r Record) bool { return bytes.Equal(r.Key, tr.cursor) })+1:]
 	}
-	d := tr.table.NewDraft()
 	for _, most := range rapid.SliceOfN(rapid.SampledFrom([]int{1, 100, 5000}), 1, 3).Draw(t, "most") {
 		stretch, met := want[:min(most, len(want))], 0
-		last, err := tr.sweep.Step(d, tr.cursor, convert, func(got Passed) bool {
+		last, err := tr.sweep.Step(tr.cursor, convert, func(got Passed) bool {
 			if met == len(stretch) || got != tr.pass(stretch[met]) {
 				t.Fatalf("after %q, the step met %+v as record %d", tr.cursor, got, met)
 			}
 			tr.cursor, met = stretch[met].Key, met+1
 			return met < most
-		})
+		}, tr.undo())
 		if err != nil || met != len(stretch) || !bytes.Equal(last, tr.cursor) {
 			t.Fatalf("the step met %d records up to %q, with %v; want %d up to %q", met, last, err, len(stretch), tr.cursor)
 		}
 		want = want[met:]
 	}
-	tr.store(t, d)
 }
 
 // pass does to the model what a step does to a record.
@@ -257,26 +255,27 @@ func (tr *trial) pass(r Record) Passed {
 
 // stumble takes a step that meets trouble, unless all is prepared, and so changes nothing.
 func (tr *trial) stumble(t *rapid.T) {
-	d, left := tr.table.NewDraft(), rapid.IntRange(0, 300).Draw(t, "conversions")
+	left := rapid.IntRange(0, 300).Draw(t, "conversions")
 	troubled := func(r Record) (Conversion, error) {
 		if left--; left < 0 {
 			return Conversion{}, errTrouble
 		}
 		return convert(r)
 	}
-	tr.sweep.Prepare(troubled, math.MaxInt64)
-	if _, err := tr.sweep.Step(d, nil, troubled, func(Passed) bool { return true }); err == nil {
+	tr.sweep.Prepare(troubled, math.MaxInt64, never)
+	if _, err := tr.sweep.Step(nil, troubled, func(Passed) bool { return true }, tr.undo()); err == nil {
 		for _, r := range tr.model {
 			tr.pass(r)
 		}
 	}
-	tr.store(t, d)
 }
+
+func never() bool { return false }
 
 func (tr *trial) prepare(t *rapid.T) {
 	tr.sweep.Lend(tr.cursor)
 	for range rapid.SampledFrom([]int{0, 1, 200}).Draw(t, "partitions") {
-		tr.sweep.Prepare(convert, rapid.SampledFrom([]int64{1000, math.MaxInt64}).Draw(t, "fuel"))
+		tr.sweep.Prepare(convert, rapid.SampledFrom([]int64{1000, math.MaxInt64}).Draw(t, "fuel"), func() bool { return tr.random.Uint64()%4 == 0 })
 	}
 }
 
@@ -354,6 +353,7 @@ func TestAgainstAModel(t *testing.T) {
 		bits := rapid.SampledFrom([]int{0, 0, 3, 9}).Draw(t, "partition bits")
 		tr := &trial{table: New(seed, bits), model: model{}, random: rand.NewChaCha8([32]byte{})}
 		tr.sweep = tr.table.BeginSweep(1, 2)
+		tr.recorder = tr.table.NewRecorder()
 		tr.mark(t)
 		t.Repeat(map[string]func(*rapid.T){
 			"put": tr.put, "put more": tr.put, "delete": tr.delete,
@@ -407,13 +407,10 @@ func sweep(table *Table, after []byte, n, more int) []byte {
 	if table.sweep == nil {
 		table.BeginSweep(1, 2)
 	}
-	d := table.NewDraft()
-	last, _ := table.sweep.Step(d, after, growBy(more), func(Passed) bool { n--; return n > 0 })
-	last = bytes.Clone(last)
 	var undo Undo
-	undo.Note(d.Since(0))
 	defer undo.Reset()
-	if table.Store(d); n > 0 {
+	last, _ := table.sweep.Step(after, growBy(more), func(Passed) bool { n--; return n > 0 }, &undo)
+	if n > 0 {
 		table.sweep.End()
 		return nil
 	}
@@ -426,7 +423,7 @@ func TestAStepHoldsOnlyPartitionsThatItChanges(t *testing.T) {
 	fill(table, 2000, 100, 2)
 	fill(table, 3, 100, 1)
 	s := table.BeginSweep(1, 2)
-	if _, err := s.Step(table.NewDraft(), nil, growBy(1), func(Passed) bool { return true }); err != nil || len(s.rewrites)+len(s.spare) > 4 {
+	if _, err := s.Step(nil, growBy(1), func(Passed) bool { return true }, new(Undo)); err != nil || len(s.rewrites)+len(s.spare) > 4 {
 		t.Errorf("got %v, with %d rewrites and %d spare", err, len(s.rewrites), len(s.spare))
 	}
 }
@@ -434,7 +431,7 @@ func TestAStepHoldsOnlyPartitionsThatItChanges(t *testing.T) {
 // As with views, the race detector checks what a sweep lends.
 func TestSweepsArePreparedBesideChanges(t *testing.T) {
 	var sums [2]Sum
-	for round := range sums { // the first has no scouts
+	for round := range sums { // the first prepares nothing
 		table := New(seed, 4)
 		for range 10 {
 			fill(table, 1000, 100, 1)
@@ -444,7 +441,7 @@ func TestSweepsArePreparedBesideChanges(t *testing.T) {
 				s.Lend(after)
 				for range 2 * round {
 					wg.Go(func() {
-						for s.Prepare(growBy(20), math.MaxInt64) {
+						for s.Prepare(growBy(20), math.MaxInt64, func() bool { return rand.IntN(3) == 0 }) {
 						}
 					})
 				}
@@ -463,25 +460,7 @@ func TestSweepsArePreparedBesideChanges(t *testing.T) {
 		table.Close()
 	}
 	if sums[0] != sums[1] {
-		t.Error("scouts changed the result")
-	}
-}
-
-// Workers prefetch while a step adds to the very page that holds their records. The race detector checks that they keep to those.
-func TestPrefetchingKeepsOutOfAStepsWay(t *testing.T) {
-	table := New(seed, 0)
-	defer table.Close()
-	fill(table, 100, 300, 1)
-	keys, s := ordered(table), table.BeginSweep(1, 2)
-	for _, after := range keys {
-		var worker sync.WaitGroup
-		worker.Go(func() { table.Prefetch(keys) })
-		d := table.NewDraft()
-		if _, err := s.Step(d, after, growBy(-200), func(Passed) bool { return false }); err != nil {
-			t.Fatal(err)
-		}
-		worker.Wait()
-		table.Store(d)
+		t.Error("preparing changed the result")
 	}
 }
 

@@ -2,7 +2,7 @@ package table
 
 import "slices"
 
-// tally sums up some records, or a change to them. Its numbers wrap around.
+// tally sums up some records.
 type tally struct {
 	sum            Sum
 	records, bytes uint64
@@ -21,29 +21,21 @@ func (t *tally) count(layout uint32, size, sign int) {
 	t.countLayout(layout, uint64(sign))
 }
 
-// change follows a key from one revision to another.
-func (t *tally) change(from, to *revision) {
-	t.sum = t.sum.Plus(to.gain).Minus(from.gain)
-	if from.present && to.present && from.layout == to.layout {
-		t.bytes += uint64(len(to.body) - len(from.body))
+// follow counts a write.
+func (t *tally) follow(a *Access) {
+	t.sum, t.bytes = t.sum.Plus(a.gain), t.bytes+uint64(a.growth)
+	if a.existed && a.exists && a.from == a.to {
 		return
 	}
-	if from.present {
-		t.count(from.layout, len(from.body), -1)
+	if a.existed {
+		t.records--
+		t.countLayout(a.from, ^uint64(0))
 	}
-	if to.present {
-		t.count(to.layout, len(to.body), +1)
-	}
-}
-
-func (t *tally) add(change *tally) {
-	t.sum, t.records, t.bytes = t.sum.Plus(change.sum), t.records+change.records, t.bytes+change.bytes
-	for _, l := range change.layouts {
-		t.countLayout(l.layout, l.count)
+	if a.exists {
+		t.records++
+		t.countLayout(a.to, 1)
 	}
 }
-
-func (t *tally) reset() { *t = tally{layouts: t.layouts[:0]} }
 
 func (t *tally) inLayout(layout uint32) uint64 {
 	for _, l := range t.layouts {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // Package rehearsal tests that a stretch repeats history, and package sim that replicas agree on it.
@@ -22,7 +23,7 @@ func TestMemoryIsBoundedAndLeavesWhatItLent(t *testing.T) {
 	y, batch := Memory{Size: 64 << 10}, calls(10)
 	fill := func() {
 		for range 1000 {
-			y.add(0, batch, nil)
+			y.add(0, batch, new(table.Undo))
 			y.index += uint64(len(batch))
 		}
 	}
@@ -45,7 +46,15 @@ func TestMemoryIsBoundedAndLeavesWhatItLent(t *testing.T) {
 
 // BenchmarkRemember is what the memory adds to a batch of 60 commands, which is a millisecond at 60,000 a second.
 func BenchmarkRemember(b *testing.B) {
-	y, batch, replaced := Memory{Size: 8 << 20}, calls(60), make([]byte, 60*340)
+	y, batch, records, replaced := Memory{Size: 8 << 20}, calls(60), table.New(1, 0), new(table.Undo)
+	defer records.Close()
+	r := records.NewRecorder()
+	for range batch {
+		r.Begin(records.Pending())
+		_, _, access := r.Get([]byte("key"))
+		r.Put(access, make([]byte, 340), 1)
+		records.Accept(r.End(), replaced)
+	}
 	b.ReportAllocs()
 	for b.Loop() {
 		y.add(0, batch, replaced)

@@ -42,8 +42,8 @@ func composeCrowded(t *testing.T, g Genesis) []moment {
 	return a.history
 }
 
-// Real scouts, and snapshots on goroutines of their own, work beside a machine that strays, rewinds and restarts.
-func TestScoutsChangeNothing(t *testing.T) {
+// Workers that convert ahead, and snapshots on goroutines of their own, work beside a machine that strays, rewinds and restarts.
+func TestConvertingAheadChangesNothing(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(seeds()) {
 		g := Genesis{Seed: seed, Voters: 1, Module: variant(t, "whole"), Limits: Limits{DigestEvery: 50, RecordBytes: 450}}

@@ -1,0 +1,97 @@
+package table
+
+import "bytes"
+
+// An Overlay is some writes laid over the table, which they do not change. Its zero value is empty.
+type Overlay struct {
+	writes []write // the latest to each key
+	index  []int32 // of writes, from 1, by linear probing; unused while the writes are few
+}
+
+type write struct {
+	hash   uint32
+	access *Access
+}
+
+// fewWrites are quicker to search than to index.
+const fewWrites = 8
+
+// Reset empties the overlay.
+func (o *Overlay) Reset() {
+	if len(o.writes) > fewWrites {
+		clear(o.index)
+	}
+	o.writes = o.writes[:0]
+}
+
+// Add lays a call's writes over those before.
+func (o *Overlay) Add(accesses []Access) {
+	for i := range accesses {
+		if a := &accesses[i]; a.wrote {
+			o.add(a)
+		}
+	}
+}
+
+// Validate reports whether a call would read through this overlay just what it did read.
+func (o *Overlay) Validate(accesses []Access) bool {
+	for i := range accesses {
+		a := &accesses[i]
+		if w := o.find(a); w == nil && a.saw != nil || w != nil && w.access != a.saw {
+			return false
+		}
+	}
+	return true
+}
+
+// find returns the latest write to an access's key, or nil.
+func (o *Overlay) find(a *Access) *write {
+	if len(o.writes) <= fewWrites {
+		for i := range o.writes {
+			if w := &o.writes[i]; w.meets(a) {
+				return w
+			}
+		}
+		return nil
+	}
+	for pos := o.home(a.hash); o.index[pos] != 0; pos = o.next(pos) {
+		if w := &o.writes[o.index[pos]-1]; w.meets(a) {
+			return w
+		}
+	}
+	return nil
+}
+
+// meets compares keys only as a last resort, since they may lie in another core's cache.
+func (w *write) meets(a *Access) bool {
+	return w.hash == a.hash && (w.access == a.saw || bytes.Equal(w.access.Key(), a.Key()))
+}
+
+func (o *Overlay) add(a *Access) {
+	if w := o.find(a); w != nil {
+		w.access = a
+		return
+	}
+	o.writes = append(o.writes, write{a.hash, a})
+	n, indexed := len(o.writes), len(o.writes)-1
+	switch {
+	case n <= fewWrites:
+		return
+	case 2*n > len(o.index):
+		o.index, indexed = make([]int32, max(2*len(o.index), 8*fewWrites)), 0
+	case n == fewWrites+1:
+		indexed = 0
+	}
+	for i := indexed; i < n; i++ {
+		pos := o.home(o.writes[i].hash)
+		for o.index[pos] != 0 {
+			pos = o.next(pos)
+		}
+		o.index[pos] = int32(i + 1)
+	}
+}
+
+// home returns where the search for a hash starts. The index is a power of two long.
+func (o *Overlay) home(hash uint32) int { return int(hash) & (len(o.index) - 1) }
+
+func (o *Overlay) next(pos int) int { return (pos + 1) & (len(o.index) - 1) }
