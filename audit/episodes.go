@@ -155,7 +155,11 @@ func (a *audit) rolling() {
 func (a *audit) vouch() {
 	order := a.random.Perm(rig.Size)
 	vouch := func() error {
-		_, err := a.Run("vouch", "--yes", "--timeout", "10s", "--credentials", a.home+"/operator")
+		args := []string{"vouch", "--yes", "--timeout", "10s", "--credentials", a.home + "/operator"}
+		if slices.ContainsFunc(order[:4], a.torn) {
+			args = append(args, "--accept-loss")
+		}
+		_, err := a.Run(args...)
 		return err
 	}
 	a.kill(voters...)
@@ -174,6 +178,16 @@ func (a *audit) vouch() {
 	}
 	a.mustServe("four replicas are vouched for")
 	a.start(order[4:]...)
+}
+
+// torn reports whether a kill has left a replica in doubt about its last write. That write was never
+// synced, so accepting its loss must lose no answer. A kill may never leave a disk damaged.
+func (a *audit) torn(replica int) bool {
+	s, err := a.operator.Status(context.Background(), roster[replica])
+	if err == nil && s.Doubt != nil && s.Doubt.Damaged {
+		a.fail("vouch", "after a mere kill, %s says that %v", roster[replica], s.Doubt)
+	}
+	return err == nil && s.Doubt != nil
 }
 
 // thirds splits the three sites in a sweep, so that none has a majority, and then joins each pair without the third.
@@ -225,7 +239,11 @@ func (a *audit) survivors() {
 	end()
 	a.did("vouch", order[3:]...)
 	for _, i := range order[3:] {
-		eventually(patience/2, func() bool { return a.operator.Vouch(context.Background(), roster[i]) == nil || a.answers(i) })
+		vouch := a.operator.Vouch
+		if a.torn(i) {
+			vouch = a.operator.VouchAcceptingLoss
+		}
+		eventually(patience/2, func() bool { return vouch(context.Background(), roster[i]) == nil || a.answers(i) })
 	}
 	a.mustServe("four are vouched for, and three live on apart")
 	a.linger(3 * time.Second)

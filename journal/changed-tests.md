@@ -36,3 +36,9 @@ Ids are now private to a name, so that was a new command. Its assertions are unc
 
 `rehearsal.txtar` expected "passed" of a repair that replayed no call, and now expects "inconclusive". It also expects a share of 5.1% where it had 5%.
 `console.txtar` and `console-upgrades.txtar` only gain steps and longer patterns. Review: pending.
+
+## The audit's `vouch` and `survivors` accept the loss of a torn write
+
+**What:** both episodes kill voters under load, and then vouch for them. They now pass `--accept-loss` if one of those voters reports a disk in doubt, and fail if one reports damage.
+The check that no answer is lost is unchanged.
+**Why:** a kill in the fault build stands for a power cut, and now and then tears a write, for which `vouch` must refuse. Neither episode had yet failed for that reason. Review: pending.
