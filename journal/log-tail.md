@@ -28,7 +28,8 @@ We use the last two together, since each covers what the other misses.
 - Opening Pebble deletes the evidence, so the doubt goes to a file of its own first. It ends with the save that proves the voter.
 
 A log that has lost only its end keeps the rest, and counts as blank. Setting it aside whole, as for other damage, was simpler, but an operator who accepted the loss
-would then have lost everything since the snapshot. For the same reason, a voter that is vouched for with a log short of its own snapshot starts its log again from that snapshot.
+would then have lost everything since the snapshot. Pebble refuses a log whose damage it does notice, so we first copy the file aside and cut it back to its sound part.
+For the same reason, a voter that is vouched for with a log short of its own snapshot starts its log again from that snapshot.
 
 At first `--accept-loss` vouched for every damaged disk. In `damaged-logs.txtar` two voters that knew little then elected each other, past a third that knew more, and lost
 indexes that had not been named. Now it takes only as many doubtful disks as make a bare majority, the fullest first, so that the longest log wins.
@@ -48,6 +49,9 @@ since a lost write may have replaced uncommitted batches. It gives no upper boun
 | Cut short | 5 | 150 | 3, each exactly between two records |
 
 Of 1,300 power cuts, one before every change to the disk, none was taken for damage. 476 left a doubt, as most of those cuts fall in mid-write. Of 300 between saves, none did.
+
+With seven real processes at 5,000 top-ups a second, we repeated the original check five times, flipping a bit at a random place in the last 20 kB. Each time the disk was reported as damaged
+and `vouch` refused. Once the others returned, the balances matched every one of about 30,000 answers. In a control run with no flipped bit, `vouch --yes` went through.
 
 `BenchmarkSave` cannot tell the mark's cost from noise. These are three alternating runs of 3,000 saves, on a machine with a load average of up to 45:
 

@@ -12,6 +12,9 @@ import (
 // to a file of its own first, where it stays until the replica has caught up.
 const doubtName = "doubt"
 
+// tailName is the copy of a damaged write-ahead file, among what is set aside.
+const tailName = "tail" + walSuffix
+
 // Doubt returns what the disk was known or suspected to have lost when it was
 // opened, in this start or an earlier one. A save that is Proven ends it for later starts.
 func (d *Disk) Doubt() *consensus.Doubt { return d.doubt }
@@ -89,7 +92,14 @@ func inspect(root folder) (in inspection, err error) {
 	default:
 		return in, nil
 	}
-	return in, writeDoubt(root, in.earlier, *in.doubt)
+	if err := writeDoubt(root, in.earlier, *in.doubt); err != nil || !in.doubt.Damaged {
+		return in, err
+	}
+	// Pebble may refuse the whole log for this damage, so it is given only the sound part.
+	if err := in.keepTail(); err != nil {
+		return in, err
+	}
+	return in, root.sub(logName).write(in.wal.name, in.wal.data[:in.wal.replayable()])
 }
 
 // conclude compares the mark with what Pebble replayed, and records where the doubt begins.
@@ -105,9 +115,13 @@ func (in inspection) conclude(h head) error {
 	if err := writeDoubt(in.root, in.earlier, *in.doubt); err != nil || !in.doubt.Damaged {
 		return err
 	}
+	return in.keepTail()
+}
+
+func (in inspection) keepTail() error {
 	aside := in.root.sub(asideName)
 	if err := aside.make(); err != nil {
 		return err
 	}
-	return aside.write("tail"+walSuffix, in.wal.data)
+	return aside.write(tailName, in.wal.data)
 }

@@ -29,21 +29,16 @@ func (u usedDisk) withMark(t *testing.T, saves int) usedDisk {
 
 // tailOf returns the path of the newest write-ahead file, and the file.
 func tailOf(t *testing.T, fs vfs.FS, dir string) (path string, w walFile) {
-	for name := range files(t, fs, dir+"/log") {
-		if strings.HasSuffix(name, walSuffix) {
-			path = max(path, name)
-		}
-	}
 	w, err := newestWAL(folder{fs, dir + "/log"})
 	check(t, err)
-	return path, w
+	return dir + "/log/" + w.name, w
 }
 
 // recordStarts lists where each record begins, and then where the last one ends.
 func (w walFile) recordStarts() []int {
 	starts := []int{w.replayable()}
 	for starts[0] > 0 {
-		starts = slices.Insert(starts, 0, walFile{w.number, w.data[:starts[0]-fragmentHeader]}.replayable())
+		starts = slices.Insert(starts, 0, walFile{w.name, w.number, w.data[:starts[0]-fragmentHeader]}.replayable())
 	}
 	return starts
 }
@@ -282,4 +277,20 @@ func TestASnapshotFileOfAnUnknownFormatIsKept(t *testing.T) {
 	mustMention(t, err, "was kept")
 	_, err = fs.Stat(path)
 	check(t, err)
+}
+
+func TestDamageNearTheEndKeepsTheSavesBeforeIt(t *testing.T) {
+	u := newUsedDisk(t, false)
+	path, wal := tailOf(t, u.fs, testDir)
+	starts := wal.recordStarts()
+	for lost := 2; lost < len(starts)-1; lost++ {
+		fs := u.copy()
+		edit(t, fs, path, func(data []byte) []byte { data[starts[len(starts)-1-lost]+100] ^= 1; return data })
+		d := openTiny(t, fs)
+		mustHold(t, d, u.history[len(u.history)-1-lost])
+		if kept := files(t, fs, testDir+"/aside"); kept[testDir+"/aside/"+tailName] != int64(len(wal.data)) {
+			t.Fatalf("the damaged file was not kept: %v", kept)
+		}
+		check(t, d.Close())
+	}
 }

@@ -51,6 +51,7 @@ const (
 
 // walFile is a write-ahead file, read whole.
 type walFile struct {
+	name   string
 	number uint32
 	data   []byte
 }
@@ -58,18 +59,17 @@ type walFile struct {
 // newestWAL returns an empty file if there is none.
 func newestWAL(dir folder) (w walFile, err error) {
 	names, err := dir.list()
-	var newest string
 	var highest uint64
 	for _, name := range names {
 		if digits, ok := strings.CutSuffix(name, walSuffix); ok {
 			if number, _ := strconv.ParseUint(digits, 10, 64); number > highest {
-				newest, highest = name, number
+				w.name, highest = name, number
 			}
 		}
 	}
-	if newest != "" {
+	if w.name != "" {
 		w.number = uint32(highest)
-		w.data, err = dir.read(newest)
+		w.data, err = dir.read(w.name)
 	}
 	return w, err
 }
