@@ -32,7 +32,7 @@ var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []stri
 	"start": start, "signal": signal, "finish": finish, "await": await, "until": until,
 	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "flip-log": flipLog, "reformat": reformat, "repeat": repeat,
 	"traffic": traffic, "replace": replace, "await-url": awaitURL, "has-metrics": hasMetrics,
-	"provision": provision, "load": load, "unload": unload, "roll": roll, "hold": hold, "hung-up": hungUp,
+	"provision": provision, "load": load, "unload": unload, "roll": roll, "hold": hold, "hung-up": hungUp, "revoke-busy": revokeBusy,
 	"shows": shows, "edit": edit, "pause": pause,
 }
 
