@@ -5,11 +5,12 @@ import (
 	"strings"
 )
 
-// account is safe to copy: neither its origin nor its list of reservations is ever changed in place.
+// account is safe to copy: its origin, its reservations and its sessions are never changed in place.
 type account struct {
 	figures
 	origin       *origin // where its subscriber comes from; nil if it was opened empty
 	reservations []reservation
+	remembered   *sessions // nil if it never had one; a slice here would make every account 32 bytes larger
 }
 
 // figures are the parts of an account that == can compare.
@@ -40,7 +41,21 @@ type reservation struct {
 
 func (a *account) equal(b *account) bool {
 	sameSubscriber := a.origin == b.origin || a.origin != nil && b.origin != nil && a.origin.Seed == b.origin.Seed
-	return sameSubscriber && a.figures == b.figures && slices.Equal(a.reservations, b.reservations)
+	return sameSubscriber && a.figures == b.figures && slices.Equal(a.reservations, b.reservations) &&
+		slices.Equal(a.sessions(), b.sessions())
+}
+
+func (a *account) sessions() sessions {
+	if a.remembered == nil {
+		return nil
+	}
+	return *a.remembered
+}
+
+// hold adds a reservation of bundled units, and of the money for bought ones.
+func (a *account) hold(id uint64, t terms, bundled, bought, now int64) {
+	r := reservation{id, t.service, bundled, up(bought*t.rate) * micro, now + reservationLife}
+	a.reservations = slices.Concat(a.reservations, []reservation{r})
 }
 
 // release removes the reservations that match.
@@ -110,12 +125,28 @@ func (a *account) use(t terms, units int64) (due int64) {
 	return t.cost(units - covered)
 }
 
-// pay spends x billionths, and returns the millionths by which the visible balance fell.
-func (a *account) pay(x int64) (charged int64) {
-	before := down(a.balance)
+// pay spends x billionths.
+func (a *account) pay(x int64) {
 	a.balance -= x
 	a.spent += x
-	return before - down(a.balance)
+}
+
+// prepay uses units and pays for them, and reports whether the available money covered them.
+func (a *account) prepay(t terms, units int64) bool {
+	due := a.use(t, units)
+	if due > a.available()*micro {
+		return false
+	}
+	a.pay(due)
+	return true
+}
+
+// settle pays for units that were already used, as far as the balance goes.
+func (a *account) settle(t terms, units int64) {
+	due := a.use(t, units)
+	paid := min(due, a.balance)
+	a.pay(paid)
+	a.overrun = min(a.overrun+up(due-paid)*micro, maxOverrun)
 }
 
 func (a *account) hasRoom(millionths int64) bool {
@@ -157,7 +188,7 @@ func (a *account) describe(name string) *AccountReply {
 		Sent: down(a.sent), Overrun: down(a.overrun),
 		VoiceUsed: a.used[voice-1], SMSUsed: a.used[sms-1], DataUsed: a.used[data-1],
 		Points: a.points, OpenedAt: a.openedAt, ToppedUpAt: a.toppedUpAt, Pooled: a.pooled,
-		Bundles: a.bundles.list(), Rollover: a.rollover.list(),
+		Bundles: a.bundles.list(), Rollover: a.rollover.list(), Sessions: slices.Clone(a.sessions()),
 	}
 	for _, v := range a.reservations {
 		r.Reservations = append(r.Reservations, Reservation{v.id, v.service, v.bundled, down(v.held), v.expires})

@@ -29,6 +29,8 @@ func (l *Ledger) Apply(at time.Time, args Args) Answer {
 		return c.account(args)
 	case *ProvisionArgs:
 		return c.provision(args)
+	case *CreditControlArgs:
+		return c.creditControl(args)
 	case *QuoteArgs:
 		if l.version.Number >= 2 {
 			return c.quote(args)
@@ -64,6 +66,9 @@ func (c *command) start(name string, a *account) string {
 	a.tidy(c.now)
 	return ""
 }
+
+// charged is the millionths by which the command has lowered the visible balance.
+func (c *command) charged(a *account) int64 { return c.stored - down(a.balance) }
 
 // trips reports whether a command that would be ok meets the bad variant's defect.
 func (c *command) trips(name string, x uint64) bool {

@@ -19,6 +19,8 @@ func (*QuoteArgs) Method() string     { return "quote" }
 func (*AccountArgs) Method() string   { return "account" }
 func (*ProvisionArgs) Method() string { return "provision" }
 
+func (*CreditControlArgs) Method() string { return "credit_control" }
+
 // OpenArgs opens an empty account.
 type OpenArgs struct {
 	Account string `json:"account"`
@@ -174,6 +176,7 @@ type AccountReply struct {
 	Bundles      []Bundle      `json:"bundles"`
 	Rollover     []Bundle      `json:"rollover"`
 	Reservations []Reservation `json:"reservations"`
+	Sessions     []Session     `json:"sessions"`
 }
 
 // Bundle is one entry of an account's bundles or rollover.
@@ -192,6 +195,17 @@ type Reservation struct {
 	Expires int64  `json:"expires"`
 }
 
+// Session is what an account remembers of one credit-control session.
+type Session struct {
+	ID      uint64 `json:"id"`
+	Slot    uint64 `json:"slot"`    // the upper half of its reservations' ids
+	Latest  uint32 `json:"latest"`  // the highest request number that has run
+	Missing uint64 `json:"missing"` // bit i is set while the number Latest-1-i has been skipped
+	Spare   int64  `json:"spare"`   // octets paid for and not yet used
+	Heard   int64  `json:"heard"`
+	Closed  bool   `json:"closed"`
+}
+
 // ProvisionArgs opens up to 32 numbered accounts with made-up subscribers.
 type ProvisionArgs struct {
 	First       uint64 `json:"first"`
@@ -205,6 +219,39 @@ type ProvisionArgs struct {
 type ProvisionReply struct {
 	Opened   int64 `json:"opened"`
 	Credited int64 `json:"credited"`
+}
+
+// CreditControlArgs is one Diameter request: an event, or a session's initial request, update or termination.
+type CreditControlArgs struct {
+	Account  string       `json:"account"`
+	Kind     string       `json:"kind"`
+	Session  uint64       `json:"session"`
+	Number   uint32       `json:"number"`
+	Zone     string       `json:"zone"`
+	Services []ServiceUse `json:"services"`
+}
+
+// ServiceUse reports what one rating group used, and asks for more. Data is counted in octets.
+type ServiceUse struct {
+	Group   uint32 `json:"group"`
+	Service string `json:"service"`
+	Used    int64  `json:"used"`
+	Want    int64  `json:"want"`
+}
+
+// CreditControlReply answers CreditControlArgs, with a grant for each of its services.
+type CreditControlReply struct {
+	Grants   []Grant `json:"grants"`
+	ValidFor int64   `json:"valid_for"`
+	Charged  int64   `json:"charged"`
+	Balance  int64   `json:"balance"`
+}
+
+// Grant answers one ServiceUse. It is Final if the account could cover no more.
+type Grant struct {
+	Units   int64  `json:"units"`
+	Final   bool   `json:"final"`
+	Refusal string `json:"refusal"`
 }
 
 // NewReply returns an empty reply to decode a real answer into, or nil if v has no such method.
@@ -234,6 +281,8 @@ func NewReply(method string, v Version) any {
 		return new(AccountReply)
 	case "provision":
 		return new(ProvisionReply)
+	case "credit_control":
+		return new(CreditControlReply)
 	}
 	return nil
 }

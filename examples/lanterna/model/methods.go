@@ -1,7 +1,5 @@
 package model
 
-import "slices"
-
 func (c *command) open(args *OpenArgs) Answer {
 	var a account
 	switch reason := c.load(args.Account, &a); reason {
@@ -74,16 +72,14 @@ func (c *command) charge(args *ChargeArgs) Answer {
 	if args.Units < 1 || args.Units > maxUnits {
 		return decline("bad_units")
 	}
-	due := a.use(t, args.Units)
-	if due > a.available()*micro {
+	if !a.prepay(t, args.Units) {
 		return decline("insufficient_funds")
 	}
-	charged := a.pay(due)
 	if args.Units > 1 && c.trips(args.Account, uint64(args.Units)) {
 		return failed()
 	}
 	c.ledger.store(args.Account, &a)
-	return ok(&ChargeReply{Charged: charged, Balance: down(a.balance)})
+	return ok(&ChargeReply{Charged: c.charged(&a), Balance: down(a.balance)})
 }
 
 func (c *command) usage(args *UsageArgs) Answer {
@@ -100,10 +96,7 @@ func (c *command) usage(args *UsageArgs) Answer {
 		return decline("bad_units")
 	}
 	a.release(func(r reservation) bool { return r.id == args.ID })
-	due := a.use(t, args.Used)
-	paid := min(due, a.balance)
-	charged := a.pay(paid)
-	a.overrun = min(a.overrun+up(due-paid)*micro, maxOverrun)
+	a.settle(t, args.Used)
 
 	var granted int64
 	if args.Want > 0 {
@@ -116,7 +109,7 @@ func (c *command) usage(args *UsageArgs) Answer {
 		return failed()
 	}
 	c.ledger.store(args.Account, &a)
-	return ok(&UsageReply{Granted: granted, Charged: charged, Balance: down(a.balance)})
+	return ok(&UsageReply{Granted: granted, Charged: c.charged(&a), Balance: down(a.balance)})
 }
 
 // reserve sets aside as many of the wanted units as the account can cover.
@@ -127,8 +120,7 @@ func (c *command) reserve(a *account, t terms, args *UsageArgs) (granted int64) 
 	bundled := min(args.Want, a.free(t))
 	bought := min(args.Want-bundled, a.available()*micro/t.rate)
 	if bundled+bought > 0 {
-		r := reservation{args.ID, t.service, bundled, up(bought*t.rate) * micro, c.now + 300}
-		a.reservations = slices.Concat(a.reservations, []reservation{r})
+		a.hold(args.ID, t, bundled, bought, c.now)
 	}
 	return bundled + bought
 }
@@ -146,14 +138,14 @@ func (c *command) buy(args *BuyArgs) Answer {
 	if price > a.available() {
 		return decline("insufficient_funds")
 	}
-	charged := a.pay(price * micro)
+	a.pay(price * micro)
 	expires := c.now + offers[i].days*day
 	if c.version.Number == 5 {
 		expires = midnight(expires)
 	}
 	a.bundles[i] = bundle{a.bundles[i].units + offers[i].units, expires}
 	c.ledger.store(args.Account, &a)
-	return ok(&BuyReply{Charged: charged, Expires: expires, Balance: down(a.balance)})
+	return ok(&BuyReply{Charged: c.charged(&a), Expires: expires, Balance: down(a.balance)})
 }
 
 func (c *command) transfer(args *TransferArgs) Answer {

@@ -10,8 +10,9 @@ const (
 	maxOverrun = 1_000_000_000_000_000_000
 	maxUnits   = 1_000_000_000
 
-	hour = 3600
-	day  = 86400
+	reservationLife = 300
+	hour            = 3600
+	day             = 86400
 )
 
 func down(x int64) int64     { return x / micro }
