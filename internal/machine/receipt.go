@@ -1,6 +1,11 @@
 package machine
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+
+	"example.com/rulebook/internal/sandbox"
+)
 
 // Outcome says what became of a command.
 type Outcome uint8
@@ -59,3 +64,6 @@ type Halt struct {
 func (h *Halt) Error() string { return fmt.Sprintf("halted before index %d: %v", h.Index, h.Cause) }
 
 func (h *Halt) Unwrap() error { return h.Cause }
+
+// Damaged reports whether the trouble lies in this copy of the state, so that a sound copy would get past it.
+func (h *Halt) Damaged() bool { return errors.Is(h.Cause, sandbox.ErrDamagedRecord) }

@@ -105,7 +105,7 @@ func (f *Forks) CheckDisputes() {
 		return
 	}
 	if voters, index := f.cfg.Applier.Tally().Dispute(); voters >= f.cfg.Roster.Majority() {
-		f.strike(f.note(index, fmt.Sprintf("%d voters got other results", voters)))
+		f.strike(f.note(index, f.Inquest.newEvidence(fmt.Sprintf("%d voters got other results", voters))))
 	}
 }
 
@@ -123,7 +123,16 @@ func (f *Forks) Confirm(b *apply.Batch) (index uint64, ok bool) {
 // Contradicted gives in to a seal.
 func (f *Forks) Contradicted(index uint64) {
 	f.chosen = false
-	f.strike(f.note(index, "a majority had got other results"))
+	f.strike(f.note(index, f.Inquest.newEvidence("a majority had got other results")))
+}
+
+// unreadable gives up a state in which a command of the given batch met a record that does not decode.
+// Either a write was miscomputed and has been read before anyone could dispute it, or the record rotted.
+func (f *Forks) unreadable(index uint64, halt *machine.Halt) {
+	e := f.Inquest.newEvidence(fmt.Sprintf("at index %d, %v", halt.Index, halt.Cause))
+	e.ExecutedThrough = halt.Index - 1
+	f.chosen = false
+	f.strike(f.note(index, e))
 }
 
 // Tick takes whether the replica serves.
@@ -158,21 +167,21 @@ func (f *Forks) watchStall() {
 		return
 	}
 	if _, newer := f.keeper.source(min(index, f.forkAt)); released >= f.forkAt || newer != 0 {
-		f.note(index, noMajority)
+		f.note(index, f.Inquest.newEvidence(noMajority))
 		f.keeper.abandon(Empty)
 	}
 }
 
 // note keeps the evidence of a fork that had happened by the given batch, and returns what happened.
-func (f *Forks) note(index uint64, cause string) string {
+func (f *Forks) note(index uint64, e Evidence) string {
 	released := f.cfg.Applier.Base()
-	f.Inquest.open(f.Inquest.newEvidence(cause))
+	f.Inquest.open(e)
 	if again := released.Index < f.forkAt; again {
 		index = min(index, f.forkAt)
 		f.pastFork = index
 	}
 	f.forkAt = index
-	return f.raiseAlarm(fmt.Sprintf("its results differed after index %d: %s", released.Command, cause))
+	return f.raiseAlarm(fmt.Sprintf("its results differed after index %d: %s", released.Command, e.Cause))
 }
 
 // damaged abandons a state whose records no longer match their digest.

@@ -162,8 +162,17 @@ func (k *Keeper) Halt(reason string) {
 	k.abandon(Halted)
 }
 
-// Fail halts for an error from executing or loading.
-func (k *Keeper) Fail(err error) {
+// Stuck takes a turn of executing that ended in an error. It repairs a damaged state, and halts for anything else.
+func (k *Keeper) Stuck(r apply.Result) {
+	if halt, ok := errors.AsType[*machine.Halt](r.Err); ok && halt.Damaged() {
+		k.Forks.unreadable(r.StuckAt, halt)
+		return
+	}
+	k.fail(r.Err)
+}
+
+// fail halts for an error from executing or loading.
+func (k *Keeper) fail(err error) {
 	if halt, ok := errors.AsType[*machine.Halt](err); ok {
 		k.Halt(fmt.Sprintf("it cannot run the command at index %d: %v. Nothing from that index on was applied here. "+
 			"Mend this host or install a newer rulebook, and start it again", halt.Index, halt.Cause))
@@ -214,13 +223,13 @@ func (k *Keeper) load() {
 	k.cfg.Applier.Load(meta, k.cfg.Disk.ReadSnapshot, func(r apply.Result) {
 		switch _, unable := errors.AsType[*machine.Halt](r.Err); {
 		case unable:
-			k.Fail(r.Err)
+			k.fail(r.Err)
 		case errors.Is(r.Err, consensus.ErrDamaged):
 			l.Log.Error("the snapshot is damaged; setting it aside to fetch another", "error", r.Err)
 			k.phase = Empty
 			k.Snapshots.copy(k.cfg.Disk.DiscardSnapshot, func(err error) {
 				if err != nil {
-					k.Fail(errors.Join(r.Err, err))
+					k.fail(errors.Join(r.Err, err))
 				}
 			})
 		case r.Err != nil && k.cfg.Disk.Snapshot() != meta: // it proved damaged while a peer was copying it
