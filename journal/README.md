@@ -50,6 +50,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [When a client gives up on its replica](client-failover.md): suspect quickly, and move only on proof.
 - [Overload that ends](overload.md): a window in the client, and admission by throughput.
 - [Permissions and revocation](access.md): grants in the certificate, a name on every command, and no lockout.
+- [Diameter](diameter.md): sessions in the account, a gateway with no state, and what to say when the outcome is unknown.
 - [The command line](command-line.md): `dev`, `init`, `vouch` and their tests.
 - [A new user's first hour](new-user.md): every stumble, twice over, and tests that failed on two cores.
 - [The console, and what operators see](console.md): a survey on demand, liveness, and rotating credentials.

@@ -1,0 +1,109 @@
+// Ccr sends one credit-control request, as a network's gateway would, and prints the answer.
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/fiorix/go-diameter/v4/diam"
+
+	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/gy/diameter"
+)
+
+type options struct {
+	Type       string `arg:"" enum:"initial,update,termination,event" help:"One of ${enum}."`
+	Subscriber string `arg:"" help:"A phone number, without its +."`
+	Service    string `arg:"" enum:"data,voice,sms" help:"One of ${enum}, counted in octets, seconds or messages."`
+
+	Session string        `required:"" placeholder:"ID" help:"The Session-Id."`
+	Number  uint32        `placeholder:"N" help:"The CC-Request-Number, which starts at 0 in each session."`
+	Used    int64         `placeholder:"N" help:"What was used since the last request."`
+	Want    int64         `placeholder:"N" help:"What is wanted next."`
+	Gateway string        `default:"127.0.0.1:3868" placeholder:"HOST:PORT" help:"Where to send it, over plain TCP (default ${default})."`
+	Host    string        `default:"ccr.lanterna.example" placeholder:"NAME" help:"The Origin-Host (default ${default})."`
+	Timeout time.Duration `default:"1m" placeholder:"TIME" help:"How long to wait (default ${default})."`
+}
+
+var (
+	kinds    = map[string]credit.Kind{"initial": credit.Initial, "update": credit.Update, "termination": credit.Termination, "event": credit.Event}
+	services = map[string]struct {
+		context, units string
+		unit           credit.Unit
+	}{
+		"data":  {credit.PacketData, "octets", credit.Octets},
+		"voice": {credit.IMS, "seconds", credit.Seconds},
+		"sms":   {credit.SMS, "messages", credit.Events},
+	}
+)
+
+func main() {
+	var o options
+	command := kong.Parse(&o, kong.Name("ccr"), kong.Description("Sends one Diameter credit-control request, and prints the answer."))
+	answer, err := o.ask()
+	command.FatalIfErrorf(err)
+	o.print(answer)
+}
+
+func (o *options) ask() (answer credit.Answer, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), o.Timeout)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", o.Gateway)
+	if err != nil {
+		return answer, err
+	}
+	node := diameter.Node{Host: o.Host, Realm: "lanterna.example"}
+	conn, err := diameter.Open(ctx, socket, node, diameter.DefaultWatchdog)
+	if err != nil {
+		return answer, err
+	}
+	context.AfterFunc(ctx, conn.Close)
+	conn.Send(o.request().Message(node))
+	err = conn.Run(func(m *diam.Message) {
+		answer = credit.ReadAnswer(m)
+		conn.Disconnect()
+	})
+	if answer.Result == 0 {
+		return answer, fmt.Errorf("no answer came, and the request may have been charged; it is safe to send it again: %w", cmp.Or(ctx.Err(), err))
+	}
+	return answer, nil
+}
+
+func (o *options) request() *credit.Request {
+	service := services[o.Service]
+	entry := credit.Service{Label: credit.RatingGroup(uint32(service.unit) + 1), Asks: o.Want > 0, Requested: credit.Amount(o.Want, service.unit)}
+	if o.Used > 0 {
+		entry.Used = credit.Amount(o.Used, service.unit)
+	}
+	return &credit.Request{
+		Session: o.Session, Kind: kinds[o.Type], Number: o.Number, Subscriber: o.Subscriber, Context: service.context,
+		Services: []credit.Service{entry}, WantsReceipt: true,
+	}
+}
+
+func (o *options) print(answer credit.Answer) {
+	fmt.Println(strings.TrimSpace(fmt.Sprint("result ", answer.Result, " ", answer.Reason)))
+	service := services[o.Service]
+	for _, grant := range answer.Grants {
+		if grant.Result != diam.Success {
+			fmt.Println("refused with", grant.Result)
+		} else if n := grant.Units.Of(service.unit); n > 0 {
+			fmt.Print("granted ", n, " ", service.units)
+			if grant.ValidFor > 0 {
+				fmt.Print(", valid for ", grant.ValidFor)
+			}
+			if grant.Final {
+				fmt.Print(", final")
+			}
+			fmt.Println()
+		}
+	}
+	if r := answer.Receipt; r != nil {
+		fmt.Printf("charged %d, balance %d, at index %d under version %d\n", r.Charged, r.Balance, r.Index, r.Version)
+	}
+}

@@ -1,0 +1,116 @@
+package credit
+
+import (
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+
+	"example.com/rulebook/examples/lanterna/gy/diameter"
+)
+
+// An Answer is a Credit-Control-Answer.
+type Answer struct {
+	Result  uint32
+	Reason  string // for people, in Error-Message
+	Grants  []Grant
+	Receipt *Receipt
+
+	failed *diam.AVP // what was wrong with the request
+}
+
+// A Grant is what an answer says about one service.
+type Grant struct {
+	Label
+	Result   uint32
+	Units    Units
+	ValidFor time.Duration
+	Final    bool // the service must end once these units are used
+}
+
+// A Receipt says where a request stands in the ledger. Its money is in millionths.
+type Receipt struct {
+	Index            uint64
+	Version          uint32
+	Time             time.Time
+	Outcome          string
+	Charged, Balance int64
+}
+
+// Message writes the answer to a request.
+func (a *Answer) Message(from diameter.Node, request *diam.Message) *diam.Message {
+	const failoverSupported, retryAndTerminate = 1, 2
+	m := from.Answer(request, a.Result)
+	m.AddAVP(diameter.AuthApplicationID.Number(diameter.Application))
+	asked := diameter.AVPs(request.AVP)
+	for _, echoed := range [...]diameter.Attribute{requestType, requestNumber} {
+		if asked.Has(echoed) {
+			m.AddAVP(echoed.Number(asked.Number(echoed)))
+		}
+	}
+	if a.Result == diam.Success && Kind(asked.Number(requestType)) == Initial {
+		// Without these, a client ends its sessions when their gateway dies.
+		diameter.Add(m, sessionFailover.Number(failoverSupported), failureHandling.Number(retryAndTerminate))
+	}
+	for i := range a.Grants {
+		a.Grants[i].addTo(m)
+	}
+	if a.Reason != "" {
+		m.AddAVP(diameter.ErrorMessage.Text(a.Reason))
+	}
+	if a.failed != nil {
+		m.AddAVP(diameter.FailedAVP.Group(a.failed))
+	}
+	if r := a.Receipt; r != nil {
+		m.AddAVP(receipt.Group(
+			receiptIndex.Number(r.Index), receiptVersion.Number(uint64(r.Version)), receiptTime.Number(uint64(r.Time.UnixNano())),
+			receiptOutcome.Text(r.Outcome), receiptCharged.Number(uint64(r.Charged)), receiptBalance.Number(uint64(r.Balance)),
+		))
+	}
+	return m
+}
+
+func (g *Grant) addTo(m *diam.Message) {
+	const terminate = 0
+	entry := make(diameter.AVPs, 0, 6)
+	if g.Units != (Units{}) {
+		entry = append(entry, g.Units.as(grantedUnits))
+	}
+	entry = append(entry, g.names...)
+	if g.ValidFor > 0 {
+		entry = append(entry, validityTime.Number(uint64(g.ValidFor/time.Second)))
+	}
+	if !g.Bare {
+		entry = append(entry, diameter.ResultCode.Number(uint64(g.Result)))
+	}
+	if g.Final {
+		entry = append(entry, finalUnit.Group(finalUnitAction.Number(terminate)))
+	}
+	g.place(m, entry)
+}
+
+// ReadAnswer reads an answer.
+func ReadAnswer(m *diam.Message) Answer {
+	avps := diameter.AVPs(m.AVP)
+	a := Answer{Result: uint32(avps.Number(diameter.ResultCode)), Reason: avps.Text(diameter.ErrorMessage)}
+	for v := range avps.All(multipleServices) {
+		entry := diameter.Members(v)
+		a.Grants = append(a.Grants, readGrant(entry, readLabel(entry)))
+	}
+	if avps.Has(grantedUnits) {
+		a.Grants = append(a.Grants, readGrant(avps, Label{Bare: true}))
+	}
+	if r := avps.Group(receipt); r != nil {
+		a.Receipt = &Receipt{
+			Index: r.Number(receiptIndex), Version: uint32(r.Number(receiptVersion)), Time: time.Unix(0, int64(r.Number(receiptTime))),
+			Outcome: r.Text(receiptOutcome), Charged: int64(r.Number(receiptCharged)), Balance: int64(r.Number(receiptBalance)),
+		}
+	}
+	return a
+}
+
+func readGrant(entry diameter.AVPs, label Label) Grant {
+	return Grant{
+		Label: label, Result: uint32(entry.Number(diameter.ResultCode)), Units: readUnits(entry, grantedUnits),
+		ValidFor: time.Duration(entry.Number(validityTime)) * time.Second, Final: entry.Has(finalUnit),
+	}
+}

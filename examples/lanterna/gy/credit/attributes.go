@@ -1,0 +1,171 @@
+// Package credit reads and writes the messages of Diameter credit control (RFC 8506), with the few
+// additions that 3GPP's Gy and Ro need. It knows nothing of prices or accounts.
+package credit
+
+import (
+	"math"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+	"github.com/fiorix/go-diameter/v4/diam/avp"
+
+	"example.com/rulebook/examples/lanterna/gy/diameter"
+)
+
+// vendorLanterna is the enterprise number that RFC 5612 sets aside for examples.
+const vendorLanterna = 32473
+
+var (
+	requestType     = diameter.Define(0, avp.CCRequestType, diameter.Uint32)
+	requestNumber   = diameter.Define(0, avp.CCRequestNumber, diameter.Uint32)
+	requestedAction = diameter.Define(0, avp.RequestedAction, diameter.Uint32)
+	serviceContext  = diameter.Define(0, avp.ServiceContextID, diameter.Text)
+	sessionFailover = diameter.Define(0, avp.CCSessionFailover, diameter.Uint32)
+	failureHandling = diameter.Define(0, avp.CreditControlFailureHandling, diameter.Uint32)
+
+	subscription     = diameter.Define(0, avp.SubscriptionID, diameter.Grouped)
+	subscriptionType = diameter.Define(0, avp.SubscriptionIDType, diameter.Uint32)
+	subscriptionData = diameter.Define(0, avp.SubscriptionIDData, diameter.Text)
+
+	multipleServices = diameter.Define(0, avp.MultipleServicesCreditControl, diameter.Grouped)
+	ratingGroup      = diameter.Define(0, avp.RatingGroup, diameter.Uint32)
+	serviceID        = diameter.Define(0, avp.ServiceIdentifier, diameter.Uint32)
+	requestedUnits   = diameter.Define(0, avp.RequestedServiceUnit, diameter.Grouped)
+	usedUnits        = diameter.Define(0, avp.UsedServiceUnit, diameter.Grouped)
+	grantedUnits     = diameter.Define(0, avp.GrantedServiceUnit, diameter.Grouped)
+	validityTime     = diameter.Define(0, avp.ValidityTime, diameter.Uint32)
+	finalUnit        = diameter.Define(0, avp.FinalUnitIndication, diameter.Grouped)
+	finalUnitAction  = diameter.Define(0, avp.FinalUnitAction, diameter.Uint32)
+
+	inputOctets  = diameter.Define(0, avp.CCInputOctets, diameter.Uint64)
+	outputOctets = diameter.Define(0, avp.CCOutputOctets, diameter.Uint64)
+	counters     = [...]diameter.Attribute{
+		Octets:  diameter.Define(0, avp.CCTotalOctets, diameter.Uint64),
+		Events:  diameter.Define(0, avp.CCServiceSpecificUnits, diameter.Uint64),
+		Seconds: diameter.Define(0, avp.CCTime, diameter.Uint32),
+	}
+
+	serviceInformation = diameter.Define(diameter.Vendor3GPP, avp.ServiceInformation, diameter.Grouped)
+	psInformation      = diameter.Define(diameter.Vendor3GPP, avp.PSInformation, diameter.Grouped)
+	servingNetwork     = diameter.Define(diameter.Vendor3GPP, avp.TGPPSGSNMCCMNC, diameter.Text)
+
+	receiptWanted  = diameter.DefineOptional(vendorLanterna, 1, diameter.Uint32)
+	receipt        = diameter.DefineOptional(vendorLanterna, 2, diameter.Grouped)
+	receiptIndex   = diameter.DefineOptional(vendorLanterna, 3, diameter.Uint64)
+	receiptVersion = diameter.DefineOptional(vendorLanterna, 4, diameter.Uint32)
+	receiptTime    = diameter.DefineOptional(vendorLanterna, 5, diameter.Uint64)
+	receiptOutcome = diameter.DefineOptional(vendorLanterna, 6, diameter.Text)
+	receiptCharged = diameter.DefineOptional(vendorLanterna, 7, diameter.Uint64)
+	receiptBalance = diameter.DefineOptional(vendorLanterna, 8, diameter.Uint64)
+)
+
+// The result codes that credit control adds to those in package diam.
+const (
+	ServiceDenied = 4010
+	LimitReached  = 4012
+	UserUnknown   = 5030
+	RatingFailed  = 5031
+)
+
+// A Unit is what a service is measured in.
+type Unit uint8
+
+// The units.
+const (
+	Octets Unit = iota
+	Events      // CC-Service-Specific-Units
+	Seconds
+)
+
+// Units is an amount in any of the units. The zero value names none, and that differs from an amount of 0.
+type Units struct {
+	amounts [len(counters)]int64
+	named   [len(counters)]bool
+}
+
+// Amount returns n of one unit.
+func Amount(n int64, unit Unit) (u Units) {
+	u.add(uint64(n), unit)
+	return u
+}
+
+// Of returns the amount in one unit.
+func (u Units) Of(unit Unit) int64 { return u.amounts[unit] }
+
+// Names reports whether a unit was mentioned at all.
+func (u Units) Names(unit Unit) bool { return u.named[unit] }
+
+func (u *Units) add(n uint64, unit Unit) {
+	u.amounts[unit], u.named[unit] = int64(sum(uint64(u.amounts[unit]), n)), true
+}
+
+// sum stops at the largest int64, so that an absurd report stays absurd and does not wrap round.
+func sum(a, b uint64) uint64 {
+	return min(min(a, math.MaxInt64)+min(b, math.MaxInt64), math.MaxInt64)
+}
+
+// readUnits adds up every group of an attribute. Some gateways count octets in each direction, and give no total.
+func readUnits(avps diameter.AVPs, a diameter.Attribute) (u Units) {
+	for v := range avps.All(a) {
+		group := diameter.Members(v)
+		for unit, counter := range counters {
+			n, named := group.Number(counter), group.Has(counter)
+			if Unit(unit) == Octets && (group.Has(inputOctets) || group.Has(outputOctets)) {
+				n, named = max(n, sum(group.Number(inputOctets), group.Number(outputOctets))), true
+			}
+			if named {
+				u.add(n, Unit(unit))
+			}
+		}
+	}
+	return u
+}
+
+func (u Units) as(a diameter.Attribute) *diam.AVP {
+	var members []*diam.AVP
+	for unit, counter := range counters {
+		if u.named[unit] {
+			members = append(members, counter.Number(uint64(u.amounts[unit])))
+		}
+	}
+	return a.Group(members...)
+}
+
+// A Label says which service an entry of a message is about.
+type Label struct {
+	// Bare is set for units that stand in the message itself, outside any Multiple-Services-Credit-Control.
+	Bare bool
+	// names are the Service-Identifier and Rating-Group AVPs, which an answer repeats.
+	names diameter.AVPs
+}
+
+// RatingGroup returns the label of a rating group.
+func RatingGroup(group uint32) Label {
+	return Label{names: diameter.AVPs{ratingGroup.Number(uint64(group))}}
+}
+
+// Group returns the rating group, or failing that the first service identifier, or 0.
+func (l Label) Group() uint32 {
+	if l.names.Has(ratingGroup) {
+		return uint32(l.names.Number(ratingGroup))
+	}
+	return uint32(l.names.Number(serviceID))
+}
+
+func readLabel(entry diameter.AVPs) (l Label) {
+	for id := range entry.All(serviceID) {
+		l.names = append(l.names, id)
+	}
+	if group := entry.Find(ratingGroup); group != nil {
+		l.names = append(l.names, group)
+	}
+	return l
+}
+
+// place puts an entry's AVPs into a message, where its label says.
+func (l Label) place(m *diam.Message, entry diameter.AVPs) {
+	if l.Bare {
+		diameter.Add(m, entry...)
+	} else {
+		m.AddAVP(multipleServices.Group(entry...))
+	}
+}

@@ -1,0 +1,172 @@
+package credit
+
+import (
+	"strings"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+
+	"example.com/rulebook/examples/lanterna/gy/diameter"
+)
+
+// A Kind is a CC-Request-Type.
+type Kind uint32
+
+// The kinds.
+const (
+	Initial Kind = iota + 1
+	Update
+	Termination
+	Event
+)
+
+func (k Kind) String() string {
+	if k < Initial || k > Event {
+		return "invalid"
+	}
+	return [...]string{"initial", "update", "termination", "event"}[k-Initial]
+}
+
+// The endings of 3GPP's Service-Context-Ids, which are the numbers of its specifications.
+const (
+	PacketData = "32251@3gpp.org"
+	IMS        = "32260@3gpp.org"
+	SMS        = "32274@3gpp.org"
+)
+
+// The values of Subscription-Id-Type that can hold a phone number.
+const (
+	e164   = 0
+	sipURI = 2
+)
+
+// A Request is a Credit-Control-Request.
+type Request struct {
+	Session string
+	Kind    Kind
+	Number  uint32
+	// Subscriber is a phone number in E.164 form without its +, or empty if no Subscription-Id holds one.
+	Subscriber string
+	Context    string
+	Network    string // the MCC and MNC of the serving network, if they are given
+	Services   []Service
+	// WantsReceipt asks for the ledger's own account of the request.
+	WantsReceipt bool
+}
+
+// A Service is what a request says about one service.
+type Service struct {
+	Label
+	Used Units
+	// Asks is set if more is requested. Requested may then be empty, which leaves the amount to the server.
+	Asks      bool
+	Requested Units
+}
+
+// ReadRequest reads a request. If it is malformed, the answer that refuses it is returned too.
+// AVPs that are not needed are ignored, even with the M flag, since real requests carry dozens.
+func ReadRequest(m *diam.Message) (Request, *Answer) {
+	avps := diameter.AVPs(m.AVP)
+	r := Request{
+		Session:      avps.Text(diameter.SessionID),
+		Kind:         Kind(avps.Number(requestType)),
+		Number:       uint32(avps.Number(requestNumber)),
+		Subscriber:   phoneNumber(avps),
+		Context:      avps.Text(serviceContext),
+		Network:      avps.Group(serviceInformation).Group(psInformation).Text(servingNetwork),
+		WantsReceipt: avps.Number(receiptWanted) != 0,
+	}
+	for v := range avps.All(multipleServices) {
+		entry := diameter.Members(v)
+		r.Services = append(r.Services, readService(entry, readLabel(entry)))
+	}
+	if len(r.Services) == 0 && (avps.Has(requestedUnits) || avps.Has(usedUnits) || r.Kind == Event) {
+		r.Services = []Service{readService(avps, Label{Bare: true})}
+	}
+	return r, r.refusal(m)
+}
+
+func readService(entry diameter.AVPs, label Label) Service {
+	return Service{Label: label, Used: readUnits(entry, usedUnits), Asks: entry.Has(requestedUnits), Requested: readUnits(entry, requestedUnits)}
+}
+
+func (r *Request) refusal(m *diam.Message) *Answer {
+	const directDebiting = 0
+	avps := diameter.AVPs(m.AVP)
+	missing := func(name string, example *diam.AVP) *Answer {
+		return &Answer{Result: diam.MissingAVP, Reason: "every request needs a " + name, failed: example}
+	}
+	switch {
+	case m.DecodeErr != nil:
+		return &Answer{Result: diam.InvalidAVPLenght, Reason: "an AVP has the wrong length"}
+	case r.Session == "":
+		return missing("Session-Id", diameter.SessionID.Text("0"))
+	case !avps.Has(requestType):
+		return missing("CC-Request-Type", requestType.Number(uint64(Initial)))
+	case !avps.Has(requestNumber):
+		return missing("CC-Request-Number", requestNumber.Number(0))
+	case !avps.Has(subscription):
+		return missing("Subscription-Id", subscriber(sipURI, "sip:0"))
+	case r.Kind < Initial || r.Kind > Event:
+		return &Answer{Result: diam.InvalidAVPValue, Reason: "there is no such CC-Request-Type", failed: avps.Find(requestType)}
+	case r.Kind == Event && avps.Number(requestedAction) != directDebiting:
+		return &Answer{Result: diam.InvalidAVPValue, Reason: "an event may only ask for direct debiting", failed: avps.Find(requestedAction)}
+	}
+	return nil
+}
+
+// phoneNumber prefers an E.164 Subscription-Id, and otherwise takes the user of a SIP address.
+func phoneNumber(avps diameter.AVPs) (number string) {
+	for v := range avps.All(subscription) {
+		id := diameter.Members(v)
+		switch kind, data := id.Number(subscriptionType), id.Text(subscriptionData); {
+		case kind == e164 && id.Has(subscriptionType):
+			return strings.TrimPrefix(strings.TrimPrefix(data, "tel:"), "+")
+		case kind == sipURI && number == "":
+			number = numberIn(data)
+		}
+	}
+	return number
+}
+
+// numberIn returns the number in an address such as sip:+447700900001@example.net, or else "".
+func numberIn(uri string) string {
+	_, user, _ := strings.Cut(uri, ":")
+	if end := strings.IndexAny(user, "@;"); end >= 0 {
+		user = user[:end]
+	}
+	if user = strings.TrimPrefix(user, "+"); strings.Trim(user, "0123456789") != "" {
+		return ""
+	}
+	return user
+}
+
+func subscriber(kind uint64, data string) *diam.AVP {
+	return subscription.Group(subscriptionType.Number(kind), subscriptionData.Text(data))
+}
+
+// Message writes the request, as a client would send it to a server in its own realm.
+func (r *Request) Message(from diameter.Node) *diam.Message {
+	m := from.Request(diam.CreditControl, diameter.Application, r.Session)
+	m.Header.CommandFlags |= diam.ProxiableFlag
+	diameter.Add(m,
+		diameter.DestinationRealm.Text(from.Realm), diameter.AuthApplicationID.Number(diameter.Application), serviceContext.Text(r.Context),
+		requestType.Number(uint64(r.Kind)), requestNumber.Number(uint64(r.Number)), subscriber(e164, r.Subscriber),
+	)
+	for _, s := range r.Services {
+		var entry diameter.AVPs
+		if s.Asks {
+			entry = append(entry, s.Requested.as(requestedUnits))
+		}
+		if s.Used != (Units{}) {
+			entry = append(entry, s.Used.as(usedUnits))
+		}
+		s.place(m, append(entry, s.names...))
+	}
+	if r.Network != "" {
+		m.AddAVP(serviceInformation.Group(psInformation.Group(servingNetwork.Text(r.Network))))
+	}
+	if r.WantsReceipt {
+		m.AddAVP(receiptWanted.Number(1))
+	}
+	return m
+}

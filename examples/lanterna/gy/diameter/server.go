@@ -1,0 +1,92 @@
+package diameter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+)
+
+// A Server accepts peers, and hands their credit-control requests to Handle.
+type Server struct {
+	Node Node
+	// Peers are the nodes that may connect. With none, any node on this machine may.
+	Peers []Peer
+	// Watchdog is DefaultWatchdog if it is zero.
+	Watchdog time.Duration
+	// Handle must not wait. It may answer later, from any goroutine.
+	Handle func(from *Conn, request *diam.Message)
+	Log    *slog.Logger
+
+	connected atomic.Int64
+}
+
+// Connected returns the number of connections that have exchanged capabilities and are still open.
+func (s *Server) Connected() int { return int(s.connected.Load()) }
+
+// Serve accepts connections until ctx ends. Then it disconnects every peer, and returns when all have gone.
+// A listener made by tls.NewListener gives Diameter over TLS.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for {
+		switch socket, err := listener.Accept(); {
+		case err == nil:
+			connections.Go(func() { s.serve(ctx, socket) })
+		case errors.Is(err, net.ErrClosed):
+			return
+		default: // such as a lack of file descriptors, which passes
+			s.Log.Error("cannot accept a connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+func (s *Server) serve(ctx context.Context, socket net.Conn) {
+	c := newConn(socket, s.Node, cmp.Or(s.Watchdog, DefaultWatchdog))
+	defer c.Close()
+	log := s.Log.With("address", socket.RemoteAddr().String())
+	if err := s.admit(ctx, c); err != nil {
+		log.Warn("refused a connection", "peer", c.Peer, "reason", err)
+		return
+	}
+	s.connected.Add(1)
+	defer s.connected.Add(-1)
+	defer context.AfterFunc(ctx, c.Disconnect)()
+	log.Info("a peer connected", "peer", c.Peer)
+	err := c.Run(func(m *diam.Message) {
+		if isRequest(m) {
+			s.Handle(c, m)
+		}
+	})
+	log.Info("a peer has gone", "peer", c.Peer, "reason", err)
+}
+
+func (s *Server) admit(ctx context.Context, c *Conn) (err error) {
+	defer context.AfterFunc(ctx, c.Close)()
+	defer survive(&err)
+	from := addressOf(c.socket.RemoteAddr())
+	if !s.expects(from) {
+		return errors.New("no peer is allowed from this address")
+	}
+	return c.greet(func(host string) bool {
+		return len(s.Peers) == 0 || slices.ContainsFunc(s.Peers, func(p Peer) bool { return strings.EqualFold(p.Host, host) && p.mayBeAt(from) })
+	})
+}
+
+func (s *Server) expects(from netip.Addr) bool {
+	if len(s.Peers) == 0 {
+		return from.IsLoopback()
+	}
+	return slices.ContainsFunc(s.Peers, func(p Peer) bool { return p.mayBeAt(from) })
+}

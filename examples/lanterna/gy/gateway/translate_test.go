@@ -1,0 +1,203 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"math"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+	"github.com/fiorix/go-diameter/v4/diam/avp"
+	"github.com/fiorix/go-diameter/v4/diam/datatype"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/gy/diameter"
+	"example.com/rulebook/examples/lanterna/tariff"
+)
+
+// These requests are built with go-diameter alone, in the shapes that real gateways' source code gives them.
+
+func u32(code, n uint32) *diam.AVP { return diam.NewAVP(code, avp.Mbit, 0, datatype.Unsigned32(n)) }
+
+func u64(code uint32, n uint64) *diam.AVP {
+	return diam.NewAVP(code, avp.Mbit, 0, datatype.Unsigned64(n))
+}
+
+func text(code uint32, s string) *diam.AVP {
+	return diam.NewAVP(code, avp.Mbit, 0, datatype.UTF8String(s))
+}
+
+func group(code uint32, members ...*diam.AVP) *diam.AVP {
+	return diam.NewAVP(code, avp.Mbit, 0, &diam.GroupedAVP{AVP: members})
+}
+
+func of3GPP(v *diam.AVP) *diam.AVP { return diam.NewAVP(v.Code, v.Flags, diameter.Vendor3GPP, v.Data) }
+
+func subscription(kind uint32, data string) *diam.AVP {
+	return group(avp.SubscriptionID, u32(avp.SubscriptionIDType, kind), text(avp.SubscriptionIDData, data))
+}
+
+func entry(members ...*diam.AVP) *diam.AVP {
+	return group(avp.MultipleServicesCreditControl, members...)
+}
+
+func roaming(network string) *diam.AVP {
+	quirk := of3GPP(text(avp.SGSNAddress, "?")) // no address is this short, and nobody needs this one
+	return of3GPP(group(avp.ServiceInformation, of3GPP(group(avp.PSInformation, quirk, of3GPP(text(avp.TGPPSGSNMCCMNC, network))))))
+}
+
+func request(kind credit.Kind, context string, avps ...*diam.AVP) []byte {
+	m := diam.NewRequest(diam.CreditControl, diameter.Application, nil)
+	diameter.Add(m, text(avp.SessionID, "s"), text(avp.ServiceContextID, context), u32(avp.CCRequestType, uint32(kind)), u32(avp.CCRequestNumber, 1))
+	diameter.Add(m, avps...)
+	wire, _ := m.Serialize()
+	return wire
+}
+
+type uses = []tariff.ServiceUse
+
+var (
+	ada = subscription(0, "44")
+
+	requests = map[string]struct {
+		wire    []byte
+		zone    string
+		uses    uses
+		refusal uint32
+	}{
+		"Open5GS": {
+			wire: request(credit.Update, "32251@3gpp.org", subscription(1, "001010000000001"), ada, u32(avp.RequestedAction, 0), roaming("00101"), entry(
+				group(avp.RequestedServiceUnit, u64(avp.CCTotalOctets, 1e6)),
+				group(avp.UsedServiceUnit, u32(avp.CCTime, 30), u64(avp.CCInputOctets, 700), u64(avp.CCOutputOctets, 80)),
+			)),
+			uses: uses{{Service: "data", Used: 780, Want: 1e6}},
+		},
+		"Kamailio": {
+			wire: request(credit.Update, "ext.01.001.8.32260@3gpp.org", subscription(2, "sip:+44@ims.example.net;user=phone"), entry(
+				group(avp.RequestedServiceUnit, u32(avp.CCTime, 30)), u32(avp.ServiceIdentifier, 1000), u32(avp.RatingGroup, 100),
+				group(avp.UsedServiceUnit, u32(avp.CCTime, 22)),
+			)),
+			uses: uses{{Group: 100, Service: "voice", Used: 22, Want: 30}},
+		},
+		"several services, abroad": {
+			wire: request(credit.Update, "32251@3gpp.org", subscription(0, "+44"), roaming("20801"),
+				entry(u32(avp.RatingGroup, 1), group(avp.RequestedServiceUnit)),
+				entry(u32(avp.ServiceIdentifier, 2), group(avp.UsedServiceUnit, u32(avp.CCTime, 5)), group(avp.UsedServiceUnit, u32(avp.CCTime, 6))),
+				entry(u32(avp.RatingGroup, 3), group(avp.RequestedServiceUnit, u64(avp.CCTotalOctets, math.MaxUint64))),
+			),
+			zone: "europe",
+			uses: uses{{Group: 1, Service: "data", Want: 1e6}, {Group: 2, Service: "voice", Used: 11}, {Group: 3, Service: "data", Want: 1e12}},
+		},
+		"octets that would wrap round": {
+			wire: request(credit.Termination, "", ada, group(avp.UsedServiceUnit, u64(avp.CCInputOctets, 1<<63), u64(avp.CCOutputOctets, 1<<63))),
+			uses: uses{{Service: "data", Used: math.MaxInt64}},
+		},
+		"a message with no amount": {wire: request(credit.Event, "32274@3gpp.org", ada, roaming("310260")), zone: "world", uses: uses{{Service: "sms", Want: 1}}},
+		"a refund":                 {wire: request(credit.Event, "32274@3gpp.org", ada, u32(avp.RequestedAction, 1)), refusal: diam.InvalidAVPValue},
+		"no unit and no context":   {wire: request(credit.Initial, "", ada, entry(group(avp.RequestedServiceUnit))), refusal: credit.RatingFailed},
+		"no subscriber":            {wire: request(credit.Initial, ""), refusal: diam.MissingAVP},
+		"no such type":             {wire: request(5, "", ada), refusal: diam.InvalidAVPValue},
+		"a short count":            {wire: request(credit.Update, "", ada, entry(group(avp.UsedServiceUnit, u32(avp.CCTotalOctets, 1)))), refusal: diam.InvalidAVPLenght},
+	}
+)
+
+func decode(wire []byte) (*diam.Message, error) {
+	return diameter.Read(bufio.NewReader(bytes.NewReader(wire)))
+}
+
+func translate(m *diam.Message) (r credit.Request, args *tariff.CreditRequest, refusal *credit.Answer) {
+	if r, refusal = credit.ReadRequest(m); refusal == nil {
+		args, refusal = argumentsOf(&r, []string{"001"})
+	}
+	return r, args, refusal
+}
+
+func TestRequestsBecomeCalls(t *testing.T) {
+	for name, c := range requests {
+		m, err := decode(c.wire)
+		if err != nil {
+			t.Fatal(name, err)
+		}
+		switch _, args, refusal := translate(m); {
+		case refusal != nil:
+			if refusal.Result != c.refusal {
+				t.Errorf("%s got %+v", name, refusal)
+			}
+		case args.Account != "44" || args.Zone != c.zone || !reflect.DeepEqual(args.Services, c.uses):
+			t.Errorf("%s became %+v", name, args)
+		}
+	}
+}
+
+// FuzzRequest takes any bytes as far as an answer, which must be well formed.
+func FuzzRequest(f *testing.F) {
+	for _, c := range requests {
+		f.Add(c.wire)
+	}
+	f.Fuzz(func(t *testing.T, wire []byte) {
+		m, err := decode(wire)
+		if err != nil {
+			return
+		}
+		r, args, answer := translate(m)
+		if answer == nil {
+			var reply tariff.Credit
+			for _, use := range args.Services {
+				if use.Used < 0 || use.Want < 0 {
+					t.Fatalf("a negative amount: %+v", use)
+				}
+				reply.Grants = append(reply.Grants, tariff.Grant{Units: use.Want, Final: true})
+			}
+			answer = answerOf(&r, &client.Answer{Outcome: client.OK}, &reply)
+		}
+		sent := answer.Message(diameter.Node{Host: "gy", Realm: "example"}, m)
+		wire, err = sent.Serialize()
+		if err != nil || len(wire) != int(sent.Header.MessageLength) {
+			t.Fatalf("the answer has %d bytes, and claims %d: %v", len(wire), sent.Header.MessageLength, err)
+		}
+		if len(wire) > diameter.MaxMessage || m.Header.ApplicationID != diameter.Application {
+			return
+		}
+		if back, err := decode(wire); err != nil || back.DecodeErr != nil || credit.ReadAnswer(back).Result != answer.Result {
+			t.Fatalf("the answer %+v reads back as %v, %v", answer, back, err)
+		}
+	})
+}
+
+func BenchmarkTranslation(b *testing.B) {
+	wire, reader := bytes.NewReader(nil), bufio.NewReader(nil)
+	reply := tariff.Credit{Grants: []tariff.Grant{{Units: 1e6}}, ValidFor: 150}
+	for b.Loop() {
+		wire.Reset(requests["Open5GS"].wire)
+		reader.Reset(wire)
+		m, _ := diameter.Read(reader)
+		r, _, _ := translate(m)
+		answerOf(&r, &client.Answer{Outcome: client.OK}, &reply).Message(diameter.Node{Host: "gy", Realm: "example"}, m).Serialize()
+	}
+}
+
+func TestNewSessionsAreRefusedBeforeRunningOnes(t *testing.T) {
+	now := time.Now()
+	a := admission{limits: Limits{Pending: 4, Wait: 2 * time.Second}}
+	admits := func(kind credit.Kind, after time.Duration, want bool) {
+		t.Helper()
+		if got := a.enter(kind, now.Add(after)) != nil; got != want {
+			t.Fatalf("with %d pending, after %v, admitting an %v gave %v", a.pending(), after, kind, got)
+		}
+	}
+	oldest := a.enter(credit.Initial, now)
+	admits(credit.Event, time.Second, false)
+	admits(credit.Update, time.Second, true)
+	admits(credit.Update, 2*time.Second, false)
+	a.renew(oldest, now.Add(2*time.Second))
+	admits(credit.Update, 2*time.Second, true)
+	admits(credit.Initial, 0, false)
+	admits(credit.Termination, 0, true)
+	admits(credit.Termination, 0, false)
+	a.leave(oldest)
+	a.close()
+	admits(credit.Termination, 0, false)
+}

@@ -1,0 +1,169 @@
+// Gy is Lanterna's Diameter credit-control server. README.md says how to run it.
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/gy/diameter"
+	"example.com/rulebook/examples/lanterna/gy/gateway"
+)
+
+// drainTime is how long a stopping gateway waits for the requests that it has begun.
+const drainTime = 5 * time.Second
+
+type options struct {
+	Listen      string          `group:"Diameter" default:"127.0.0.1:3868" placeholder:"HOST:PORT" help:"Where peers connect (default ${default})."`
+	Peer        []diameter.Peer `group:"Diameter" placeholder:"HOST[@NETWORK]" help:"The Origin-Host of a peer that may connect, and where from; repeat it for each. With none, any peer on this machine may."`
+	OriginHost  string          `group:"Diameter" placeholder:"NAME" help:"This gateway's own name, which no other may share. The default is made of the machine's name, the port and the realm."`
+	OriginRealm string          `group:"Diameter" default:"lanterna.example" placeholder:"NAME" help:"The realm of all the gateways (default ${default})."`
+	Watchdog    time.Duration   `group:"Diameter" default:"30s" placeholder:"TIME" help:"Probe a peer after this much silence, and drop it after as much again (default ${default})."`
+	TLSCert     string          `group:"Diameter" and:"tls" name:"tls-cert" placeholder:"FILE" help:"Speak TLS, with this certificate."`
+	TLSKey      string          `group:"Diameter" and:"tls" name:"tls-key" placeholder:"FILE" help:"The certificate's key."`
+	TLSCA       string          `group:"Diameter" and:"tls" name:"tls-ca" placeholder:"FILE" help:"The authorities that sign peers' certificates. Each peer's must name its Origin-Host."`
+
+	Addr        []string      `group:"Cluster" env:"RULEBOOK_ADDR" placeholder:"HOST:PORT" help:"A replica to call; repeat it to fail over. The default is every replica that the credentials list, or else 127.0.0.1:7100."`
+	Credentials string        `group:"Cluster" env:"RULEBOOK_CREDENTIALS" placeholder:"DIR" help:"A caller's folder. All gateways must use the same caller's name. A dev cluster needs none."`
+	Site        string        `group:"Cluster" placeholder:"NAME" help:"Prefer the replicas of this site."`
+	Timeout     time.Duration `group:"Cluster" default:"10s" placeholder:"TIME" help:"Answer 3004 to a request that has certainly not run after this long (default ${default})."`
+	MaxPending  int           `group:"Cluster" default:"100000" placeholder:"N" help:"Answer 3004 at once while this many requests are waiting (default ${default})."`
+	MaxWait     time.Duration `group:"Cluster" default:"2s" placeholder:"TIME" help:"Answer 3004 at once while any request has waited this long (default ${default})."`
+
+	HomeMCC []string `name:"home-mcc" default:"001,999" placeholder:"CODE" help:"The mobile country codes of the home zone, the same at every gateway (default ${default})."`
+	Monitor string   `placeholder:"HOST:PORT" help:"Serve /metrics, /readyz and /livez here."`
+}
+
+func main() {
+	var o options
+	command := kong.Parse(&o, kong.Name("gy"), kong.Description("Serves Diameter credit control from a Rulebook cluster that runs Lanterna's rules."))
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	command.FatalIfErrorf(o.run(ctx))
+}
+
+// Validate is called by kong.
+func (o *options) Validate() error {
+	if o.Watchdog <= 0 || o.MaxWait <= 0 || o.MaxPending <= 0 {
+		return errors.New("--watchdog, --max-wait and --max-pending must be above zero")
+	}
+	if o.Timeout <= 0 || o.Timeout > time.Minute {
+		return errors.New("--timeout must be above zero, and at most a minute")
+	}
+	for _, peer := range o.Peer {
+		if o.TLSCert == "" && !peer.Network.IsValid() && !isLoopback(o.Listen) {
+			return fmt.Errorf("without TLS anyone could claim to be %s: say where it connects from, as in --peer %[1]s@10.1.0.0/16", peer.Host)
+		}
+	}
+	if len(o.Peer) == 0 && !isLoopback(o.Listen) {
+		return fmt.Errorf("other machines could reach %s: name each peer that may connect, with --peer", o.Listen)
+	}
+	return nil
+}
+
+func isLoopback(address string) bool {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	return err != nil || resolved.IP.IsLoopback() // listening will explain the error
+}
+
+func (o *options) run(ctx context.Context) error {
+	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	cluster, err := o.cluster()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	listener, err := o.listen()
+	if err != nil {
+		return err
+	}
+	node := o.node(listener.Addr().(*net.TCPAddr).Port)
+	g := gateway.New(cluster, gateway.Config{Node: node, Home: o.HomeMCC, Limits: gateway.Limits{Pending: o.MaxPending, Wait: o.MaxWait}, Log: log})
+	server := &diameter.Server{Node: node, Peers: o.Peer, Watchdog: o.Watchdog, Handle: g.Handle, Log: log}
+	if o.Monitor != "" {
+		if err := monitor(ctx, o.Monitor, g, server); err != nil {
+			return err
+		}
+	}
+	if err := awaitCluster(ctx, g, log); err != nil || ctx.Err() != nil {
+		return err
+	}
+	fmt.Printf("ready: %s listens on %v\n", node.Host, listener.Addr())
+
+	serving, disconnect := context.WithCancel(context.Background())
+	context.AfterFunc(ctx, func() {
+		defer disconnect()
+		draining, cancel := context.WithTimeout(serving, drainTime)
+		defer cancel()
+		g.Drain(draining)
+	})
+	server.Serve(serving, listener)
+	return nil
+}
+
+// awaitCluster returns once the cluster serves or ctx ends, or with an error that waiting will not mend.
+func awaitCluster(ctx context.Context, g *gateway.Gateway, log *slog.Logger) error {
+	for {
+		err := g.Check(ctx)
+		if failure, ok := errors.AsType[*client.Error](err); !ok || !failure.Retryable {
+			return err
+		}
+		log.Warn("waiting for the cluster", "error", err)
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (o *options) cluster() (_ *client.Client, err error) {
+	config := client.Addresses("127.0.0.1:7100")
+	if o.Credentials != "" {
+		if config, err = client.Load(o.Credentials); err != nil {
+			return nil, err
+		}
+	}
+	if len(o.Addr) > 0 {
+		config.Replicas = client.Addresses(o.Addr...).Replicas
+	}
+	config.Site, config.Timeout = o.Site, o.Timeout
+	config.MaxOutstanding = 2 * o.MaxPending // so that the gateway's own limit is the one that counts
+	return client.New(config)
+}
+
+func (o *options) node(port int) diameter.Node {
+	machine, _ := os.Hostname() // any name will do
+	return diameter.Node{Host: cmp.Or(o.OriginHost, fmt.Sprintf("%s-%d.%s", cmp.Or(machine, "gy"), port, o.OriginRealm)), Realm: o.OriginRealm}
+}
+
+func (o *options) listen() (net.Listener, error) {
+	if o.TLSCert == "" {
+		return net.Listen("tcp", o.Listen)
+	}
+	certificate, err := tls.LoadX509KeyPair(o.TLSCert, o.TLSKey)
+	if err != nil {
+		return nil, fmt.Errorf("reading --tls-cert and --tls-key: %w", err)
+	}
+	text, err := os.ReadFile(o.TLSCA)
+	if err != nil {
+		return nil, fmt.Errorf("reading --tls-ca: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("--tls-ca: %s holds no certificate in PEM form", o.TLSCA)
+	}
+	return tls.Listen("tcp", o.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}, ClientCAs: authorities, ClientAuth: tls.RequireAndVerifyClientCert})
+}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/cmd/rulebook/story"
+)
+
+func TestMain(m *testing.M) { story.Main(m) }
+
+// TestGuide runs the README's commands as they are written.
+func TestGuide(t *testing.T) {
+	t.Parallel()
+	story.Follow(t, "README.md", story.Mirror)
+}
+
+// TestScripts runs the stories, with real gateways before real clusters.
+func TestScripts(t *testing.T) {
+	t.Parallel()
+	tell(t, testscript.Params{Dir: "testdata/scripts"})
+}
+
+// tell runs stories that have gy and ccr beside rulebook.
+func tell(t *testing.T, params testscript.Params) {
+	bin := t.TempDir()
+	if output, err := exec.Command("go", "build", "-o", bin, ".", "./ccr").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	params.Setup = func(env *testscript.Env) error {
+		env.Setenv("PATH", fmt.Sprintf("%s%c%s", bin, os.PathListSeparator, env.Getenv("PATH")))
+		return nil
+	}
+	story.Run(t, params)
+}

@@ -1,0 +1,145 @@
+//go:build tools
+
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+	"github.com/fiorix/go-diameter/v4/diam/avp"
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/cmd/rulebook/story"
+	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/gy/diameter"
+)
+
+// TestTools puts the gateway before Diameter software that we did not write. .ci/run installs it.
+func TestTools(t *testing.T) {
+	tell(t, testscript.Params{Dir: "testdata/tools", Cmds: map[string]func(*testscript.TestScript, bool, []string){
+		"subscribe": subscribe, "charged": charged, "capture": capture,
+	}})
+}
+
+// subscribe ACCOUNTS... opens accounts with plenty of money.
+func subscribe(ts *testscript.TestScript, _ bool, accounts []string) {
+	for _, account := range accounts {
+		ts.Check(ts.Exec("rulebook", "call", "open", fmt.Sprintf(`{"account": %q}`, account)))
+		ts.Check(ts.Exec("rulebook", "call", "topup", fmt.Sprintf(`{"account": %q, "amount": 100000000000}`, account)))
+	}
+}
+
+// charged FILE N checks that N accounts have used just what network.erl says, and hold no reservation.
+func charged(ts *testscript.TestScript, _ bool, args []string) {
+	reports := regexp.MustCompile(`(?m)^(\d+) used (\d+) (\d+) (\d+)$`).FindAllStringSubmatch(ts.ReadFile(args[0]), -1)
+	if fmt.Sprint(len(reports)) != args[1] {
+		ts.Fatalf("%d subscribers finished", len(reports))
+	}
+	for _, r := range reports {
+		ts.Check(ts.Exec("rulebook", "call", "account", fmt.Sprintf(`{"account": %q}`, r[1]), "--json"))
+		want := fmt.Sprintf(`"voice_used":%s,"sms_used":%s,"data_used":%s,.*"reservations":\[\]`, r[2], r[3], r[4])
+		if !regexp.MustCompile(want).MatchString(ts.ReadFile("stdout")) {
+			ts.Fatalf("the account does not match %s", want)
+		}
+	}
+}
+
+var pgw = diameter.Node{Host: "pgw.lanterna.example", Realm: "lanterna.example"}
+
+func greeting(from diameter.Node, application uint64) *diam.Message {
+	m := from.Request(diam.CapabilitiesExchange, 0, "")
+	m.AddAVP(diameter.AuthApplicationID.Number(application))
+	return m
+}
+
+func ccr(subscriber, session string, kind credit.Kind, number uint32, services ...credit.Service) *diam.Message {
+	r := credit.Request{Session: session, Kind: kind, Number: number, Subscriber: subscriber, Context: credit.PacketData, Services: services}
+	return r.Message(pgw)
+}
+
+func asking(label credit.Label, n int64, unit credit.Unit) credit.Service {
+	return credit.Service{Label: label, Asks: true, Requested: credit.Amount(n, unit)}
+}
+
+// requests provoke every kind of answer that a working gateway gives.
+func requests() []*diam.Message {
+	const rich, poor = "447700900001", "447700900002"
+	data, endless := asking(credit.RatingGroup(1), 1e6, credit.Octets), asking(credit.RatingGroup(2), 1e9, credit.Seconds)
+	without := func(code uint32) *diam.Message {
+		m := ccr(rich, "incomplete", credit.Initial, 0)
+		m.DeleteAVP(code, 0)
+		return m
+	}
+	short := ccr(rich, "short", credit.Initial, 0)
+	short.AddAVP(diameter.AuthApplicationID.Text("?"))
+	return []*diam.Message{
+		ccr(rich, "text", credit.Event, 0, asking(credit.Label{Bare: true}, 1, credit.Events)),
+		ccr(rich, "bare", credit.Initial, 0, asking(credit.Label{Bare: true}, 30, credit.Seconds)),
+		ccr(rich, "s", credit.Initial, 0, data),
+		ccr(rich, "s", credit.Update, 1, data, endless, asking(credit.RatingGroup(3), 1, credit.Events)),
+		ccr(rich, "s", credit.Termination, 2),
+		ccr(rich, "s", credit.Termination, 2, data),
+		ccr(rich, "s", credit.Update, 3, data),
+		ccr(rich, "wide", credit.Initial, 0, slices.Repeat([]credit.Service{data}, 16)...),
+		ccr(rich, "wider", credit.Initial, 0, slices.Repeat([]credit.Service{data}, 16)...),
+		ccr(rich, "one too many", credit.Initial, 0, data),
+		ccr(poor, "poor", credit.Initial, 0, data),
+		ccr("447700900003", "unknown", credit.Initial, 0, data),
+		ccr(rich, "nothing", credit.Event, 0),
+		ccr(rich, "fifth", 5, 0),
+		without(avp.SessionID), without(avp.CCRequestType), without(avp.CCRequestNumber), without(avp.SubscriptionID),
+		short,
+		pgw.Request(diam.ReAuth, diameter.Application, "s"),
+		pgw.Request(diam.CreditControl, diam.GX_CHARGING_CONTROL_APP_ID, "s"),
+		pgw.Request(diam.DeviceWatchdog, 0, ""),
+		pgw.Request(diam.DisconnectPeer, 0, ""),
+	}
+}
+
+// capture ADDRESS FILE CONVERSATIONS... adds what a gateway says to a hex dump, one message to a packet.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	dump, err := os.OpenFile(ts.MkAbs(args[1]), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	ts.Check(err)
+	defer dump.Close()
+	// converse sends each message and records what comes next. For a nil one, it only listens.
+	converse := func(messages ...*diam.Message) {
+		socket, err := net.Dial("tcp", args[0])
+		ts.Check(err)
+		defer socket.Close()
+		socket.SetDeadline(time.Now().Add(story.Patience))
+		var heard bytes.Buffer
+		reader := bufio.NewReader(io.TeeReader(socket, &heard))
+		for _, m := range messages {
+			if m != nil {
+				_, err := m.WriteTo(socket)
+				ts.Check(err)
+			}
+			said, err := diameter.Read(reader)
+			ts.Check(err)
+			fmt.Fprintf(dump, "000000 % x\n", heard.Next(int(said.Header.MessageLength)))
+		}
+	}
+	hello := greeting(pgw, diameter.Application)
+	for _, conversation := range args[2:] {
+		switch conversation {
+		case "greetings":
+			converse(greeting(diameter.Node{Host: "stranger.example.net", Realm: "example.net"}, diameter.Application))
+			converse(greeting(pgw, diam.GX_CHARGING_CONTROL_APP_ID))
+		case "requests":
+			converse(append([]*diam.Message{hello}, requests()...)...)
+		case "request":
+			converse(hello, ccr("447700900001", "late", credit.Initial, 0))
+		case "silence":
+			converse(hello, nil)
+		}
+	}
+}
