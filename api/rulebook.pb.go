@@ -2404,6 +2404,137 @@ func (x *RevokeReply) GetIndex() uint64 {
 	return 0
 }
 
+// SetQuotasRequest leaves a quota that is 0 as it is. Status has the present ones.
+type SetQuotasRequest struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	RecordBytes      int64                  `protobuf:"varint,1,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
+	ReceiptBytes     int64                  `protobuf:"varint,2,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
+	LongReceiptBytes int64                  `protobuf:"varint,3,opt,name=long_receipt_bytes,json=longReceiptBytes,proto3" json:"long_receipt_bytes,omitempty"`
+	// As in a Command.
+	Id            []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline      int64  `protobuf:"fixed64,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQuotasRequest) Reset() {
+	*x = SetQuotasRequest{}
+	mi := &file_rulebook_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuotasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuotasRequest) ProtoMessage() {}
+
+func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuotasRequest.ProtoReflect.Descriptor instead.
+func (*SetQuotasRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *SetQuotasRequest) GetRecordBytes() int64 {
+	if x != nil {
+		return x.RecordBytes
+	}
+	return 0
+}
+
+func (x *SetQuotasRequest) GetReceiptBytes() int64 {
+	if x != nil {
+		return x.ReceiptBytes
+	}
+	return 0
+}
+
+func (x *SetQuotasRequest) GetLongReceiptBytes() int64 {
+	if x != nil {
+		return x.LongReceiptBytes
+	}
+	return 0
+}
+
+func (x *SetQuotasRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *SetQuotasRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+type SetQuotasReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The replicas that did not say how much memory they have.
+	Unchecked     []string `protobuf:"bytes,2,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQuotasReply) Reset() {
+	*x = SetQuotasReply{}
+	mi := &file_rulebook_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuotasReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuotasReply) ProtoMessage() {}
+
+func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuotasReply.ProtoReflect.Descriptor instead.
+func (*SetQuotasReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *SetQuotasReply) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SetQuotasReply) GetUnchecked() []string {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
+}
+
 type DownloadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2414,7 +2545,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2557,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2570,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{32}
+	return file_rulebook_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -2475,7 +2606,7 @@ type Direction struct {
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2618,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2631,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{33}
+	return file_rulebook_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -2563,7 +2694,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2706,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2719,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{34}
+	return file_rulebook_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -2636,7 +2767,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2779,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2792,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{35}
+	return file_rulebook_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Plan) GetJson() string {
@@ -2680,7 +2811,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2823,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2836,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{36}
+	return file_rulebook_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -2723,7 +2854,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2866,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2879,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{37}
+	return file_rulebook_proto_rawDescGZIP(), []int{39}
 }
 
 type PostPlanReply struct {
@@ -2759,7 +2890,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2902,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2915,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{38}
+	return file_rulebook_proto_rawDescGZIP(), []int{40}
 }
 
 type BackupRequest struct {
@@ -2795,7 +2926,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2938,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2951,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{39}
+	return file_rulebook_proto_rawDescGZIP(), []int{41}
 }
 
 // BackupPart is the next bytes of a snapshot's file, which has its own checksums.
@@ -2833,7 +2964,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2976,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2989,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{40}
+	return file_rulebook_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -2878,7 +3009,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +3021,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +3034,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{41}
+	return file_rulebook_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -2921,7 +3052,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3064,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3077,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{42}
+	return file_rulebook_proto_rawDescGZIP(), []int{44}
 }
 
 type ResolveRequest struct {
@@ -2957,7 +3088,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3100,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3113,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{43}
+	return file_rulebook_proto_rawDescGZIP(), []int{45}
 }
 
 type ResolveReply struct {
@@ -2993,7 +3124,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3136,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3149,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{44}
+	return file_rulebook_proto_rawDescGZIP(), []int{46}
 }
 
 var File_rulebook_proto protoreflect.FileDescriptor
@@ -3201,7 +3332,16 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"#\n" +
 	"\vRevokeReply\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"C\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xb4\x01\n" +
+	"\x10SetQuotasRequest\x12!\n" +
+	"\frecord_bytes\x18\x01 \x01(\x03R\vrecordBytes\x12#\n" +
+	"\rreceipt_bytes\x18\x02 \x01(\x03R\freceiptBytes\x12,\n" +
+	"\x12long_receipt_bytes\x18\x03 \x01(\x03R\x10longReceiptBytes\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\fR\x02id\x12\x1a\n" +
+	"\bdeadline\x18\x05 \x01(\x10R\bdeadline\"D\n" +
+	"\x0eSetQuotasReply\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
+	"\tunchecked\x18\x02 \x03(\tR\tunchecked\"C\n" +
 	"\x0fDownloadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\"\x9d\x01\n" +
@@ -3247,7 +3387,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\xa9\t\n" +
+	"\rACTION_RESUME\x10\x032\xf2\t\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x128\n" +
@@ -3259,7 +3399,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bProgress\x12\x1c.rulebook.v1.ProgressRequest\x1a\x1a.rulebook.v1.ProgressReply\x12;\n" +
 	"\bActivate\x12\x17.rulebook.v1.Activation\x1a\x16.rulebook.v1.Activated\x12@\n" +
 	"\bRollback\x12\x1c.rulebook.v1.RollbackRequest\x1a\x16.rulebook.v1.Activated\x12;\n" +
-	"\x05Steer\x12\x19.rulebook.v1.SteerRequest\x1a\x17.rulebook.v1.SteerReply\x12<\n" +
+	"\x05Steer\x12\x19.rulebook.v1.SteerRequest\x1a\x17.rulebook.v1.SteerReply\x12G\n" +
+	"\tSetQuotas\x12\x1d.rulebook.v1.SetQuotasRequest\x1a\x1b.rulebook.v1.SetQuotasReply\x12<\n" +
 	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12>\n" +
 	"\x06Revoke\x12\x1a.rulebook.v1.RevokeRequest\x1a\x18.rulebook.v1.RevokeReply\x12D\n" +
 	"\bRehearse\x12\x16.rulebook.v1.Direction\x1a\x1c.rulebook.v1.RehearsalReport(\x010\x01\x125\n" +
@@ -3282,63 +3423,65 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_rulebook_proto_goTypes = []any{
-	(Outcome)(0),            // 0: rulebook.v1.Outcome
-	(Action)(0),             // 1: rulebook.v1.Action
-	(*Command)(nil),         // 2: rulebook.v1.Command
-	(*Answer)(nil),          // 3: rulebook.v1.Answer
-	(*Refusal)(nil),         // 4: rulebook.v1.Refusal
-	(*Commands)(nil),        // 5: rulebook.v1.Commands
-	(*Answers)(nil),         // 6: rulebook.v1.Answers
-	(*Pulse)(nil),           // 7: rulebook.v1.Pulse
-	(*PingRequest)(nil),     // 8: rulebook.v1.PingRequest
-	(*PingReply)(nil),       // 9: rulebook.v1.PingReply
-	(*DescribeRequest)(nil), // 10: rulebook.v1.DescribeRequest
-	(*Description)(nil),     // 11: rulebook.v1.Description
-	(*Method)(nil),          // 12: rulebook.v1.Method
-	(*VersionsRequest)(nil), // 13: rulebook.v1.VersionsRequest
-	(*VersionList)(nil),     // 14: rulebook.v1.VersionList
-	(*Version)(nil),         // 15: rulebook.v1.Version
-	(*Probation)(nil),       // 16: rulebook.v1.Probation
-	(*StatusRequest)(nil),   // 17: rulebook.v1.StatusRequest
-	(*StatusReply)(nil),     // 18: rulebook.v1.StatusReply
-	(*Chunk)(nil),           // 19: rulebook.v1.Chunk
-	(*StageReply)(nil),      // 20: rulebook.v1.StageReply
-	(*ProgressRequest)(nil), // 21: rulebook.v1.ProgressRequest
-	(*ProgressReply)(nil),   // 22: rulebook.v1.ProgressReply
-	(*Schedule)(nil),        // 23: rulebook.v1.Schedule
-	(*Staged)(nil),          // 24: rulebook.v1.Staged
-	(*Vote)(nil),            // 25: rulebook.v1.Vote
-	(*Migration)(nil),       // 26: rulebook.v1.Migration
-	(*Activation)(nil),      // 27: rulebook.v1.Activation
-	(*Activated)(nil),       // 28: rulebook.v1.Activated
-	(*RollbackRequest)(nil), // 29: rulebook.v1.RollbackRequest
-	(*SteerRequest)(nil),    // 30: rulebook.v1.SteerRequest
-	(*SteerReply)(nil),      // 31: rulebook.v1.SteerReply
-	(*RevokeRequest)(nil),   // 32: rulebook.v1.RevokeRequest
-	(*RevokeReply)(nil),     // 33: rulebook.v1.RevokeReply
-	(*DownloadRequest)(nil), // 34: rulebook.v1.DownloadRequest
-	(*Direction)(nil),       // 35: rulebook.v1.Direction
-	(*RehearsalReport)(nil), // 36: rulebook.v1.RehearsalReport
-	(*Plan)(nil),            // 37: rulebook.v1.Plan
-	(*CueRequest)(nil),      // 38: rulebook.v1.CueRequest
-	(*CueReply)(nil),        // 39: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),   // 40: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),   // 41: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),      // 42: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),    // 43: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),      // 44: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),  // 45: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),    // 46: rulebook.v1.ResolveReply
-	nil,                     // 47: rulebook.v1.Answers.DescriptionsEntry
+	(Outcome)(0),             // 0: rulebook.v1.Outcome
+	(Action)(0),              // 1: rulebook.v1.Action
+	(*Command)(nil),          // 2: rulebook.v1.Command
+	(*Answer)(nil),           // 3: rulebook.v1.Answer
+	(*Refusal)(nil),          // 4: rulebook.v1.Refusal
+	(*Commands)(nil),         // 5: rulebook.v1.Commands
+	(*Answers)(nil),          // 6: rulebook.v1.Answers
+	(*Pulse)(nil),            // 7: rulebook.v1.Pulse
+	(*PingRequest)(nil),      // 8: rulebook.v1.PingRequest
+	(*PingReply)(nil),        // 9: rulebook.v1.PingReply
+	(*DescribeRequest)(nil),  // 10: rulebook.v1.DescribeRequest
+	(*Description)(nil),      // 11: rulebook.v1.Description
+	(*Method)(nil),           // 12: rulebook.v1.Method
+	(*VersionsRequest)(nil),  // 13: rulebook.v1.VersionsRequest
+	(*VersionList)(nil),      // 14: rulebook.v1.VersionList
+	(*Version)(nil),          // 15: rulebook.v1.Version
+	(*Probation)(nil),        // 16: rulebook.v1.Probation
+	(*StatusRequest)(nil),    // 17: rulebook.v1.StatusRequest
+	(*StatusReply)(nil),      // 18: rulebook.v1.StatusReply
+	(*Chunk)(nil),            // 19: rulebook.v1.Chunk
+	(*StageReply)(nil),       // 20: rulebook.v1.StageReply
+	(*ProgressRequest)(nil),  // 21: rulebook.v1.ProgressRequest
+	(*ProgressReply)(nil),    // 22: rulebook.v1.ProgressReply
+	(*Schedule)(nil),         // 23: rulebook.v1.Schedule
+	(*Staged)(nil),           // 24: rulebook.v1.Staged
+	(*Vote)(nil),             // 25: rulebook.v1.Vote
+	(*Migration)(nil),        // 26: rulebook.v1.Migration
+	(*Activation)(nil),       // 27: rulebook.v1.Activation
+	(*Activated)(nil),        // 28: rulebook.v1.Activated
+	(*RollbackRequest)(nil),  // 29: rulebook.v1.RollbackRequest
+	(*SteerRequest)(nil),     // 30: rulebook.v1.SteerRequest
+	(*SteerReply)(nil),       // 31: rulebook.v1.SteerReply
+	(*RevokeRequest)(nil),    // 32: rulebook.v1.RevokeRequest
+	(*RevokeReply)(nil),      // 33: rulebook.v1.RevokeReply
+	(*SetQuotasRequest)(nil), // 34: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),   // 35: rulebook.v1.SetQuotasReply
+	(*DownloadRequest)(nil),  // 36: rulebook.v1.DownloadRequest
+	(*Direction)(nil),        // 37: rulebook.v1.Direction
+	(*RehearsalReport)(nil),  // 38: rulebook.v1.RehearsalReport
+	(*Plan)(nil),             // 39: rulebook.v1.Plan
+	(*CueRequest)(nil),       // 40: rulebook.v1.CueRequest
+	(*CueReply)(nil),         // 41: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),    // 42: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),    // 43: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),       // 44: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),     // 45: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),       // 46: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),   // 47: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),     // 48: rulebook.v1.ResolveReply
+	nil,                      // 49: rulebook.v1.Answers.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	47, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	49, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	12, // 6: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
 	15, // 7: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
@@ -3351,7 +3494,7 @@ var file_rulebook_proto_depIdxs = []int32{
 	25, // 14: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
 	16, // 15: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 16: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	37, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	39, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
 	2,  // 18: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
 	5,  // 19: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
 	8,  // 20: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
@@ -3363,35 +3506,37 @@ var file_rulebook_proto_depIdxs = []int32{
 	27, // 26: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
 	29, // 27: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
 	30, // 28: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	34, // 29: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	32, // 30: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	35, // 31: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	38, // 32: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	37, // 33: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	41, // 34: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	43, // 35: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	45, // 36: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	3,  // 37: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 38: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 39: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	11, // 40: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	14, // 41: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	18, // 42: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	20, // 43: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	22, // 44: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	28, // 45: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	28, // 46: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	31, // 47: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	19, // 48: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	33, // 49: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	36, // 50: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	39, // 51: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	40, // 52: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	42, // 53: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	44, // 54: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	46, // 55: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	37, // [37:56] is the sub-list for method output_type
-	18, // [18:37] is the sub-list for method input_type
+	34, // 29: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	36, // 30: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	32, // 31: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	37, // 32: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	40, // 33: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	39, // 34: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	43, // 35: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	45, // 36: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	47, // 37: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	3,  // 38: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 39: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 40: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	11, // 41: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	14, // 42: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	18, // 43: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	20, // 44: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	22, // 45: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	28, // 46: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	28, // 47: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	31, // 48: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	35, // 49: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	19, // 50: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	33, // 51: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	38, // 52: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	41, // 53: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	42, // 54: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	44, // 55: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	46, // 56: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	48, // 57: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	38, // [38:58] is the sub-list for method output_type
+	18, // [18:38] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -3408,7 +3553,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,25 +22,26 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Rulebook_Call_FullMethodName     = "/rulebook.v1.Rulebook/Call"
-	Rulebook_Stream_FullMethodName   = "/rulebook.v1.Rulebook/Stream"
-	Rulebook_Ping_FullMethodName     = "/rulebook.v1.Rulebook/Ping"
-	Rulebook_Describe_FullMethodName = "/rulebook.v1.Rulebook/Describe"
-	Rulebook_Versions_FullMethodName = "/rulebook.v1.Rulebook/Versions"
-	Rulebook_Status_FullMethodName   = "/rulebook.v1.Rulebook/Status"
-	Rulebook_Stage_FullMethodName    = "/rulebook.v1.Rulebook/Stage"
-	Rulebook_Progress_FullMethodName = "/rulebook.v1.Rulebook/Progress"
-	Rulebook_Activate_FullMethodName = "/rulebook.v1.Rulebook/Activate"
-	Rulebook_Rollback_FullMethodName = "/rulebook.v1.Rulebook/Rollback"
-	Rulebook_Steer_FullMethodName    = "/rulebook.v1.Rulebook/Steer"
-	Rulebook_Download_FullMethodName = "/rulebook.v1.Rulebook/Download"
-	Rulebook_Revoke_FullMethodName   = "/rulebook.v1.Rulebook/Revoke"
-	Rulebook_Rehearse_FullMethodName = "/rulebook.v1.Rulebook/Rehearse"
-	Rulebook_Cue_FullMethodName      = "/rulebook.v1.Rulebook/Cue"
-	Rulebook_PostPlan_FullMethodName = "/rulebook.v1.Rulebook/PostPlan"
-	Rulebook_Backup_FullMethodName   = "/rulebook.v1.Rulebook/Backup"
-	Rulebook_Vouch_FullMethodName    = "/rulebook.v1.Rulebook/Vouch"
-	Rulebook_Resolve_FullMethodName  = "/rulebook.v1.Rulebook/Resolve"
+	Rulebook_Call_FullMethodName      = "/rulebook.v1.Rulebook/Call"
+	Rulebook_Stream_FullMethodName    = "/rulebook.v1.Rulebook/Stream"
+	Rulebook_Ping_FullMethodName      = "/rulebook.v1.Rulebook/Ping"
+	Rulebook_Describe_FullMethodName  = "/rulebook.v1.Rulebook/Describe"
+	Rulebook_Versions_FullMethodName  = "/rulebook.v1.Rulebook/Versions"
+	Rulebook_Status_FullMethodName    = "/rulebook.v1.Rulebook/Status"
+	Rulebook_Stage_FullMethodName     = "/rulebook.v1.Rulebook/Stage"
+	Rulebook_Progress_FullMethodName  = "/rulebook.v1.Rulebook/Progress"
+	Rulebook_Activate_FullMethodName  = "/rulebook.v1.Rulebook/Activate"
+	Rulebook_Rollback_FullMethodName  = "/rulebook.v1.Rulebook/Rollback"
+	Rulebook_Steer_FullMethodName     = "/rulebook.v1.Rulebook/Steer"
+	Rulebook_SetQuotas_FullMethodName = "/rulebook.v1.Rulebook/SetQuotas"
+	Rulebook_Download_FullMethodName  = "/rulebook.v1.Rulebook/Download"
+	Rulebook_Revoke_FullMethodName    = "/rulebook.v1.Rulebook/Revoke"
+	Rulebook_Rehearse_FullMethodName  = "/rulebook.v1.Rulebook/Rehearse"
+	Rulebook_Cue_FullMethodName       = "/rulebook.v1.Rulebook/Cue"
+	Rulebook_PostPlan_FullMethodName  = "/rulebook.v1.Rulebook/PostPlan"
+	Rulebook_Backup_FullMethodName    = "/rulebook.v1.Rulebook/Backup"
+	Rulebook_Vouch_FullMethodName     = "/rulebook.v1.Rulebook/Vouch"
+	Rulebook_Resolve_FullMethodName   = "/rulebook.v1.Rulebook/Resolve"
 )
 
 // RulebookClient is the client API for Rulebook service.
@@ -71,6 +72,8 @@ type RulebookClient interface {
 	Rollback(ctx context.Context, in *RollbackRequest, opts ...grpc.CallOption) (*Activated, error)
 	// Steer cancels a scheduled activation, or pauses or resumes the sweep. Operators only.
 	Steer(ctx context.Context, in *SteerRequest, opts ...grpc.CallOption) (*SteerReply, error)
+	// SetQuotas changes how much the state may hold, unless a replica has too little memory for that. Operators only.
+	SetQuotas(ctx context.Context, in *SetQuotasRequest, opts ...grpc.CallOption) (*SetQuotasReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error)
 	// Revoke ends the credentials with one name, for good. Operators only.
@@ -211,6 +214,16 @@ func (c *rulebookClient) Steer(ctx context.Context, in *SteerRequest, opts ...gr
 	return out, nil
 }
 
+func (c *rulebookClient) SetQuotas(ctx context.Context, in *SetQuotasRequest, opts ...grpc.CallOption) (*SetQuotasReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetQuotasReply)
+	err := c.cc.Invoke(ctx, Rulebook_SetQuotas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rulebookClient) Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Chunk)
@@ -331,6 +344,8 @@ type RulebookServer interface {
 	Rollback(context.Context, *RollbackRequest) (*Activated, error)
 	// Steer cancels a scheduled activation, or pauses or resumes the sweep. Operators only.
 	Steer(context.Context, *SteerRequest) (*SteerReply, error)
+	// SetQuotas changes how much the state may hold, unless a replica has too little memory for that. Operators only.
+	SetQuotas(context.Context, *SetQuotasRequest) (*SetQuotasReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(context.Context, *DownloadRequest) (*Chunk, error)
 	// Revoke ends the credentials with one name, for good. Operators only.
@@ -390,6 +405,9 @@ func (UnimplementedRulebookServer) Rollback(context.Context, *RollbackRequest) (
 }
 func (UnimplementedRulebookServer) Steer(context.Context, *SteerRequest) (*SteerReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Steer not implemented")
+}
+func (UnimplementedRulebookServer) SetQuotas(context.Context, *SetQuotasRequest) (*SetQuotasReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetQuotas not implemented")
 }
 func (UnimplementedRulebookServer) Download(context.Context, *DownloadRequest) (*Chunk, error) {
 	return nil, status.Error(codes.Unimplemented, "method Download not implemented")
@@ -623,6 +641,24 @@ func _Rulebook_Steer_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_SetQuotas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetQuotasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).SetQuotas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_SetQuotas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).SetQuotas(ctx, req.(*SetQuotasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Download_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DownloadRequest)
 	if err := dec(in); err != nil {
@@ -795,6 +831,10 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Steer",
 			Handler:    _Rulebook_Steer_Handler,
+		},
+		{
+			MethodName: "SetQuotas",
+			Handler:    _Rulebook_SetQuotas_Handler,
 		},
 		{
 			MethodName: "Download",

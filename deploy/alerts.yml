@@ -34,6 +34,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Over 0.1% of calls are refused as {{ $labels.code }}."}
 
+      - alert: RulebookQuotaNearlyFull
+        expr: max by (quota) (rulebook_quota_used_bytes / rulebook_quota_limit_bytes) >= 0.85
+        labels: {severity: page}
+        annotations: {summary: "The quota of {{ $labels.quota }} is {{ $value | humanizePercentage }} full. Raise it with `rulebook quotas`, before calls are refused."}
+
       - alert: RulebookRulesFailing
         expr: sum(rate(rulebook_commands_total{outcome="failed"}[1m])) / sum(rate(rulebook_commands_total[1m])) > 0.01
         for: 2m

@@ -30,3 +30,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="RulebookRulesFailing"}', value: 1}
           - {labels: '{alertname="RulebookRefusingCalls"}', value: 1}
+
+  - name: a quota fills, and is raised
+    interval: 1m
+    input_series:
+      - {series: 'rulebook_serving{instance="a1"}', values: 1x12}
+      - {series: 'rulebook_quota_used_bytes{instance="a1", quota="receipts"}', values: 0+10x12}
+      - {series: 'rulebook_quota_limit_bytes{instance="a1", quota="receipts"}', values: 100x9 200x2}
+    promql_expr_test:
+      - {eval_time: 8m, expr: 'ALERTS', exp_samples: []}
+      - eval_time: 9m
+        expr: count by (alertname, quota) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="RulebookQuotaNearlyFull", quota="receipts"}', value: 1}]
+      - {eval_time: 11m, expr: 'ALERTS', exp_samples: []}

@@ -55,6 +55,8 @@ type Status struct {
 	Bytes    uint64            `json:"bytes"`
 	Busy     float64           `json:"busy"` // the share of its time that it spends executing
 	Receipts uint64            `json:"receipts"`
+	Quotas   []Quota           `json:"quotas"`
+	Memory   int64             `json:"memory_bytes"` // of its machine, or 0 if that is unknown
 	Snapshot *Snapshot         `json:"snapshot"`
 
 	// Probation is the active version's, while it runs or if it has failed.

@@ -68,8 +68,10 @@ func records(s *status.Status) (sum uint64) {
 }
 
 var (
-	infoMetric = prometheus.NewDesc("rulebook_info", "Always 1.", []string{"replica", "site", "binary"}, nil)
-	peerMetric = prometheus.NewDesc("rulebook_peer_reachable", "1 if packets pass both ways between this voter and another.", []string{"peer"}, nil)
+	infoMetric       = prometheus.NewDesc("rulebook_info", "Always 1.", []string{"replica", "site", "binary"}, nil)
+	peerMetric       = prometheus.NewDesc("rulebook_peer_reachable", "1 if packets pass both ways between this voter and another.", []string{"peer"}, nil)
+	quotaUsedMetric  = prometheus.NewDesc("rulebook_quota_used_bytes", "What the state holds against a quota.", []string{"quota"}, nil)
+	quotaLimitMetric = prometheus.NewDesc("rulebook_quota_limit_bytes", "What a quota allows.", []string{"quota"}, nil)
 )
 
 // metrics is what a replica tells Prometheus. Its server adds the calls.
@@ -132,7 +134,7 @@ func (m *metrics) noteSnapshot(err error, done, failed string) {
 func (n *Node) Metrics() prometheus.Gatherer { return n.metrics.registry }
 
 func (m *metrics) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range append(m.descs, infoMetric, peerMetric) {
+	for _, d := range append(m.descs, infoMetric, peerMetric, quotaUsedMetric, quotaLimitMetric) {
 		out <- d
 	}
 }
@@ -143,6 +145,10 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(m.descs[i], r.kind, float64(r.value(&s)))
 	}
 	out <- prometheus.MustNewConstMetric(infoMetric, gauge, 1, s.Name, s.Site, s.Binary)
+	for _, q := range s.Quotas {
+		out <- prometheus.MustNewConstMetric(quotaUsedMetric, gauge, float64(q.Used), q.Name)
+		out <- prometheus.MustNewConstMetric(quotaLimitMetric, gauge, float64(q.Limit), q.Name)
+	}
 	if s.Role == status.Observer {
 		return
 	}

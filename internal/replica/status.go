@@ -34,6 +34,12 @@ func (r *Replica) Status() status.Status {
 			}
 		}
 		own.Probation, own.Schedule = probationOf(s), scheduleOf(s)
+		own.Quotas = s.Usage.Quotas(&s.Catalog.Limits)
+		for _, q := range own.Quotas {
+			if alarm := q.Alarm(); alarm != "" {
+				own.Alarms = append(own.Alarms, alarm)
+			}
+		}
 	}
 	if meta := r.keeper.Snapshots.OnDisk(); meta.Index != 0 {
 		own.Snapshot = &status.Snapshot{Index: meta.Command, Version: meta.Version, Unconverted: meta.Unconverted}

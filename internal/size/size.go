@@ -3,7 +3,11 @@ package size
 
 import (
 	"math"
+	"os"
 	"runtime"
+	"strconv"
+	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -27,15 +31,31 @@ func Files() int {
 	return int(min(limit.Cur, math.MaxInt32))
 }
 
-// Memory returns the machine's in bytes, or the largest number if it is unknown.
-func Memory() int64 {
+// Unknown is the memory of a machine that does not say.
+const Unknown = math.MaxInt64
+
+// Memory returns the bytes that this process may use: its machine's, or fewer in a container.
+func Memory() int64 { return memory() }
+
+var memory = sync.OnceValue(func() int64 { return min(machineMemory(), containerMemory()) })
+
+func machineMemory() int64 {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
-		return math.MaxInt64
+		return Unknown
 	}
 	info, err := fs.Meminfo()
 	if err != nil || info.MemTotalBytes == nil {
-		return math.MaxInt64
+		return Unknown
 	}
 	return int64(*info.MemTotalBytes)
+}
+
+func containerMemory() int64 {
+	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
+	limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	if err != nil {
+		return Unknown // It says "max", or is not there.
+	}
+	return limit
 }

@@ -30,7 +30,7 @@ const Patience = 2 * time.Minute
 
 var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []string){
 	"start": start, "signal": signal, "finish": finish, "await": await, "until": until,
-	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "flip-log": flipLog, "reformat": reformat, "repeat": repeat,
+	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "flip-log": flipLog, "reformat": reformat, "repeat": repeat, "exhaust": exhaust,
 	"traffic": traffic, "replace": replace, "await-url": awaitURL, "has-metrics": hasMetrics,
 	"provision": provision, "load": load, "unload": unload, "roll": roll, "hold": hold, "hung-up": hungUp, "revoke-busy": revokeBusy,
 	"shows": shows, "edit": edit, "pause": pause,
@@ -186,6 +186,20 @@ func repeat(ts *testscript.TestScript, _ bool, args []string) {
 	}
 }
 
+// exhaust METHOD SECONDS calls a method under new keys with that lifetime, until their quota is full.
+func exhaust(ts *testscript.TestScript, _ bool, args []string) {
+	Eventually(ts, `^503 1 .*"receipts_full"`, func() string {
+		request, err := http.NewRequest(http.MethodPost, "http://"+ts.Getenv("RULEBOOK_ADDR")+"/v1/call/"+args[0], nil)
+		ts.Check(err)
+		request.Header = http.Header{"Idempotency-Key": {client.NewID().String()}, "Idempotency-Lifetime": {args[1]}}
+		response, err := http.DefaultClient.Do(request)
+		ts.Check(err)
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		return fmt.Sprintf("%d %s %s", response.StatusCode, response.Header.Get("Retry-After"), body)
+	})
+}
+
 // traffic METHOD JSON keeps calling a method, as fast as the cluster answers, until the script ends. Each # in
 // the arguments becomes a number that goes round from 1 to 20,000. It returns once that many are answered.
 func traffic(ts *testscript.TestScript, _ bool, args []string) {
@@ -224,7 +238,12 @@ func flip(ts *testscript.TestScript, _ bool, args []string) {
 // so that the tests need only Go. The status code goes to standard error.
 func curl(ts *testscript.TestScript, negated bool, args []string) {
 	flags := flag.NewFlagSet("curl", flag.ContinueOnError)
-	data, header := flags.String("d", "", ""), flags.String("H", "", "")
+	data, headers := flags.String("d", "", ""), http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
+	flags.Func("H", "", func(header string) error {
+		name, value, _ := strings.Cut(header, ": ")
+		headers.Set(name, value)
+		return nil
+	})
 	authority, certificate, key := flags.String("cacert", "", ""), flags.String("cert", "", ""), flags.String("key", "", "")
 	ts.Check(flags.Parse(args[1:]))
 
@@ -237,11 +256,7 @@ func curl(ts *testscript.TestScript, negated bool, args []string) {
 	}
 	request, err := http.NewRequest(method, url, strings.NewReader(*data))
 	ts.Check(err)
-	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-	if name, value, ok := strings.Cut(*header, ": "); ok {
-		request.Header.Set(name, value)
-		request.Host = request.Header.Get("Host")
-	}
+	request.Header, request.Host = headers, headers.Get("Host")
 	security := &tls.Config{RootCAs: x509.NewCertPool()}
 	if *authority != "" {
 		security.RootCAs.AppendCertsFromPEM([]byte(ts.ReadFile(*authority)))

@@ -1,7 +1,7 @@
 // Asks the replica for a survey each second, keeps the history, and shows it.
 
 import { drawCharts } from "./chart.js";
-import { bytes, clock, count, h, pill, seconds, show, wait } from "./dom.js";
+import { bar, bytes, clock, count, h, pill, row, seconds, show, toned, wait } from "./dom.js";
 import { leadOf, notice, showNotices, showSites, showVerdict } from "./replicas.js";
 import { showRehearsal, showUpgrade, showVersions } from "./upgrades.js";
 
@@ -73,6 +73,14 @@ function showFigures(lead, last) {
   show("figures", figures.map(([name, value, note]) => h("div", h("dt.faint", name), h("dd.value", value), h("dd.faint", note))));
 }
 
+function showQuotas({ quotas, alarms }) {
+  const names = { records: "Records", receipts: "Kept answers", long_receipts: "Long-lived keys" };
+  show("quotas", quotas?.map(({ name, used_bytes: used, limit_bytes: limit }) => {
+    const tone = used >= limit ? "bad" : alarms.some((alarm) => alarm.includes(`quota of ${name} `)) ? "warn" : "plain";
+    return h("div", row(names[name], [`${bytes(used)} of ${bytes(limit)}, `, toned(tone, `${Math.floor(100 * used / limit)}%`)]), bar(tone, Math.min(used / limit, 1)));
+  }));
+}
+
 async function refresh() {
   const { span } = view;
   const asked = Date.now() / 1000;
@@ -88,6 +96,7 @@ async function refresh() {
   showVerdict(members);
   showNotices(members, lead);
   showFigures(lead, last);
+  showQuotas(lead);
   showUpgrade(lead, followMigration(lead, now));
   showRehearsal(plan);
   showSites(members, lead, last?.answered ?? 0);
