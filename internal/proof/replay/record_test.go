@@ -21,6 +21,7 @@ type plan struct {
 	versions []string
 	calls    int // under each version
 	sweep    pace
+	credit   bool // whether most calls are credit-control requests
 }
 
 // A pace is how many records a sweep step may convert, and how many calls come between steps.
@@ -70,6 +71,7 @@ type recorder struct {
 	history
 	plan
 	customers customers
+	gateway   gateway
 	machine   *machine.Machine
 	ledger    *model.Ledger
 	rules     *schema.Description
@@ -87,6 +89,7 @@ type sent struct {
 func record(t testing.TB, p plan) *history {
 	r := &recorder{t: t, plan: p, ledger: model.New(), rules: program(t, "v1").Description()}
 	r.customers.Rand = rand.New(rand.NewPCG(p.seed, 0))
+	r.gateway = gateway{customers: &r.customers, layouts: map[uint64]int{}}
 	r.now = time.Date(2027, time.January, 4, 19, 59, 0, 0, time.UTC).UnixNano()
 	r.seen = map[string]int{}
 	r.genesis = machine.Genesis{Seed: p.seed, Voters: voters, Time: r.now, Module: module(t, "v1"), Limits: machine.Limits{DigestEvery: 1000}}
@@ -97,10 +100,14 @@ func record(t testing.TB, p plan) *history {
 		r.call(r.customers.provision())
 	}
 	r.call(hoard()...)
-	r.trade()
+	trade := r.trade
+	if p.credit {
+		trade = r.tradeCredit
+	}
+	trade()
 	for _, label := range p.versions {
 		r.upgrade(label)
-		r.trade()
+		trade()
 	}
 	r.finishSweep()
 	r.audit()
@@ -190,6 +197,11 @@ func (r *recorder) notice(a *model.AccountReply) {
 		"an overrun":  a.Overrun > 0,
 		"a fraction":  a.BalanceFraction > 0,
 		"a rollover":  len(a.Rollover) > 1,
+
+		"256 reservations": len(a.Reservations) == 256,
+		"256 sessions":     len(a.Sessions) >= 256,
+		"a skipped number": slices.ContainsFunc(a.Sessions, func(s model.Session) bool { return s.Missing != 0 }),
+		"spare octets":     slices.ContainsFunc(a.Sessions, func(s model.Session) bool { return s.Spare > 0 }),
 	} {
 		if met {
 			r.seen[rarity]++

@@ -1,0 +1,182 @@
+package model
+
+import (
+	"slices"
+	"testing"
+)
+
+// cc is a request for the account "a", at home.
+func cc(kind string, session uint64, number uint32, services ...ServiceUse) *CreditControlArgs {
+	return &CreditControlArgs{"a", kind, session, number, "", services}
+}
+
+func texts(used, want int64) ServiceUse  { return ServiceUse{1, "sms", used, want} }
+func octets(used, want int64) ServiceUse { return ServiceUse{2, "data", used, want} }
+
+func granted(charged, balance int64, grants ...Grant) *CreditControlReply {
+	return &CreditControlReply{grants, 150, charged, balance}
+}
+
+func (s *story) declines(args *CreditControlArgs, reason string) {
+	s.Helper()
+	s.expect(args, declined(reason, &CreditControlReply{Balance: s.account(args.Account).Balance}))
+}
+
+func (s *story) sessionIDs() (ids []uint64) {
+	for _, session := range s.account("a").Sessions {
+		ids = append(ids, session.ID)
+	}
+	return ids
+}
+
+func TestCreditControlChecksComeInOrder(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 7})
+	fax := ServiceUse{Service: "fax", Used: -1}
+	tooMany := slices.Repeat([]ServiceUse{fax}, 17)
+	s.declines(&CreditControlArgs{Account: "c"}, "unknown_account")
+	s.declines(&CreditControlArgs{"a", "", 1, 0, "moon", tooMany}, "unknown_kind")
+	s.declines(&CreditControlArgs{"a", "update", 1, 0, "moon", tooMany}, "unknown_zone")
+	s.declines(cc("update", 1, 0, tooMany...), "bad_services")
+	s.declines(cc("event", 1, 0), "bad_services")
+	s.declines(cc("update", 1, 0, tooMany[1:]...), "unknown_service")
+	s.declines(cc("update", 1, 0, texts(1e9+1, 0), fax), "bad_units")
+	s.declines(cc("update", 1, 0, octets(0, 1e12+1)), "bad_units")
+	s.declines(cc("event", 1, 0, texts(0, 0)), "bad_units")
+	s.declines(cc("event", 1, 0, texts(-1, 1)), "bad_units")
+	s.declines(cc("update", 1, 0, octets(1e12, 1e12)), "unknown_session")
+	s.declines(cc("termination", 1, 0), "unknown_session")
+}
+
+func TestAnEventIsPaidWholeOrNotAtAll(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 100_000})
+	s.declines(cc("event", 1, 0, texts(0, 2), texts(0, 1)), "insufficient_funds")
+	s.ok(cc("event", 1, 0, texts(9, 1), octets(9, 1001)), &CreditControlReply{[]Grant{{Units: 1}, {Units: 1001}}, 0, 40_020, 59_980})
+	s.same(len(s.account("a").Sessions), 0)
+	s.do(cc("initial", 1, 0, texts(0, 1)))
+	s.declines(cc("event", 1, 0, texts(0, 1)), "insufficient_funds") // the session holds it
+}
+
+func TestASessionSpendsBundlesThenMoney(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 4_100_000}, &BuyArgs{"a", "text-month"})
+	s.ok(cc("initial", 9, 0, texts(0, 501), octets(0, 1500)), granted(0, 100_000, Grant{Units: 501}, Grant{Units: 1500}))
+	s.same(s.account("a").Reservations, []Reservation{{1<<32 | 1, 2, 500, 40_000, noon + 300}, {1<<32 | 2, 3, 0, 20, noon + 300}})
+	s.ok(cc("update", 9, 1, texts(501, 5)), granted(40_000, 60_000, Grant{Units: 1, Final: true}))
+	s.ok(cc("update", 9, 2, texts(2, 1)), granted(60_000, 0, Grant{Refusal: "insufficient_funds"}))
+	s.same(s.account("a").Overrun, int64(20_000))
+	s.same(len(s.account("a").Reservations), 1) // the group that no update named
+	s.ok(cc("termination", 9, 3, texts(0, 1)), granted(0, 0, Grant{}))
+	s.same(len(s.account("a").Reservations), 0)
+	s.same(s.account("a").Sessions, []Session{{ID: 9, Slot: 1, Latest: 3, Heard: noon, Closed: true}})
+}
+
+func TestAGrantOfAllThatIsLeftIsFinal(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 20}) // two kilobytes
+	s.ok(cc("initial", 1, 0, octets(0, 1000)), granted(0, 20, Grant{Units: 1000}))
+	s.ok(cc("update", 1, 1, octets(0, 1001)), granted(0, 20, Grant{Units: 1001, Final: true}))
+	s.ok(cc("update", 1, 2, octets(0, 9000), octets(0, 1)), granted(0, 20, Grant{Units: 2000, Final: true}, Grant{Refusal: "insufficient_funds"}))
+}
+
+func TestOctetsCostTheSameHoweverTheyAreSplit(t *testing.T) {
+	s := newStory(t, "v3")
+	s.do(&TopupArgs{"a", 1000}, cc("initial", 1, 0, octets(1, 0)), cc("update", 1, 1, octets(999, 0), octets(1, 0)))
+	s.do(cc("update", 1, 2, octets(400, 0)), cc("termination", 1, 3, octets(1600, 0)))
+	a := s.account("a")
+	s.same([]int64{a.DataUsed, a.Sessions[0].Spare, a.Spent, a.SpentFraction}, []int64{4, 999, 31, 252})
+}
+
+func TestNoNumberIsChargedTwice(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 1e6})
+	report := func(number uint32) *CreditControlArgs { return cc("update", 1, number, texts(1, 1)) }
+	missing := func() uint64 { return s.account("a").Sessions[0].Missing }
+	s.do(cc("initial", 1, 5), report(9))
+	s.same(missing(), uint64(0b111))
+	s.ok(report(9), granted(0, 960_000, Grant{Units: 1}))
+	s.ok(report(7), granted(40_000, 920_000, Grant{Units: 1}))
+	for _, number := range []uint32{7, 5, 4} {
+		s.declines(report(number), "repeated")
+	}
+	s.do(report(72)) // 8 is now the oldest number remembered
+	s.same(missing(), uint64(1<<63|(1<<62-1)))
+	s.declines(report(6), "repeated")
+	s.do(report(8), cc("termination", 1, 1<<32-1))
+	s.same(missing(), uint64(1<<64-1))
+	s.ok(report(1<<32-65), granted(40_000, 800_000, Grant{})) // charged, though the session is closed
+	s.declines(report(1<<32-66), "repeated")
+
+	s.do(cc("initial", 2, 0), cc("termination", 2, 1, texts(1, 0)))
+	s.ok(cc("termination", 2, 1, texts(1, 0)), granted(0, 760_000, Grant{}))
+	s.declines(cc("initial", 2, 2), "session_closed")
+}
+
+func TestASessionThatGetsNothingIsNotOpened(t *testing.T) {
+	s := newStory(t)
+	s.declines(cc("initial", 1, 0, texts(0, 0), octets(0, 1)), "insufficient_funds")
+	s.ok(cc("initial", 1, 0, texts(1, 1)), granted(0, 0, Grant{Refusal: "insufficient_funds"}))
+	s.ok(cc("initial", 2, 0, texts(0, 0)), granted(0, 0, Grant{}))
+	s.ok(cc("initial", 2, 0, texts(0, 1)), granted(0, 0, Grant{Refusal: "insufficient_funds"}))
+}
+
+func TestOnlyASilentSessionMakesWay(t *testing.T) {
+	for name, limit := range map[string]uint64{"a": 32, "0": 256} {
+		s := newStory(t)
+		s.do(&TopupArgs{"a", 1e6}, &ProvisionArgs{Count: 1, PooledEvery: 1})
+		request := func(kind string, id uint64, services ...ServiceUse) *CreditControlArgs {
+			return &CreditControlArgs{name, kind, id, 0, "", services}
+		}
+		s.do(request("initial", 0, octets(0, 1), texts(0, 1)))
+		for id := uint64(1); id < limit-1; id++ {
+			s.do(request("initial", id, octets(0, 1)))
+		}
+		s.declines(request("initial", limit, octets(0, 1)), "too_many_reservations")
+		s.do(request("initial", limit))
+		s.now += 299
+		s.do(request("update", 0))
+		s.declines(request("initial", 999), "too_many_sessions")
+		s.now++
+		s.do(request("initial", 999), request("update", 0))
+		s.declines(request("update", 1), "unknown_session")
+		s.same(len(s.account(name).Sessions), int(limit))
+	}
+}
+
+func TestSessionsAreForgotten(t *testing.T) {
+	s := newStory(t)
+	s.do(cc("initial", 9, 0))
+	for id := range uint64(5) {
+		s.do(cc("initial", id, 0), cc("termination", id, 1))
+	}
+	s.same(s.sessionIDs(), []uint64{9, 1, 2, 3, 4})
+	s.now += day - 1
+	s.do(cc("update", 9, 1))
+	s.now++
+	s.declines(cc("termination", 4, 1), "unknown_session")
+	s.do(&TopupArgs{"a", 1e6}, cc("event", 0, 0, texts(0, 1)))
+	s.same(s.sessionIDs(), []uint64{1, 2, 3, 4, 9})
+	s.do(cc("initial", 4, 0))
+	s.same(s.account("a").Sessions, []Session{{ID: 9, Slot: 1, Latest: 1, Heard: s.now - 1}, {ID: 4, Slot: 2, Heard: s.now}})
+}
+
+func TestASessionOutlivesUpgrades(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0, octets(1, 1000), texts(0, 2)))
+	before := s.account("a")
+	s.activate("v3", "v5")
+	s.same(s.account("a").Sessions, before.Sessions)
+	s.same(s.account("a").Reservations, before.Reservations)
+	s.ok(cc("termination", 1, 1, octets(999, 0), texts(2, 0)), granted(60_000, 939_990, Grant{}, Grant{}))
+}
+
+func TestBadCreditControl(t *testing.T) {
+	const x = 997 - 0xE40C292C%997 // with the FNV-1a hash of "a"
+	s := newStory(t, "v2-bad")
+	s.declines(cc("event", x, 0, texts(0, 1)), "insufficient_funds")
+	s.do(&TopupArgs{"a", 997e3}, cc("initial", x-1, 0, texts(0, 1)))
+	for _, args := range []Args{cc("update", x-1, 1, texts(1, 1)), cc("event", x, 0, texts(0, 1)), cc("initial", 1<<64-1, x+1)} {
+		s.expect(args, failed())
+	}
+}

@@ -1,0 +1,251 @@
+package replay
+
+import (
+	"hash/fnv"
+	"math"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/model"
+)
+
+func creditHistory() plan {
+	p := wholeHistory()
+	p.seed, p.calls, p.credit = 7, p.calls/2, true
+	return p
+}
+
+func TestCreditControlAgreesWithTheModel(t *testing.T) {
+	h := record(t, creditHistory())
+	t.Logf("%d commands: %v", len(h.steps), h.seen)
+	for _, want := range []string{
+		"unknown_kind", "bad_services", "unknown_session", "too_many_sessions", "session_closed", "repeated",
+		"too_many_reservations", "a grant refused with too_many_reservations", "a grant refused with insufficient_funds",
+		"a final grant", "a skipped number", "spare octets", "256 sessions", "256 reservations",
+		"a session across a conversion", "a failed request",
+	} {
+		if h.seen[want] == 0 {
+			t.Errorf("the history never met %s", want)
+		}
+	}
+	way{engine: compiler, batch: 40, workers: 4, bits: 5, rewinds: true, restores: true}.replay(t, h)
+}
+
+// tradeCredit makes one version's credit-control requests, among other calls on the same accounts.
+// It ends with crowds, so that conversions meet the largest records there can be.
+func (r *recorder) tradeCredit() {
+	g := &r.gateway
+	r.request(g.provoke()...)
+	for range r.calls {
+		switch n := g.IntN(400); {
+		case n < 4:
+			r.now += int64(g.pause().Truncate(time.Millisecond))
+		case n < 5:
+			r.now += int64(oneOf(g.customers, 299*time.Second, 300*time.Second, 24*time.Hour-time.Second, 24*time.Hour))
+		case n < 25:
+			r.call(&model.TopupArgs{Account: g.account(), Amount: g.amount()})
+		case n < 100:
+			r.call(g.call())
+		default:
+			r.request(g.next())
+		}
+	}
+	r.crowd(firstAccount+1, 32)
+	r.crowd(firstAccount+pooledEvery, 256)
+}
+
+// crowd opens more sessions than an account may hold, and then tries again as the first fall silent.
+func (r *recorder) crowd(number uint64, limit int) {
+	account := strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e12})
+	for _, step := range []struct {
+		sessions int
+		then     time.Duration
+	}{{limit / 2, time.Second}, {limit/2 + 6, 298 * time.Second}, {2, time.Second}, {6, 0}} {
+		for range step.sessions {
+			s := r.gateway.open(account)
+			s.id, s.groups = r.gateway.Uint64(), []model.ServiceUse{{Group: 1, Service: "data", Want: 1e6}}
+			r.request(&model.CreditControlArgs{Account: account, Kind: "initial", Session: s.id, Number: s.number, Services: s.groups})
+			s.number++
+		}
+		r.now += int64(step.then)
+	}
+	// Sessions with many groups meet the limit on reservations first.
+	for _, s := range r.gateway.live[len(r.gateway.live)-6:] {
+		s.groups = r.gateway.groups(16)
+		r.request(r.gateway.continues(s, "update"))
+	}
+}
+
+// request sends each request, and then compares the whole account, since a reply shows little of it.
+func (r *recorder) request(requests ...*model.CreditControlArgs) {
+	for _, args := range requests {
+		answer, _ := r.callOnce(args)
+		if answer.Outcome == model.Failed {
+			r.seen["a failed request"]++
+		}
+		if reply, ok := answer.Reply.(*model.CreditControlReply); ok {
+			r.noticeGrants(reply.Grants)
+		}
+		layout := r.ledger.Version().Layout()
+		if before := r.gateway.layouts[args.Session]; answer.Outcome == model.OK && args.Kind == "update" && before != 0 && before < layout {
+			r.seen["a session across a conversion"]++
+		}
+		r.gateway.layouts[args.Session] = layout
+		r.call(&model.AccountArgs{Account: args.Account})
+	}
+}
+
+func (r *recorder) noticeGrants(grants []model.Grant) {
+	for _, g := range grants {
+		if g.Final {
+			r.seen["a final grant"]++
+		}
+		if g.Refusal != "" {
+			r.seen["a grant refused with "+g.Refusal]++
+		}
+	}
+}
+
+// A gateway makes up credit-control requests as a poor network would deliver them: some twice, some
+// late and some never. Like the customers, it never looks at an answer.
+type gateway struct {
+	*customers
+	live    []*session                 // oldest first
+	delayed []*model.CreditControlArgs // made, and not yet delivered
+	recent  []*model.CreditControlArgs // delivered, oldest first
+	layouts map[uint64]int             // the layout under which each session was last heard
+}
+
+type session struct {
+	account, zone string
+	id            uint64
+	number        uint32 // of its next request
+	groups        []model.ServiceUse
+}
+
+func (g *gateway) open(account string) *session {
+	_, zone, _ := g.use()
+	s := &session{account: account, zone: zone, id: g.Uint64(), groups: g.groups(oneOf(g.customers, 1, 1, 1, 2, 3, g.IntN(18)))}
+	if g.IntN(10) == 0 {
+		s.id = g.Uint64N(3) // so that some ids are used again
+		s.number = oneOf[uint32](g.customers, 0, 1, 70, math.MaxUint32-3)
+	}
+	g.live = append(g.live, s)
+	return s
+}
+
+func (g *gateway) groups(n int) []model.ServiceUse {
+	groups := make([]model.ServiceUse, n)
+	for i := range groups {
+		groups[i].Service = oneOf(g.customers, "voice", "sms", "data", "data")
+		groups[i].Group = oneOf(g.customers, uint32(i), uint32(i), uint32(i), 0, math.MaxUint32)
+	}
+	return groups
+}
+
+// next returns the next request to arrive.
+func (g *gateway) next() *model.CreditControlArgs {
+	switch n := g.IntN(100); {
+	case n < 8 && len(g.recent) > 0:
+		return g.recent[len(g.recent)-1-g.IntN(1+(len(g.recent)-1)>>g.IntN(8))]
+	case n < 16 && len(g.delayed) > 0:
+		i := g.IntN(len(g.delayed))
+		args := g.delayed[i]
+		g.delayed = slices.Delete(g.delayed, i, i+1)
+		return g.deliver(args)
+	case n < 23:
+		g.delayed = append(g.delayed, g.fresh())
+	}
+	return g.deliver(g.fresh())
+}
+
+func (g *gateway) deliver(args *model.CreditControlArgs) *model.CreditControlArgs {
+	g.recent = append(g.recent[max(0, len(g.recent)-200):], args)
+	return args
+}
+
+// fresh makes a request that has not been made before.
+func (g *gateway) fresh() *model.CreditControlArgs {
+	if surplus := len(g.live) - 24; surplus > 0 { // abandoned without a word
+		i := g.IntN(len(g.live) - 1)
+		g.live = slices.Delete(g.live, i, min(i+1+surplus/4, len(g.live)))
+	}
+	n := g.IntN(100)
+	if n < 22 || len(g.live) == 0 {
+		s := g.open(g.account())
+		if n >= 14 {
+			g.live = g.live[:len(g.live)-1]
+			return g.continues(s, "event")
+		}
+		return g.continues(s, "initial")
+	}
+	i := g.IntN(len(g.live))
+	s := g.live[i]
+	if n >= 32 {
+		return g.continues(s, "update")
+	}
+	if g.IntN(5) > 0 { // otherwise it goes on after its end
+		g.live = slices.Delete(g.live, i, i+1)
+	}
+	return g.continues(s, "termination")
+}
+
+// continues makes a session's next request, for most of its groups.
+func (g *gateway) continues(s *session, kind string) *model.CreditControlArgs {
+	args := &model.CreditControlArgs{Account: s.account, Kind: kind, Session: s.id, Number: s.number, Zone: s.zone}
+	for _, u := range s.groups {
+		if g.IntN(8) == 0 && len(s.groups) < 16 {
+			continue
+		}
+		u.Used, u.Want = g.units(u.Service), g.units(u.Service)
+		if kind == "initial" && g.IntN(5) > 0 {
+			u.Used = 0
+		}
+		if g.IntN(400) == 0 {
+			u.Service = "fax"
+		}
+		args.Services = append(args.Services, u)
+	}
+	if g.rarely() {
+		args.Kind = oneOf(g.customers, "", "initial", "event", "Update")
+	}
+	s.number++
+	if g.IntN(20) == 0 { // requests that were lost, up to and beyond what a session remembers
+		s.number += oneOf[uint32](g.customers, 1, 2, 31, 61, 62, 63, 64, 65, 1<<31)
+	}
+	return args
+}
+
+// units are mostly ordinary, and otherwise zero, or at or beyond an end of what is allowed.
+func (g *gateway) units(service string) int64 {
+	usual, most := map[string]int64{"voice": 600, "sms": 20, "data": 2e8}[service], int64(1e9)
+	if service == "data" {
+		usual, most = oneOf(g.customers, usual, usual, 4000), 1e12
+	}
+	switch n := g.IntN(1000); {
+	case n < 3:
+		return oneOf(g.customers, math.MinInt64, -1, most, most, most+1, math.MaxInt64)
+	case n < 100:
+		return 0
+	}
+	return 1 + g.Int64N(1+usual>>g.IntN(12))
+}
+
+// provoke returns requests of which, under a bad variant, one traps and one loops.
+func (g *gateway) provoke() []*model.CreditControlArgs {
+	const account = "447700900200"
+	hash := fnv.New32a()
+	hash.Write([]byte(account))
+	var requests []*model.CreditControlArgs
+	for _, s := range []uint64{997, 2 * 997} {
+		const number = 5
+		requests = append(requests, &model.CreditControlArgs{
+			Account: account, Kind: oneOf(g.customers, "initial", "event"), Session: s - uint64(hash.Sum32()) - number, Number: number,
+			Services: []model.ServiceUse{{Service: "sms", Used: 1, Want: 1}},
+		})
+	}
+	return requests
+}
