@@ -25,3 +25,36 @@ We built no other design, so there is nothing to compare these with.
 
 **What it cannot do.** `Audit` checks from replies alone that no money was made or lost, but it cannot add up charges:
 no reply says what a provisioned account had already spent. Only the ledger checks those.
+
+## Credit control
+
+`credit_control` was added the same way: from its section of `RULES.md`, by someone who had not read its code.
+An account points to its sessions instead of holding a slice. That keeps a written account in the allocator's 320-byte class,
+where a slice would have needed 352. `BenchmarkApply` shows the same heap as before (54.5 bytes for each account after
+3 million commands). Three alternating runs on a busy machine took 1.8 to 2.7 µs for each command before, and 2.0 to 2.7 µs after.
+
+**Nothing disagreed.** `TestCreditControlAgreesWithTheModel`, in `internal/proof/replay`, duplicates, delays and drops requests,
+abandons sessions, fills accounts to their limits and upgrades in mid-session. It compares the whole account after every request.
+Its own seed and 40 others, 1.9 million commands in all, gave no difference between the rules and the model.
+
+To see whether that means anything, we put 22 slips into the model, one at a time: limits and times off by one, shifts that wrap,
+and steps left out. The test caught 21. The other reported a request's last refusal instead of its first, which cannot be seen,
+since a request that is granted nothing has the same refusal throughout. The first generator never filled a pooled account,
+because a tenth of its sessions shared three ids. The test's list of states that it must meet showed that.
+
+**Where the text was ambiguous.** The rules had read each the same way.
+
+| The text | Our reading |
+|---|---|
+| An event "ignores" `used`, but every command checks it | An event with a negative `used` is declined |
+| An event "ignores" `session` and `number`, but a bad variant adds them | They decide whether an event fails |
+| `usage` makes room when an account holds "as many as it may" | Or more, as the credit-control section says |
+
+**Where the text promised more than its steps give.** Agreement cannot find these, since both sides follow the steps.
+We found them by reading, and reproduced the first two on the model.
+
+- "All that it has granted stays covered." A request that arrives after a higher number releases the reservation that the higher one made,
+  and reserves only what the late one wants.
+- "No number is charged twice." An account remembers four closed sessions. Once a session is forgotten, a copy of its initial request
+  opens it again, and copies of its updates are charged again. Only a kept receipt prevents that.
+- "A session's data costs `whole` of the sum of its octets" is true of kilobytes, but not of money: layout 1 rounds up each request's cost.

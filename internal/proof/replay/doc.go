@@ -5,4 +5,5 @@
 // independent model. It is then replayed in ways that must not matter: other batches, the other
 // engine, other partitions, rewinds, and restored snapshots. With the build tag qemu it is also
 // recorded on arm64, which needs qemu-aarch64 on the PATH.
+// A second history is mostly credit-control sessions, with requests repeated, delayed and lost.
 package replay
