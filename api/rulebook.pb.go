@@ -250,7 +250,10 @@ type Answer struct {
 	// On a stream, this takes the place of everything but the tag.
 	Refusal *Refusal `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Until this time, the same id gets this same answer. 0 if the command had no id.
-	KeptUntil     int64 `protobuf:"fixed64,10,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	KeptUntil int64 `protobuf:"fixed64,10,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	// The history in which the index counts. It changes only with an override or a
+	// restore. A stream gives it once for each message, in Answers.
+	History       string `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +356,13 @@ func (x *Answer) GetKeptUntil() int64 {
 		return x.KeptUntil
 	}
 	return 0
+}
+
+func (x *Answer) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
 }
 
 // Refusal says why there is no answer.
@@ -495,8 +505,10 @@ type Answers struct {
 	// The cluster's time now, if any of these commands was ordered.
 	Time int64 `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
 	// A version's encoded description, with the first wire reply that needs it.
-	Descriptions  map[uint32][]byte `protobuf:"bytes,3,rep,name=descriptions,proto3" json:"descriptions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Pulse         *Pulse            `protobuf:"bytes,4,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	Descriptions map[uint32][]byte `protobuf:"bytes,3,rep,name=descriptions,proto3" json:"descriptions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Pulse        *Pulse            `protobuf:"bytes,4,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	// The history of all these answers.
+	History       string `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +569,13 @@ func (x *Answers) GetPulse() *Pulse {
 		return x.Pulse
 	}
 	return nil
+}
+
+func (x *Answers) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
 }
 
 // Pulse is a sign of life from a replica.
@@ -2919,7 +2938,9 @@ func (*PostPlanReply) Descriptor() ([]byte, []int) {
 }
 
 type BackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Send the snapshot that is on the disk, however old. That needs no majority.
+	AsItIs        bool `protobuf:"varint,1,opt,name=as_it_is,json=asItIs,proto3" json:"as_it_is,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2952,6 +2973,13 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
 	return file_rulebook_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *BackupRequest) GetAsItIs() bool {
+	if x != nil {
+		return x.AsItIs
+	}
+	return false
 }
 
 // BackupPart is the next bytes of a snapshot's file, which has its own checksums.
@@ -3152,6 +3180,325 @@ func (*ResolveReply) Descriptor() ([]byte, []int) {
 	return file_rulebook_proto_rawDescGZIP(), []int{46}
 }
 
+// LogPosition names a batch, which is one Raft entry.
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_rulebook_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type LogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first batch to return, or 0 for none.
+	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	// The last, as an earlier reply gave it. The call fails if the log no longer holds it.
+	Through       *LogPosition `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRequest) Reset() {
+	*x = LogRequest{}
+	mi := &file_rulebook_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRequest) ProtoMessage() {}
+
+func (x *LogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
+func (*LogRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *LogRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *LogRequest) GetThrough() *LogPosition {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+type LogPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log holds the batches after base, and knows those up to commit to be final.
+	Base   uint64       `protobuf:"varint,1,opt,name=base,proto3" json:"base,omitempty"`
+	Commit uint64       `protobuf:"varint,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	Last   *LogPosition `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	// The last batch that the cluster's history has kept. Below base if it has kept none of this log.
+	Kept          uint64      `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
+	Batches       []*LogBatch `protobuf:"bytes,5,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPart) Reset() {
+	*x = LogPart{}
+	mi := &file_rulebook_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPart) ProtoMessage() {}
+
+func (x *LogPart) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
+func (*LogPart) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *LogPart) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *LogPart) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *LogPart) GetLast() *LogPosition {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *LogPart) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
+func (x *LogPart) GetBatches() []*LogBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+// LogBatch is in the replica's own format, which may change with its binary.
+type LogBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogBatch) Reset() {
+	*x = LogBatch{}
+	mi := &file_rulebook_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogBatch) ProtoMessage() {}
+
+func (x *LogBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
+func (*LogBatch) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *LogBatch) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *LogBatch) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type RejoinRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RejoinRequest) Reset() {
+	*x = RejoinRequest{}
+	mi := &file_rulebook_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejoinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejoinRequest) ProtoMessage() {}
+
+func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
+func (*RejoinRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{51}
+}
+
+type RejoinReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where its log and snapshot are kept, on its machine.
+	Folder        string `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RejoinReply) Reset() {
+	*x = RejoinReply{}
+	mi := &file_rulebook_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejoinReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejoinReply) ProtoMessage() {}
+
+func (x *RejoinReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
+func (*RejoinReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *RejoinReply) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
 var File_rulebook_proto protoreflect.FileDescriptor
 
 const file_rulebook_proto_rawDesc = "" +
@@ -3164,7 +3511,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x04json\x18\x04 \x01(\tR\x04json\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x06 \x01(\x10R\bdeadline\x12)\n" +
-	"\x10lifetime_seconds\x18\a \x01(\rR\x0flifetimeSeconds\"\x9f\x02\n" +
+	"\x10lifetime_seconds\x18\a \x01(\rR\x0flifetimeSeconds\"\xb9\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
@@ -3177,7 +3524,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\arefusal\x18\t \x01(\v2\x14.rulebook.v1.RefusalR\arefusal\x12\x1d\n" +
 	"\n" +
 	"kept_until\x18\n" +
-	" \x01(\x10R\tkeptUntil\"\x85\x01\n" +
+	" \x01(\x10R\tkeptUntil\x12\x18\n" +
+	"\ahistory\x18\x0f \x01(\tR\ahistory\"\x85\x01\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
@@ -3187,12 +3535,13 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bCommands\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.rulebook.v1.CommandR\bcommands\x12\x1d\n" +
 	"\n" +
-	"want_pulse\x18\x02 \x01(\bR\twantPulse\"\x83\x02\n" +
+	"want_pulse\x18\x02 \x01(\bR\twantPulse\"\x9d\x02\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.rulebook.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12J\n" +
 	"\fdescriptions\x18\x03 \x03(\v2&.rulebook.v1.Answers.DescriptionsEntryR\fdescriptions\x12(\n" +
-	"\x05pulse\x18\x04 \x01(\v2\x12.rulebook.v1.PulseR\x05pulse\x1a?\n" +
+	"\x05pulse\x18\x04 \x01(\v2\x12.rulebook.v1.PulseR\x05pulse\x12\x18\n" +
+	"\ahistory\x18\x0f \x01(\tR\ahistory\x1a?\n" +
 	"\x11DescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x1d\n" +
@@ -3365,8 +3714,9 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x03cue\x18\x01 \x01(\fR\x03cue\"\n" +
 	"\n" +
 	"\bCueReply\"\x0f\n" +
-	"\rPostPlanReply\"\x0f\n" +
-	"\rBackupRequest\" \n" +
+	"\rPostPlanReply\")\n" +
+	"\rBackupRequest\x12\x18\n" +
+	"\bas_it_is\x18\x01 \x01(\bR\x06asItIs\" \n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"/\n" +
@@ -3376,7 +3726,26 @@ const file_rulebook_proto_rawDesc = "" +
 	"\n" +
 	"VouchReply\"\x10\n" +
 	"\x0eResolveRequest\"\x0e\n" +
-	"\fResolveReply*\\\n" +
+	"\fResolveReply\"7\n" +
+	"\vLogPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"T\n" +
+	"\n" +
+	"LogRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x122\n" +
+	"\athrough\x18\x02 \x01(\v2\x18.rulebook.v1.LogPositionR\athrough\"\xa8\x01\n" +
+	"\aLogPart\x12\x12\n" +
+	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
+	"\x06commit\x18\x02 \x01(\x04R\x06commit\x12,\n" +
+	"\x04last\x18\x03 \x01(\v2\x18.rulebook.v1.LogPositionR\x04last\x12\x12\n" +
+	"\x04kept\x18\x04 \x01(\x04R\x04kept\x12/\n" +
+	"\abatches\x18\x05 \x03(\v2\x15.rulebook.v1.LogBatchR\abatches\"T\n" +
+	"\bLogBatch\x124\n" +
+	"\bposition\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\bposition\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x0f\n" +
+	"\rRejoinRequest\"%\n" +
+	"\vRejoinReply\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\tR\x06folder*\\\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3387,7 +3756,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\xf2\t\n" +
+	"\rACTION_RESUME\x10\x032\xec\n" +
+	"\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x128\n" +
@@ -3408,7 +3778,9 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bPostPlan\x12\x11.rulebook.v1.Plan\x1a\x1a.rulebook.v1.PostPlanReply\x12?\n" +
 	"\x06Backup\x12\x1a.rulebook.v1.BackupRequest\x1a\x17.rulebook.v1.BackupPart0\x01\x12;\n" +
 	"\x05Vouch\x12\x19.rulebook.v1.VouchRequest\x1a\x17.rulebook.v1.VouchReply\x12A\n" +
-	"\aResolve\x12\x1b.rulebook.v1.ResolveRequest\x1a\x19.rulebook.v1.ResolveReplyB\x1aZ\x18example.com/rulebook/apib\x06proto3"
+	"\aResolve\x12\x1b.rulebook.v1.ResolveRequest\x1a\x19.rulebook.v1.ResolveReply\x128\n" +
+	"\aReadLog\x12\x17.rulebook.v1.LogRequest\x1a\x14.rulebook.v1.LogPart\x12>\n" +
+	"\x06Rejoin\x12\x1a.rulebook.v1.RejoinRequest\x1a\x18.rulebook.v1.RejoinReplyB\x1aZ\x18example.com/rulebook/apib\x06proto3"
 
 var (
 	file_rulebook_proto_rawDescOnce sync.Once
@@ -3423,7 +3795,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),             // 0: rulebook.v1.Outcome
 	(Action)(0),              // 1: rulebook.v1.Action
@@ -3474,14 +3846,20 @@ var file_rulebook_proto_goTypes = []any{
 	(*VouchReply)(nil),       // 46: rulebook.v1.VouchReply
 	(*ResolveRequest)(nil),   // 47: rulebook.v1.ResolveRequest
 	(*ResolveReply)(nil),     // 48: rulebook.v1.ResolveReply
-	nil,                      // 49: rulebook.v1.Answers.DescriptionsEntry
+	(*LogPosition)(nil),      // 49: rulebook.v1.LogPosition
+	(*LogRequest)(nil),       // 50: rulebook.v1.LogRequest
+	(*LogPart)(nil),          // 51: rulebook.v1.LogPart
+	(*LogBatch)(nil),         // 52: rulebook.v1.LogBatch
+	(*RejoinRequest)(nil),    // 53: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),      // 54: rulebook.v1.RejoinReply
+	nil,                      // 55: rulebook.v1.Answers.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	49, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	55, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	12, // 6: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
 	15, // 7: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
@@ -3495,51 +3873,59 @@ var file_rulebook_proto_depIdxs = []int32{
 	16, // 15: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 16: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
 	39, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	2,  // 18: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	5,  // 19: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	8,  // 20: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	10, // 21: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	13, // 22: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	17, // 23: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	19, // 24: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	21, // 25: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	27, // 26: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	29, // 27: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	30, // 28: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	34, // 29: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	36, // 30: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	32, // 31: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	37, // 32: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	40, // 33: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	39, // 34: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	43, // 35: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	45, // 36: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	47, // 37: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	3,  // 38: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 39: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 40: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	11, // 41: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	14, // 42: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	18, // 43: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	20, // 44: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	22, // 45: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	28, // 46: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	28, // 47: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	31, // 48: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	35, // 49: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	19, // 50: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	33, // 51: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	38, // 52: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	41, // 53: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	42, // 54: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	44, // 55: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	46, // 56: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	48, // 57: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	38, // [38:58] is the sub-list for method output_type
-	18, // [18:38] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	49, // 18: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	49, // 19: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	52, // 20: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	49, // 21: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	2,  // 22: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	5,  // 23: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	8,  // 24: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	10, // 25: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	13, // 26: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	17, // 27: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	19, // 28: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	21, // 29: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	27, // 30: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	29, // 31: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	30, // 32: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	34, // 33: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	36, // 34: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	32, // 35: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	37, // 36: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	40, // 37: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	39, // 38: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	43, // 39: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	45, // 40: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	47, // 41: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	50, // 42: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	53, // 43: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	3,  // 44: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 45: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 46: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	11, // 47: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	14, // 48: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	18, // 49: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	20, // 50: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	22, // 51: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	28, // 52: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	28, // 53: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	31, // 54: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	35, // 55: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	19, // 56: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	33, // 57: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	38, // 58: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	41, // 59: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	42, // 60: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	44, // 61: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	46, // 62: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	48, // 63: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	51, // 64: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	54, // 65: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	44, // [44:66] is the sub-list for method output_type
+	22, // [22:44] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }
@@ -3553,7 +3939,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,6 +42,8 @@ const (
 	Rulebook_Backup_FullMethodName    = "/rulebook.v1.Rulebook/Backup"
 	Rulebook_Vouch_FullMethodName     = "/rulebook.v1.Rulebook/Vouch"
 	Rulebook_Resolve_FullMethodName   = "/rulebook.v1.Rulebook/Resolve"
+	Rulebook_ReadLog_FullMethodName   = "/rulebook.v1.Rulebook/ReadLog"
+	Rulebook_Rejoin_FullMethodName    = "/rulebook.v1.Rulebook/Rejoin"
 )
 
 // RulebookClient is the client API for Rulebook service.
@@ -91,6 +93,10 @@ type RulebookClient interface {
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchReply, error)
 	// Resolve makes this replica's results the cluster's, where no majority agrees. Operators only.
 	Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*ResolveReply, error)
+	// ReadLog returns a part of this replica's log. It needs no majority. Operators only.
+	ReadLog(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogPart, error)
+	// Rejoin has a replica set aside a history that the cluster's contradicts, and copy the cluster's. Operators only.
+	Rejoin(ctx context.Context, in *RejoinRequest, opts ...grpc.CallOption) (*RejoinReply, error)
 }
 
 type rulebookClient struct {
@@ -316,6 +322,26 @@ func (c *rulebookClient) Resolve(ctx context.Context, in *ResolveRequest, opts .
 	return out, nil
 }
 
+func (c *rulebookClient) ReadLog(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogPart, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogPart)
+	err := c.cc.Invoke(ctx, Rulebook_ReadLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) Rejoin(ctx context.Context, in *RejoinRequest, opts ...grpc.CallOption) (*RejoinReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RejoinReply)
+	err := c.cc.Invoke(ctx, Rulebook_Rejoin_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RulebookServer is the server API for Rulebook service.
 // All implementations must embed UnimplementedRulebookServer
 // for forward compatibility.
@@ -363,6 +389,10 @@ type RulebookServer interface {
 	Vouch(context.Context, *VouchRequest) (*VouchReply, error)
 	// Resolve makes this replica's results the cluster's, where no majority agrees. Operators only.
 	Resolve(context.Context, *ResolveRequest) (*ResolveReply, error)
+	// ReadLog returns a part of this replica's log. It needs no majority. Operators only.
+	ReadLog(context.Context, *LogRequest) (*LogPart, error)
+	// Rejoin has a replica set aside a history that the cluster's contradicts, and copy the cluster's. Operators only.
+	Rejoin(context.Context, *RejoinRequest) (*RejoinReply, error)
 	mustEmbedUnimplementedRulebookServer()
 }
 
@@ -432,6 +462,12 @@ func (UnimplementedRulebookServer) Vouch(context.Context, *VouchRequest) (*Vouch
 }
 func (UnimplementedRulebookServer) Resolve(context.Context, *ResolveRequest) (*ResolveReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Resolve not implemented")
+}
+func (UnimplementedRulebookServer) ReadLog(context.Context, *LogRequest) (*LogPart, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
+}
+func (UnimplementedRulebookServer) Rejoin(context.Context, *RejoinRequest) (*RejoinReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Rejoin not implemented")
 }
 func (UnimplementedRulebookServer) mustEmbedUnimplementedRulebookServer() {}
 func (UnimplementedRulebookServer) testEmbeddedByValue()                  {}
@@ -785,6 +821,42 @@ func _Rulebook_Resolve_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_ReadLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).ReadLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_ReadLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).ReadLog(ctx, req.(*LogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Rulebook_Rejoin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RejoinRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Rejoin(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Rejoin_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Rejoin(ctx, req.(*RejoinRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Rulebook_ServiceDesc is the grpc.ServiceDesc for Rulebook service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -859,6 +931,14 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Resolve",
 			Handler:    _Rulebook_Resolve_Handler,
+		},
+		{
+			MethodName: "ReadLog",
+			Handler:    _Rulebook_ReadLog_Handler,
+		},
+		{
+			MethodName: "Rejoin",
+			Handler:    _Rulebook_Rejoin_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -80,7 +80,10 @@ var outcomes = [...]Outcome{
 
 // Answer is the result of a command that was ordered, saved and attested.
 type Answer struct {
-	Index   uint64
+	Index uint64
+	// History is the one in which Index counts. It changes only with an operator's override
+	// or a restore, either of which may have lost commands that were answered before.
+	History string
 	Version uint32 // that ran the command
 	Time    time.Time
 	// KeptUntil is how long the command's id gets this same answer. It is zero if there was no id.

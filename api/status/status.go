@@ -45,6 +45,11 @@ type Status struct {
 	Leader  string `json:"leader,omitempty"`
 	Term    uint64 `json:"term"`
 
+	// History names the sequence of commands that Index counts in. It changes only with an override or a restore.
+	History string `json:"history"`
+	// Parted says that it has halted because the cluster's history contradicts its own.
+	Parted bool `json:"parted,omitempty"`
+
 	Index     uint64     `json:"index"`
 	Version   uint32     `json:"version"`
 	Time      time.Time  `json:"time"` // the cluster's

@@ -32,6 +32,7 @@ func (*callCommand) Help() string {
 // answerReport has the shape of an answer over HTTP.
 type answerReport struct {
 	Index     uint64          `json:"index"`
+	History   string          `json:"history"`
 	Version   uint32          `json:"version"`
 	Time      time.Time       `json:"time"`
 	KeptUntil time.Time       `json:"kept_until,omitzero"`
@@ -69,7 +70,7 @@ func (c *callCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	report := answerReport{answer.Index, answer.Version, answer.Time, answer.KeptUntil, answer.Outcome, answer.Reason, reply}
+	report := answerReport{answer.Index, answer.History, answer.Version, answer.Time, answer.KeptUntil, answer.Outcome, answer.Reason, reply}
 	if err := out.result(report, report.show); err != nil || answer.Outcome != client.Failed {
 		return err
 	}

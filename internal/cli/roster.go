@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -68,6 +69,18 @@ func (r roster) serving() roster {
 	return r.where(func(m member) bool { return m.is(status.Serving) })
 }
 
+// find returns the named member, and an error unless it gave its status.
+func (r roster) find(name string) (member, error) {
+	switch i := slices.Index(r.names(), name); {
+	case i < 0:
+		return member{}, fmt.Errorf("there is no replica %s: choose one of %v", name, r)
+	case r[i].Status == nil:
+		return r[i], fmt.Errorf("start replica %s, or choose another: %s", name, r[i].Error)
+	default:
+		return r[i], nil
+	}
+}
+
 func (r roster) names() []string {
 	names := make([]string, len(r))
 	for i, m := range r {
@@ -84,6 +97,8 @@ func (r roster) lead() member {
 	rank := func(m member) int {
 		switch {
 		case m.Status == nil:
+			return -1
+		case m.Status.Parted:
 			return 0
 		case !m.is(status.Serving):
 			return 1

@@ -80,8 +80,18 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(max(size.Memory()/6, 512<<20)) // the rest is the state's
 	}
+	config.Log = config.Log.With("replica", config.Who().Name)
+	for {
+		if err := serveOnce(ctx, host, monitor, config); err != errRejoin {
+			return err
+		}
+	}
+}
+
+var errRejoin = errors.New("the replica starts again on a blank disk")
+
+func serveOnce(ctx context.Context, host, monitor string, config node.Config) error {
 	self := config.Who()
-	config.Log = config.Log.With("replica", self.Name)
 	clients, err := listen(host, self.Client)
 	if err != nil {
 		return err
@@ -111,6 +121,8 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 
 	select {
 	case err = <-failed:
+	case <-n.Rejoining():
+		err = errRejoin
 	case <-ctx.Done():
 	}
 	config.Log.Info("stopping")

@@ -88,7 +88,7 @@ func (r roster) show(w io.Writer) {
 	if lead.Version != 0 {
 		fmt.Fprintf(w, " Version %d is active, at index %s.", lead.Version, count(lead.Index))
 	}
-	fmt.Fprintln(w)
+	fmt.Fprintf(w, "\nHistory: %s\n", lead.History)
 	for _, layout := range slices.Sorted(maps.Keys(lead.Layouts)) {
 		fmt.Fprintf(w, "Records in layout %d: %s\n", layout, count(lead.Layouts[layout]))
 	}
@@ -107,6 +107,7 @@ func (r roster) show(w io.Writer) {
 	}
 	r.showObservers(w)
 	notes := slices.Concat(
+		r.differences("History", func(s *client.Status) string { return s.History }),
 		r.differences("Binary", func(s *client.Status) string { return s.Binary }),
 		r.differences("Trusting", func(s *client.Status) string { return strings.Join(s.Authorities, " and ") }),
 		r.notes())

@@ -20,7 +20,7 @@ const (
 
 func (r *Replica) newFeeder(fanout int, gap time.Duration) *tree.Feeder {
 	return tree.NewFeeder(tree.FeederConfig{
-		Site: r.who.Site, Fanout: fanout, Gap: gap, Batches: r.ordered.Batches, Send: r.World.SendDown,
+		Site: r.who.Site, Fanout: fanout, Gap: gap, Batches: r.ordered.Batches, History: r.ordered.History, Send: r.World.SendDown,
 		Stock: func() tree.Stock {
 			s := r.role.stock()
 			s.Time, s.Snapshot = r.clock.AgreedAt(r.loop.Elapsed()), r.keeper.Snapshots.OnDisk().Index
@@ -50,7 +50,7 @@ func (r *Replica) FromChild(name string, u tree.Up) {
 	r.testifyAt = r.loop.Ticks() + testifyTicks // whatever it says, since reading it takes time too
 	if n := parseAside(u.Aside); n.Inquiry != nil {
 		r.keeper.Forks.Inquest.Testify(*n.Inquiry, func(steps []machine.Step) {
-			r.World.SendDown(name, tree.Down{Aside: (&Note{Testimony: steps}).aside()})
+			r.World.SendDown(name, tree.Down{History: r.ordered.History(), Aside: (&Note{Testimony: steps}).aside()})
 		})
 	}
 }

@@ -11,7 +11,7 @@
 //	loop        ticks and lanes
 //	wire        the formats of parcels and batches
 //	members     the voters, and their reports
-//	consensus   Raft, and how far a disk is trusted
+//	consensus   Raft, and how far a disk is trusted, and which history a log belongs to
 //	order       commands on their way into the log, and the logged time
 //	attest      when a result may leave
 //	apply       execution, which yields the stream of released batches
@@ -21,4 +21,5 @@
 //
 // Start at Submit, Tick and Flush in replica.go, and follow a batch in stream.go.
 // role.go says how voter.go and observer.go differ, and health.go when a replica answers.
+// history.go names its history, and halts it if the cluster's contradicts that.
 package replica

@@ -16,6 +16,9 @@ import (
 type orderedLog interface {
 	apply.Log
 	state.Log
+	Position(index uint64) consensus.Position
+	History() consensus.History
+	Parted() *consensus.History
 	TakeWrites() []consensus.Write
 	Saved()
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/apply"
+	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/state"
 )
 
@@ -16,7 +17,8 @@ import (
 func (r *Replica) Status() status.Status {
 	self, s := r.who, r.applier.Shown()
 	own := status.Status{
-		Name: self.Name, Site: self.Site, Address: self.Client, State: r.state(), Term: r.ordered.Term(),
+		Name: self.Name, Site: self.Site, Address: self.Client, State: r.state(), Term: consensus.Elections(r.ordered.Term()),
+		History: r.historyName(consensus.EraOf(max(r.applier.ShownBy(), r.ordered.History().Began))), Parted: r.ordered.Parted() != nil,
 		Index: s.Command, Time: r.Now().UTC(),
 		Layouts: map[uint32]uint64{}, Bytes: s.Usage.Bytes, Receipts: s.Usage.Receipts, Busy: r.roster.Own().Busy,
 		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.keeper.Forks.Seen(),

@@ -38,6 +38,7 @@ var outcomeNames = [...]string{
 
 type answerBody struct {
 	Index     uint64          `json:"index"`
+	History   string          `json:"history"`
 	Version   uint32          `json:"version"`
 	Time      time.Time       `json:"time"`
 	KeptUntil time.Time       `json:"kept_until,omitzero"`
@@ -164,7 +165,7 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 		return nil, refusal
 	}
 	return answerBody{
-		Index: a.Index, Version: a.Version, Time: api.Time(a.Time), KeptUntil: api.Time(a.KeptUntil),
+		Index: a.Index, History: a.History, Version: a.Version, Time: api.Time(a.Time), KeptUntil: api.Time(a.KeptUntil),
 		Outcome: outcomeNames[a.Outcome], Reason: a.Reason, Reply: json.RawMessage(a.Json),
 	}, nil
 }

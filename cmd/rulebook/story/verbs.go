@@ -32,6 +32,7 @@ var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []stri
 	"start": start, "signal": signal, "finish": finish, "await": await, "until": until,
 	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "flip-log": flipLog, "reformat": reformat, "repeat": repeat, "exhaust": exhaust,
 	"traffic": traffic, "replace": replace, "await-url": awaitURL, "has-metrics": hasMetrics,
+	"remember":  remember,
 	"provision": provision, "load": load, "unload": unload, "roll": roll, "hold": hold, "hung-up": hungUp, "revoke-busy": revokeBusy,
 	"shows": shows, "edit": edit, "pause": pause,
 }
@@ -220,6 +221,15 @@ func traffic(ts *testscript.TestScript, _ bool, args []string) {
 		}()
 	}
 	Eventually(ts, "true", func() string { return fmt.Sprint(answered.Load() >= round) })
+}
+
+// remember VARIABLE PATTERN [stderr] keeps the pattern's group, from the last output.
+func remember(ts *testscript.TestScript, _ bool, args []string) {
+	found := regexp.MustCompile(args[1]).FindStringSubmatch(ts.ReadFile(append(args, "stdout")[2]))
+	if found == nil {
+		ts.Fatalf("nothing matches %#q", args[1])
+	}
+	ts.Setenv(args[0], found[1])
 }
 
 // replace FILE OLD NEW changes a file's text.

@@ -5,6 +5,7 @@
 //	doubt        what the log may have lost, until the replica has caught up
 //	snapshots/   the latest snapshot, and at most one more on its way in or out
 //	aside/       the last damaged log and snapshot, kept as evidence
+//	history-*/   a log and snapshot that the cluster's history contradicted
 //
 // A disk may lose things, since its peers can restore them, but it must not lie.
 // Everything read is checked against a checksum. A log appears only by the rename

@@ -25,6 +25,8 @@ type Saved struct {
 	Blank bool
 	// Doubt is nil unless the disk may have lost writes that it had synced.
 	Doubt *Doubt
+	// History is the one that the log belongs to.
+	History History
 	// Base is the position just before the first batch kept.
 	Base Position
 	// Terms holds, for each term in the log, its first batch after Base.
@@ -41,6 +43,8 @@ type Write struct {
 	Entries []*raftpb.Entry
 	// Hard replaces the hard state.
 	Hard *HardState
+	// History replaces the history.
+	History *History
 	// Proven clears the blank mark.
 	Proven bool
 	// Trim discards the log up to and including this position, the new base.

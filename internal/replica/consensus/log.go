@@ -87,6 +87,12 @@ func (l *log) termAt(index uint64) int {
 	return sort.Search(len(l.terms), func(i int) bool { return l.terms[i].Index > index }) - 1
 }
 
+// position returns that of an index from the base to the end.
+func (l *log) position(index uint64) Position {
+	term, _ := l.Term(index)
+	return Position{term, index}
+}
+
 func (l *log) holds(p Position) bool {
 	term, err := l.Term(p.Index)
 	return err == nil && term == p.Term

@@ -76,6 +76,7 @@ type Roster struct {
 	boot  uint64
 	peers []Peer // by voter
 	own   Report // the last one sent
+	began uint64 // of the history that this replica follows
 }
 
 // NewRoster takes this replica's number, which is 0 for an observer.
@@ -220,7 +221,25 @@ func (r *Roster) Take(envelope consensus.Packet, report *Report) {
 	if report.Checkpoint != p.Checkpoints[1] {
 		p.Checkpoints = [2]machine.Checkpoint{p.Checkpoints[1], report.Checkpoint}
 	}
+	if envelope.History.Began != r.began {
+		p.forgetProgress()
+	}
 	if report.Echo != 0 && now > report.Echo {
 		p.roundTrips[0] = loop.Sooner(p.roundTrips[0], now-report.Echo)
 	}
+}
+
+// Follow notes that this replica has changed its history, which the others may not have done.
+func (r *Roster) Follow(h consensus.History) {
+	r.began = h.Began
+	for _, p := range r.Reporting() {
+		p.forgetProgress()
+	}
+}
+
+// forgetProgress is for a voter of another history. Its indexes are not ours, so
+// there is no catching up with it, and no copying its snapshot.
+func (p *Peer) forgetProgress() {
+	p.Report.Index, p.Report.Released, p.Report.Snapshot = 0, 0, 0
+	p.Base, p.Checkpoints = 0, [2]machine.Checkpoint{}
 }

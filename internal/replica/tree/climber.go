@@ -114,6 +114,15 @@ func (c *Climber) Stock(now time.Duration) Stock {
 // Hear takes a message from a replica that this one has pleaded with. It reports
 // whether that is the parent.
 func (c *Climber) Hear(now time.Duration, from string, d Down) bool {
+	if d.History.Began != c.cfg.Log.History().Began {
+		// Only a voter that serves shows which history is the cluster's.
+		if d.Offer == nil || !d.Offer.fresh() || !c.cfg.Log.Meet(d.History) {
+			return false
+		}
+		if c.seal = (Seal{}); from != c.parent.Name {
+			c.parent = place{}
+		}
+	}
 	if d.Offer != nil {
 		c.consider(now, from, d.Offer)
 	}

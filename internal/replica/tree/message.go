@@ -34,6 +34,8 @@ type Plea struct {
 
 // Down is what a replica says to an observer.
 type Down struct {
+	// History is the one that the sender follows, and that all the rest belongs to.
+	History consensus.History `json:"-"`
 	// Batches are final, and follow the one at After.
 	After   uint64            `json:"-"`
 	Batches []consensus.Batch `json:"-"`
@@ -120,7 +122,7 @@ func (d *Down) Marshal() []byte {
 		size += 8 + len(batch.Data)
 	}
 	b := appendNumbers(make([]byte, 0, size), format, d.After, d.Seal.Index, d.Seal.Decided)
-	b = appendNumbers(append(b, d.Seal.Hash[:]...), uint64(len(d.Batches)))
+	b = appendNumbers(d.History.Append(append(b, d.Seal.Hash[:]...)), uint64(len(d.Batches)))
 	for _, batch := range d.Batches {
 		b = append(appendNumbers(b, batch.Term, uint64(len(batch.Data))), batch.Data...)
 	}
@@ -132,6 +134,9 @@ func ParseDown(b []byte) (d Down, err error) {
 	r := newReader(b)
 	d.After, d.Seal.Index, d.Seal.Decided = r.number(), r.number(), r.number()
 	copy(d.Seal.Hash[:], r.take(16))
+	var sound bool
+	d.History, r.rest, sound = consensus.ParseHistory(r.rest)
+	r.failed = r.failed || !sound
 	for i, count := uint64(1), r.number(); i <= count && !r.failed; i++ {
 		at := consensus.Position{Term: r.number(), Index: d.After + i}
 		d.Batches = append(d.Batches, consensus.Batch{Position: at, Data: r.take(r.number())})

@@ -74,6 +74,7 @@ type instant struct {
 func (b *instant) Submit(_ []byte, done func(machine.Receipt, error)) {
 	done(machine.Receipt{Index: b.index.Add(1), Version: 1, Time: time.Now().UnixNano(), Reply: make([]byte, 12)}, nil)
 }
+func (b *instant) History() string           { return "" }
 func (b *instant) Index() uint64             { return b.index.Load() }
 func (b *instant) Now() time.Time            { return time.Now() }
 func (b *instant) Catalog() *machine.Catalog { return b.catalog }

@@ -1,0 +1,232 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/wire"
+)
+
+// The two commands here deal with a replica whose history an override has left behind.
+
+type lostCommand struct {
+	Replica string `arg:"" help:"The name of a replica that has halted with a contradicting history."`
+	target
+}
+
+func (*lostCommand) Help() string {
+	return `After a mistaken "rulebook vouch", a replica may return with commands that the cluster's new history lacks. It halts and keeps them. This lists those that could change something, in order, with their callers, arguments and outcomes. It changes nothing.
+
+It replays the replica's log on this machine, which takes as much memory as the records take in a replica. A command that is older than the replica's snapshot cannot be replayed, and is listed without an outcome. Ask every such replica, since one may hold more than another.
+
+	rulebook lost a1 --credentials prod/operator --json > lost.json`
+}
+
+type lostReport struct {
+	Replica string `json:"replica"`
+	History string `json:"history"`
+	// The log shows the lost indexes from First to Last. If it is not Complete, it has been trimmed, and earlier ones may be lost too.
+	First    uint64     `json:"first_index"`
+	Last     uint64     `json:"last_index"`
+	Complete bool       `json:"complete"`
+	Commands []casualty `json:"commands"`
+}
+
+// casualty is one command that was lost.
+type casualty struct {
+	Index   uint64          `json:"index"`
+	Time    time.Time       `json:"time"`
+	Caller  string          `json:"caller"`
+	ID      string          `json:"id,omitempty"`
+	Kind    string          `json:"kind"`
+	Method  string          `json:"method,omitempty"`
+	Args    json.RawMessage `json:"args,omitempty"`
+	Outcome string          `json:"outcome,omitempty"`
+	Reply   json.RawMessage `json:"reply,omitempty"`
+	// Final is false at the log's end, where the replica does not know whether a majority saved the command.
+	Final bool `json:"final"`
+}
+
+func (c *lostCommand) Run(ctx context.Context, out *output) error {
+	config, own, err := c.findParted(ctx, c.Replica)
+	if err != nil {
+		return err
+	}
+	cluster, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	report := lostReport{Replica: c.Replica, History: own.History, Commands: []casualty{}}
+	out.say("replaying the log of replica %s", c.Replica)
+	err = replayDisk(ctx, cluster, c.Replica, func(replay *node.Replay, log *remoteLog) error {
+		if err := report.listBefore(replay, log); err != nil {
+			return err
+		}
+		return report.listAfter(replay, log)
+	})
+	if err != nil {
+		return err
+	}
+	return out.result(report, report.show)
+}
+
+// listBefore lists the lost commands that are already in the snapshot. It finds their indexes by counting back from that.
+func (r *lostReport) listBefore(replay *node.Replay, log *remoteLog) error {
+	snapshot := replay.Position().Index
+	r.Complete, r.First = log.Kept >= log.Base && snapshot <= log.Last.Index, replay.Index()+1
+	if snapshot > log.Last.Index {
+		return nil
+	}
+	each := func(f func(time int64, command []byte)) error {
+		return log.each(max(log.Kept, log.Base)+1, snapshot, func(b consensus.Batch) error {
+			var contents wire.Batch
+			err := contents.Parse(b.Data)
+			for _, command := range contents.Commands {
+				f(contents.Time, command)
+			}
+			return err
+		})
+	}
+	if err := each(func(int64, []byte) { r.First-- }); err != nil {
+		return err
+	}
+	index := r.First
+	return each(func(time int64, command []byte) {
+		r.add(replay.Catalog(), command, casualty{Index: index, Time: api.Time(time), Final: true}, nil)
+		index++
+	})
+}
+
+// listAfter replays the rest of the log, and lists what is lost of that.
+func (r *lostReport) listAfter(replay *node.Replay, log *remoteLog) error {
+	err := log.each(replay.Position().Index+1, log.Last.Index, func(b consensus.Batch) error {
+		index := replay.Index()
+		return replay.Apply(b, func(command []byte, receipt *machine.Receipt) {
+			switch index++; {
+			case b.Index <= log.Kept:
+				r.First = index + 1
+			case receipt.Index == index && receipt.Outcome < machine.Refused: // it ran, and was no resend
+				r.add(replay.Catalog(), command, casualty{Index: index, Time: api.Time(receipt.Time), Final: b.Index <= log.Commit}, receipt)
+			}
+		})
+	})
+	r.Last = replay.Index()
+	return err
+}
+
+// add lists a command, unless it only reads or is the replicas' own housekeeping. receipt may be nil.
+func (r *lostReport) add(catalog *machine.Catalog, encoded []byte, lost casualty, receipt *machine.Receipt) {
+	var c machine.Command
+	if c.Parse(encoded) != nil || slices.Contains([]machine.Kind{machine.Ping, machine.Stage, machine.Ready, machine.Sweep}, c.Kind) {
+		return
+	}
+	lost.Kind, lost.Caller, lost.Method = c.Kind.String(), c.By, c.Method
+	if c.ID != (machine.ID{}) {
+		lost.ID = hex.EncodeToString(c.ID[:])
+	}
+	if receipt != nil {
+		lost.Outcome = receipt.Outcome.String()
+	}
+	ruled := len(catalog.Versions) - 1
+	for ruled > 0 && catalog.Versions[ruled].First > lost.Index {
+		ruled--
+	}
+	if method := catalog.Versions[ruled].Description.Find(c.Method); method != nil {
+		if method.ReadOnly {
+			return
+		}
+		lost.Args, _ = method.Args.ToJSON(nil, c.Args) // arguments that are malformed ran nothing
+		if receipt != nil && receipt.Outcome != machine.Failed {
+			lost.Reply, _ = method.Reply.ToJSON(nil, receipt.Reply)
+		}
+	}
+	r.Commands = append(r.Commands, lost)
+}
+
+func (r *lostReport) show(w io.Writer) {
+	fmt.Fprintf(w, "Replica %s holds history %s through index %s. The cluster has lost it from index %s on.\n", r.Replica, r.History, count(r.Last), count(r.First))
+	if !r.Complete {
+		fmt.Fprintln(w, "The log goes back no further, so earlier commands may be lost too. `rulebook salvage --from` saves the state that they led to.")
+	}
+	fmt.Fprintf(w, "Leaving out reads, that is %s.\n", counted(uint64(len(r.Commands)), "command"))
+	if len(r.Commands) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nINDEX\tTIME\tCALLER\tOUTCOME\tCOMMAND")
+	for _, c := range r.Commands {
+		outcome := cmp.Or(c.Outcome, "not replayed")
+		if !c.Final {
+			outcome += ", perhaps unanswered"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s %s\n", count(c.Index), c.Time.Format("2006-01-02T15:04:05.000Z07:00"), c.Caller, outcome, cmp.Or(c.Method, c.Kind), c.Args)
+	}
+}
+
+// findParted returns the status of a replica that has halted with a contradicting history.
+func (t *target) findParted(ctx context.Context, name string) (client.Config, *client.Status, error) {
+	config, members, err := t.survey(ctx)
+	if err != nil {
+		return config, nil, err
+	}
+	m, err := members.find(name)
+	if err == nil && !m.Status.Parted {
+		err = fmt.Errorf("replica %s holds nothing that the cluster's history is known to contradict: see `rulebook status`", name)
+	}
+	return config, m.Status, err
+}
+
+type rejoinCommand struct {
+	Replica string `arg:"" help:"The name of a replica that has halted with a contradicting history."`
+	consent
+	target
+}
+
+func (*rejoinCommand) Help() string {
+	return `The replica moves its log and its snapshot into a folder on its own disk, and copies the cluster's state. Nothing is deleted, but "rulebook lost" can no longer list what it held, so run that first.
+
+	rulebook rejoin a1 --credentials prod/operator`
+}
+
+func (c *rejoinCommand) Run(ctx context.Context, out *output) error {
+	config, own, err := c.findParted(ctx, c.Replica)
+	if err != nil {
+		return err
+	}
+	out.say("Replica %s will set history %s aside, and copy the cluster's state.", c.Replica, own.History)
+	if err := c.confirm(ctx, fmt.Sprintf("Have you saved the output of `rulebook lost %s`?", c.Replica)); err != nil {
+		return err
+	}
+	cluster, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	folder, err := cluster.Rejoin(ctx, c.Replica)
+	if cluster.Close(); err != nil {
+		return err
+	}
+	out.say("its old data goes to %s, on its machine", folder)
+	for deadline := time.Now().Add(config.Timeout); time.Now().Before(deadline) && pause(ctx, pollEvery) == nil; {
+		members, err := poll(ctx, config)
+		if err != nil {
+			return err
+		}
+		if m, _ := members.find(c.Replica); m.is(status.Serving) {
+			return out.result(members.report(), members.show)
+		}
+	}
+	return errors.New("that was done, but the replica does not serve yet. A large state takes a while to copy: watch `rulebook status`")
+}

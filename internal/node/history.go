@@ -1,0 +1,54 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+// History names the history that holds every command released here so far.
+func (n *Node) History() string { return n.replica.History() }
+
+// SnapshotFile returns the latest snapshot's file, however old. It needs no majority.
+func (n *Node) SnapshotFile() (io.ReadCloser, error) {
+	_, file, err := n.disk.OpenSnapshotFile()
+	return file, err
+}
+
+// ReadLog returns a part of the log, as replica.Replica.ReadLog does. It needs no majority.
+func (n *Node) ReadLog(from uint64, through consensus.Position) (part replica.LogPart, err error) {
+	closed := n.ask(func() { part, err = n.replica.ReadLog(from, through) })
+	return part, errors.Join(closed, err)
+}
+
+// Rejoin gives up a history that the cluster's contradicts. Rejoining is then closed, and Close
+// moves the log and the snapshot to the returned folder, so that the next start is on a blank disk.
+func (n *Node) Rejoin() (folder string, err error) {
+	s := n.Status()
+	if !s.Parted {
+		return "", fmt.Errorf("replica %s holds nothing that the cluster's history contradicts, and nothing was changed", n.name)
+	}
+	n.rejoin.Do(func() {
+		n.abandonAs = fmt.Sprintf("history-%s-%s", s.History, time.Now().UTC().Format("20060102T150405.000"))
+		close(n.rejoining)
+	})
+	return filepath.Join(n.disk.dir, n.abandonAs), nil
+}
+
+// Rejoining is closed once the node should be closed and started again.
+func (n *Node) Rejoining() <-chan struct{} { return n.rejoining }
+
+func (n *Node) closeDisk() error {
+	select {
+	case <-n.rejoining:
+		n.log.Warn("setting its history aside, to rejoin the cluster", "kept", filepath.Join(n.disk.dir, n.abandonAs))
+		return n.disk.Abandon(n.abandonAs)
+	default:
+		return n.disk.Close()
+	}
+}

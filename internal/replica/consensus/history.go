@@ -1,0 +1,227 @@
+package consensus
+
+// An operator's word can be wrong, and then the cluster goes on without batches that
+// were final. So an election that rests on it begins a new history (founding.go).
+//
+//  1. A term's high bits are its era, and each history has an era of its own. A term
+//     and an index therefore name one batch in all histories, as Raft assumes.
+//  2. A leader's messages say how much of the earlier histories its own has kept.
+//  3. A replica follows a leader of another history only if that has kept all that
+//     the replica knows to be final. Otherwise it parts from the cluster: it changes
+//     nothing more on its disk, and sends nothing.
+//  4. A proven majority ignores terms of a higher era than its own. A voter with such
+//     a term parts, since its history was left behind by a later override.
+//
+// journal/histories.md has the designs that were rejected.
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// From its high end, a term holds a count of overrides, random bits that tell apart
+// two overrides that did not know of each other, a doubt bit, and a count of elections.
+const (
+	electionBits = 30
+	randomBits   = 21
+	// doubtBit marks an era that began on a disk that may have lost synced writes.
+	doubtBit = 1
+
+	// outcastTicks is how long a voter must hear a majority in a lower era before it parts.
+	outcastTicks = 100
+)
+
+// Era is the part of a term that names its history. A new cluster's is 0.
+type Era uint64
+
+// EraOf returns the era of a term.
+func EraOf(term uint64) Era { return Era(term >> electionBits) }
+
+// Elections returns a term without its era, which is how people know it.
+func Elections(term uint64) uint64 { return term & (1<<electionBits - 1) }
+
+func (e Era) firstTerm() uint64 { return uint64(e) << electionBits }
+
+// next draws an era above e.
+func (e Era) next(random *rand.Rand, doubted bool) Era {
+	next := ((e>>(randomBits+1)+1)<<randomBits | Era(random.Uint64N(1<<randomBits))) << 1
+	if doubted {
+		next |= doubtBit
+	}
+	return next
+}
+
+// History says which history a log belongs to, and what that has kept of earlier ones.
+// The zero History is a new cluster's.
+type History struct {
+	// Began is the term of the leader that drew it up.
+	Began uint64 `json:"began"`
+	Kept  []Span `json:"kept"`
+}
+
+// Span is the batches of the terms from FirstTerm to Last.Term, as far as Last.Index.
+type Span struct {
+	FirstTerm uint64   `json:"first_term"`
+	Last      Position `json:"last"`
+}
+
+// Keeps reports whether the history holds a batch. A batch that was never final,
+// and that its own history has replaced, may pass for held.
+func (h History) Keeps(p Position) bool {
+	return p.Index == 0 || EraOf(p.Term) == EraOf(h.Began) || slices.ContainsFunc(h.Kept, func(s Span) bool {
+		return s.FirstTerm <= p.Term && p.Term <= s.Last.Term && p.Index <= s.Last.Index
+	})
+}
+
+// follows reports whether the history came after another, by way of any others.
+func (h History) follows(other History) bool {
+	return slices.ContainsFunc(h.Kept, func(s Span) bool { return EraOf(s.FirstTerm) == EraOf(other.Began) }) &&
+		EraOf(h.Began) != EraOf(other.Began)
+}
+
+// doubtedSince reports whether an override after the given term accepted a disk in doubt.
+func (h History) doubtedSince(term uint64) bool {
+	doubted := func(t uint64) bool { return EraOf(t) > EraOf(term) && EraOf(t)&doubtBit != 0 }
+	return doubted(h.Began) || slices.ContainsFunc(h.Kept, func(s Span) bool { return doubted(s.FirstTerm) })
+}
+
+// branch returns the history that a leader begins in the given term, from a log that is final up to commit.
+func (h History) branch(term uint64, l *log, commit uint64) History {
+	final := l.position(commit)
+	era := EraOf(final.Term)
+	kept := slices.DeleteFunc(slices.Clone(h.Kept), func(s Span) bool { return EraOf(s.FirstTerm) >= era })
+	kept = append(kept, Span{era.firstTerm(), final})
+	for i := 1; i < len(l.terms); i++ { // the last term is the leader's own
+		if last := (Position{l.terms[i-1].Term, l.terms[i].Index - 1}); last.Index > commit {
+			kept = append(kept, Span{last.Term, last})
+		}
+	}
+	return History{term, kept}
+}
+
+// Append appends the history's encoding to b.
+func (h History) Append(b []byte) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(b, h.Began), uint64(len(h.Kept)))
+	for _, s := range h.Kept {
+		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, s.FirstTerm), s.Last.Term), s.Last.Index)
+	}
+	return b
+}
+
+// ParseHistory takes what Append wrote off the front of b.
+func ParseHistory(b []byte) (h History, rest []byte, ok bool) {
+	ok = true
+	number := func() uint64 {
+		v, n := binary.Uvarint(b)
+		b, ok = b[max(n, 0):], ok && n > 0
+		return v
+	}
+	h.Began = number()
+	for count := number(); count > 0 && ok; count-- {
+		h.Kept = append(h.Kept, Span{number(), Position{number(), number()}})
+	}
+	return h, b, ok
+}
+
+// lineage is a replica's place among the histories.
+type lineage struct {
+	history History
+	parted  *History
+}
+
+// History returns the history that this replica follows.
+func (l *lineage) History() History { return l.history }
+
+// Parted returns the cluster's history, if this replica cannot follow it. Its owner must then stop driving it.
+func (l *lineage) Parted() *History { return l.parted }
+
+// join is rule 3, given the batches that must have been kept.
+func (l *lineage) join(h History, needed ...Position) bool {
+	if slices.ContainsFunc(needed, func(p Position) bool { return !h.Keeps(p) }) {
+		l.parted = &h
+		return false
+	}
+	l.history = h
+	return true
+}
+
+// admits stands before the filter, and applies rules 3 and 4.
+func (n *Node) admits(p Packet) bool {
+	term, era := p.Raft.GetTerm(), EraOf(n.hard.Term)
+	if n.parted != nil || EraOf(term) > era && n.provenMajorityIn(era) {
+		return false
+	}
+	if !fromLeader(p.Raft) || term < n.hard.Term || p.History.Began == n.history.Began {
+		return true
+	}
+	needed := []Position{n.lastFinal()}
+	// An answer leaves before its batch is known to be final, so the log's end may have been answered too.
+	// After a true word it was not, and gives way. But a disk in doubt is likely to have lost just that end.
+	if last := n.log.position(n.log.last); p.History.doubtedSince(last.Term) {
+		needed = append(needed, last)
+	}
+	if !n.join(p.History, needed...) {
+		return false
+	}
+	n.save(Write{History: &p.History})
+	return true
+}
+
+// lastFinal returns the last batch that this voter knows to be final.
+func (n *Node) lastFinal() Position {
+	return latest(n.log.position(n.hard.Commit), n.snapshot.Position, n.cfg.Released())
+}
+
+func latest(positions ...Position) Position {
+	return slices.MaxFunc(positions, func(a, b Position) int { return cmp.Compare(a.Index, b.Index) })
+}
+
+// checkKept takes a batch that this replica has learned to be final other than from its log. A copy of a
+// snapshot, or an attestation, may have been on its way since before the replica changed its history.
+func (l *lineage) checkKept(p Position) bool {
+	return EraOf(p.Term) > EraOf(l.history.Began) || l.join(l.history, p)
+}
+
+func fromLeader(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgSnap
+}
+
+// provenMajorityIn reports whether a majority of the voters has lately been proven, with terms of the given era.
+func (n *Node) provenMajorityIn(era Era) bool {
+	count := 0
+	for id, p := range n.peers {
+		if id == n.cfg.Self {
+			p.term, p.heardAt = n.hard.Term, n.ticks
+		}
+		if p.standing == Proven && EraOf(p.term) == era && n.ticks-p.heardAt <= leaseTicks+n.slack {
+			count++
+		}
+	}
+	return count > n.cfg.Voters/2
+}
+
+// checkOutcast is the second half of rule 4.
+func (n *Node) checkOutcast() {
+	era := EraOf(n.hard.Term)
+	at := slices.IndexFunc(n.peers, func(p peer) bool {
+		return EraOf(p.term) < era && n.provenMajorityIn(EraOf(p.term))
+	})
+	if at < 0 {
+		n.outcast = 0
+	} else if n.outcast++; n.outcast > outcastTicks {
+		n.parted = new(n.peers[at].history)
+	}
+}
+
+// Meet takes the history of a replica that offers to feed this observer, from a voter that
+// serves. It reports whether the observer may take batches from it.
+func (f *Follower) Meet(h History) bool {
+	if f.parted == nil && h.Began != f.history.Began && !f.history.follows(h) && f.join(h, f.log.position(f.log.last)) {
+		f.save(Write{History: &h})
+	}
+	return f.parted == nil && h.Began == f.history.Began
+}
