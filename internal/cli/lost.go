@@ -61,7 +61,7 @@ type casualty struct {
 }
 
 func (c *lostCommand) Run(ctx context.Context, out *output) error {
-	config, own, err := c.findParted(ctx, c.Replica)
+	config, _, own, err := c.findParted(ctx, c.Replica)
 	if err != nil {
 		return err
 	}
@@ -177,16 +177,29 @@ func (r *lostReport) show(w io.Writer) {
 }
 
 // findParted returns the status of a replica that has halted with a contradicting history.
-func (t *target) findParted(ctx context.Context, name string) (client.Config, *client.Status, error) {
+func (t *target) findParted(ctx context.Context, name string) (client.Config, roster, *client.Status, error) {
 	config, members, err := t.survey(ctx)
 	if err != nil {
-		return config, nil, err
+		return config, nil, nil, err
 	}
 	m, err := members.find(name)
 	if err == nil && !m.Status.Parted {
 		err = fmt.Errorf("replica %s holds nothing that the cluster's history is known to contradict: see `rulebook status`", name)
 	}
-	return config, m.Status, err
+	return config, members, m.Status, err
+}
+
+// shareAHistory reports whether a majority of the voters have the same history on their disks, and have not parted.
+func (r roster) shareAHistory() bool {
+	holders := map[string]int{}
+	for _, m := range r.voters() {
+		if s := m.Status; s != nil && !s.Blank && !s.Parted {
+			if holders[s.History]++; holders[s.History] > len(r.voters())/2 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 type rejoinCommand struct {
@@ -196,15 +209,19 @@ type rejoinCommand struct {
 }
 
 func (*rejoinCommand) Help() string {
-	return `The replica moves its log and its snapshot into a folder on its own disk, and copies the cluster's state. Nothing is deleted, but "rulebook lost" can no longer list what it held, so run that first.
+	return `The replica moves its log and its snapshot into a folder on its own disk, and copies the cluster's state. Nothing is deleted, but "rulebook lost" can no longer list what it held, so run that first. It is refused unless a majority of the voters holds one history.
 
 	rulebook rejoin a1 --credentials prod/operator`
 }
 
 func (c *rejoinCommand) Run(ctx context.Context, out *output) error {
-	config, own, err := c.findParted(ctx, c.Replica)
+	config, members, own, err := c.findParted(ctx, c.Replica)
 	if err != nil {
 		return err
+	}
+	if !members.shareAHistory() {
+		return errors.New("nothing was changed, since no majority of the voters is within reach and holds one history, so the replica would have none to copy. " +
+			"Start the missing voters. If the disks are of rival histories, choose one with `rulebook salvage --from`, and restore that")
 	}
 	out.say("Replica %s will set history %s aside, and copy the cluster's state.", c.Replica, own.History)
 	if err := c.confirm(ctx, fmt.Sprintf("Have you saved the output of `rulebook lost %s`?", c.Replica)); err != nil {

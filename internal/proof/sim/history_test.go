@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -86,7 +87,7 @@ func TestRecklessVouchesNeverReuseAName(t *testing.T) {
 			if err := w.play(w.pickSizes(), w.vouchRecklessly); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
-			t.Log(w.stats["history"], "histories,", w.stats["answered twice"], "indexes answered in two,", w.stats["parted"], "partings")
+			t.Log(w.stats["history"], "histories,", w.stats["answered twice"], "indexes answered in two,", w.stats["parted"], "partings,", w.stats["needs a restore"], "restores")
 		})
 	}
 }
@@ -160,12 +161,24 @@ func (w *world) payUnderNames() {
 	})
 }
 
-// mendHistories does as the runbook says, until all serve one history.
+// mendHistories does as the runbook says, until all serve one history. If the operator has vouched for
+// disks of rival histories, `rulebook rejoin` refuses, and some replica must have an alarm that says why.
 func (w *world) mendHistories(all []*host) {
 	var waiting []string
 	for range 5 {
 		w.runFor(5 * time.Second)
 		waiting = nil
+		holders, alarmed := map[string]int{}, false
+		w.each(func(h *host) {
+			s := w.checkStatus(h)
+			if alarmed = alarmed || s.Parted && len(s.Alarms) > 0; !s.Blank && !s.Parted {
+				holders[s.History]++
+			}
+		})
+		if alarmed && !slices.ContainsFunc(slices.Collect(maps.Values(holders)), func(n int) bool { return n >= w.majority() }) {
+			w.note("needs a restore")
+			return
+		}
 		for _, h := range all {
 			if s := w.checkStatus(h); s.State != status.Serving || s.History != w.checkStatus(all[0]).History {
 				if waiting = append(waiting, s.Name+": "+describe(s)); s.Parted {
