@@ -42,3 +42,8 @@ Ids are now private to a name, so that was a new command. Its assertions are unc
 **What:** both episodes kill voters under load, and then vouch for them. They now pass `--accept-loss` if one of those voters reports a disk in doubt, and fail if one reports damage.
 The check that no answer is lost is unchanged.
 **Why:** a kill in the fault build stands for a power cut, and now and then tears a write, for which `vouch` must refuse. Neither episode had yet failed for that reason. Review: pending.
+
+## The simulator's oracle, for histories
+
+The oracle required one batch and one digest at each index. A mistaken `vouch` breaks that by design, so after the new story verb `write-off`,
+and in `TestRecklessVouchesNeverReuseAName`, it requires one in each history. Every earlier story and seed is judged as before, and none was edited. Review: pending.

@@ -38,8 +38,9 @@ type leader struct {
 func newLeader(t *testing.T) *leader {
 	l := new(leader)
 	l.Node = New(Config{
-		Name: strconv.Itoa,
-		Self: 1, Voters: 3, Boot: 1, CacheBytes: 1 << 20, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler),
+		Released: func() Position { return Position{} },
+		Name:     strconv.Itoa,
+		Self:     1, Voters: 3, Boot: 1, CacheBytes: 1 << 20, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler),
 		Saved: Saved{HardState: HardState{Term: 1, Commit: 1}, Base: Position{1, 1}, Last: 1},
 		Send:  func(p Packet) { l.entriesSent += len(p.Raft.GetEntries()) },
 	})
