@@ -20,6 +20,7 @@ import (
 	"example.com/rulebook/internal/proof/drill"
 	"example.com/rulebook/internal/proof/drill/load"
 	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/drill/pgw"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/size"
@@ -119,12 +120,15 @@ func writePage(path string, result *report.Result) error {
 
 // wayFlags say how the load is sent.
 type wayFlags struct {
-	Via string `default:"go" enum:"go,http" help:"Send the load this way: through the Go client (go), or as JSON with a key on every write (http)."`
+	Via string `default:"go" enum:"go,http,gy" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), or with usage and charges in Diameter and the rest as JSON (gy)."`
 }
 
-func (f wayFlags) way() load.Way {
-	if f.Via == "http" {
+func (f wayFlags) way(file *workload.File, gateways map[string][]string) load.Way {
+	switch f.Via {
+	case "http":
 		return new(load.HTTP)
+	case "gy":
+		return &pgw.Way{People: file.Population(), Gateways: gateways}
 	}
 	return new(load.GoClient)
 }
@@ -147,7 +151,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	options := c.options(file)
 	options.KeepLogs, options.Observers = c.KeepLogs, int(c.Observers)
 	options.Pinning = local.Pinning{Cores: int(max(c.Cores, c.SharedCores)), Shared: c.SharedCores > 0}
-	options.Way = c.way()
+	options.Way = c.way(file, nil) // the drill starts its own gateways
 	return c.present(drill.Run(ctx, options))
 }
 
@@ -196,8 +200,9 @@ type loadCommand struct {
 	workloadFlags
 	wayFlags
 	clusterFlags
-	Share   int    `required:"" help:"Which share this is, from 0."`
-	Checker string `required:"" placeholder:"HOST:PORT" help:"Where the checker listens."`
+	Share   int      `required:"" help:"Which share this is, from 0."`
+	Checker string   `required:"" placeholder:"HOST:PORT" help:"Where the checker listens."`
+	Gateway []string `placeholder:"HOST:PORT" help:"For --via gy: a Diameter gateway. Repeat it for each, starting with this site's, in the order in which to fail over."`
 }
 
 func (c *loadCommand) Run(ctx context.Context) error {
@@ -206,5 +211,8 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	if err := errors.Join(fileErr, configErr); err != nil {
 		return err
 	}
-	return drill.Share{File: file, Way: c.way(), Caller: config, Checker: c.Checker, Number: c.Share, Of: c.Shares}.Run(ctx)
+	if (c.Via == "gy") != (len(c.Gateway) > 0) {
+		return errors.New("--via gy and --gateway go together")
+	}
+	return drill.Share{File: file, Way: c.way(file, map[string][]string{c.Site: c.Gateway}), Caller: config, Checker: c.Checker, Number: c.Share, Of: c.Shares}.Run(ctx)
 }

@@ -81,6 +81,10 @@ func (d *drill) declare(words []string) (*strike, error) {
 	}
 	s := &strike{drill: d, Event: workload.Event{Fault: fault, Target: workload.Target(strings.Join(targets, " "))}, before: d.watch.View()}
 	for _, target := range targets {
+		if isGateway(target) && len(targets) == 1 {
+			s.outcome.Replicas = targets
+			break
+		}
 		found := len(s.numbers)
 		for i, r := range d.replicas() {
 			if target == r.Name || target == r.Site || target == string(workload.All) {

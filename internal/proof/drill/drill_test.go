@@ -11,6 +11,7 @@ import (
 
 	"example.com/rulebook/internal/proof/drill/load"
 	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/drill/pgw"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
 )
@@ -114,6 +115,15 @@ func TestFailoverOverHTTP(t *testing.T) {
 	file := read(t, "testdata/failover.json")
 	result, err := Run(t.Context(), Options{File: file, Way: new(load.HTTP), Progress: t.Output()})
 	mustPass(t, file, result, err)
+}
+
+// Sessions go on through a price change and two rewrites, while gateways and then a whole site are lost.
+func TestFailoverThroughDiameter(t *testing.T) {
+	file := read(t, "testdata/gateways.json")
+	result, err := Run(t.Context(), Options{File: file, Way: &pgw.Way{People: file.Population()}, Progress: t.Output()})
+	if mustPass(t, file, result, err); result.Declined > result.Commands/4 {
+		t.Errorf("%d of %d commands were declined, so sessions are being lost", result.Declined, result.Commands)
+	}
 }
 
 func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/proof/drill/load"
 	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/drill/pgw"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
 )
@@ -22,6 +23,10 @@ import (
 func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	if o.Observers < 1 && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Observer }) {
 		return nil, errors.New("the workload strikes an observer: pass --observers")
+	}
+	diameter, _ := o.Way.(*pgw.Way)
+	if diameter == nil && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Gateway }) {
+		return nil, errors.New("the workload strikes a Diameter gateway: pass --via gy")
 	}
 	d := newDrill(o)
 	shop, err := local.Open(o.Dir)
@@ -44,6 +49,14 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if diameter != nil {
+		d.sayf("Starting a Diameter gateway at each site.")
+		onCrash := func(name string, err error) { d.violations.Addf("crash", "%s ended by itself: %v", name, err) }
+		if diameter.Gateways, err = d.cluster.StartGateways(ctx, onCrash); err != nil {
+			d.cluster.Stop()
+			return nil, err
+		}
 	}
 	d.direct, d.observers = configOf(d.cluster.Operator, d.cluster.Operator.File, "").Split()
 	home := d.cluster.Replicas[0].Site

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/rulebook/internal/proof/drill/clock"
@@ -74,13 +75,13 @@ func (d *drill) notePeaks() {
 	}
 }
 
-// cpu returns the processor time of the drill, and then of each replica.
+// cpu returns the processor time of the drill, then of each replica, and then of each gateway.
 func (d *drill) cpu() []time.Duration {
 	if d.cluster == nil {
 		return nil
 	}
 	times := []time.Duration{d.cluster.OwnCPU()}
-	for _, r := range d.cluster.Replicas {
+	for _, r := range slices.Concat(d.cluster.Replicas, d.cluster.Gateways) {
 		times = append(times, r.Usage().CPU)
 	}
 	return times
@@ -92,6 +93,8 @@ func (d *drill) noteCores(atStart []time.Duration, elapsed time.Duration) {
 	for i, now := range d.cpu() {
 		if used := now - atStart[i]; i == 0 {
 			d.result.DrillCores = cores(used)
+		} else if i > len(d.cluster.Replicas) {
+			d.result.GatewayCores = max(d.result.GatewayCores, cores(used))
 		} else {
 			all += used
 			d.result.ReplicaCores = max(d.result.ReplicaCores, cores(used))

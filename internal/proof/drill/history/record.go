@@ -81,6 +81,9 @@ func (r *Record) append(b []byte) []byte {
 	for _, n := range [...]uint32{op.Account, op.To, op.Amount, op.Want, r.Clock, r.Client} {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
+	if op.Kind == workload.Credit {
+		b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(op.Step)), op.Serial), uint64(op.Number))
+	}
 	for _, d := range [...]time.Duration{r.Due, r.Sent - r.Due, r.Done - r.Sent} {
 		b = binary.AppendVarint(b, int64(d))
 	}
@@ -118,6 +121,9 @@ func (d *decoder) record(r *Record) {
 		Account: d.uint32(), To: d.uint32(), Amount: d.uint32(), Want: d.uint32(),
 	}
 	r.Clock, r.Client = d.uint32(), d.uint32()
+	if r.Op.Kind == workload.Credit {
+		r.Op.Step, r.Op.Serial, r.Op.Number = workload.CreditStep(d.byte()), d.uint64(), d.uint32()
+	}
 	r.Due = time.Duration(d.int64())
 	r.Sent = r.Due + time.Duration(d.int64())
 	r.Done = r.Sent + time.Duration(d.int64())

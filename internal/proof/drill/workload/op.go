@@ -21,6 +21,7 @@ const (
 	Balance
 	Provision
 	Account
+	Credit // a Usage or a Charge, as it is sent in Diameter
 )
 
 // ReadOnly reports whether the method stores nothing.
@@ -34,6 +35,11 @@ type Op struct {
 	Account, To          uint32 // numbered from 0
 	Amount               uint32 // money, units, or a count of accounts
 	Want                 uint32
+
+	// A Credit has a place in a numbered session.
+	Step   CreditStep
+	Serial uint64
+	Number uint32
 }
 
 const (
@@ -134,6 +140,8 @@ func (p Population) Args(op Op) model.Args {
 		return &model.UsageArgs{Account: account, ID: uint64(op.Session), Service: service, Used: amount, Want: int64(op.Want), Zone: zone}
 	case Charge:
 		return &model.ChargeArgs{Account: account, Service: service, Units: amount, Zone: zone}
+	case Credit:
+		return op.creditArgs(account)
 	case Topup:
 		return &model.TopupArgs{Account: account, Amount: amount}
 	case Buy:

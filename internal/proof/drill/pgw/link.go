@@ -1,0 +1,247 @@
+package pgw
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/gy/diameter"
+	"example.com/rulebook/examples/lanterna/model"
+	"example.com/rulebook/internal/proof/drill/clock"
+	"example.com/rulebook/internal/proof/drill/load"
+	"example.com/rulebook/internal/proof/drill/workload"
+)
+
+const (
+	// A silent gateway is probed after this long, and left after as long again.
+	watchdog = 400 * time.Millisecond
+	// A request that a live gateway has not answered in this time goes to the next.
+	answerTime = 3 * time.Second
+	// Timers are looked at, and a lost gateway is dialled, this often.
+	tick = 100 * time.Millisecond
+	// The gateways have this long to come up before the load.
+	startTime = 2 * time.Minute
+)
+
+// A link holds a connection to each gateway, and sends over the first that is up.
+// When a connection ends, its requests go to the next, with the T flag.
+type link struct {
+	people workload.Population
+	method *client.Method
+
+	mu       sync.Mutex
+	sessions sessions
+	conns    []*diameter.Conn // by preference; nil while a gateway is out of reach
+	calls    map[uint32]*call // by hop-by-hop id
+	lastID   uint32
+	closed   bool
+}
+
+// A call is a request that has no answer yet.
+type call struct {
+	*load.Request
+	id      uint32
+	request *credit.Request
+	done    func(load.Result)
+	began   time.Time
+
+	again    bool           // it may have been sent before, and so takes the T flag
+	unknown  bool           // an earlier attempt may have run
+	refusals int            // so far
+	gateway  int            // of the last attempt
+	over     *diameter.Conn // that carries the attempt in progress, if any
+	due      time.Time      // when the next attempt is
+}
+
+func newLink(people workload.Population, method *client.Method, name uint32) *link {
+	return &link{people: people, method: method, calls: map[uint32]*call{}, sessions: sessions{serial: uint64(name) << 32, open: map[slot]session{}}}
+}
+
+// connect returns once every gateway is up, and keeps them so until ctx ends.
+func (l *link) connect(ctx context.Context, addresses []string) error {
+	if len(addresses) == 0 {
+		return errors.New("there is no Diameter gateway to send to: name them with --gateway")
+	}
+	l.conns = make([]*diameter.Conn, len(addresses))
+	starting, cancel := context.WithTimeout(ctx, startTime)
+	defer cancel()
+	for i, address := range addresses {
+		conn, err := dial(starting, address)
+		if err != nil {
+			return fmt.Errorf("the gateway at %s: %w", address, err)
+		}
+		l.set(i, conn)
+		go l.keep(ctx, i, address, conn)
+	}
+	go l.watchTimers(ctx)
+	return nil
+}
+
+// dial tries until ctx ends, and then returns the last failure that was the gateway's own.
+func dial(ctx context.Context, address string) (conn *diameter.Conn, last error) {
+	for {
+		socket, err := (&net.Dialer{Timeout: answerTime}).DialContext(ctx, "tcp", address)
+		if err == nil {
+			if conn, err = diameter.Open(ctx, socket, Node, watchdog); err == nil {
+				return conn, nil
+			}
+		}
+		if clock.Wait(ctx, tick) != nil {
+			return nil, cmp.Or(last, err)
+		}
+		last = err
+	}
+}
+
+// keep serves a gateway's connection, and replaces it whenever it ends.
+func (l *link) keep(ctx context.Context, gateway int, address string, conn *diameter.Conn) {
+	for conn != nil {
+		stop := context.AfterFunc(ctx, conn.Close)
+		conn.Run(func(m *diam.Message) { l.receive(conn, m) })
+		stop()
+		l.set(gateway, nil)
+		conn, _ = dial(ctx, address) // which fails only when ctx ends
+		l.set(gateway, conn)
+	}
+}
+
+// set changes a gateway's connection, and moves the requests that were on the old one.
+func (l *link) set(gateway int, conn *diameter.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old := l.conns[gateway]
+	if l.conns[gateway] = conn; old != nil {
+		l.retry(func(c *call) bool { return c.over == old })
+	}
+}
+
+// retry sends some calls to the gateway after their last, in the order in which they began.
+func (l *link) retry(wanted func(*call) bool) {
+	var calls []*call
+	for c := range maps.Values(l.calls) {
+		if wanted(c) {
+			calls = append(calls, c)
+		}
+	}
+	slices.SortFunc(calls, func(a, b *call) int { return cmp.Compare(a.id, b.id) })
+	for _, c := range calls {
+		l.attempt(c, c.gateway+1)
+	}
+}
+
+// firstUp returns the first gateway that is connected, going round from one of them.
+func (l *link) firstUp(from int) int {
+	for i := range l.conns {
+		if gateway := (from + i) % len(l.conns); l.conns[gateway] != nil {
+			return gateway
+		}
+	}
+	return from % len(l.conns)
+}
+
+func (l *link) attempt(c *call, from int) {
+	c.unknown = c.unknown || c.over != nil
+	c.gateway = l.firstUp(from)
+	if c.over, c.due = l.conns[c.gateway], time.Now(); c.over == nil {
+		return
+	}
+	m := c.request.Message(Node)
+	m.Header.HopByHopID, m.Header.EndToEndID = c.id, c.id
+	if c.again {
+		m.Header.CommandFlags |= diam.RetransmittedFlag
+	}
+	c.again, c.due = true, c.due.Add(answerTime)
+	c.over.Send(m)
+}
+
+// send numbers a report or a charge, and sends it. Both happen under the lock, so that numbers leave in order.
+func (l *link) send(r *load.Request, done func(load.Result)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r.Op = l.sessions.next(r.Op)
+	r.Args = l.people.Args(r.Op)
+	l.begin(&call{Request: r, done: done}, 0)
+}
+
+// sendCopy sends a request again, to another gateway than the usual one.
+func (l *link) sendCopy(r *load.Request, flagged bool, done func(load.Result)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.begin(&call{Request: r, done: done, again: flagged}, l.firstUp(0)+1)
+}
+
+func (l *link) begin(c *call, from int) {
+	if l.closed {
+		go c.done(load.Failed(&client.Error{Code: client.CodeClosed}))
+		return
+	}
+	l.lastID++
+	c.id, c.began, c.request = l.lastID, time.Now(), requestOf(c.Op, c.Args.(*model.CreditControlArgs))
+	l.calls[c.id] = c
+	l.attempt(c, from)
+}
+
+func (l *link) receive(from *diameter.Conn, m *diam.Message) {
+	answer := credit.ReadAnswer(m)
+	if c := l.settle(from, m.Header.HopByHopID, answer.Result); c != nil {
+		c.done(resultOf(c.request, &answer, l.method))
+	}
+}
+
+// settle returns the call that a result ends, if it ends one. Any attempt's answer will do.
+func (l *link) settle(from *diameter.Conn, id, result uint32) *call {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := l.calls[id]
+	switch {
+	case c == nil:
+		return nil
+	case result == diam.TooBusy:
+		if c.Refused("3004"); c.over == from {
+			c.refusals++
+			c.over, c.due = nil, time.Now().Add(rand.N(tick<<min(c.refusals, 5)))
+		}
+		return nil
+	case result == diam.UnknownSessionID, result != diam.Success && c.Op.Step == workload.Initial:
+		l.sessions.failed(c.Op)
+	}
+	delete(l.calls, id)
+	return c
+}
+
+// watchTimers retries the calls that are due, and gives up those that have had their minute. When ctx ends, all have.
+func (l *link) watchTimers(ctx context.Context) {
+	for closed := false; !closed; {
+		closed = clock.Wait(ctx, tick) != nil
+		for _, c := range l.expire(closed) {
+			c.done(load.Failed(&client.Error{Code: api.CodeTimeout, Retryable: true, Unknown: c.unknown || c.over != nil}))
+		}
+	}
+}
+
+func (l *link) expire(closed bool) (expired []*call) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closed = closed
+	now := time.Now()
+	for id, c := range l.calls {
+		if closed || now.Sub(c.began) > api.DefaultLife {
+			delete(l.calls, id)
+			expired = append(expired, c)
+		}
+	}
+	l.retry(func(c *call) bool { return now.After(c.due) })
+	return expired
+}
