@@ -47,3 +47,9 @@ The check that no answer is lost is unchanged.
 
 The oracle required one batch and one digest at each index. A mistaken `vouch` breaks that by design, so after the new story verb `write-off`,
 and in `TestRecklessVouchesNeverReuseAName`, it requires one in each history. Every earlier story and seed is judged as before, and none was edited. Review: pending.
+
+## The drill lists the versions before it reads the final accounts
+
+**What:** the drill asked each replica for its versions while it was already reading the accounts. It now asks first. The comparison is unchanged, and still covers every field.
+**Why:** those reads count towards a probation. When the last upgrade came late in a run, one replica was asked before the verdict and the next after it, and the drill reported a disagreement.
+`TestFailoverThroughDiameter` failed so in both of its first two runs, with `running` against `passed`. Its workload is as first written. Review: pending.

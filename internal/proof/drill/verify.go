@@ -24,6 +24,11 @@ const auditPart, partsAhead = 1 << 21, 8
 func (d *drill) verify(ctx context.Context) error {
 	began := time.Now()
 	defer func() { d.result.Checking = report.Seconds(time.Since(began)) }()
+	// This comes before any reading, since a read could end a probation between two replicas' lists.
+	versions, err := d.agreedVersions(ctx)
+	if err != nil {
+		return err
+	}
 	ctx, stopReading := context.WithCancel(ctx)
 	parts, readErr := make(chan *history.Log, partsAhead), make(chan error, 1)
 	go func() {
@@ -41,10 +46,6 @@ func (d *drill) verify(ctx context.Context) error {
 		return err
 	}
 	d.sayf("Checking %s answers and %s accounts against the model.", report.Count(d.result.Commands), report.Count(d.File.Accounts))
-	versions, err := d.agreedVersions(ctx)
-	if err != nil {
-		return err
-	}
 	run := check.Run{People: d.File.Population(), Doubts: d.doubts}
 	if run.Versions, err = d.describe(ctx, versions); err != nil {
 		return err
