@@ -8,8 +8,6 @@ import (
 	"example.com/rulebook/cmd/rulebook/story"
 )
 
-type verbs = map[string]func(ts *testscript.TestScript, negated bool, args []string)
-
 func TestMain(m *testing.M) { story.Main(m) }
 
 // TestScripts runs the stories about changing the rules.

@@ -26,7 +26,7 @@ var screenshots = flag.String("screenshots", "", "a folder in which to keep pict
 
 // TestTools runs the stories that need more than Go. .ci/run installs what they need.
 func TestTools(t *testing.T) {
-	browsing := verbs{"browse": browse, "sees": sees, "click": click, "screenshot": screenshot}
+	browsing := map[string]func(*testscript.TestScript, bool, []string){"browse": browse, "sees": sees, "click": click, "screenshot": screenshot}
 	story.Run(t, testscript.Params{Dir: "testdata/tools", Cmds: browsing, Setup: func(env *testscript.Env) error {
 		env.Values[browserKey{}] = new(browser)
 		return nil
