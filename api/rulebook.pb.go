@@ -508,7 +508,13 @@ type Answers struct {
 	Descriptions map[uint32][]byte `protobuf:"bytes,3,rep,name=descriptions,proto3" json:"descriptions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Pulse        *Pulse            `protobuf:"bytes,4,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	// The history of all these answers.
-	History       string `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
+	History string `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
+	// How many commands the client may now have unanswered, or 0 for any number.
+	// The replica reads no more from the stream while it has that many.
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The replicas to which the client should send its next commands, since this
+	// one keeps stalling or will soon stop. It still answers what it is sent.
+	Elsewhere     []string `protobuf:"bytes,6,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +582,20 @@ func (x *Answers) GetHistory() string {
 		return x.History
 	}
 	return ""
+}
+
+func (x *Answers) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Answers) GetElsewhere() []string {
+	if x != nil {
+		return x.Elsewhere
+	}
+	return nil
 }
 
 // Pulse is a sign of life from a replica.
@@ -3535,13 +3555,15 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bCommands\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.rulebook.v1.CommandR\bcommands\x12\x1d\n" +
 	"\n" +
-	"want_pulse\x18\x02 \x01(\bR\twantPulse\"\x9d\x02\n" +
+	"want_pulse\x18\x02 \x01(\bR\twantPulse\"\xd1\x02\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.rulebook.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12J\n" +
 	"\fdescriptions\x18\x03 \x03(\v2&.rulebook.v1.Answers.DescriptionsEntryR\fdescriptions\x12(\n" +
 	"\x05pulse\x18\x04 \x01(\v2\x12.rulebook.v1.PulseR\x05pulse\x12\x18\n" +
-	"\ahistory\x18\x0f \x01(\tR\ahistory\x1a?\n" +
+	"\ahistory\x18\x0f \x01(\tR\ahistory\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1c\n" +
+	"\telsewhere\x18\x06 \x03(\tR\telsewhere\x1a?\n" +
 	"\x11DescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x1d\n" +

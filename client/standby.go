@@ -101,6 +101,28 @@ func (c *Client) keepStandbys() {
 	}
 }
 
+// follow takes the current replica's advice to use one of some others. Nothing is sent twice.
+// The client tries to return some seconds later, and is told again if need be.
+func (c *Client) follow(now time.Time, elsewhere []string) {
+	if len(elsewhere) == 0 || now.Before(c.followAt) {
+		return
+	}
+	best := slices.IndexFunc(c.preferred, func(r Replica) bool { return slices.Contains(elsewhere, r.Name) })
+	if best < 0 {
+		return
+	}
+	from := c.current
+	c.followAt, c.returnAt = now.Add(returnWithin), now.Add(jitter(stayAway))
+	go func() {
+		l, err := c.probe(c.ctx, c.preferred[best], probeTimeout)
+		c.mu.Lock()
+		defer c.unlock()
+		if err == nil && c.current == from {
+			c.moveTo(l)
+		}
+	}()
+}
+
 // glance tries the first standby now and then while answers are slow, and as a
 // stall begins. If the stall lasts it tries them all, at longer and longer gaps.
 func (c *Client) glance(now time.Time) {

@@ -53,3 +53,19 @@ and in `TestRecklessVouchesNeverReuseAName`, it requires one in each history. Ev
 **What:** the drill asked each replica for its versions while it was already reading the accounts. It now asks first. The comparison is unchanged, and still covers every field.
 **Why:** those reads count towards a probation. When the last upgrade came late in a run, one replica was asked before the verdict and the next after it, and the drill reported a disagreement.
 `TestFailoverThroughDiameter` failed so in both of its first two runs, with `running` against `passed`. Its workload is as first written. Review: pending.
+
+## The stories that 0e1d3e5 eased are restored
+
+That commit changed six stories without a review, and the journal said that they had passed unchanged. All six are back as they were before it. Review: pending.
+
+| Story | How it was eased | Why it passes now |
+|---|---|---|
+| `slow-leader` | `pay 20` became `pay 80` | Quicker answers had left less time to notice the disk. It now counts as slow after three slow syncs in a row, and no longer after 400 ms of them |
+| `chosen-replays-wrongly`, `wrong-choice` | `wait 100ms` was added before `resolve` | They pass on today's code without a change made for them |
+| `figure-8`, `forgotten-vote` | `outcome unanswered` was dropped | The same |
+| `capped-acknowledgements` | It was removed | The same |
+
+## The planted bugs follow the replica's new packages
+
+`mutants_test.go` names the text that each planted bug replaces. Those names changed with the split of the replica, and `no-watchdog` with the allowance for slow disks.
+Each plants the same bug, and the same story must catch it. The simulator gained the verbs `slower-disk`, `stutter` and `advises`, and five stories that use them. Review: pending.

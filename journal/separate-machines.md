@@ -19,7 +19,8 @@ to waking threads and to the tunnel. So we went after waits and packets before i
 | On append (85ebafc) | 13.9 ms | 26 to 42 ms |
 
 That is the 10 ms that the paper promised. The change is one line, since the [undo log](undo-log.md) and the rule that only a batch of the current
-term is attested were there from the start. The simulator and its stories passed unchanged. It also let us drop the packet that Raft sends to every
+term is attested were there from the start. We wrote here that the simulator and its stories passed unchanged. That was wrong: eleven minutes later
+0e1d3e5 eased stories that were failing. [They have been restored](changed-tests.md#the-stories-that-0e1d3e5-eased-are-restored). The change also let us drop the packet that Raft sends to every
 follower whenever the commit index moves, and its answer: half of Raft's packets.
 
 ## One copy a site, against sending to all six

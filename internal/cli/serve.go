@@ -106,7 +106,7 @@ func serveOnce(ctx context.Context, host, monitor string, config node.Config) er
 	}
 	defer n.Close()
 	s := server.New(server.Config{
-		Backend: n, Recovery: n, Rehearser: n, Credentials: config.Credentials, Revocations: n.Revocations(),
+		Backend: n, Advice: n.Advice(), Recovery: n, Rehearser: n, Credentials: config.Credentials, Revocations: n.Revocations(),
 		Log: config.Log, Metrics: n.Metrics(),
 	})
 	defer s.Stop()

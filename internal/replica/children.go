@@ -23,7 +23,7 @@ func (r *Replica) newFeeder(fanout int, gap time.Duration) *tree.Feeder {
 		Site: r.who.Site, Fanout: fanout, Gap: gap, Batches: r.ordered.Batches, History: r.ordered.History, Send: r.World.SendDown,
 		Stock: func() tree.Stock {
 			s := r.role.stock()
-			s.Time, s.Snapshot = r.clock.AgreedAt(r.loop.Elapsed()), r.keeper.Snapshots.OnDisk().Index
+			s.Limit, s.Time, s.Snapshot = r.advice.Limit(), r.clock.AgreedAt(r.loop.Elapsed()), r.keeper.Snapshots.OnDisk().Index
 			return s
 		},
 	})

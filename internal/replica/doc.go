@@ -10,16 +10,17 @@
 //
 //	loop        ticks and lanes
 //	wire        the formats of parcels and batches
+//	govern      admission, the pace of background work, and who should lead
 //	members     the voters, and their reports
 //	consensus   Raft, and how far a disk is trusted, and which history a log belongs to
 //	order       commands on their way into the log, and the logged time
 //	attest      when a result may leave
 //	apply       execution, which yields the stream of released batches
-//	upgrade     compiling modules, and voting on them
+//	upgrade     compiling modules, voting on them, and the steps of the sweep
 //	state       the state's life: loading, snapshots, trimming, and the repair of forks
 //	tree        who feeds which observer
 //
 // Start at Submit, Tick and Flush in replica.go, and follow a batch in stream.go.
-// role.go says how voter.go and observer.go differ, and health.go when a replica answers.
-// history.go names its history, and halts it if the cluster's contradicts that.
+// role.go says how voter.go and observer.go differ, health.go when a replica answers, and governed.go
+// how a voter follows the governor. history.go names its history, and halts it if the cluster's contradicts that.
 package replica

@@ -18,7 +18,7 @@ var layers = []string{
 	"internal/build", "sdk/sdktest", ".",
 	"internal/cluster", "internal/size",
 	"internal/replica/consensus", "internal/replica/attest", "internal/replica/tree",
-	"internal/replica/loop", "internal/replica/wire", "internal/replica/members", "internal/replica/order",
+	"internal/replica/loop", "internal/replica/wire", "internal/replica/govern", "internal/replica/members", "internal/replica/order",
 	"internal/replica/apply", "internal/replica/upgrade", "internal/replica/state", "internal/replica",
 	"internal/node/storage", "internal/node/transport", "internal/node",
 	"api", "internal/bypass",

@@ -10,6 +10,7 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/govern"
 	"example.com/rulebook/internal/replica/loop"
 )
 
@@ -24,18 +25,19 @@ const (
 	// A round trip is the shortest seen in the last one or two of these spells,
 	// which leaves out the time spent in queues.
 	roundTripTicks = 200
+	// severedTicks is longer than it takes to connect to a voter that has just started.
+	severedTicks = 500
 )
 
 // Report is what each voter keeps telling the others about itself. Reports
 // steer and inform. Only the logged time rests on them.
 type Report struct {
+	govern.Vitals
 	State         status.State
-	Fit           bool    // to lead
-	Split, Chosen bool    // a fork holds it up; an operator chose its results
-	Busy          float64 // the share of its time spent executing
-	Backlog       uint64  // the most batches that have lately waited for a turn to be executed
-	Wall, Time    int64   // by its own clock; the cluster's as it reckons it, or 0
-	Index         uint64  // the last command released
+	Split, Chosen bool          // a fork holds it up; an operator chose its results
+	Sync          time.Duration // what its log's latest sync took, or has taken so far
+	Wall, Time    int64         // by its own clock; the cluster's as it reckons it, or 0
+	Index         uint64        // the last command released
 	Checkpoint    machine.Checkpoint
 
 	Released, Last, Snapshot uint64 // batches
@@ -58,6 +60,7 @@ type Peer struct {
 	Checkpoints [2]machine.Checkpoint // its last two, in case it is just ahead of us
 
 	heardAt    int              // tick, plus one; 0 if never
+	severedFor int              // ticks
 	reportedBy uint64           // its boot
 	roundTrips [2]time.Duration // this spell's shortest, and the last one's
 }
@@ -158,6 +161,25 @@ func (r *Roster) Silent() (names []string) {
 	return names
 }
 
+// Severed names the voters that this one has long been unable to reach, although they are heard by one that it can.
+func (r *Roster) Severed() (names []string) {
+	for voter, p := range r.Others() {
+		if p.severedFor > severedTicks {
+			names = append(names, r.Name(voter))
+		}
+	}
+	return names
+}
+
+func (r *Roster) heardByAnother(voter int) bool {
+	for _, p := range r.InReach() {
+		if p.Report.RoundTrips[voter] != 0 && r.loop.Elapsed()-p.ReportedAt < SilenceTicks*consensus.TickInterval {
+			return true
+		}
+	}
+	return false
+}
+
 // OutOfAction names the voters within reach that cannot attest, and reports
 // whether a fork is the reason for any.
 func (r *Roster) OutOfAction() (names []string, split bool) {
@@ -196,6 +218,9 @@ func (r *Roster) Publish(own Report, envelope func(to int) consensus.Packet, sen
 		}
 		if r.heardWithin(voter, SilenceTicks+r.loop.Slack()) {
 			own.RoundTrips[voter] = p.RoundTrip()
+		}
+		if p.severedFor += ReportTicks; r.Reachable(voter) || !r.heardByAnother(voter) {
+			p.severedFor = 0
 		}
 	}
 	r.own = own

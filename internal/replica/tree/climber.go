@@ -40,7 +40,7 @@ type ClimberConfig struct {
 	Voters []cluster.Replica
 	// Log is the observer's own, which the Climber fills.
 	Log *consensus.Follower
-	// Describe fills in a plea's Room and Compiling.
+	// Describe fills in a plea's Room, Compiling and Largest.
 	Describe func(*Plea)
 	Send     func(to cluster.Replica, u Up)
 	Rand     *rand.Rand

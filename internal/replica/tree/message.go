@@ -30,6 +30,8 @@ type Plea struct {
 	Room   int           // how many levels beneath it the nearest free place is; 0 if there is none
 	// Compiling says that it, or one beneath it, is not yet ready for a staged module.
 	Compiling bool `json:",omitempty"`
+	// Largest is the most commands that one client has unanswered, there or beneath it.
+	Largest int `json:",omitempty"`
 }
 
 // Down is what a replica says to an observer.
@@ -74,6 +76,8 @@ type Stock struct {
 	Age time.Duration
 	// Time is the cluster's.
 	Time int64
+	// Limit is how many commands each client may have unanswered.
+	Limit int
 	// The log is final from Base to Last.
 	Base, Last, Snapshot uint64
 	// Behind says that the log ends well short of the root's.

@@ -23,7 +23,6 @@ type Batch struct {
 	Seal     Seal
 	Commands [][]byte
 	Parcels  []Span
-	Size     int // before it was packed
 	unpacked []byte
 }
 
@@ -115,7 +114,7 @@ func (b *Batch) Parse(data []byte) error {
 	if r.Byte() != batchFormat {
 		return errBadBatch
 	}
-	b.Size, b.Time, b.Seal.Index = len(data), int64(r.Fixed()), r.Number()
+	b.Time, b.Seal.Index = int64(r.Fixed()), r.Number()
 	copy(b.Seal.Hash[:], r.Take(16))
 	for len(r.Rest) > 0 {
 		s := Span{Boot: r.Fixed(), Number: r.Number(), First: len(b.Commands)}

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"slices"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/replica/govern"
+	"example.com/rulebook/internal/replica/members"
+	"example.com/rulebook/internal/replica/order"
+	"example.com/rulebook/internal/replica/state"
+)
+
+// This file tells the governor what a voter knows, and carries out its plan.
+
+// handOverTicks spaces attempts to hand over the lead, since each holds up commands.
+const handOverTicks = 100
+
+// Advice returns what the front door should tell clients. Any goroutine may call it.
+func (r *Replica) Advice() *govern.Advice { return &r.advice }
+
+// condition fills in the vitals that may change from one tick to the next.
+// It leaves out a module that this host has been unable to run for fewer than so many ticks.
+func (r *voting) condition(v *govern.Vitals, grace int) {
+	v.Serving, v.Replaying = r.serving(), r.state() == status.Joining && r.keeper.Live() && r.lagging()
+	v.Halted = r.keeper.Phase() == state.Halted || r.keeper.Sourceless()
+	v.SlowDisk, v.Reach = r.syncs.slow(r.loop.Elapsed()), r.roster.Voters()-len(r.roster.Silent())
+	v.Unfit, v.Ending = "", ""
+	switch {
+	case r.leaving:
+		v.Ending = "it is stopping"
+	case r.compiler.Incapable(grace):
+		v.Ending = "it cannot run a staged module"
+	case r.queue.Crowded():
+		v.Unfit = "too many observers have started in its term"
+	}
+}
+
+// vitals takes a reading for the next report.
+func (r *voting) vitals() govern.Vitals {
+	v := govern.Vitals{Waiting: r.intake.Waiting(), Queued: r.queue.Waiting(), Largest: max(r.advice.Largest(), r.feeder.Largest())}
+	r.meter.Read(r.loop.Elapsed(), &v)
+	r.condition(&v, 0)
+	return v
+}
+
+func (r *voting) govern() {
+	own := r.roster.Own()
+	c := govern.Cluster{Size: r.roster.Voters(), Voters: r.voters[:0], Leader: r.raft.Leader(), Gap: r.scale.batchGap}
+	c.Voters = append(c.Voters, govern.Voter{Vitals: own.Vitals, Number: r.Self, Site: r.who.Site, RoundTrips: own.RoundTrips})
+	// Its neighbours may be no better off with a new module, and their next reports will tell.
+	r.condition(&c.Voters[0].Vitals, 2*members.ReportTicks)
+	for voter, p := range r.roster.Others() {
+		if r.roster.Present(voter) {
+			c.Voters = append(c.Voters, govern.Voter{Vitals: p.Report.Vitals, Number: voter, Site: r.File.Voter(voter).Site, RoundTrips: p.Report.RoundTrips})
+		}
+	}
+	if r.sweeping() {
+		usage := r.applier.Head().Usage
+		c.Records, c.Bytes = uint64(usage.Records), uint64(usage.Bytes)
+	}
+	last := r.plan
+	r.plan, r.voters = govern.Decide(last, c), c.Voters
+
+	var elsewhere []string
+	for _, voter := range r.plan.Elsewhere {
+		elsewhere = append(elsewhere, r.roster.Name(voter))
+	}
+	if r.advice.Set(r.plan.Limit, elsewhere); elsewhere != nil && last.Elsewhere == nil {
+		r.Log.Info("sending clients elsewhere", "to", elsewhere)
+	}
+	if r.raft.Leads() && r.plan.TopSpeed > 0 && last.TopSpeed == 0 {
+		r.Log.Warn("slowing down, so that another voter can catch up")
+	}
+	if c.Leader == 0 {
+		r.raft.SetRank(r.plan.Rank)
+	}
+	if r.plan.Reason != "" && r.loop.Ticks() >= r.handOverAt {
+		r.Log.Info("handing over the lead", "to", r.roster.Name(r.plan.Successor), "why", r.plan.Reason)
+		r.handOverAt = r.loop.Ticks() + handOverTicks
+		r.raft.HandOver(r.plan.Successor)
+	}
+}
+
+func (r *voting) sweeping() bool {
+	return r.raft.Leads() && r.serving() && r.applier.Head().Catalog.Sweeping()
+}
+
+// pace turns the plan into bounds for the leader's queue, by the latest attestations.
+func (r *voting) pace() order.Pace {
+	pace := order.Pace{Gap: r.plan.Gap, Executed: r.raft.Last(), Window: r.plan.Window, TopSpeed: r.plan.TopSpeed}
+	if r.plan.Quorum > 0 && r.raft.Leads() {
+		executed := make([]uint64, 0, 16)
+		for _, voter := range r.plan.Pacers {
+			executed = append(executed, r.attestedBy[voter])
+		}
+		slices.Sort(executed)
+		pace.Executed = executed[len(executed)-r.plan.Quorum]
+	}
+	return pace
+}

@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"time"
+
+	"example.com/rulebook/internal/replica/tree"
+)
+
+// batchGap spreads the cost of a sync and of a round of packets over many commands.
+const batchGap = 2 * time.Millisecond
+
+// scale holds the settings that follow from the machine's size. None changes a
+// result, so replicas of one cluster need not agree on them.
+type scale struct {
+	batchGap               time.Duration
+	stall                  time.Duration // the gap between two ticks that counts as one
+	snapshotRate, loadRate float64       // bytes a second
+	observerFanout         int
+	leastSlack             int // ticks
+}
+
+func scaleOf(small bool) scale {
+	if !small {
+		return scale{batchGap: batchGap, stall: 25 * time.Millisecond, snapshotRate: 40 << 20, loadRate: 500 << 20, observerFanout: tree.ObserverFanout}
+	}
+	// One core pays for every packet, sync and snapshot out of the time that it has for commands.
+	return scale{
+		batchGap: 10 * time.Millisecond, stall: 100 * time.Millisecond, snapshotRate: 8 << 20, loadRate: 170 << 20, leastSlack: 10,
+		// Eight children would fill it, and every further level costs their clients a few milliseconds.
+		observerFanout: 6,
+	}
+}
