@@ -16,6 +16,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [Trusting a disk](trusting-a-disk.md): any three may be old or empty, and what that costs.
 - [One loop, four lanes](the-loop.md): a replica without I/O, its elections and its clock.
 - [Executing before commit](undo-log.md): an undo log, and not layers of changes.
+- [A replica in parts](replica-parts.md): packages that own their state, and a proof that nothing changed.
 
 **The state machine**
 
@@ -49,6 +50,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [gRPC streams and HTTP](client-protocol.md): both on one port.
 - [When a client gives up on its replica](client-failover.md): suspect quickly, and move only on proof.
 - [Overload that ends](overload.md): a window in the client, and admission by throughput.
+- [One governor](governor.md): the pace of the fifth voter, a limit for each client, stalls, slow disks and a cut link.
 - [Permissions and revocation](access.md): grants in the certificate, a name on every command, and no lockout.
 - [Diameter](diameter.md): sessions in the account, a gateway with no state, and what to say when the outcome is unknown.
 - [The command line](command-line.md): `dev`, `init`, `vouch` and their tests.

@@ -194,5 +194,5 @@ The workload was `failover.json` cut to 65 s, with the rewrite from 10 s and the
 | Worst window, s | 28, 26, 21 | 26, 27, 24 |
 | Rewrite, s | 73, 70, 68 | 70, 73, 70 |
 
-So it is no regression, but it is real: all six runs were worst just after the site returned. Our guess is that the overloaded bare majority then [rests for a third of its time](../internal/replica/spare.go),
+So it is no regression, but it is real: all six runs were worst just after the site returned. Our guess is that the overloaded bare majority then rests for a third of its time,
 as it is meant to, while the load goes on. We have not tested that.
