@@ -150,8 +150,11 @@ type Command struct {
 	// Goes with an id. The receipt is kept at least this long after the command ran.
 	// If both this and the deadline are 0, it is kept for five minutes.
 	LifetimeSeconds uint32 `protobuf:"varint,7,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Goes with an id, in place of a lifetime. The id then names a series of calls, numbered
+	// from 1, which keep no receipts. A call runs only if it is the next of its series.
+	Sequence      uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -229,6 +232,13 @@ func (x *Command) GetDeadline() int64 {
 func (x *Command) GetLifetimeSeconds() uint32 {
 	if x != nil {
 		return x.LifetimeSeconds
+	}
+	return 0
+}
+
+func (x *Command) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
 	}
 	return 0
 }
@@ -644,6 +654,121 @@ func (x *Pulse) GetIndex() uint64 {
 	return 0
 }
 
+type PositionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PositionRequest) Reset() {
+	*x = PositionRequest{}
+	mi := &file_rulebook_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PositionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PositionRequest) ProtoMessage() {}
+
+func (x *PositionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PositionRequest.ProtoReflect.Descriptor instead.
+func (*PositionRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PositionRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+// PositionReply is all zeros for a sequence that has not begun, or has expired.
+type PositionReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ran   uint64                 `protobuf:"varint,1,opt,name=ran,proto3" json:"ran,omitempty"`
+	// Of those that ran.
+	Declined uint64 `protobuf:"varint,2,opt,name=declined,proto3" json:"declined,omitempty"`
+	Failed   uint64 `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
+	// Thirty days or more after its latest call.
+	KeptUntil     int64 `protobuf:"fixed64,4,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PositionReply) Reset() {
+	*x = PositionReply{}
+	mi := &file_rulebook_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PositionReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PositionReply) ProtoMessage() {}
+
+func (x *PositionReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PositionReply.ProtoReflect.Descriptor instead.
+func (*PositionReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PositionReply) GetRan() uint64 {
+	if x != nil {
+		return x.Ran
+	}
+	return 0
+}
+
+func (x *PositionReply) GetDeclined() uint64 {
+	if x != nil {
+		return x.Declined
+	}
+	return 0
+}
+
+func (x *PositionReply) GetFailed() uint64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *PositionReply) GetKeptUntil() int64 {
+	if x != nil {
+		return x.KeptUntil
+	}
+	return 0
+}
+
 type PingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -652,7 +777,7 @@ type PingRequest struct {
 
 func (x *PingRequest) Reset() {
 	*x = PingRequest{}
-	mi := &file_rulebook_proto_msgTypes[6]
+	mi := &file_rulebook_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +789,7 @@ func (x *PingRequest) String() string {
 func (*PingRequest) ProtoMessage() {}
 
 func (x *PingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[6]
+	mi := &file_rulebook_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +802,7 @@ func (x *PingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
 func (*PingRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{6}
+	return file_rulebook_proto_rawDescGZIP(), []int{8}
 }
 
 type PingReply struct {
@@ -691,7 +816,7 @@ type PingReply struct {
 
 func (x *PingReply) Reset() {
 	*x = PingReply{}
-	mi := &file_rulebook_proto_msgTypes[7]
+	mi := &file_rulebook_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +828,7 @@ func (x *PingReply) String() string {
 func (*PingReply) ProtoMessage() {}
 
 func (x *PingReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[7]
+	mi := &file_rulebook_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +841,7 @@ func (x *PingReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingReply.ProtoReflect.Descriptor instead.
 func (*PingReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{7}
+	return file_rulebook_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PingReply) GetIndex() uint64 {
@@ -753,7 +878,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_rulebook_proto_msgTypes[8]
+	mi := &file_rulebook_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +890,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[8]
+	mi := &file_rulebook_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +903,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{8}
+	return file_rulebook_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescribeRequest) GetVersion() uint32 {
@@ -810,7 +935,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_rulebook_proto_msgTypes[9]
+	mi := &file_rulebook_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +947,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[9]
+	mi := &file_rulebook_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +960,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{9}
+	return file_rulebook_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Description) GetVersion() uint32 {
@@ -894,7 +1019,7 @@ type Method struct {
 
 func (x *Method) Reset() {
 	*x = Method{}
-	mi := &file_rulebook_proto_msgTypes[10]
+	mi := &file_rulebook_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1031,7 @@ func (x *Method) String() string {
 func (*Method) ProtoMessage() {}
 
 func (x *Method) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[10]
+	mi := &file_rulebook_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1044,7 @@ func (x *Method) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Method.ProtoReflect.Descriptor instead.
 func (*Method) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{10}
+	return file_rulebook_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Method) GetName() string {
@@ -965,7 +1090,7 @@ type VersionsRequest struct {
 
 func (x *VersionsRequest) Reset() {
 	*x = VersionsRequest{}
-	mi := &file_rulebook_proto_msgTypes[11]
+	mi := &file_rulebook_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1102,7 @@ func (x *VersionsRequest) String() string {
 func (*VersionsRequest) ProtoMessage() {}
 
 func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[11]
+	mi := &file_rulebook_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1115,7 @@ func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsRequest.ProtoReflect.Descriptor instead.
 func (*VersionsRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{11}
+	return file_rulebook_proto_rawDescGZIP(), []int{13}
 }
 
 type VersionList struct {
@@ -1005,7 +1130,7 @@ type VersionList struct {
 
 func (x *VersionList) Reset() {
 	*x = VersionList{}
-	mi := &file_rulebook_proto_msgTypes[12]
+	mi := &file_rulebook_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1142,7 @@ func (x *VersionList) String() string {
 func (*VersionList) ProtoMessage() {}
 
 func (x *VersionList) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[12]
+	mi := &file_rulebook_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1155,7 @@ func (x *VersionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionList.ProtoReflect.Descriptor instead.
 func (*VersionList) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{12}
+	return file_rulebook_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VersionList) GetIndex() uint64 {
@@ -1083,7 +1208,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_rulebook_proto_msgTypes[13]
+	mi := &file_rulebook_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1220,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[13]
+	mi := &file_rulebook_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1233,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{13}
+	return file_rulebook_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Version) GetNumber() uint32 {
@@ -1247,7 +1372,7 @@ type Probation struct {
 
 func (x *Probation) Reset() {
 	*x = Probation{}
-	mi := &file_rulebook_proto_msgTypes[14]
+	mi := &file_rulebook_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1384,7 @@ func (x *Probation) String() string {
 func (*Probation) ProtoMessage() {}
 
 func (x *Probation) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[14]
+	mi := &file_rulebook_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1397,7 @@ func (x *Probation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probation.ProtoReflect.Descriptor instead.
 func (*Probation) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{14}
+	return file_rulebook_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Probation) GetWindow() uint32 {
@@ -1318,7 +1443,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_rulebook_proto_msgTypes[15]
+	mi := &file_rulebook_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1455,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[15]
+	mi := &file_rulebook_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1468,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{15}
+	return file_rulebook_proto_rawDescGZIP(), []int{17}
 }
 
 type StatusReply struct {
@@ -1356,7 +1481,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_rulebook_proto_msgTypes[16]
+	mi := &file_rulebook_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1493,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[16]
+	mi := &file_rulebook_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1506,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{16}
+	return file_rulebook_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusReply) GetJson() string {
@@ -1407,7 +1532,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_rulebook_proto_msgTypes[17]
+	mi := &file_rulebook_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1544,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[17]
+	mi := &file_rulebook_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1557,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{17}
+	return file_rulebook_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Chunk) GetModule() string {
@@ -1471,7 +1596,7 @@ type StageReply struct {
 
 func (x *StageReply) Reset() {
 	*x = StageReply{}
-	mi := &file_rulebook_proto_msgTypes[18]
+	mi := &file_rulebook_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1608,7 @@ func (x *StageReply) String() string {
 func (*StageReply) ProtoMessage() {}
 
 func (x *StageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[18]
+	mi := &file_rulebook_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1621,7 @@ func (x *StageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReply.ProtoReflect.Descriptor instead.
 func (*StageReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{18}
+	return file_rulebook_proto_rawDescGZIP(), []int{20}
 }
 
 type ProgressRequest struct {
@@ -1509,7 +1634,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_rulebook_proto_msgTypes[19]
+	mi := &file_rulebook_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1646,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[19]
+	mi := &file_rulebook_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1659,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{19}
+	return file_rulebook_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProgressRequest) GetModule() string {
@@ -1561,7 +1686,7 @@ type ProgressReply struct {
 
 func (x *ProgressReply) Reset() {
 	*x = ProgressReply{}
-	mi := &file_rulebook_proto_msgTypes[20]
+	mi := &file_rulebook_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1698,7 @@ func (x *ProgressReply) String() string {
 func (*ProgressReply) ProtoMessage() {}
 
 func (x *ProgressReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[20]
+	mi := &file_rulebook_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1711,7 @@ func (x *ProgressReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReply.ProtoReflect.Descriptor instead.
 func (*ProgressReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{20}
+	return file_rulebook_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProgressReply) GetActive() *Version {
@@ -1651,7 +1776,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_rulebook_proto_msgTypes[21]
+	mi := &file_rulebook_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1788,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[21]
+	mi := &file_rulebook_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1801,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{21}
+	return file_rulebook_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Schedule) GetAt() int64 {
@@ -1755,7 +1880,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_rulebook_proto_msgTypes[22]
+	mi := &file_rulebook_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1892,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[22]
+	mi := &file_rulebook_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1905,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{22}
+	return file_rulebook_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Staged) GetSize() uint32 {
@@ -1828,7 +1953,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_rulebook_proto_msgTypes[23]
+	mi := &file_rulebook_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1965,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[23]
+	mi := &file_rulebook_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1978,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{23}
+	return file_rulebook_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Vote) GetReplica() string {
@@ -1911,7 +2036,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_rulebook_proto_msgTypes[24]
+	mi := &file_rulebook_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2048,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[24]
+	mi := &file_rulebook_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2061,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{24}
+	return file_rulebook_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Migration) GetVersion() uint32 {
@@ -2024,7 +2149,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_rulebook_proto_msgTypes[25]
+	mi := &file_rulebook_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2161,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[25]
+	mi := &file_rulebook_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2174,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{25}
+	return file_rulebook_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Activation) GetModule() string {
@@ -2121,7 +2246,7 @@ type Activated struct {
 
 func (x *Activated) Reset() {
 	*x = Activated{}
-	mi := &file_rulebook_proto_msgTypes[26]
+	mi := &file_rulebook_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2258,7 @@ func (x *Activated) String() string {
 func (*Activated) ProtoMessage() {}
 
 func (x *Activated) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[26]
+	mi := &file_rulebook_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2271,7 @@ func (x *Activated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activated.ProtoReflect.Descriptor instead.
 func (*Activated) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{26}
+	return file_rulebook_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Activated) GetIndex() uint64 {
@@ -2183,7 +2308,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_rulebook_proto_msgTypes[27]
+	mi := &file_rulebook_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2320,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[27]
+	mi := &file_rulebook_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2333,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{27}
+	return file_rulebook_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RollbackRequest) GetReplaces() uint32 {
@@ -2244,7 +2369,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_rulebook_proto_msgTypes[28]
+	mi := &file_rulebook_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2381,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[28]
+	mi := &file_rulebook_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2394,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{28}
+	return file_rulebook_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SteerRequest) GetAction() Action {
@@ -2302,7 +2427,7 @@ type SteerReply struct {
 
 func (x *SteerReply) Reset() {
 	*x = SteerReply{}
-	mi := &file_rulebook_proto_msgTypes[29]
+	mi := &file_rulebook_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2439,7 @@ func (x *SteerReply) String() string {
 func (*SteerReply) ProtoMessage() {}
 
 func (x *SteerReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[29]
+	mi := &file_rulebook_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2452,7 @@ func (x *SteerReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerReply.ProtoReflect.Descriptor instead.
 func (*SteerReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{29}
+	return file_rulebook_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SteerReply) GetIndex() uint64 {
@@ -2349,7 +2474,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2486,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2499,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{30}
+	return file_rulebook_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeRequest) GetName() string {
@@ -2408,7 +2533,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2545,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2558,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{31}
+	return file_rulebook_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevokeReply) GetIndex() uint64 {
@@ -2458,7 +2583,7 @@ type SetQuotasRequest struct {
 
 func (x *SetQuotasRequest) Reset() {
 	*x = SetQuotasRequest{}
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2595,7 @@ func (x *SetQuotasRequest) String() string {
 func (*SetQuotasRequest) ProtoMessage() {}
 
 func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2608,7 @@ func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotasRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{32}
+	return file_rulebook_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetQuotasRequest) GetRecordBytes() int64 {
@@ -2532,7 +2657,7 @@ type SetQuotasReply struct {
 
 func (x *SetQuotasReply) Reset() {
 	*x = SetQuotasReply{}
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2669,7 @@ func (x *SetQuotasReply) String() string {
 func (*SetQuotasReply) ProtoMessage() {}
 
 func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2682,7 @@ func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasReply.ProtoReflect.Descriptor instead.
 func (*SetQuotasReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{33}
+	return file_rulebook_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetQuotasReply) GetIndex() uint64 {
@@ -2584,7 +2709,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2721,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2734,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{34}
+	return file_rulebook_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -2645,7 +2770,7 @@ type Direction struct {
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2782,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2795,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{35}
+	return file_rulebook_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -2733,7 +2858,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2870,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2883,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{36}
+	return file_rulebook_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -2806,7 +2931,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2943,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2956,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{37}
+	return file_rulebook_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Plan) GetJson() string {
@@ -2850,7 +2975,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2987,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +3000,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{38}
+	return file_rulebook_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -2893,7 +3018,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3030,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3043,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{39}
+	return file_rulebook_proto_rawDescGZIP(), []int{41}
 }
 
 type PostPlanReply struct {
@@ -2929,7 +3054,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3066,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3079,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{40}
+	return file_rulebook_proto_rawDescGZIP(), []int{42}
 }
 
 type BackupRequest struct {
@@ -2967,7 +3092,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3104,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3117,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{41}
+	return file_rulebook_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BackupRequest) GetAsItIs() bool {
@@ -3012,7 +3137,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3149,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3162,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{42}
+	return file_rulebook_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -3057,7 +3182,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3194,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3207,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{43}
+	return file_rulebook_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -3100,7 +3225,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3237,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3250,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{44}
+	return file_rulebook_proto_rawDescGZIP(), []int{46}
 }
 
 type ResolveRequest struct {
@@ -3136,7 +3261,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3273,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3286,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{45}
+	return file_rulebook_proto_rawDescGZIP(), []int{47}
 }
 
 type ResolveReply struct {
@@ -3172,7 +3297,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3309,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3322,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{46}
+	return file_rulebook_proto_rawDescGZIP(), []int{48}
 }
 
 // LogPosition names a batch, which is one Raft entry.
@@ -3211,7 +3336,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3348,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3361,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{47}
+	return file_rulebook_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -3265,7 +3390,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3402,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3415,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{48}
+	return file_rulebook_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -3322,7 +3447,7 @@ type LogPart struct {
 
 func (x *LogPart) Reset() {
 	*x = LogPart{}
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3459,7 @@ func (x *LogPart) String() string {
 func (*LogPart) ProtoMessage() {}
 
 func (x *LogPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3472,7 @@ func (x *LogPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
 func (*LogPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{49}
+	return file_rulebook_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LogPart) GetBase() uint64 {
@@ -3396,7 +3521,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3533,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3546,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{50}
+	return file_rulebook_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LogBatch) GetPosition() *LogPosition {
@@ -3446,7 +3571,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3583,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3596,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{51}
+	return file_rulebook_proto_rawDescGZIP(), []int{53}
 }
 
 type RejoinReply struct {
@@ -3484,7 +3609,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3621,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +3634,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{52}
+	return file_rulebook_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -3523,7 +3648,7 @@ var File_rulebook_proto protoreflect.FileDescriptor
 
 const file_rulebook_proto_rawDesc = "" +
 	"\n" +
-	"\x0erulebook.proto\x12\vrulebook.v1\"\xbc\x01\n" +
+	"\x0erulebook.proto\x12\vrulebook.v1\"\xd8\x01\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x1c\n" +
@@ -3531,7 +3656,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x04json\x18\x04 \x01(\tR\x04json\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x06 \x01(\x10R\bdeadline\x12)\n" +
-	"\x10lifetime_seconds\x18\a \x01(\rR\x0flifetimeSeconds\"\xb9\x02\n" +
+	"\x10lifetime_seconds\x18\a \x01(\rR\x0flifetimeSeconds\x12\x1a\n" +
+	"\bsequence\x18\b \x01(\x04R\bsequence\"\xb9\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
@@ -3568,7 +3694,15 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x1d\n" +
 	"\x05Pulse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\r\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"!\n" +
+	"\x0fPositionRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"t\n" +
+	"\rPositionReply\x12\x10\n" +
+	"\x03ran\x18\x01 \x01(\x04R\x03ran\x12\x1a\n" +
+	"\bdeclined\x18\x02 \x01(\x04R\bdeclined\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\x04R\x06failed\x12\x1d\n" +
+	"\n" +
+	"kept_until\x18\x04 \x01(\x10R\tkeptUntil\"\r\n" +
 	"\vPingRequest\"O\n" +
 	"\tPingReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
@@ -3778,11 +3912,11 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\xec\n" +
-	"\n" +
+	"\rACTION_RESUME\x10\x032\xb2\v\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
-	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x128\n" +
+	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
+	"\bPosition\x12\x1c.rulebook.v1.PositionRequest\x1a\x1a.rulebook.v1.PositionReply\x128\n" +
 	"\x04Ping\x12\x18.rulebook.v1.PingRequest\x1a\x16.rulebook.v1.PingReply\x12B\n" +
 	"\bDescribe\x12\x1c.rulebook.v1.DescribeRequest\x1a\x18.rulebook.v1.Description\x12B\n" +
 	"\bVersions\x12\x1c.rulebook.v1.VersionsRequest\x1a\x18.rulebook.v1.VersionList\x12>\n" +
@@ -3817,7 +3951,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),             // 0: rulebook.v1.Outcome
 	(Action)(0),              // 1: rulebook.v1.Action
@@ -3827,124 +3961,128 @@ var file_rulebook_proto_goTypes = []any{
 	(*Commands)(nil),         // 5: rulebook.v1.Commands
 	(*Answers)(nil),          // 6: rulebook.v1.Answers
 	(*Pulse)(nil),            // 7: rulebook.v1.Pulse
-	(*PingRequest)(nil),      // 8: rulebook.v1.PingRequest
-	(*PingReply)(nil),        // 9: rulebook.v1.PingReply
-	(*DescribeRequest)(nil),  // 10: rulebook.v1.DescribeRequest
-	(*Description)(nil),      // 11: rulebook.v1.Description
-	(*Method)(nil),           // 12: rulebook.v1.Method
-	(*VersionsRequest)(nil),  // 13: rulebook.v1.VersionsRequest
-	(*VersionList)(nil),      // 14: rulebook.v1.VersionList
-	(*Version)(nil),          // 15: rulebook.v1.Version
-	(*Probation)(nil),        // 16: rulebook.v1.Probation
-	(*StatusRequest)(nil),    // 17: rulebook.v1.StatusRequest
-	(*StatusReply)(nil),      // 18: rulebook.v1.StatusReply
-	(*Chunk)(nil),            // 19: rulebook.v1.Chunk
-	(*StageReply)(nil),       // 20: rulebook.v1.StageReply
-	(*ProgressRequest)(nil),  // 21: rulebook.v1.ProgressRequest
-	(*ProgressReply)(nil),    // 22: rulebook.v1.ProgressReply
-	(*Schedule)(nil),         // 23: rulebook.v1.Schedule
-	(*Staged)(nil),           // 24: rulebook.v1.Staged
-	(*Vote)(nil),             // 25: rulebook.v1.Vote
-	(*Migration)(nil),        // 26: rulebook.v1.Migration
-	(*Activation)(nil),       // 27: rulebook.v1.Activation
-	(*Activated)(nil),        // 28: rulebook.v1.Activated
-	(*RollbackRequest)(nil),  // 29: rulebook.v1.RollbackRequest
-	(*SteerRequest)(nil),     // 30: rulebook.v1.SteerRequest
-	(*SteerReply)(nil),       // 31: rulebook.v1.SteerReply
-	(*RevokeRequest)(nil),    // 32: rulebook.v1.RevokeRequest
-	(*RevokeReply)(nil),      // 33: rulebook.v1.RevokeReply
-	(*SetQuotasRequest)(nil), // 34: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),   // 35: rulebook.v1.SetQuotasReply
-	(*DownloadRequest)(nil),  // 36: rulebook.v1.DownloadRequest
-	(*Direction)(nil),        // 37: rulebook.v1.Direction
-	(*RehearsalReport)(nil),  // 38: rulebook.v1.RehearsalReport
-	(*Plan)(nil),             // 39: rulebook.v1.Plan
-	(*CueRequest)(nil),       // 40: rulebook.v1.CueRequest
-	(*CueReply)(nil),         // 41: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),    // 42: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),    // 43: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),       // 44: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),     // 45: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),       // 46: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),   // 47: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),     // 48: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),      // 49: rulebook.v1.LogPosition
-	(*LogRequest)(nil),       // 50: rulebook.v1.LogRequest
-	(*LogPart)(nil),          // 51: rulebook.v1.LogPart
-	(*LogBatch)(nil),         // 52: rulebook.v1.LogBatch
-	(*RejoinRequest)(nil),    // 53: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),      // 54: rulebook.v1.RejoinReply
-	nil,                      // 55: rulebook.v1.Answers.DescriptionsEntry
+	(*PositionRequest)(nil),  // 8: rulebook.v1.PositionRequest
+	(*PositionReply)(nil),    // 9: rulebook.v1.PositionReply
+	(*PingRequest)(nil),      // 10: rulebook.v1.PingRequest
+	(*PingReply)(nil),        // 11: rulebook.v1.PingReply
+	(*DescribeRequest)(nil),  // 12: rulebook.v1.DescribeRequest
+	(*Description)(nil),      // 13: rulebook.v1.Description
+	(*Method)(nil),           // 14: rulebook.v1.Method
+	(*VersionsRequest)(nil),  // 15: rulebook.v1.VersionsRequest
+	(*VersionList)(nil),      // 16: rulebook.v1.VersionList
+	(*Version)(nil),          // 17: rulebook.v1.Version
+	(*Probation)(nil),        // 18: rulebook.v1.Probation
+	(*StatusRequest)(nil),    // 19: rulebook.v1.StatusRequest
+	(*StatusReply)(nil),      // 20: rulebook.v1.StatusReply
+	(*Chunk)(nil),            // 21: rulebook.v1.Chunk
+	(*StageReply)(nil),       // 22: rulebook.v1.StageReply
+	(*ProgressRequest)(nil),  // 23: rulebook.v1.ProgressRequest
+	(*ProgressReply)(nil),    // 24: rulebook.v1.ProgressReply
+	(*Schedule)(nil),         // 25: rulebook.v1.Schedule
+	(*Staged)(nil),           // 26: rulebook.v1.Staged
+	(*Vote)(nil),             // 27: rulebook.v1.Vote
+	(*Migration)(nil),        // 28: rulebook.v1.Migration
+	(*Activation)(nil),       // 29: rulebook.v1.Activation
+	(*Activated)(nil),        // 30: rulebook.v1.Activated
+	(*RollbackRequest)(nil),  // 31: rulebook.v1.RollbackRequest
+	(*SteerRequest)(nil),     // 32: rulebook.v1.SteerRequest
+	(*SteerReply)(nil),       // 33: rulebook.v1.SteerReply
+	(*RevokeRequest)(nil),    // 34: rulebook.v1.RevokeRequest
+	(*RevokeReply)(nil),      // 35: rulebook.v1.RevokeReply
+	(*SetQuotasRequest)(nil), // 36: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),   // 37: rulebook.v1.SetQuotasReply
+	(*DownloadRequest)(nil),  // 38: rulebook.v1.DownloadRequest
+	(*Direction)(nil),        // 39: rulebook.v1.Direction
+	(*RehearsalReport)(nil),  // 40: rulebook.v1.RehearsalReport
+	(*Plan)(nil),             // 41: rulebook.v1.Plan
+	(*CueRequest)(nil),       // 42: rulebook.v1.CueRequest
+	(*CueReply)(nil),         // 43: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),    // 44: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),    // 45: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),       // 46: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),     // 47: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),       // 48: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),   // 49: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),     // 50: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),      // 51: rulebook.v1.LogPosition
+	(*LogRequest)(nil),       // 52: rulebook.v1.LogRequest
+	(*LogPart)(nil),          // 53: rulebook.v1.LogPart
+	(*LogBatch)(nil),         // 54: rulebook.v1.LogBatch
+	(*RejoinRequest)(nil),    // 55: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),      // 56: rulebook.v1.RejoinReply
+	nil,                      // 57: rulebook.v1.Answers.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	55, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	57, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
-	12, // 6: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
-	15, // 7: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
-	16, // 8: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
-	15, // 9: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
-	24, // 10: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
-	26, // 11: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
-	23, // 12: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
-	15, // 13: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
-	25, // 14: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
-	16, // 15: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
+	14, // 6: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
+	17, // 7: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
+	18, // 8: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
+	17, // 9: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
+	26, // 10: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
+	28, // 11: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
+	25, // 12: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
+	17, // 13: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
+	27, // 14: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
+	18, // 15: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 16: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	39, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	49, // 18: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	49, // 19: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	52, // 20: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	49, // 21: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	41, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	51, // 18: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	51, // 19: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	54, // 20: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	51, // 21: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
 	2,  // 22: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
 	5,  // 23: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	8,  // 24: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	10, // 25: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	13, // 26: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	17, // 27: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	19, // 28: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	21, // 29: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	27, // 30: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	29, // 31: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	30, // 32: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	34, // 33: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	36, // 34: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	32, // 35: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	37, // 36: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	40, // 37: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	39, // 38: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	43, // 39: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	45, // 40: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	47, // 41: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	50, // 42: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	53, // 43: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	3,  // 44: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 45: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 46: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	11, // 47: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	14, // 48: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	18, // 49: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	20, // 50: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	22, // 51: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	28, // 52: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	28, // 53: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	31, // 54: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	35, // 55: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	19, // 56: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	33, // 57: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	38, // 58: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	41, // 59: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	42, // 60: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	44, // 61: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	46, // 62: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	48, // 63: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	51, // 64: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	54, // 65: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	44, // [44:66] is the sub-list for method output_type
-	22, // [22:44] is the sub-list for method input_type
+	8,  // 24: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
+	10, // 25: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	12, // 26: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	15, // 27: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	19, // 28: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	21, // 29: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	23, // 30: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	29, // 31: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	31, // 32: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	32, // 33: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	36, // 34: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	38, // 35: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	34, // 36: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	39, // 37: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	42, // 38: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	41, // 39: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	45, // 40: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	47, // 41: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	49, // 42: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	52, // 43: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	55, // 44: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	3,  // 45: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 46: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 47: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 48: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 49: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	16, // 50: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	20, // 51: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	22, // 52: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	24, // 53: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	30, // 54: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	30, // 55: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	33, // 56: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	37, // 57: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	21, // 58: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	35, // 59: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	40, // 60: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	43, // 61: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	44, // 62: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	46, // 63: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	48, // 64: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	50, // 65: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	53, // 66: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	56, // 67: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	45, // [45:68] is the sub-list for method output_type
+	22, // [22:45] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -3961,7 +4099,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   54,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

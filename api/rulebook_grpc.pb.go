@@ -24,6 +24,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Rulebook_Call_FullMethodName      = "/rulebook.v1.Rulebook/Call"
 	Rulebook_Stream_FullMethodName    = "/rulebook.v1.Rulebook/Stream"
+	Rulebook_Position_FullMethodName  = "/rulebook.v1.Rulebook/Position"
 	Rulebook_Ping_FullMethodName      = "/rulebook.v1.Rulebook/Ping"
 	Rulebook_Describe_FullMethodName  = "/rulebook.v1.Rulebook/Describe"
 	Rulebook_Versions_FullMethodName  = "/rulebook.v1.Rulebook/Versions"
@@ -56,6 +57,8 @@ type RulebookClient interface {
 	Call(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Answer, error)
 	// Stream runs many, each answered as soon as it can be, in any order.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Commands, Answers], error)
+	// Position tells how far a sequence of calls has got. It is linearizable.
+	Position(ctx context.Context, in *PositionRequest, opts ...grpc.CallOption) (*PositionReply, error)
 	// Ping orders a command that does nothing. It succeeds only at a replica that serves.
 	Ping(ctx context.Context, in *PingRequest, opts ...grpc.CallOption) (*PingReply, error)
 	// Describe tells the methods of one version.
@@ -129,6 +132,16 @@ func (c *rulebookClient) Stream(ctx context.Context, opts ...grpc.CallOption) (g
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Rulebook_StreamClient = grpc.BidiStreamingClient[Commands, Answers]
+
+func (c *rulebookClient) Position(ctx context.Context, in *PositionRequest, opts ...grpc.CallOption) (*PositionReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PositionReply)
+	err := c.cc.Invoke(ctx, Rulebook_Position_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *rulebookClient) Ping(ctx context.Context, in *PingRequest, opts ...grpc.CallOption) (*PingReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -352,6 +365,8 @@ type RulebookServer interface {
 	Call(context.Context, *Command) (*Answer, error)
 	// Stream runs many, each answered as soon as it can be, in any order.
 	Stream(grpc.BidiStreamingServer[Commands, Answers]) error
+	// Position tells how far a sequence of calls has got. It is linearizable.
+	Position(context.Context, *PositionRequest) (*PositionReply, error)
 	// Ping orders a command that does nothing. It succeeds only at a replica that serves.
 	Ping(context.Context, *PingRequest) (*PingReply, error)
 	// Describe tells the methods of one version.
@@ -408,6 +423,9 @@ func (UnimplementedRulebookServer) Call(context.Context, *Command) (*Answer, err
 }
 func (UnimplementedRulebookServer) Stream(grpc.BidiStreamingServer[Commands, Answers]) error {
 	return status.Error(codes.Unimplemented, "method Stream not implemented")
+}
+func (UnimplementedRulebookServer) Position(context.Context, *PositionRequest) (*PositionReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Position not implemented")
 }
 func (UnimplementedRulebookServer) Ping(context.Context, *PingRequest) (*PingReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
@@ -514,6 +532,24 @@ func _Rulebook_Stream_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Rulebook_StreamServer = grpc.BidiStreamingServer[Commands, Answers]
+
+func _Rulebook_Position_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PositionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Position(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Position_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Position(ctx, req.(*PositionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Rulebook_Ping_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PingRequest)
@@ -867,6 +903,10 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Call",
 			Handler:    _Rulebook_Call_Handler,
+		},
+		{
+			MethodName: "Position",
+			Handler:    _Rulebook_Position_Handler,
 		},
 		{
 			MethodName: "Ping",

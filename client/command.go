@@ -46,6 +46,9 @@ type Command struct {
 	// Lifetime is how long the receipt is kept after the command ran, at least.
 	// The default is five minutes if you give an ID and no Deadline.
 	Lifetime time.Duration
+	// Sequence makes this a call of the series that ID names, numbered from 1. It runs only if it
+	// is the next, and keeps no receipt: a copy is refused as "out_of_sequence". See Client.Position.
+	Sequence uint64
 	// Replica names where the first attempt goes, in place of the current replica.
 	Replica string
 	// Once allows no second attempt.

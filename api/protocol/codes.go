@@ -18,6 +18,7 @@ const (
 const (
 	IDReused       = "id_reused"        // the id was used for another command
 	DeadlineTooFar = "deadline_too_far" // further ahead than any receipt is kept
+	OutOfSequence  = "out_of_sequence"  // the call has run already, or one before it has not
 	ReceiptsFull   = "receipts_full"    // retryable
 )
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,18 +16,38 @@ import (
 )
 
 type callCommand struct {
-	Method    string        `arg:"" help:"One of the methods that rulebook describe lists."`
+	Method    string        `arg:"" optional:"" help:"One of the methods that rulebook describe lists."`
 	Arguments string        `arg:"" optional:"" name:"json" default:"{}" help:"Its arguments as a JSON object, or - to read them from standard input."`
 	Key       string        `placeholder:"KEY" help:"An idempotency key. While it is kept, a call with the same key gets the first answer, and does not run again."`
 	Lifetime  time.Duration `default:"24h" help:"How long the key is kept."`
+	Batch     string        `placeholder:"FILE" help:"Run a file of calls, one on each line, in order and exactly once."`
+	Answers   string        `placeholder:"FILE" help:"With --batch, add each answer to this file, as a line of JSON."`
 	target
+}
+
+// Validate implements kong's check of a command line.
+func (c *callCommand) Validate() error {
+	switch {
+	case c.Batch == "" && c.Method == "":
+		return errors.New("name a method, or a file of calls with --batch")
+	case c.Batch == "" && c.Answers != "":
+		return errors.New("--answers goes with --batch")
+	case c.Batch != "" && c.Arguments != "{}":
+		return errors.New("with --batch, the arguments are in the file")
+	case c.Lifetime <= 0:
+		return errors.New("--lifetime must be above zero")
+	}
+	return nil
 }
 
 func (*callCommand) Help() string {
 	return `It exits with 0 if the outcome is ok or declined, and with 1 if the rules failed or there is no answer.
 
+Each line of a batch is {"method": "topup", "args": {...}}, or only the arguments if you name the method. The cluster remembers for thirty days how far each file has got. So after any interruption, repeat the command with the same credentials: no call runs twice. A file is known by its contents and its --key, so changing either makes a new batch.
+
 	rulebook call open '{"account": "alice"}'
-	rulebook call topup '{"account": "alice", "amount": 5000000}' --key order-81`
+	rulebook call topup '{"account": "alice", "amount": 5000000}' --key order-81
+	rulebook call --batch accounts.jsonl --answers answers.jsonl`
 }
 
 // answerReport has the shape of an answer over HTTP.
@@ -41,7 +62,15 @@ type answerReport struct {
 	Reply     json.RawMessage `json:"reply"`
 }
 
+func reportOf(a client.Answer) (answerReport, error) {
+	reply, err := a.JSON()
+	return answerReport{a.Index, a.History, a.Version, a.Time, a.KeptUntil, a.Outcome, a.Reason, reply}, err
+}
+
 func (c *callCommand) Run(ctx context.Context, out *output) error {
+	if c.Batch != "" {
+		return c.runBatch(ctx, out)
+	}
 	arguments, err := c.arguments()
 	if err != nil {
 		return err
@@ -66,11 +95,10 @@ func (c *callCommand) Run(ctx context.Context, out *output) error {
 	case err != nil:
 		return err
 	}
-	reply, err := answer.JSON()
+	report, err := reportOf(answer)
 	if err != nil {
 		return err
 	}
-	report := answerReport{answer.Index, answer.History, answer.Version, answer.Time, answer.KeptUntil, answer.Outcome, answer.Reason, reply}
 	if err := out.result(report, report.show); err != nil || answer.Outcome != client.Failed {
 		return err
 	}

@@ -158,6 +158,7 @@ func (s *story) do(l line) {
 	if id := l.take("id", ""); id != "" {
 		copy(c.ID[:], id)
 		c.Deadline, c.Life = s.now+s.duration(l.take("deadline", "1m")), s.duration(l.take("life", "0s"))
+		c.Sequence = uint64(l.number("sequence", 0))
 	}
 	switch l.verb {
 	case "start": // start VARIANT [voters=3] [LIMIT=N ...]
@@ -324,7 +325,11 @@ func (s *story) sayReceipt(command []byte, r *Receipt) {
 	}
 	text += " " + strings.TrimSpace(r.Outcome.String()+" "+r.Reason)
 	var c Command
-	if s.check(c.Parse(command)); c.Kind == Call && r.Outcome <= Declined {
+	if s.check(c.Parse(command)); c.Kind == Ping && c.Sequence > 0 {
+		position, err := ParsePosition(r.Reply)
+		s.check(err)
+		text += fmt.Sprintf(" %+v", position)
+	} else if c.Kind == Call && r.Outcome <= Declined {
 		d := s.m.Catalog().Versions[r.Version-1].Description
 		i, _ := d.Method(c.Method)
 		reply, err := d.Methods[i].Reply.ToJSON(nil, r.Reply)

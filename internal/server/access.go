@@ -32,7 +32,7 @@ const (
 func rpcNeed(method string) need {
 	switch method {
 	case api.Rulebook_Call_FullMethodName, api.Rulebook_Stream_FullMethodName,
-		api.Rulebook_Ping_FullMethodName, api.Rulebook_Describe_FullMethodName:
+		api.Rulebook_Position_FullMethodName, api.Rulebook_Ping_FullMethodName, api.Rulebook_Describe_FullMethodName:
 		return needMember
 	case api.Rulebook_Status_FullMethodName, api.Rulebook_Versions_FullMethodName, api.Rulebook_Progress_FullMethodName:
 		return needStatus

@@ -30,7 +30,7 @@ const Patience = 2 * time.Minute
 
 var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []string){
 	"start": start, "signal": signal, "finish": finish, "await": await, "until": until,
-	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "flip-log": flipLog, "reformat": reformat, "repeat": repeat, "exhaust": exhaust,
+	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "flip-log": flipLog, "reformat": reformat, "repeat": repeat, "exhaust": exhaust, "lines": lines, "kill-after": killAfter,
 	"traffic": traffic, "replace": replace, "await-url": awaitURL, "has-metrics": hasMetrics,
 	"remember":  remember,
 	"provision": provision, "load": load, "unload": unload, "roll": roll, "hold": hold, "hung-up": hungUp, "revoke-busy": revokeBusy,

@@ -24,7 +24,7 @@ var layers = []string{
 	"api", "internal/bypass",
 	"internal/server/budget", "internal/server/traffic", "internal/server/console", "internal/server",
 	"client",
-	"internal/cli/project", "internal/cli", "cmd/rulebook",
+	"internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
 	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running", "examples/lanterna/gy",
 	"internal/proof/replay", "internal/proof/sim", "internal/proof/drill", "cmd/drill", "audit", "compare",
 	"internal/proof/lint",

@@ -1,0 +1,26 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"example.com/rulebook/api"
+)
+
+// Position is how far a sequence of calls has got. See Command.Sequence.
+type Position struct {
+	Ran              uint64
+	Declined, Failed uint64 // of those that ran
+	// KeptUntil is when the cluster forgets the sequence, unless more of it runs. It is at least thirty days after the latest call.
+	KeptUntil time.Time
+}
+
+// Position is linearizable. It is zero for a sequence that these credentials have not begun.
+func (c *Client) Position(ctx context.Context, sequence ID) (at Position, err error) {
+	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
+		reply, err := rpc.Position(ctx, &api.PositionRequest{Id: sequence[:]})
+		at = Position{reply.GetRan(), reply.GetDeclined(), reply.GetFailed(), api.Time(reply.GetKeptUntil())}
+		return err
+	})
+	return at, err
+}

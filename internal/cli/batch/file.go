@@ -1,0 +1,134 @@
+// Package batch runs a file of calls, in order and each exactly once, however often it is interrupted.
+//
+// The file's calls are one sequence, whose id is a hash of the file. The cluster runs a call only if
+// it is the next of its sequence, and remembers how far each has got. So nothing needs to be saved here:
+// after any trouble, in this run or a later one, we ask for the position and go on from there.
+package batch
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/client"
+)
+
+// markEvery is how many calls lie between the places from which a file can be read.
+const markEvery = 4096
+
+// File is a file of calls, one on each line that is not blank.
+type File struct {
+	ID    client.ID
+	Calls uint64
+
+	text   io.ReaderAt
+	method string  // of every line, if the lines are only arguments
+	marks  []place // of calls 1, 1+markEvery, ...
+}
+
+// place is where a line starts.
+type place struct {
+	offset int64
+	line   uint64
+}
+
+// entry is a line that holds a call.
+type entry struct {
+	place
+	number uint64 // in the sequence, from 1
+	text   []byte // valid until the next is read
+}
+
+// Open counts a file's calls and works out its id, which a key makes another.
+// With a method each line is its arguments, and otherwise {"method": ..., "args": ...}.
+func Open(ctx context.Context, text io.ReaderAt, method, key string) (*File, error) {
+	f := &File{text: text, method: method, marks: []place{{line: 1}}}
+	sum := sha256.New()
+	fmt.Fprintf(sum, "%q %q\n", method, key)
+	for e, err := range f.after(ctx, 0) {
+		if err != nil {
+			return nil, err
+		}
+		if f.Calls = e.number; e.number > 1 && e.number%markEvery == 1 {
+			f.marks = append(f.marks, e.place)
+		}
+		sum.Write(e.text)
+		sum.Write([]byte{'\n'})
+	}
+	f.ID = client.ID(sum.Sum(nil))
+	return f, nil
+}
+
+// after yields the calls that follow the first so many.
+func (f *File) after(ctx context.Context, calls uint64) iter.Seq2[entry, error] {
+	return func(yield func(entry, error) bool) {
+		mark := min(calls/markEvery, uint64(len(f.marks)-1))
+		e := entry{place: f.marks[mark], number: mark * markEvery}
+		lines := bufio.NewReaderSize(io.NewSectionReader(f.text, e.offset, math.MaxInt64-e.offset), api.MaxMessageBytes)
+		for {
+			text, err := lines.ReadSlice('\n')
+			if errors.Is(err, bufio.ErrBufferFull) {
+				err = fmt.Errorf("line %d is longer than %d bytes", e.line, api.MaxMessageBytes)
+			}
+			if ctx.Err() != nil {
+				err = ctx.Err()
+			}
+			if err != nil && err != io.EOF {
+				yield(entry{}, err)
+				return
+			}
+			if e.text = bytes.TrimSpace(text); len(e.text) > 0 {
+				if e.number++; e.number > calls && !yield(e, nil) {
+					return
+				}
+			}
+			if err == io.EOF {
+				return
+			}
+			e.offset, e.line = e.offset+int64(len(text)), e.line+1
+		}
+	}
+}
+
+func (f *File) parse(e entry) (method string, args json.RawMessage, err error) {
+	if f.method != "" {
+		return f.method, bytes.Clone(e.text), nil
+	}
+	var fields map[string]json.RawMessage
+	err = json.Unmarshal(e.text, &fields)
+	args = fields["args"]
+	if delete(fields, "args"); err != nil || len(fields) != 1 || json.Unmarshal(fields["method"], &method) != nil {
+		return "", nil, fmt.Errorf(`line %d is not of the form {"method": "NAME", "args": {...}}`, e.line)
+	}
+	return method, args, nil
+}
+
+// check finds the first line, after so many calls, that the rules would not take.
+func (f *File) check(ctx context.Context, calls uint64, rules *client.Description) error {
+	var wire []byte
+	for e, err := range f.after(ctx, calls) {
+		if err != nil {
+			return err
+		}
+		name, args, err := f.parse(e)
+		if err != nil {
+			return err
+		}
+		method := rules.Find(name)
+		if method == nil {
+			return fmt.Errorf("line %d calls %.64q, which is not one of the methods that `rulebook describe` lists", e.line, name)
+		}
+		if wire, err = method.Args.FromJSON(wire[:0], args); err != nil {
+			return fmt.Errorf("line %d does not fit %s, which takes %v: %w", e.line, name, method.Args, err)
+		}
+	}
+	return nil
+}

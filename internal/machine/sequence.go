@@ -1,0 +1,50 @@
+package machine
+
+import (
+	"errors"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/kept"
+)
+
+// Position is how far a sequence of calls has got.
+type Position struct{ Ran, Declined, Failed uint64 }
+
+// ParsePosition reads the reply to a ping that names a sequence.
+func ParsePosition(reply []byte) (Position, error) {
+	d := decoder{rest: reply}
+	if p := (Position{d.uint64(), d.uint64(), d.uint64()}); d.done() {
+		return p, nil
+	}
+	return Position{}, errors.New("the position of a sequence is malformed")
+}
+
+// applyInSequence runs a call only if it is the next of its sequence. So each runs at most
+// once, and in order, however often and however late it is sent. A ping asks for the position.
+func (m *Machine) applyInSequence(o *order, r *result) error {
+	q := m.receipts.Sequence(o.id)
+	quota := m.upgrades.limits.LongReceiptBytes
+	switch {
+	case o.Kind == Ping:
+		var e encoder
+		e.uint64(q.Ran)
+		e.uint64(q.Declined)
+		e.uint64(q.Failed)
+		m.receipt.Reply, m.receipt.KeptUntil = e, q.Until
+	case o.Sequence != q.Ran+1:
+		m.refuse(protocol.OutOfSequence, "this is call %d of its sequence, and the next to run is %d", o.Sequence, q.Ran+1)
+	case o.Deadline < m.time:
+		m.expire()
+	case q.Ran == 0 && m.receipts.Bytes(kept.Long) >= uint64(quota):
+		m.refuseForNow(protocol.ReceiptsFull, "long-lived receipts fill their %d bytes, so no sequence can begin; have an operator raise the quota", quota)
+	default:
+		if err := m.execute(o, r); err != nil || m.receipt.Outcome == Refused {
+			return err
+		}
+		q.Ran++
+		q.Declined += uint64(flag(m.receipt.Outcome == Declined))
+		q.Failed += uint64(flag(m.receipt.Outcome == Failed))
+		m.receipt.KeptUntil = m.receipts.KeepSequence(q, &m.undo.receipts)
+	}
+	return nil
+}
