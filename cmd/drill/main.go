@@ -188,6 +188,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		return err
 	}
 	debug.SetMemoryLimit(size.Memory() / 4 * 3) // the model may fill half of a small machine
+	debug.SetGCPercent(400)                     // and each collection has to mark all of it
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return err

@@ -114,6 +114,13 @@ func (l *Ledger) Equal(other *Ledger) bool {
 	return true
 }
 
+// Discard frees the memory of an account that nothing will ask about again. Len still counts it.
+func (l *Ledger) Discard(name string) {
+	if s, _ := l.provisioned(name); s != nil {
+		*s = slot{}
+	}
+}
+
 // load copies the named account into a, in the active layout, and reports whether it exists.
 func (l *Ledger) load(name string, a *account) bool {
 	switch s, n := l.provisioned(name); {

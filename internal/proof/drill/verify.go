@@ -20,15 +20,36 @@ import (
 const auditPart, partsAhead = 1 << 21, 8
 
 // verify works out the figures, and checks the history, the final accounts and the replicas.
-// Reading the accounts takes longest, so it starts first and everything else happens meanwhile.
 func (d *drill) verify(ctx context.Context) error {
 	began := time.Now()
 	defer func() { d.result.Checking = report.Seconds(time.Since(began)) }()
-	// This comes before any reading, since a read could end a probation between two replicas' lists.
+	d.sayf("Checking every answer and %s final accounts against the model.", report.Count(d.File.Accounts))
+	measured := make(chan error)
+	go func() { measured <- d.measure(ctx) }()
+	return errors.Join(d.check(ctx), <-measured)
+}
+
+func (d *drill) check(ctx context.Context) error {
+	// The lists are compared while no command runs, since even a read can end a version's probation.
 	versions, err := d.agreedVersions(ctx)
 	if err != nil {
 		return err
 	}
+	run := check.Run{People: d.File.Population(), Doubts: d.doubts}
+	if run.Versions, err = d.describe(ctx, versions); err != nil {
+		return err
+	}
+	if err := d.replay(ctx, run); err != nil {
+		return err
+	}
+	d.awaitLastDigest(ctx)
+	d.watch.CheckVersions(versions)
+	d.result.DigestsCompared = d.watch.DigestsCompared()
+	return nil
+}
+
+// replay checks the history and the final accounts. Reading those takes longest, so it goes on meanwhile.
+func (d *drill) replay(ctx context.Context, run check.Run) error {
 	ctx, stopReading := context.WithCancel(ctx)
 	parts, readErr := make(chan *history.Log, partsAhead), make(chan error, 1)
 	go func() {
@@ -42,26 +63,8 @@ func (d *drill) verify(ctx context.Context) error {
 		}
 	}()
 
-	if err := d.measure(ctx); err != nil {
-		return err
-	}
-	d.sayf("Checking %s answers and %s accounts against the model.", report.Count(d.result.Commands), report.Count(d.File.Accounts))
-	run := check.Run{People: d.File.Population(), Doubts: d.doubts}
-	if run.Versions, err = d.describe(ctx, versions); err != nil {
-		return err
-	}
-	if err := d.replay(ctx, run, parts, readErr); err != nil {
-		return err
-	}
-	d.awaitLastDigest(ctx)
-	d.watch.CheckVersions(versions)
-	d.result.DigestsCompared = d.watch.DigestsCompared()
-	return nil
-}
-
-func (d *drill) replay(ctx context.Context, run check.Run, parts <-chan *history.Log, readErr <-chan error) error {
 	checker, census := check.New(run, &d.violations), make(check.Census, d.File.Accounts)
-	if err := d.history.Scan(ctx, func(r *history.Record) { checker.Survey(r); census.Add(r) }); err != nil {
+	if err := d.history.ScanOnEveryCore(ctx, func(r *history.Record) { checker.Survey(r); census.Add(r) }); err != nil {
 		return err
 	}
 	sample := check.NewSample(run, census)
@@ -170,7 +173,7 @@ func (d *drill) describe(ctx context.Context, versions []client.Version) ([]chec
 		}
 		version := check.Version{Rules: model.Version{Number: 1}, Index: v.First - 1, Time: v.ActivatedAt, Decode: decoderOf(description)}
 		if i > 0 {
-			label, seen := upgrades[i-1].Label, d.result.Upgrades[i-1]
+			label, seen := upgrades[i-1].Label, &d.result.Upgrades[i-1]
 			if v.Label != label || seen.Active != report.Never && seen.Index != version.Index || versions[i-1].Last != version.Index {
 				d.violations.Addf("version", "%s was activated at index %d, but the replicas list %+v after %+v", label, seen.Index, v, versions[i-1])
 			}

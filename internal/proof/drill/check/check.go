@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/rulebook/examples/lanterna/model"
@@ -79,6 +80,7 @@ type Checker struct {
 	replayer   *replayer
 	version    uint32
 	order      order
+	surveying  sync.Mutex
 	uncertain  bool             // some write's fate is unknown
 	unknown    []history.Record // writes, latest first, that have not yet cast doubt
 	doubted    map[uint32]bool
@@ -91,12 +93,14 @@ func New(run Run, violations *Violations) *Checker {
 	return c
 }
 
-// Survey takes note of a record before the replay, in any order.
+// Survey takes note of a record before the replay, in any order. Any goroutine may call it.
 func (c *Checker) Survey(r *history.Record) {
 	if r.Resent && !r.Receipt.Equal(&r.Again) {
 		c.violations.Addf("resend", "%s got %v, and under the same id %v", describe(c.run.People.Args(r.Op)), &r.Receipt, &r.Again)
 	}
 	if r.Fate == history.Unknown && !r.Op.Kind.ReadOnly() {
+		c.surveying.Lock()
+		defer c.surveying.Unlock()
 		c.unknown = append(c.unknown, history.Record{Op: r.Op, Clock: r.Clock, Sent: r.Sent})
 		c.uncertain = true
 	}

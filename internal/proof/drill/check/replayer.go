@@ -125,6 +125,9 @@ func (p *replayer) deal() {
 func (p *replayer) replay(l *lane, s *step) {
 	args := p.run.People.Args(s.op)
 	want := p.ledger.Apply(time.Unix(0, s.Time), args)
+	if final, ok := args.(*model.AccountArgs); ok {
+		p.ledger.Discard(final.Account) // which halves the collector's work over the audit
+	}
 	got, err := p.run.answer(&s.Receipt, args.Method())
 	if err != nil {
 		p.violations.Addf("answer", "the reply to %s at index %d cannot be read: %v", describe(args), s.Index, err)

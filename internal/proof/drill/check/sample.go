@@ -26,12 +26,12 @@ const (
 // Census counts each account's commands, to choose a Sample by.
 type Census []uint32
 
-// Add counts one record.
+// Add counts one record. Any goroutine may call it.
 func (c Census) Add(r *history.Record) {
 	for account := range r.Op.Accounts {
-		c[account]++
+		atomic.AddUint32(&c[account], 1)
 		if r.Fate == history.Unknown {
-			c[account] = mostCommands + 1 // it has no logged time to replay it at
+			atomic.AddUint32(&c[account], mostCommands) // it has no logged time to replay it at
 		}
 	}
 }

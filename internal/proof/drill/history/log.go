@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Log is a history on disk. Its file has no name, so it vanishes with the process.
@@ -95,6 +98,17 @@ func (l *Log) Scan(ctx context.Context, visit func(*Record)) error {
 		}
 	}
 	return nil
+}
+
+// ScanOnEveryCore is like Scan, but calls visit from many goroutines at once.
+func (l *Log) ScanOnEveryCore(ctx context.Context, visit func(*Record)) error {
+	var group errgroup.Group
+	cores := runtime.GOMAXPROCS(0)
+	for n := range cores {
+		part := Log{file: l.file, blocks: l.blocks[n*len(l.blocks)/cores : (n+1)*len(l.blocks)/cores]}
+		group.Go(func() error { return part.Scan(ctx, visit) })
+	}
+	return group.Wait()
 }
 
 // Replay is like Scan, but visits only the answered records, in order of index.
