@@ -43,3 +43,7 @@ On separate machines the operator declares faults by adding lines to a file. Tim
 when the load will start, or who will lead. The file also gives those runs the gap and catching-up figures, which used to be worked out by hand.
 
 One weakness remains. The checker polls from one place, so if it is cut off it sees an outage that the clients do not, and excuses their unanswered commands.
+
+**Alarms that are true of the host.** Soon after that change, runs with no fault failed on a shared machine: other work had slowed the disk, and the wall clock had been stepped.
+Exempting those two alarms would have hidden a replica that raises them falsely. So the drill gathers its own evidence. It syncs a byte on the same disk ten times a second and
+compares its two clocks, and an alarm that this bears out is reported in `host_alarms`. On separate machines it has no such evidence, and every alarm counts.

@@ -28,6 +28,7 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	if diameter == nil && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Gateway }) {
 		return nil, errors.New("the workload strikes a Diameter gateway: pass --via gy")
 	}
+	o.SameHost = true
 	d := newDrill(o)
 	shop, err := local.Open(o.Dir)
 	if err != nil {

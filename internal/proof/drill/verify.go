@@ -17,7 +17,7 @@ import (
 )
 
 // The final accounts are read in parts of about 700 MB. So many parts may wait on disk for the replay to reach them.
-const auditPart, partsAhead = 1 << 21, 8
+const auditPart, partsAhead = 1 << 21, 12
 
 // verify works out the figures, and checks the history, the final accounts and the replicas.
 func (d *drill) verify(ctx context.Context) error {

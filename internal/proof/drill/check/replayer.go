@@ -38,13 +38,18 @@ type replayer struct {
 	violations *Violations
 	ledger     *model.Ledger
 
-	filling, running []step
+	filling, running batch
 	busy             sync.WaitGroup // with running
 	lanes            [laneCount]lane
 }
 
+type batch struct {
+	steps  []step
+	byLane [laneCount][]*step
+}
+
+// A lane keeps its own counts, so that it needs no lock.
 type lane struct {
-	steps   []*step
 	money   money
 	checked int
 }
@@ -54,7 +59,7 @@ func newReplayer(run *Run, violations *Violations) *replayer {
 }
 
 func (p *replayer) add(s step) {
-	if p.filling = append(p.filling, s); len(p.filling) == batchLength {
+	if p.filling.steps = append(p.filling.steps, s); len(p.filling.steps) == batchLength {
 		p.launch()
 	}
 }
@@ -86,39 +91,41 @@ func (p *replayer) money() *money {
 
 // launch starts the batch that has been filled, once the one before it has ended.
 func (p *replayer) launch() {
+	p.filling.deal()
 	p.busy.Wait()
-	p.running, p.filling = p.filling, p.running[:0]
-	p.deal()
+	p.running, p.filling = p.filling, p.running
+	p.filling.steps = p.filling.steps[:0]
 	var taken atomic.Int32
 	for range runtime.GOMAXPROCS(0) {
 		p.busy.Go(func() {
 			for n := taken.Add(1); n <= laneCount; n = taken.Add(1) {
-				l := &p.lanes[n-1]
-				for _, s := range l.steps {
-					p.replay(l, s)
+				for _, s := range p.running.byLane[n-1] {
+					p.replay(&p.lanes[n-1], s)
 				}
-				l.steps = l.steps[:0]
 			}
 		})
 	}
 }
 
-func (p *replayer) deal() {
+func (b *batch) deal() {
 	joined, opens := partners{}, false
-	for i := range p.running {
-		switch op := &p.running[i].op; op.Kind {
+	for i := range b.steps {
+		switch op := &b.steps[i].op; op.Kind {
 		case workload.Transfer:
 			joined.join(op.Account, op.To)
 		case workload.Provision:
 			opens = true
 		}
 	}
-	for i := range p.running {
-		s, l := &p.running[i], &p.lanes[0]
+	for n := range b.byLane {
+		b.byLane[n] = b.byLane[n][:0]
+	}
+	for i := range b.steps {
+		s, n := &b.steps[i], uint32(0)
 		if !opens { // which needs the ledger to itself
-			l = &p.lanes[joined.root(s.op.Account)%laneCount]
+			n = joined.root(s.op.Account) % laneCount
 		}
-		l.steps = append(l.steps, s)
+		b.byLane[n] = append(b.byLane[n], s)
 	}
 }
 

@@ -56,6 +56,9 @@ func (r *Result) lines() []line {
 	add("checked", "%s answers and %s final accounts against the model, %s digests, %s histories with Porcupine",
 		Count(r.Checked), Count(r.AccountsChecked), Count(r.DigestsCompared), Count(r.Linearizable))
 	add("took", "%v to open the accounts, and %v to read them back and check everything", r.Opening, r.Checking)
+	if n := len(r.HostAlarms); n > 0 {
+		add("this machine", "was at fault for %d alarms, as the drill saw for itself. The first: %s", n, r.HostAlarms[0])
+	}
 	for _, note := range r.Notes {
 		add("note", "%s", note)
 	}

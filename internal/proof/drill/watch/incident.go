@@ -18,11 +18,12 @@ const afterglow = 10 * time.Second
 type kind string
 
 const (
-	fork    kind = "fork"    // a replica found its own results wrong
-	dispute kind = "dispute" // it found another's different from its own
-	alarm   kind = "alarm"
-	halt    kind = "halt"
-	restart kind = "restart"
+	fork         kind = "fork"    // a replica found its own results wrong
+	dispute      kind = "dispute" // it found another's different from its own
+	alarm        kind = "alarm"
+	halt         kind = "halt"
+	restart      kind = "restart"
+	otherHistory kind = "history"
 )
 
 // An incident is something that a sound replica does not do unprovoked.
@@ -42,7 +43,7 @@ type diary struct {
 	forks     uint64
 }
 
-func (d *diary) note(s Sighting) {
+func (d *diary) note(s Sighting, history string) {
 	before := d.ongoing
 	d.ongoing = map[string]*incident{}
 	see := func(k kind, other, what string) {
@@ -64,6 +65,9 @@ func (d *diary) note(s Sighting) {
 		see(fork, "", fmt.Sprintf("forked by index %d", s.Index))
 	}
 	d.pid = s.PID
+	if s.History != "" && s.History != history {
+		see(otherHistory, "", fmt.Sprintf("named history %s, and not %s", s.History, history))
+	}
 	if s.State == status.Halted {
 		see(halt, "", "halted: "+s.Reason)
 	}
@@ -92,20 +96,25 @@ func (f Fault) covers(at time.Time) bool {
 
 func (f Fault) struck(replica string) bool { return slices.Contains(f.Replicas, replica) }
 
-// Judge adds a violation for every incident that none of the faults explains.
-// Its messages count time from start.
-func (w *Watch) Judge(faults []Fault, start time.Time) {
+// Judge adds a violation for every incident that none of the faults explains. It leaves
+// out, and returns, the alarms that the host bears out. Its messages count time from start.
+func (w *Watch) Judge(faults []Fault, host *Host, start time.Time) (hostAlarms []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, d := range w.diaries {
 		unspent := slices.Clone(faults)
 		for _, in := range d.incidents {
-			if !w.explained(in, faults, &unspent) {
-				w.violations.Addf(string(in.kind), "from %.1f s to %.1f s, with no fault to explain it, %s %s",
-					in.first.Sub(start).Seconds(), in.last.Sub(start).Seconds(), in.replica, in.what)
+			when := fmt.Sprintf("from %.1f s to %.1f s", in.first.Sub(start).Seconds(), in.last.Sub(start).Seconds())
+			switch {
+			case w.explained(in, faults, &unspent):
+			case host.bearsOut(in):
+				hostAlarms = append(hostAlarms, fmt.Sprintf("%s, %s %s", when, in.replica, in.what))
+			default:
+				w.violations.Addf(string(in.kind), "%s, with no fault to explain it, %s %s", when, in.replica, in.what)
 			}
 		}
 	}
+	return hostAlarms
 }
 
 // explained reports whether the faults explain an incident. One miscomputed
@@ -124,6 +133,8 @@ func (w *Watch) explained(in *incident, faults []Fault, unspent *[]Fault) bool {
 		return w.deadlocked(faults, in.first)
 	case dispute:
 		return some(on(in.replica, workload.Diverge)) || some(on(in.other, workload.Diverge))
+	case otherHistory:
+		return false // only an override or a restore begins one, and either may lose answers
 	case halt:
 		return some(on(in.replica, workload.OldHost, workload.Diverge))
 	case restart:

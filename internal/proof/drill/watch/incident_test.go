@@ -44,6 +44,7 @@ func TestOnlyAFaultExcusesAnIncident(t *testing.T) {
 		"a fork beside the planted one":    {forks(1), fault(workload.Diverge, "a"), "fork"},
 		"a fork under another fault":       {forks(1), fault(workload.Rewind, "b"), "fork"},
 		"a fork when no majority is sound": {forks(1), append(fault(workload.Diverge, "a"), fault(workload.Kill, "c")...), ""},
+		"a new history":                    {from(12, 99, func(s *status.Status) { s.History = "2" }), fault(workload.Kill, "a", "b", "c"), "history"},
 		"an alarm":                         {alarms(12, 12), nil, "alarm"},
 		"an alarm during a fault":          {alarms(12, 16), fault(workload.Isolate, "a"), ""},
 		"an alarm from before the fault":   {alarms(5, 16), fault(workload.Isolate, "a"), "alarm"},
@@ -60,11 +61,11 @@ func TestOnlyAFaultExcusesAnIncident(t *testing.T) {
 		w.voters = []string{"a", "b", "c"}
 		w.Begin()
 		for now := range 40 {
-			s := status.Status{Name: "b", State: status.Serving, PID: 7}
+			s := status.Status{Name: "b", State: status.Serving, PID: 7, History: "1"}
 			c.plant(&s, now)
 			w.note(1, Sighting{s, second(now)})
 		}
-		w.Judge(c.faults, second(0))
+		w.Judge(c.faults, new(Host), second(0))
 		var kinds []string
 		for _, v := range violations.List() {
 			kind, _, _ := strings.Cut(v, ":")
@@ -89,5 +90,31 @@ func TestAnOutageIsTheLackOfAServingMajority(t *testing.T) {
 	w.note(1, Sighting{})
 	if !w.OutageBetween(began, began.Add(time.Hour)) {
 		t.Error("one of three serves, and that is no outage")
+	}
+}
+
+func TestTheHostBearsOutOnlyWhatItSuffered(t *testing.T) {
+	const slowDisk, wrongClock = "its disk is slow to sync", "its clock is 3s behind"
+	slow, stepped := Host{slowSyncs: []period{{second(10), second(11)}}}, Host{clockSteps: []time.Time{second(10)}}
+	for _, c := range []struct {
+		host        Host
+		kind        kind
+		what        string
+		first, last int
+		want        bool
+	}{
+		{slow, alarm, slowDisk, 11, 14, true},
+		{slow, alarm, slowDisk, 2, 14, false},
+		{slow, alarm, slowDisk, 11, 60, false},
+		{slow, alarm, "it reaches no leader", 11, 12, false},
+		{slow, alarm, wrongClock, 11, 12, false},
+		{stepped, alarm, wrongClock, 11, 60, true},
+		{stepped, alarm, wrongClock, 2, 60, false},
+		{stepped, alarm, slowDisk, 11, 12, false},
+		{stepped, halt, wrongClock, 11, 12, false},
+	} {
+		if got := c.host.bearsOut(&incident{kind: c.kind, what: c.what, first: second(c.first), last: second(c.last)}); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
 	}
 }

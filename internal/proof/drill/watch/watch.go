@@ -8,6 +8,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -55,8 +56,9 @@ type Watch struct {
 	versions  map[uint32]span
 	terms     map[uint64]bool // that had a leader
 	diaries   []diary         // nil until Begin
-	outages   []outage
-	frontier  []mark // the highest index, over time
+	outages   []period        // in which no majority of the voters was seen to serve
+	history   string          // the first that any replica named
+	frontier  []mark          // the highest index, over time
 }
 
 type digest struct {
@@ -65,9 +67,12 @@ type digest struct {
 	compared bool
 }
 
-// An outage is a time in which no majority of the voters was seen to serve.
-type outage struct {
+type period struct {
 	from, until time.Time // until is zero while it lasts
+}
+
+func (p period) overlaps(from, until time.Time) bool {
+	return p.from.Before(until) && (p.until.IsZero() || p.until.After(from))
 }
 
 type span struct{ lowest, highest uint64 }
@@ -141,7 +146,8 @@ func (w *Watch) note(i int, s Sighting) {
 		return
 	}
 	if w.diaries != nil {
-		w.diaries[i].note(s)
+		w.history = cmp.Or(w.history, s.History)
+		w.diaries[i].note(s, w.history)
 	}
 	if s.State != status.Serving || len(s.Alarms) > 0 {
 		w.troubled[i] = s.At
@@ -174,7 +180,7 @@ func (w *Watch) noteOutage() {
 	last := len(w.outages) - 1
 	switch out, wasOut := serving <= len(w.voters)/2, last >= 0 && w.outages[last].until.IsZero(); {
 	case out && !wasOut:
-		w.outages = append(w.outages, outage{from: time.Now()})
+		w.outages = append(w.outages, period{from: time.Now()})
 	case wasOut && !out:
 		w.outages[last].until = time.Now()
 	}
@@ -184,9 +190,7 @@ func (w *Watch) noteOutage() {
 func (w *Watch) OutageBetween(from, until time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.ContainsFunc(w.outages, func(o outage) bool {
-		return o.from.Before(until) && (o.until.IsZero() || o.until.After(from))
-	})
+	return slices.ContainsFunc(w.outages, func(p period) bool { return p.overlaps(from, until) })
 }
 
 func (w *Watch) compare(name string, d status.Digest) {
