@@ -69,3 +69,8 @@ That commit changed six stories without a review, and the journal said that they
 
 `mutants_test.go` names the text that each planted bug replaces. Those names changed with the split of the replica, and `no-watchdog` with the allowance for slow disks.
 Each plants the same bug, and the same story must catch it. The simulator gained the verbs `slower-disk`, `stutter` and `advises`, and five stories that use them. Review: pending.
+## The drill's test of a checker and its shares says that they are on one host
+
+`TestSharesOfTheLoadStreamToAChecker` now sets `SameHost`, as every local run does. Unexplained alarms have become violations, and this lets the drill excuse
+a slow-disk or clock alarm that its own probe bears out. The test had not failed. Its set-up also moved into `startElsewhere`, for another test to share.
+Its workload and assertions are unchanged. Review: pending.

@@ -142,7 +142,7 @@ func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
 	var result *report.Result
 	group.Go(func() (err error) {
 		result, err = Checker{
-			Options:  Options{File: file, Progress: t.Output()},
+			Options:  Options{File: file, Progress: t.Output(), SameHost: true},
 			Operator: configOf(cluster.Operator, cluster.Operator.File, "A"),
 			Listener: listener, Shares: len(sites), Drift: time.Millisecond, Modules: shop.Dir,
 		}.Run(ctx)
