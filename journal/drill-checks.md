@@ -47,3 +47,5 @@ One weakness remains. The checker polls from one place, so if it is cut off it s
 **Alarms that are true of the host.** Soon after that change, runs with no fault failed on a shared machine: other work had slowed the disk, and the wall clock had been stepped.
 Exempting those two alarms would have hidden a replica that raises them falsely. So the drill gathers its own evidence. It syncs a byte on the same disk ten times a second and
 compares its two clocks, and an alarm that this bears out is reported in `host_alarms`. On separate machines it has no such evidence, and every alarm counts.
+In one batch of test runs the host stalled and its clock jumped by 94 s. Four tests failed, for commands whose deadlines had passed or for alarms about unreachable voters.
+The probe does not excuse those, and we left it so.

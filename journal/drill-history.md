@@ -32,3 +32,31 @@ We had expected the cost to follow the rate. It follows the number of messages: 
 to send together. In the profile at 60,000, Go's scheduler takes a quarter and system calls a sixth. Drawing, encoding and handing over
 commands takes 7%. So 500,000 a second can be offered and recorded, but we have not shown that one process can time it to a millisecond.
 Every result reports the lag, and every wait includes it.
+
+## Checking on every core
+
+Checking a full-size run took 5 to 9 minutes, mostly on one core, while ten machines waited.
+
+| Option for the replay | |
+|---|---|
+| One model for each core, by account | A transfer stops two cores until they meet, half a million times in a run. Rejected on paper |
+| Check during the load | The checker also times migrations and faults, and its collector would pause that. Rejected on paper |
+| **One model, and batches dealt into lanes** | Accounts that a batch's transfers join share a lane. The only wait is at the end of each 32,768 commands |
+
+The checks of order and of doubt stay on one thread, where they are cheap. The final accounts are read from the start, and wait on disk for the replay.
+
+We measured with 30 million accounts, 50.4 million commands on cold keys, one replica of commit 6f13989, and a checker limited to 8 threads and 24 GiB.
+Other work kept the 32 cores at a load average of 35 to 115, so these times are high, and there is one run of each.
+
+| | Reading back and checking |
+|---|--:|
+| Lanes, and reading ahead | 194 s |
+| Also a parallel first scan, less collecting, and freeing each account once it is checked | 136 s, and at most 784 s of processor time |
+
+Both runs overloaded their starved replica, and the drill rightly failed them for unanswered commands. No answer or account differed.
+
+We had expected the model to dominate. In the first run, the collector took about a third of the time, since it marks 11 GB of small objects, and counting each account's commands on one
+thread took 10 s in cache misses. What remains is the cluster's: it answered 300,000 reads a second at best, so reading takes 100 s whatever the checker does.
+Opening the accounts took 80 s, with the checker nearly idle. A method that reads many accounts at once would help, but Lanterna has no need of one.
+
+Reading early caused one bug. Reads count towards a version's probation, so it could end between two replicas' lists of versions, which then differed. The lists are now compared first.
