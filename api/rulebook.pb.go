@@ -152,9 +152,11 @@ type Command struct {
 	LifetimeSeconds uint32 `protobuf:"varint,7,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
 	// Goes with an id, in place of a lifetime. The id then names a series of calls, numbered
 	// from 1, which keep no receipts. A call runs only if it is the next of its series.
-	Sequence      uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Goes with JSON. The reply's 64-bit integers are strings, which JavaScript does not round.
+	IntegersAsStrings bool `protobuf:"varint,9,opt,name=integers_as_strings,json=integersAsStrings,proto3" json:"integers_as_strings,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -241,6 +243,13 @@ func (x *Command) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Command) GetIntegersAsStrings() bool {
+	if x != nil {
+		return x.IntegersAsStrings
+	}
+	return false
 }
 
 // Answer is the result of a command that was ordered, saved and attested.
@@ -3648,7 +3657,7 @@ var File_rulebook_proto protoreflect.FileDescriptor
 
 const file_rulebook_proto_rawDesc = "" +
 	"\n" +
-	"\x0erulebook.proto\x12\vrulebook.v1\"\xd8\x01\n" +
+	"\x0erulebook.proto\x12\vrulebook.v1\"\x88\x02\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x1c\n" +
@@ -3657,7 +3666,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x06 \x01(\x10R\bdeadline\x12)\n" +
 	"\x10lifetime_seconds\x18\a \x01(\rR\x0flifetimeSeconds\x12\x1a\n" +
-	"\bsequence\x18\b \x01(\x04R\bsequence\"\xb9\x02\n" +
+	"\bsequence\x18\b \x01(\x04R\bsequence\x12.\n" +
+	"\x13integers_as_strings\x18\t \x01(\bR\x11integersAsStrings\"\xb9\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +

@@ -45,7 +45,7 @@ func rpcNeed(method string) need {
 
 func pathNeed(path string) need {
 	switch {
-	case strings.HasPrefix(path, "/v1/call/"), path == "/v1/describe", path == "/livez", path == "/readyz":
+	case strings.HasPrefix(path, "/v1/call/"), path == "/v1/describe", path == "/v1/openapi.json", path == "/livez", path == "/readyz":
 		return needMember
 	case path == "/v1/status", path == "/v1/versions", path == "/v1/vitals", path == "/v1/survey", path == "/metrics",
 		path == "/", strings.HasPrefix(path, "/console/"):

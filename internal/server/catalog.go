@@ -40,17 +40,19 @@ func (s *Server) versionAt(ctx context.Context, index uint64) (*machine.Version,
 	return &catalog.Versions[i], nil
 }
 
-func (s *Server) describe(ctx context.Context, request *api.DescribeRequest) (*api.Description, *api.Refusal) {
-	var v *machine.Version
-	var refusal *api.Refusal
+// versionNamed finds a version by its number or by an index, or with neither the active one.
+func (s *Server) versionNamed(ctx context.Context, request *api.DescribeRequest) (*machine.Version, *api.Refusal) {
 	switch {
 	case request.Version == 0:
-		v, refusal = s.versionAt(ctx, request.Index)
+		return s.versionAt(ctx, request.Index)
 	case request.Index == 0:
-		v, refusal = s.version(ctx, request.Version)
-	default:
-		refusal = refuse(api.CodeBadRequest, "name a version or an index, not both")
+		return s.version(ctx, request.Version)
 	}
+	return nil, refuse(api.CodeBadRequest, "name a version or an index, not both")
+}
+
+func (s *Server) describe(ctx context.Context, request *api.DescribeRequest) (*api.Description, *api.Refusal) {
+	v, refusal := s.versionNamed(ctx, request)
 	if refusal != nil {
 		return nil, refusal
 	}

@@ -19,6 +19,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/server/console"
+	"example.com/rulebook/internal/server/openapi"
 )
 
 const (
@@ -60,6 +61,7 @@ func (s *Server) newHTTP() *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("POST /v1/call/{method}", endpoint(s.postCall))
 	mux.Handle("GET /v1/describe", endpoint(s.getDescription))
+	mux.Handle("GET /v1/openapi.json", endpoint(s.getOpenAPI))
 	mux.Handle("GET /v1/versions", endpoint(s.getVersions))
 	mux.Handle("GET /v1/rehearsal", endpoint(s.getRehearsal))
 	mux.Handle("GET /v1/rehearsal/held", endpoint(s.getHeldPlan))
@@ -156,7 +158,11 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 	} else if err != nil {
 		return nil, refuse(api.CodeBadRequest, "the body must arrive whole, within %v: %v", requestWithin, err)
 	}
-	command := &api.Command{Method: r.PathValue("method"), Json: cmp.Or(string(arguments), "{}")}
+	quoted, refusal := wantsQuoted(r.URL)
+	if refusal != nil {
+		return nil, refusal
+	}
+	command := &api.Command{Method: r.PathValue("method"), Json: cmp.Or(string(arguments), "{}"), IntegersAsStrings: quoted}
 	if refusal := readKey(r.Header, command); refusal != nil {
 		return nil, refusal
 	}
@@ -186,14 +192,50 @@ func readKey(header http.Header, command *api.Command) *api.Refusal {
 	return nil
 }
 
-func (s *Server) getDescription(r *http.Request) (any, *api.Refusal) {
-	query := r.URL.Query()
+// wantsQuoted reports whether a request asks for 64-bit integers as strings.
+func wantsQuoted(u *url.URL) (bool, *api.Refusal) {
+	if u.RawQuery == "" {
+		return false, nil
+	}
+	switch u.Query().Get("integers") {
+	case "", "numbers":
+		return false, nil
+	case "strings":
+		return true, nil
+	}
+	return false, refuse(api.CodeBadRequest, "integers is numbers or strings")
+}
+
+// whichVersion reads the version that a request asks about.
+func whichVersion(u *url.URL) (*api.DescribeRequest, *api.Refusal) {
+	query := u.Query()
 	version, badVersion := strconv.ParseUint(cmp.Or(query.Get("version"), "0"), 10, 32)
 	index, badIndex := strconv.ParseUint(cmp.Or(query.Get("index"), "0"), 10, 64)
 	if badVersion != nil || badIndex != nil {
 		return nil, refuse(api.CodeBadRequest, "version and index are whole numbers")
 	}
-	description, refusal := s.describe(r.Context(), &api.DescribeRequest{Version: uint32(version), Index: index})
+	return &api.DescribeRequest{Version: uint32(version), Index: index}, nil
+}
+
+func (s *Server) getOpenAPI(r *http.Request) (any, *api.Refusal) {
+	which, badVersion := whichVersion(r.URL)
+	quoted, badIntegers := wantsQuoted(r.URL)
+	if refusal := cmp.Or(badVersion, badIntegers); refusal != nil {
+		return nil, refusal
+	}
+	v, refusal := s.versionNamed(r.Context(), which)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return openapi.Document(v.Description, v.Number, quoted), nil
+}
+
+func (s *Server) getDescription(r *http.Request) (any, *api.Refusal) {
+	which, refusal := whichVersion(r.URL)
+	if refusal != nil {
+		return nil, refusal
+	}
+	description, refusal := s.describe(r.Context(), which)
 	if refusal != nil {
 		return nil, refusal
 	}
