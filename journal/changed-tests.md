@@ -74,3 +74,8 @@ Each plants the same bug, and the same story must catch it. The simulator gained
 `TestSharesOfTheLoadStreamToAChecker` now sets `SameHost`, as every local run does. Unexplained alarms have become violations, and this lets the drill excuse
 a slow-disk or clock alarm that its own probe bears out. The test had not failed. Its set-up also moved into `startElsewhere`, for another test to share.
 Its workload and assertions are unchanged. Review: pending.
+## `vouch-keeps-the-longest-log.txt` delays the longest log's campaign
+
+The story passed without the rule that it is about, since the voter with the longest log happened to campaign first. Its campaigns are now dropped for 2 s,
+and the mutant `found-on-a-short-log` fails the story. Nothing was removed.
+A first try froze that voter from its start, and failed: it never announced its boot, so it was as absent as one that is down. Review: pending.
