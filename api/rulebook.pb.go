@@ -3922,7 +3922,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\xb2\v\n" +
+	"\rACTION_RESUME\x10\x032\xb4\v\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
@@ -3945,8 +3945,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x06Backup\x12\x1a.rulebook.v1.BackupRequest\x1a\x17.rulebook.v1.BackupPart0\x01\x12;\n" +
 	"\x05Vouch\x12\x19.rulebook.v1.VouchRequest\x1a\x17.rulebook.v1.VouchReply\x12A\n" +
 	"\aResolve\x12\x1b.rulebook.v1.ResolveRequest\x1a\x19.rulebook.v1.ResolveReply\x128\n" +
-	"\aReadLog\x12\x17.rulebook.v1.LogRequest\x1a\x14.rulebook.v1.LogPart\x12>\n" +
-	"\x06Rejoin\x12\x1a.rulebook.v1.RejoinRequest\x1a\x18.rulebook.v1.RejoinReplyB\x1aZ\x18example.com/rulebook/apib\x06proto3"
+	"\aReadLog\x12\x17.rulebook.v1.LogRequest\x1a\x14.rulebook.v1.LogPart\x12@\n" +
+	"\x06Rejoin\x12\x1a.rulebook.v1.RejoinRequest\x1a\x18.rulebook.v1.RejoinReply0\x01B\x1aZ\x18example.com/rulebook/apib\x06proto3"
 
 var (
 	file_rulebook_proto_rawDescOnce sync.Once

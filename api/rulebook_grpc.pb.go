@@ -99,7 +99,8 @@ type RulebookClient interface {
 	// ReadLog returns a part of this replica's log. It needs no majority. Operators only.
 	ReadLog(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogPart, error)
 	// Rejoin has a replica set aside a history that the cluster's contradicts, and copy the cluster's. Operators only.
-	Rejoin(ctx context.Context, in *RejoinRequest, opts ...grpc.CallOption) (*RejoinReply, error)
+	// It sends one reply, and restarts once the caller ends the stream, so that the restart cannot lose the reply.
+	Rejoin(ctx context.Context, in *RejoinRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RejoinReply], error)
 }
 
 type rulebookClient struct {
@@ -345,15 +346,24 @@ func (c *rulebookClient) ReadLog(ctx context.Context, in *LogRequest, opts ...gr
 	return out, nil
 }
 
-func (c *rulebookClient) Rejoin(ctx context.Context, in *RejoinRequest, opts ...grpc.CallOption) (*RejoinReply, error) {
+func (c *rulebookClient) Rejoin(ctx context.Context, in *RejoinRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RejoinReply], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RejoinReply)
-	err := c.cc.Invoke(ctx, Rulebook_Rejoin_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[3], Rulebook_Rejoin_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[RejoinRequest, RejoinReply]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Rulebook_RejoinClient = grpc.ServerStreamingClient[RejoinReply]
 
 // RulebookServer is the server API for Rulebook service.
 // All implementations must embed UnimplementedRulebookServer
@@ -407,7 +417,8 @@ type RulebookServer interface {
 	// ReadLog returns a part of this replica's log. It needs no majority. Operators only.
 	ReadLog(context.Context, *LogRequest) (*LogPart, error)
 	// Rejoin has a replica set aside a history that the cluster's contradicts, and copy the cluster's. Operators only.
-	Rejoin(context.Context, *RejoinRequest) (*RejoinReply, error)
+	// It sends one reply, and restarts once the caller ends the stream, so that the restart cannot lose the reply.
+	Rejoin(*RejoinRequest, grpc.ServerStreamingServer[RejoinReply]) error
 	mustEmbedUnimplementedRulebookServer()
 }
 
@@ -484,8 +495,8 @@ func (UnimplementedRulebookServer) Resolve(context.Context, *ResolveRequest) (*R
 func (UnimplementedRulebookServer) ReadLog(context.Context, *LogRequest) (*LogPart, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
 }
-func (UnimplementedRulebookServer) Rejoin(context.Context, *RejoinRequest) (*RejoinReply, error) {
-	return nil, status.Error(codes.Unimplemented, "method Rejoin not implemented")
+func (UnimplementedRulebookServer) Rejoin(*RejoinRequest, grpc.ServerStreamingServer[RejoinReply]) error {
+	return status.Error(codes.Unimplemented, "method Rejoin not implemented")
 }
 func (UnimplementedRulebookServer) mustEmbedUnimplementedRulebookServer() {}
 func (UnimplementedRulebookServer) testEmbeddedByValue()                  {}
@@ -875,23 +886,16 @@ func _Rulebook_ReadLog_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Rulebook_Rejoin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RejoinRequest)
-	if err := dec(in); err != nil {
-		return nil, err
+func _Rulebook_Rejoin_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(RejoinRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(RulebookServer).Rejoin(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Rulebook_Rejoin_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RulebookServer).Rejoin(ctx, req.(*RejoinRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(RulebookServer).Rejoin(m, &grpc.GenericServerStream[RejoinRequest, RejoinReply]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Rulebook_RejoinServer = grpc.ServerStreamingServer[RejoinReply]
 
 // Rulebook_ServiceDesc is the grpc.ServiceDesc for Rulebook service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -976,10 +980,6 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "ReadLog",
 			Handler:    _Rulebook_ReadLog_Handler,
 		},
-		{
-			MethodName: "Rejoin",
-			Handler:    _Rulebook_Rejoin_Handler,
-		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -997,6 +997,11 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Backup",
 			Handler:       _Rulebook_Backup_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Rejoin",
+			Handler:       _Rulebook_Rejoin_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -3,12 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"example.com/rulebook/api"
@@ -16,6 +13,7 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
 )
@@ -39,25 +37,10 @@ type lostReport struct {
 	Replica string `json:"replica"`
 	History string `json:"history"`
 	// The log shows the lost indexes from First to Last. If it is not Complete, it has been trimmed, and earlier ones may be lost too.
-	First    uint64     `json:"first_index"`
-	Last     uint64     `json:"last_index"`
-	Complete bool       `json:"complete"`
-	Commands []casualty `json:"commands"`
-}
-
-// casualty is one command that was lost.
-type casualty struct {
-	Index   uint64          `json:"index"`
-	Time    time.Time       `json:"time"`
-	Caller  string          `json:"caller"`
-	ID      string          `json:"id,omitempty"`
-	Kind    string          `json:"kind"`
-	Method  string          `json:"method,omitempty"`
-	Args    json.RawMessage `json:"args,omitempty"`
-	Outcome string          `json:"outcome,omitempty"`
-	Reply   json.RawMessage `json:"reply,omitempty"`
-	// Final is false at the log's end, where the replica does not know whether a majority saved the command.
-	Final bool `json:"final"`
+	First    uint64                `json:"first_index"`
+	Last     uint64                `json:"last_index"`
+	Complete bool                  `json:"complete"`
+	Commands []replica.LostCommand `json:"commands"`
 }
 
 func (c *lostCommand) Run(ctx context.Context, out *output) error {
@@ -70,7 +53,7 @@ func (c *lostCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	defer cluster.Close()
-	report := lostReport{Replica: c.Replica, History: own.History, Commands: []casualty{}}
+	report := lostReport{Replica: c.Replica, History: own.History, Commands: []replica.LostCommand{}}
 	out.say("replaying the log of replica %s", c.Replica)
 	err = replayDisk(ctx, cluster, c.Replica, func(replay *node.Replay, log *remoteLog) error {
 		if err := report.listBefore(replay, log); err != nil {
@@ -106,7 +89,7 @@ func (r *lostReport) listBefore(replay *node.Replay, log *remoteLog) error {
 	}
 	index := r.First
 	return each(func(time int64, command []byte) {
-		r.add(replay.Catalog(), command, casualty{Index: index, Time: api.Time(time), Final: true}, nil)
+		r.add(replay.Catalog(), command, replica.LostCommand{Index: index, Time: api.Time(time), Final: true}, nil)
 		index++
 	})
 }
@@ -120,7 +103,7 @@ func (r *lostReport) listAfter(replay *node.Replay, log *remoteLog) error {
 			case b.Index <= log.Kept:
 				r.First = index + 1
 			case receipt.Index == index && receipt.Outcome < machine.Refused: // it ran, and was no resend
-				r.add(replay.Catalog(), command, casualty{Index: index, Time: api.Time(receipt.Time), Final: b.Index <= log.Commit}, receipt)
+				r.add(replay.Catalog(), command, replica.LostCommand{Index: index, Time: api.Time(receipt.Time), Final: b.Index <= log.Commit}, receipt)
 			}
 		})
 	})
@@ -128,33 +111,10 @@ func (r *lostReport) listAfter(replay *node.Replay, log *remoteLog) error {
 	return err
 }
 
-// add lists a command, unless it only reads or is the replicas' own housekeeping. receipt may be nil.
-func (r *lostReport) add(catalog *machine.Catalog, encoded []byte, lost casualty, receipt *machine.Receipt) {
-	var c machine.Command
-	if c.Parse(encoded) != nil || slices.Contains([]machine.Kind{machine.Ping, machine.Stage, machine.Ready, machine.Sweep}, c.Kind) {
-		return
+func (r *lostReport) add(catalog *machine.Catalog, encoded []byte, lost replica.LostCommand, receipt *machine.Receipt) {
+	if lost.Describe(catalog, encoded, receipt) {
+		r.Commands = append(r.Commands, lost)
 	}
-	lost.Kind, lost.Caller, lost.Method = c.Kind.String(), c.By, c.Method
-	if c.ID != (machine.ID{}) {
-		lost.ID = hex.EncodeToString(c.ID[:])
-	}
-	if receipt != nil {
-		lost.Outcome = receipt.Outcome.String()
-	}
-	ruled := len(catalog.Versions) - 1
-	for ruled > 0 && catalog.Versions[ruled].First > lost.Index {
-		ruled--
-	}
-	if method := catalog.Versions[ruled].Description.Find(c.Method); method != nil {
-		if method.ReadOnly {
-			return
-		}
-		lost.Args, _ = method.Args.ToJSON(nil, c.Args) // arguments that are malformed ran nothing
-		if receipt != nil && receipt.Outcome != machine.Failed {
-			lost.Reply, _ = method.Reply.ToJSON(nil, receipt.Reply)
-		}
-	}
-	r.Commands = append(r.Commands, lost)
 }
 
 func (r *lostReport) show(w io.Writer) {

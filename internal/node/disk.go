@@ -122,10 +122,22 @@ func (d *disk) serve(from int, purpose string, conn net.Conn) {
 }
 
 func (d *disk) SaveEvidence(e replica.Evidence) (string, error) {
-	text, err := json.MarshalIndent(e, "", "  ")
+	return d.saveRecord(fmt.Sprint("fork-", e.AgreedThrough), e.Time, e)
+}
+
+func (d *disk) SaveDropped(at time.Time, commands []replica.LostCommand) (string, error) {
+	return d.saveRecord("dropped", at, commands)
+}
+
+// fileTime is how a file's name tells its time.
+const fileTime = "20060102T150405.000"
+
+// saveRecord writes something for an operator to read.
+func (d *disk) saveRecord(name string, at time.Time, record any) (string, error) {
+	text, err := json.MarshalIndent(record, "", "  ")
 	if err != nil {
 		return "", err
 	}
-	path := filepath.Join(d.dir, fmt.Sprintf("fork-%d-%s.json", e.AgreedThrough, e.Time.Format("20060102T150405.000")))
+	path := filepath.Join(d.dir, fmt.Sprintf("%s-%s.json", name, at.Format(fileTime)))
 	return path, os.WriteFile(path, append(text, '\n'), 0o600)
 }

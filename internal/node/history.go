@@ -26,18 +26,20 @@ func (n *Node) ReadLog(from uint64, through consensus.Position) (part replica.Lo
 	return part, errors.Join(closed, err)
 }
 
-// Rejoin gives up a history that the cluster's contradicts. Rejoining is then closed, and Close
-// moves the log and the snapshot to the returned folder, so that the next start is on a blank disk.
-func (n *Node) Rejoin() (folder string, err error) {
+// Rejoin prepares to give up a history that the cluster's contradicts. restart closes Rejoining. Close
+// then moves the log and the snapshot to the returned folder, so that the next start is on a blank disk.
+func (n *Node) Rejoin() (folder string, restart func(), err error) {
 	s := n.Status()
 	if !s.Parted {
-		return "", fmt.Errorf("replica %s holds nothing that the cluster's history contradicts, and nothing was changed", n.name)
+		return "", nil, fmt.Errorf("replica %s holds nothing that the cluster's history contradicts, and nothing was changed", n.name)
 	}
-	n.rejoin.Do(func() {
-		n.abandonAs = fmt.Sprintf("history-%s-%s", s.History, time.Now().UTC().Format("20060102T150405.000"))
-		close(n.rejoining)
-	})
-	return filepath.Join(n.disk.dir, n.abandonAs), nil
+	name := fmt.Sprintf("history-%s-%s", s.History, time.Now().UTC().Format(fileTime))
+	return filepath.Join(n.disk.dir, name), func() {
+		n.rejoin.Do(func() {
+			n.abandonAs = name
+			close(n.rejoining)
+		})
+	}, nil
 }
 
 // Rejoining is closed once the node should be closed and started again.

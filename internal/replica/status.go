@@ -107,7 +107,7 @@ func scheduleOf(s *apply.Batch) *status.Schedule {
 }
 
 func (r *Replica) alarms() []string {
-	alarms := []string{r.keeper.Forks.Alarm(), r.keeper.Snapshots.Alarm(), r.clock.Alarm()}
+	alarms := []string{r.keeper.Forks.Alarm(), r.keeper.Snapshots.Alarm(), r.clock.Alarm(), r.dropped.alarmAt(r.loop.Elapsed())}
 	if r.refusal != nil && (r.refusal.Code == protocol.Halted || r.refusal.Code == protocol.NoMajority) {
 		alarms = append(alarms, r.refusal.Message)
 	}

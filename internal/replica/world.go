@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/rulebook/internal/cluster"
@@ -28,6 +30,9 @@ type Disk interface {
 	Save([]consensus.Write) error
 	Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error)
 	state.Disk
+
+	// SaveDropped keeps the commands that gave way to a new history, and says where.
+	SaveDropped(at time.Time, commands []LostCommand) (path string, err error)
 }
 
 // These are the parts' types that a replica's user meets.

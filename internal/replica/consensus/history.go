@@ -1,7 +1,7 @@
 package consensus
 
-// An operator's word can be wrong, and then the cluster goes on without batches that
-// were final. So an election that rests on it begins a new history (founding.go).
+// An operator's override can be wrong, and then the cluster goes on without answers
+// that it had given. So each begins a new history (founding.go).
 //
 //  1. A term's high bits are its era, and each history has an era of its own. A term
 //     and an index therefore name one batch in all histories, as Raft assumes.
@@ -9,8 +9,8 @@ package consensus
 //  3. A replica follows a leader of another history only if that has kept all that
 //     the replica knows to be final. Otherwise it parts from the cluster: it changes
 //     nothing more on its disk, and sends nothing.
-//  4. A proven majority ignores terms of a higher era than its own. A voter with such
-//     a term parts, since its history was left behind by a later override.
+//  4. A proven majority ignores a voter of another history whose era is higher. That
+//     voter parts, since a later override has left its history behind.
 //
 // journal/histories.md has the designs that were rejected.
 
@@ -131,6 +131,7 @@ func ParseHistory(b []byte) (h History, rest []byte, ok bool) {
 type lineage struct {
 	history History
 	parted  *History
+	outcast int // ticks; see checkOutcast
 }
 
 // History returns the history that this replica follows.
@@ -152,10 +153,14 @@ func (l *lineage) join(h History, needed ...Position) bool {
 // admits stands before the filter, and applies rules 3 and 4.
 func (n *Node) admits(p Packet) bool {
 	term, era := p.Raft.GetTerm(), EraOf(n.hard.Term)
-	if n.parted != nil || EraOf(term) > era && n.provenMajorityIn(era) {
+	switch {
+	case n.parted != nil:
 		return false
-	}
-	if !fromLeader(p.Raft) || term < n.hard.Term || p.History.Began == n.history.Began {
+	case p.History.Began == n.history.Began:
+		return true
+	case EraOf(term) > era && n.provenMajorityIn(era):
+		return false
+	case !fromLeader(p.Raft) || term < n.hard.Term:
 		return true
 	}
 	needed := []Position{n.lastFinal()}
@@ -167,8 +172,18 @@ func (n *Node) admits(p Packet) bool {
 	if !n.join(p.History, needed...) {
 		return false
 	}
+	n.dropEnd()
 	n.save(Write{History: &p.History})
 	return true
+}
+
+// dropEnd tells of the batches that the history has not kept, before the leader replaces them.
+func (n *Node) dropEnd() {
+	for index := n.hard.Commit + 1; index <= n.log.last; index++ {
+		if !n.history.Keeps(n.log.position(index)) {
+			n.cfg.Dropped(n.log.batches(index, index+1, 0)[0])
+		}
+	}
 }
 
 // lastFinal returns the last batch that this voter knows to be final.
@@ -208,7 +223,7 @@ func (n *Node) provenMajorityIn(era Era) bool {
 func (n *Node) checkOutcast() {
 	era := EraOf(n.hard.Term)
 	at := slices.IndexFunc(n.peers, func(p peer) bool {
-		return EraOf(p.term) < era && n.provenMajorityIn(EraOf(p.term))
+		return p.history.Began != n.history.Began && EraOf(p.term) < era && n.provenMajorityIn(EraOf(p.term))
 	})
 	if at < 0 {
 		n.outcast = 0

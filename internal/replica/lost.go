@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/loop"
+	"example.com/rulebook/internal/replica/wire"
+)
+
+// LostCommand is a command that the cluster's history lacks, as an operator sees it.
+type LostCommand struct {
+	Index   uint64          `json:"index,omitempty"`
+	Time    time.Time       `json:"time"`
+	Caller  string          `json:"caller"`
+	ID      string          `json:"id,omitempty"`
+	Kind    string          `json:"kind"`
+	Method  string          `json:"method,omitempty"`
+	Args    json.RawMessage `json:"args,omitempty"`
+	RawArgs []byte          `json:"raw_args,omitempty"` // if the rules cannot read them
+	Outcome string          `json:"outcome,omitempty"`
+	Reply   json.RawMessage `json:"reply,omitempty"`
+	// Final is false at a log's end, where the replica did not know whether a majority had saved the command.
+	Final bool `json:"final"`
+}
+
+// Describe fills in a command whose Time, Final and Index are set, as far as they are known. receipt may be nil.
+// It reports false for a command that only reads, or is the replicas' own housekeeping.
+func (l *LostCommand) Describe(catalog *machine.Catalog, encoded []byte, receipt *machine.Receipt) bool {
+	var c machine.Command
+	if c.Parse(encoded) != nil || slices.Contains([]machine.Kind{machine.Ping, machine.Stage, machine.Ready, machine.Sweep}, c.Kind) {
+		return false
+	}
+	l.Kind, l.Caller, l.Method = c.Kind.String(), c.By, c.Method
+	if c.ID != (machine.ID{}) {
+		l.ID = hex.EncodeToString(c.ID[:])
+	}
+	if receipt != nil {
+		l.Outcome = receipt.Outcome.String()
+	}
+	ruled := len(catalog.Versions) - 1
+	for l.Index != 0 && ruled > 0 && catalog.Versions[ruled].First > l.Index {
+		ruled--
+	}
+	method := catalog.Versions[ruled].Description.Find(c.Method)
+	if method != nil {
+		l.Args, _ = method.Args.ToJSON(nil, c.Args)
+		if receipt != nil && receipt.Outcome != machine.Failed {
+			l.Reply, _ = method.Reply.ToJSON(nil, receipt.Reply)
+		}
+	}
+	if l.Args == nil {
+		l.RawArgs = slices.Clone(c.Args)
+	}
+	return method == nil || !method.ReadOnly
+}
+
+// droppedAlarmFor is how long a dropped end of the log stays an alarm. Its file stays for good.
+const droppedAlarmFor = time.Hour
+
+// dropped is the end of the log that gave way to a new history.
+type dropped struct {
+	batches []consensus.Batch // yet to be recorded
+	alarm   string
+	until   time.Duration
+}
+
+func (d *dropped) alarmAt(now time.Duration) string {
+	if now > d.until {
+		return ""
+	}
+	return d.alarm
+}
+
+// recordDropped saves the commands that gave way, once there is a catalog to read them by.
+// They were answered only if the operator's word was false, which no replica can tell.
+func (r *Replica) recordDropped() {
+	batches, catalog, now := r.dropped.batches, r.Catalog(), r.Now().UTC()
+	if batches == nil || catalog == nil {
+		return
+	}
+	r.dropped.batches = nil
+	r.loop.Do(loop.CompileLane, func() func() {
+		commands := describeBatches(catalog, batches)
+		if len(commands) == 0 {
+			return nil
+		}
+		path, err := r.Disk.SaveDropped(now, commands)
+		where := "They are listed in " + path
+		if err != nil {
+			where = fmt.Sprintf("Listing them failed: %v", err)
+		}
+		return func() {
+			r.dropped.until = r.loop.Elapsed() + droppedAlarmFor
+			r.dropped.alarm = fmt.Sprintf("the history that an override began lacks %d of the commands at the end of its log. "+
+				"They were not answered, unless a disk that was vouched for was an old copy. %s", len(commands), where)
+			r.Log.Warn("dropped the end of its log", "commands", len(commands), "file", path, "error", err)
+		}
+	})
+}
+
+func describeBatches(catalog *machine.Catalog, batches []consensus.Batch) (commands []LostCommand) {
+	var contents wire.Batch
+	for _, b := range batches {
+		if contents.Parse(b.Data) != nil {
+			continue // no replica of this binary can have answered it
+		}
+		for _, encoded := range contents.Commands {
+			if c := (LostCommand{Time: time.Unix(0, contents.Time).UTC()}); c.Describe(catalog, encoded, nil) {
+				commands = append(commands, c)
+			}
+		}
+	}
+	return commands
+}

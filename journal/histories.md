@@ -1,0 +1,63 @@
+# Histories
+
+## The problem
+
+An independent check flipped one bit in a voter's log, started it with three that had fallen behind, and ran `vouch`. Then 277 indexes were answered twice
+with different commands, and nothing in the answers showed it. When the three with the true log returned, the lead changed every 4 s.
+In a second run they stopped all seven, with no alarm: each replica believed their reports of progress, and tried to catch up with them.
+
+An operator's word can always be wrong, so the loss cannot be prevented. But it can be named, the evidence can be kept, and the rest can go on serving.
+
+## The design
+
+An election that rests on an operator's word jumps to a term whose high bits, its *era*, are new: a count of overrides, and 21 random bits.
+A history's name is a hash of the cluster's id and the era. The rules head [history.go](../internal/replica/consensus/history.go).
+
+| Option | Verdict |
+|---|---|
+| A command in the log that begins a history | Rejected on paper. Snapshots would carry it for free, but both histories would reuse the same terms, and Raft takes equal terms and indexes for equal logs. |
+| A name in each packet, and a new Raft node for each history | Rejected on paper. Changing history would mean cutting the log and lowering the term by hand, outside the library. |
+| The operator's command picks the era | Rejected on paper. It is the simplest, but every voter must be given the same one, and it lets a shorter log win while a longer one is within reach. |
+| The clock picks the era, so that later is higher | Rejected on paper. A wrong clock would still need rule 4, and 64 bits leave little room for a time. |
+| The candidate picks the era | Chosen. A term and an index again name one batch, so the library, the attestations and the snapshots needed no change. |
+
+Each leader says how much of the earlier histories it has kept: the last final batch of each, and the end of each later term in its log.
+That is a few dozen bytes for an override, and one number cannot replace it, since a vouched log may end in batches that its own history had already replaced.
+Before any override it adds three bytes to a packet.
+
+An answer is named by the term in which it was *released*, and not by that of its batch. A batch that the new history inherits may be one that the old had replaced.
+
+`resolve` begins a history too. It leaves the log alone, but may contradict a result that every replica which released it has forgotten.
+
+## The end of the log
+
+An answer leaves before any disk records that its batch is final. So a returning voter cannot tell whether the last 20 ms or so of its log were answered.
+Halting for those would halt most voters that return after a *true* vouch under load, and dropping them in silence would hide a loss. So:
+
+- If a disk in doubt was vouched for, the end of the log is just what it is likely to have lost. The era has a bit for that, and the voter halts.
+- Otherwise the voter catches up, but lists those commands in a file and raises an alarm. A crash between adopting the history and loading its state loses that list.
+
+## What went wrong on the way
+
+- **Ignoring the reports of another history was not enough.** A voter that changes its history still holds the last reports from its old one, and waited
+  to catch up with those. The story `laggard-returns-with-the-lost` fails without the mend.
+- **The first random test wiped a majority.** It vouched for disks of rival histories, so the founder's own voters halted, and it then rejoined them all.
+  In 4 seeds of 32 nothing was left to elect. `rejoin` now refuses unless a majority holds one history, and the test follows that rule.
+- **`rejoin` lost its own reply,** once, under load, because the replica restarted first. It now restarts when the caller has ended the stream.
+
+## Salvage
+
+`salvage` and `lost` share one mechanism: the command copies a replica's snapshot and log, and replays them itself, checking each seal.
+The alternative was for the replica to write out the state that it has executed ahead. That is quicker, but a halted replica has no state,
+and it would put an unattested snapshot on a disk, which every other rule forbids.
+
+## Figures
+
+With seven processes on one shared machine, 20,000 top-ups a second, and one run: 300,030 answered commands were lost to an old disk, and `lost` listed
+exactly 300,030 in under 3 s. `vouch` took 0.6 s. The three holders halted within 0.4 s of starting, and the term did not change.
+
+## What is left
+
+- If a founding candidate is cut off in the instant after it raises its term, it brings that era with it when it returns. The name then changes late, with nothing lost.
+- Two rival overrides draw the same era with a chance of one in two million.
+- The Spin model does not cover any of this.
