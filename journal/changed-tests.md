@@ -79,3 +79,8 @@ Its workload and assertions are unchanged. Review: pending.
 The story passed without the rule that it is about, since the voter with the longest log happened to campaign first. Its campaigns are now dropped for 2 s,
 and the mutant `found-on-a-short-log` fails the story. Nothing was removed.
 A first try froze that voter from its start, and failed: it never announced its boot, so it was as absent as one that is down. Review: pending.
+
+## `resolve.txtar` expects a new history
+
+It required an answer from before `resolve` to be repeated byte for byte. Answers now name their history, and `resolve` begins one, so it failed.
+It now requires that name to differ, and every other byte to be the same. Review: pending.
