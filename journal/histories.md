@@ -44,6 +44,8 @@ Halting for those would halt most voters that return after a *true* vouch under 
 - **The first random test wiped a majority.** It vouched for disks of rival histories, so the founder's own voters halted, and it then rejoined them all.
   In 4 seeds of 32 nothing was left to elect. `rejoin` now refuses unless a majority holds one history, and the test follows that rule.
 - **`rejoin` lost its own reply,** once, under load, because the replica restarted first. It now restarts when the caller has ended the stream.
+- **On disks that take 1.2 s to sync, a vouch never ended.** Timeouts stretch for the disks that a quorum needs, and a vouched majority was not counted as one.
+  Each founder was deposed after a second, and the next drew another era. The story `vouch-on-slow-disks` holds the mend.
 
 ## Salvage
 
