@@ -1,0 +1,62 @@
+package consensus
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// founded returns a history that begins on a log with term 2 at indexes 2 to 5, term 4 at 6 and 7, and 4 committed.
+func founded(doubted bool) History {
+	term := Era(0).next(rand.New(rand.NewPCG(1, 1)), doubted).firstTerm() + 6
+	l := &log{base: Position{1, 1}, terms: []Position{{2, 2}, {4, 6}, {term, 8}}, last: 8}
+	return History{}.branch(term, l, 4)
+}
+
+func TestWhatAHistoryKeeps(t *testing.T) {
+	h := founded(false)
+	for p, want := range map[Position]bool{
+		{1, 1}: true, {2, 5}: true, {4, 7}: true, {h.Began + 3, 90}: true,
+		{2, 6}: false, // an earlier term and a lower index than the founder's last, as in Raft's figure 8
+		{3, 6}: false, {4, 8}: false, {5, 7}: false,
+		{(EraOf(h.Began) + 2).firstTerm(), 3}: false, // a rival override's
+	} {
+		if h.Keeps(p) != want {
+			t.Errorf("Keeps(%v) is not %v", p, want)
+		}
+	}
+	encoded := h.Append(nil)
+	if got, rest, ok := ParseHistory(encoded); !ok || len(rest) > 0 || !reflect.DeepEqual(got, h) {
+		t.Errorf("%v came back as %v", h, got)
+	}
+	if _, _, ok := ParseHistory(encoded[:len(encoded)-1]); ok {
+		t.Error("a history that was cut short was accepted")
+	}
+}
+
+func TestTheEndOfALogGivesWayUnlessADiskWasInDoubt(t *testing.T) {
+	for _, doubted := range []bool{false, true} {
+		var dropped []uint64
+		n := New(Config{
+			Self: 2, Voters: 3, Boot: 1, Log: slog.New(slog.DiscardHandler),
+			Saved:    Saved{HardState: HardState{Term: 4, Commit: 7}, Base: Position{4, 7}, Terms: []Position{{4, 8}}, Last: 9},
+			Send:     func(Packet) {},
+			Name:     func(int) string { return "" },
+			Released: func() Position { return Position{} },
+			Dropped:  func(b Batch) { dropped = append(dropped, b.Index) },
+			ReadLog: func(lo, _, _ uint64) []*raftpb.Entry {
+				return []*raftpb.Entry{{Term: new(uint64(4)), Index: &lo}}
+			},
+		})
+		h := founded(doubted)
+		n.Receive(Packet{From: 1, To: 2, FromBoot: 3, ToBoot: 1, Term: h.Began, History: h, Raft: &raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: &h.Began,
+		}})
+		if parted, wrote := n.Parted() != nil, n.TakeWrites() != nil; parted != doubted || wrote == doubted || (len(dropped) == 2) == doubted {
+			t.Errorf("in doubt: %v; parted: %v; wrote: %v; dropped %v", doubted, parted, wrote, dropped)
+		}
+	}
+}
