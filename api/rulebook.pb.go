@@ -533,9 +533,12 @@ type Answers struct {
 	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The replicas to which the client should send its next commands, since this
 	// one keeps stalling or will soon stop. It still answers what it is sent.
-	Elsewhere     []string `protobuf:"bytes,6,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Elsewhere []string `protobuf:"bytes,6,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	// Set while the replica gets more messages than it cares to. The client should let this
+	// long pass between two of its own, so that more commands share each. Nothing enforces it.
+	GapMicroseconds uint32 `protobuf:"varint,9,opt,name=gap_microseconds,json=gapMicroseconds,proto3" json:"gap_microseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Answers) Reset() {
@@ -615,6 +618,13 @@ func (x *Answers) GetElsewhere() []string {
 		return x.Elsewhere
 	}
 	return nil
+}
+
+func (x *Answers) GetGapMicroseconds() uint32 {
+	if x != nil {
+		return x.GapMicroseconds
+	}
+	return 0
 }
 
 // Pulse is a sign of life from a replica.
@@ -3691,7 +3701,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bCommands\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.rulebook.v1.CommandR\bcommands\x12\x1d\n" +
 	"\n" +
-	"want_pulse\x18\x02 \x01(\bR\twantPulse\"\xd1\x02\n" +
+	"want_pulse\x18\x02 \x01(\bR\twantPulse\"\xfc\x02\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.rulebook.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12J\n" +
@@ -3699,7 +3709,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05pulse\x18\x04 \x01(\v2\x12.rulebook.v1.PulseR\x05pulse\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\tR\ahistory\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1c\n" +
-	"\telsewhere\x18\x06 \x03(\tR\telsewhere\x1a?\n" +
+	"\telsewhere\x18\x06 \x03(\tR\telsewhere\x12)\n" +
+	"\x10gap_microseconds\x18\t \x01(\rR\x0fgapMicroseconds\x1a?\n" +
 	"\x11DescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x1d\n" +

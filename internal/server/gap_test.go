@@ -1,0 +1,45 @@
+package server
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func TestTheGapSettlesWhereMessagesAreAsManyAsWanted(t *testing.T) {
+	const clients = 150
+	g, now := gap{wanted: wantedMessages(8)}, time.Duration(0)
+	// offer returns the messages a second, after three seconds of commands that come at random.
+	offer := func(commands float64) (messages float64) {
+		for range 3 * time.Second / healthEvery {
+			length, between := g.get().Seconds(), clients/commands
+			messages = clients / (length + between*math.Exp(-length/between))
+			g.messages.Add(int64(messages * healthEvery.Seconds()))
+			now += healthEvery
+			g.review(now)
+		}
+		return messages
+	}
+	if offer(g.wanted * 0.9); g.get() != 0 {
+		t.Errorf("with few messages, the gap is %v", g.get())
+	}
+	for _, times := range []float64{2, 4, 1.5} {
+		if messages := offer(g.wanted * times); math.Abs(messages/g.wanted-1) > 0.05 {
+			t.Errorf("at %v times the wanted rate, a gap of %v leaves %.0f messages a second", times, g.get(), messages)
+		}
+	}
+	if offer(g.wanted / 2); g.get() != 0 {
+		t.Errorf("after the rush, the gap is still %v", g.get())
+	}
+}
+
+func TestClientsThatIgnoreTheGapCannotMakeItLong(t *testing.T) {
+	g := gap{wanted: wantedMessages(1)}
+	for second := range time.Duration(100) {
+		g.messages.Add(1_000_000)
+		g.review((second + 1) * time.Second)
+	}
+	if g.get() != longestGap {
+		t.Errorf("the gap is %v", g.get())
+	}
+}
