@@ -115,11 +115,8 @@ func (k *call) encode(method *Method) *Error {
 		return &Error{Code: api.CodeTooLarge, Message: fmt.Sprintf("the arguments take %d bytes: send less at a time", len(arguments))}
 	}
 	k.message.Method, k.message.Arguments = method.Name, arguments
-	if k.command.ID == (ID{}) && (!method.ReadOnly || k.command.Lifetime > 0) {
-		k.command.ID = NewID()
-	}
-	if k.command.ID != (ID{}) {
-		k.message.Id = k.command.ID[:]
+	if k.command.ID != (ID{}) || !method.ReadOnly || k.command.Lifetime > 0 {
+		k.message.Id = k.command.ID[:] // which launch fills in, if it is zero
 	}
 	return nil
 }
