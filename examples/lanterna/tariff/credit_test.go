@@ -71,6 +71,14 @@ func TestEachNumberIsChargedOnceInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestAnOvertakenRequestLeavesALaterGrantCovered(t *testing.T) {
+	book := withAda(t, "v1", 15_000)
+	ask(book, "initial", 7, 0).OK(nil)
+	ask(book, "update", 7, 2, seconds(0, 10)).OK(credit(0, 15_000, tariff.Grant{Units: 10, Final: true}))
+	ask(book, "update", 7, 1, seconds(0, 0)).OK(nil)
+	ask(book, "initial", 8, 0, seconds(0, 10)).Declined("insufficient_funds")
+}
+
 func TestAnAbandonedSessionGivesBackItsMoneyAndItsPlace(t *testing.T) {
 	book := withAda(t, "v1", 32*1500)
 	for session := range uint64(32) {
