@@ -33,7 +33,8 @@ An account points to its sessions instead of holding a slice. That keeps a writt
 where a slice would have needed 352. `BenchmarkApply` shows the same heap as before (54.5 bytes for each account after
 3 million commands). Three alternating runs on a busy machine took 1.8 to 2.7 µs for each command before, and 2.0 to 2.7 µs after.
 
-**Nothing disagreed.** `TestCreditControlAgreesWithTheModel`, in `internal/proof/replay`, duplicates, delays and drops requests,
+**Nothing disagreed,** in the first edition of the section. `TestCreditControlAgreesWithTheModel`,
+in `internal/proof/replay`, duplicates, delays and drops requests,
 abandons sessions, fills accounts to their limits and upgrades in mid-session. It compares the whole account after every request.
 Its own seed and 40 others, 1.9 million commands in all, gave no difference between the rules and the model.
 
@@ -53,8 +54,9 @@ because a tenth of its sessions shared three ids. The test's list of states that
 **Where the text promised more than its steps give.** Agreement cannot find these, since both sides follow the steps.
 We found them by reading, and reproduced the first two on the model.
 
-- "All that it has granted stays covered." A request that arrives after a higher number releases the reservation that the higher one made,
-  and reserves only what the late one wants.
+- "All that it has granted stays covered." A request that arrived after a higher number released the reservation that the higher one had made,
+  and reserved only what the late one wanted. We changed the step: an overtaken request now releases nothing, unless the session is closed.
 - "No number is charged twice." An account remembers four closed sessions. Once a session is forgotten, a copy of its initial request
-  opens it again, and copies of its updates are charged again. Only a kept receipt prevents that.
+  opens it again, and copies of its updates are charged again. Only a kept receipt prevents that, as the page now says.
 - "A session's data costs `whole` of the sum of its octets" is true of kilobytes, but not of money: layout 1 rounds up each request's cost.
+  The page now speaks of kilobytes.

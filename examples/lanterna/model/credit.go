@@ -114,11 +114,12 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 	s.Heard = c.now
 	s.Closed = s.Closed || args.Kind == "termination"
 
+	overtaken := args.Number < s.Latest // so what is reserved may cover a later request's grant
 	a.release(func(r reservation) bool {
 		if s.Closed {
 			return uint32(r.id>>32) == uint32(s.Slot)
 		}
-		return slices.ContainsFunc(entries, func(e entry) bool { return r.id == s.reservationID(e.group) })
+		return !overtaken && slices.ContainsFunc(entries, func(e entry) bool { return r.id == s.reservationID(e.group) })
 	})
 	if !repeat {
 		for _, e := range entries {

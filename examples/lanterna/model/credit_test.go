@@ -113,6 +113,17 @@ func TestNoNumberIsChargedTwice(t *testing.T) {
 	s.declines(cc("initial", 2, 2), "session_closed")
 }
 
+func TestAnOvertakenRequestLeavesALaterGrantCovered(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0), cc("update", 1, 4, texts(0, 10)))
+	s.ok(cc("update", 1, 1, texts(1, 2)), granted(40_000, 960_000, Grant{Units: 2}))
+	s.same(s.account("a").Reservations, []Reservation{{1<<32 | 1, 2, 0, 400_000, noon + 300}, {1<<32 | 1, 2, 0, 80_000, noon + 300}})
+	s.do(cc("update", 1, 5, texts(0, 1)))
+	s.same(len(s.account("a").Reservations), 1)
+	s.do(cc("termination", 1, 2)) // closing releases everything, however late
+	s.same(len(s.account("a").Reservations), 0)
+}
+
 func TestASessionThatGetsNothingIsNotOpened(t *testing.T) {
 	s := newStory(t)
 	s.declines(cc("initial", 1, 0, texts(0, 0), octets(0, 1)), "insufficient_funds")
