@@ -15,8 +15,7 @@ func (m *Machine) Miscompute() { m.faults.miscompute.Store(true) }
 
 func (f *faults) due() bool { return f.miscompute.Load() }
 
-// tamper changes the last byte to another that can end a number or a string,
-// so that the record still decodes.
+// tamper changes the last byte. The record still decodes if that is text or part of a number, and not if it is a length.
 func (f *faults) tamper(value []byte) []byte {
 	if len(value) > 0 && f.miscompute.CompareAndSwap(true, false) {
 		value[len(value)-1] = value[len(value)-1]%127 + 1

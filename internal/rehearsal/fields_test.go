@@ -33,7 +33,8 @@ func TestFieldsArePairedByName(t *testing.T) {
 		{`{"home": {"city": "Oslo"}, "fax": "12"}`, `{}`},
 		{`{"note": "` + long + `a"}`, `{"note": "` + long + `b"}`},
 	} {
-		must(0, c.compare(fmt.Append(nil, i), must(old.FromJSON(nil, []byte(r[0]))), must(next.FromJSON(nil, []byte(r[1]))), tallies))
+		before, after := must(old.FromJSON(nil, []byte(r[0]))), must(next.FromJSON(nil, []byte(r[1])))
+		must(0, c.compare(fmt.Append(nil, i), must(old.Stored(before)), must(next.Stored(after)), tallies))
 	}
 	fields, _ := c.report(tallies)
 	want := fmt.Sprintf(`[{home.city kept 2 1 [{1 "Oslo" ""} {0 "Rome" "Roma"}]} {note kept 1 0 [{2 ...%[1]sa" ...%[1]sb"}]} `+

@@ -202,7 +202,7 @@ func (g *Guest) elements(list *Type, memory []byte, count int) ([]byte, error) {
 		}
 		return memory, nil
 	}
-	capacity := count + int(min(max(spareBytes/list.Elem.Size, 1), spareElements))
+	capacity := count + spare(list.Elem)
 	at, err := g.take(uint64(capacity) * uint64(list.Elem.Size))
 	if err != nil {
 		return nil, err

@@ -32,6 +32,8 @@ func TestValuesMatchAsTheirJSONDoes(t *testing.T) {
 		b := after{"x"[:n()], [2]int64{int64(n()), int64(n())}, int64(n()), []part{somePart(), somePart()}[:2*n()], somePart()}
 		x, _ := oldType.Marshal(nil, a)
 		y, _ := nextType.Marshal(nil, b)
+		x, _ = oldType.Stored(x)
+		y, _ = nextType.Stored(y)
 		if old.Decode(x) != nil || next.Decode(y) != nil {
 			t.Fatal("a sound record was refused")
 		}

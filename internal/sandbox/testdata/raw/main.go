@@ -81,6 +81,10 @@ func play(s *Script) uint32 {
 			for {
 				get(arg(1), arg(2))
 			}
+		case 6: // It scribbles on the part of the arena that the host has yet to use.
+			for i := (uint32(words)-address(&arena))/8 + uint32(cap(s.Words)); int(i) < len(arena); i++ {
+				arena[i] = uint64(arg(1))<<32 | uint64(arg(2))
+			}
 		default:
 			put(arg(3), 1, get(arg(1), arg(2))&^1)
 		}
