@@ -84,3 +84,9 @@ A first try froze that voter from its start, and failed: it never announced its 
 
 It required an answer from before `resolve` to be repeated byte for byte. Answers now name their history, and `resolve` begins one, so it failed.
 It now requires that name to differ, and every other byte to be the same. Review: pending.
+
+## `TestAMiscomputedWriteShowsInTheChain` has a record that decodes, and one that does not
+
+It used to miscompute an `add`, and read the record back. A packed record without text ends with a length, so that one no longer decodes.
+The test now miscomputes two writes. Both must show in the chain and the digest. The one with text must still be readable, and the other must be reported as damage.
+The fault itself, and `runbook-binary.txtar`, are unchanged. Review: pending.

@@ -9,15 +9,22 @@ import (
 )
 
 func TestAMiscomputedWriteShowsInTheChain(t *testing.T) {
-	m, healthy := startBank(t), startBank(t)
-	add := call(t, m, "add", `{"key": "a", "amount": 1}`)
-	m.Miscompute()
-	apply(t, m, add)
-	apply(t, healthy, add)
-	if m.Chain() == healthy.Chain() || m.Digest() == healthy.Digest() {
-		t.Error("the wrong write left no mark")
+	// The record ends with the note's text, or with its length if it is empty. Only the first still decodes.
+	for note, decodes := range map[string]bool{"paid": true, "": false} {
+		m, healthy := startBank(t), startBank(t)
+		set := call(t, m, "set", `{"key": "a", "note": %q}`, note)
+		m.Miscompute()
+		apply(t, m, set)
+		apply(t, healthy, set)
+		if m.Chain() == healthy.Chain() || m.Digest() == healthy.Digest() {
+			t.Error("the wrong write left no mark")
+		}
+		get := call(t, m, "get", `{"key": "a"}`)
+		err := m.Apply(m.Time(), [][]byte{get.Append(nil)}, func(int, *Receipt) {})
+		if halt, halted := errors.AsType[*Halt](err); decodes && err != nil || !decodes && !(halted && halt.Damaged()) {
+			t.Errorf("reading the note %q gave %v", note, err)
+		}
 	}
-	apply(t, m, call(t, m, "get", `{"key": "a"}`))
 }
 
 func TestAFlippedBitShowsInASnapshot(t *testing.T) {
