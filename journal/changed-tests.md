@@ -90,3 +90,8 @@ It now requires that name to differ, and every other byte to be the same. Review
 It used to miscompute an `add`, and read the record back. A packed record without text ends with a length, so that one no longer decodes.
 The test now miscomputes two writes. Both must show in the chain and the digest. The one with text must still be readable, and the other must be reported as damage.
 The fault itself, and `runbook-binary.txtar`, are unchanged. Review: pending.
+
+## The hostile modules: globals are checked by a guest, and not after the reset
+
+`checkReset` compared the globals with the image after each reset. Globals are now restored as a call enters its gate, so there is nothing to compare at that moment.
+In its place, the hostile module "keep a global" changes one, traps, and spins if the next call sees the change. `TestAGateSetsEveryGlobal` covers all four types. Review: pending.

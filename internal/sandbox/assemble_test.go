@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// A sketch is a module written by hand. Its functions take and return nothing, and have two i32
+// A sketch is a module written by hand. It has one i32 global, and its functions take and return nothing, and have two i32
 // locals and then any number more. The first of them is exported as "run".
 type sketch struct {
 	imports   []sketchImport
@@ -23,6 +23,7 @@ var (
 	unreachable, forever, again, end = []byte{0x00}, []byte{0x03, 0x40}, []byte{0x0c, 0, 0x0b}, []byte{0x0b}
 	drop, add, mul, and, divide      = []byte{0x1a}, []byte{0x6a}, []byte{0x6c}, []byte{0x71}, []byte{0x6e}
 	load32, store32, grow, fill      = []byte{0x28, 0, 0}, []byte{0x36, 0, 0}, []byte{0x40, 0}, []byte{0xfc, 11, 0}
+	getGlobal, setGlobal, equal      = []byte{0x23, 0}, []byte{0x24, 0}, []byte{0x46}
 	getX, setX, teeX, repeatIf       = []byte{0x20, 0}, []byte{0x21, 0}, []byte{0x22, 0}, []byte{0x0d, 0}
 )
 
@@ -68,5 +69,6 @@ func (s sketch) bytes() []byte {
 		start = code([]byte{8}, sized(unsigned(last)))
 	}
 	return code([]byte("\x00asm\x01\x00\x00\x00"), list(1, types...), list(2, imports...), list(3, functions...),
-		list(5, code([]byte{0}, unsigned(max(1, s.pages)))), list(7, exports...), start, list(10, bodies...))
+		list(5, code([]byte{0}, unsigned(max(1, s.pages)))), list(6, code([]byte{0x7f, 1}, numbers(0), end)),
+		list(7, exports...), start, list(10, bodies...))
 }
