@@ -1,6 +1,7 @@
 package crew
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 )
@@ -42,4 +43,28 @@ func TestEveryWorkerComes(t *testing.T) {
 		t.Errorf("the workers' numbers add up to %d", sum)
 	}
 	c.Stop()
+}
+
+func TestAJobInterruptsBackgroundWork(t *testing.T) {
+	c := New(2)
+	defer c.Close()
+	busy, helped := make(chan struct{}, 2), make(chan struct{})
+	var ended atomic.Bool
+	c.SetBackground(func(worker int) bool {
+		for busy <- struct{}{}; !c.Called(worker) && !ended.Load(); {
+			runtime.Gosched()
+		}
+		return !ended.Load()
+	})
+	c.WakeBackground(5)
+	<-busy
+	c.Start(2, func(int) bool {
+		close(helped)
+		return false
+	})
+	<-helped
+	c.Stop()
+	<-busy // it went back to the background by itself
+	ended.Store(true)
+	c.SetBackground(nil)
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"reflect"
@@ -173,5 +174,33 @@ func TestWriteFindsDamage(t *testing.T) {
 			t.Errorf("with byte %d damaged, Write = %v", offset, err)
 		}
 		s.Close()
+	}
+}
+
+// BenchmarkKeyedCalls keeps 60,000 receipts for each second of logged time, each for five minutes, through half an hour.
+// It reports the memory after ten minutes and at the end. Use -benchtime=1x.
+func BenchmarkKeyedCalls(b *testing.B) {
+	const perSecond, perBatch, life = 60_000, 120, 300e9
+	for _, replyBytes := range []int{12, 100} {
+		b.Run(fmt.Sprint("reply=", replyBytes), func(b *testing.B) {
+			for b.Loop() {
+				s, u, reply := New(seed, 0), new(Undo), make([]byte, replyBytes)
+				for n := 0; n < 1800*perSecond; n += perBatch {
+					now := int64(n) * 1e9 / perSecond
+					s.SetTime(now)
+					for i := range perBatch {
+						s.Keep(&Receipt{ID: idOf(n + i), Index: 1<<30 + uint64(n+i), Version: 3, Time: now, Until: Until(now+life, Short), Reply: reply}, Short, u)
+					}
+					u.Reset()
+					if s.Clear(now, 2*perBatch); n == 600*perSecond {
+						b.ReportMetric(float64(s.Memory()>>20), "MiB-at-10-min")
+					}
+				}
+				b.ReportMetric(float64(s.Memory()>>20), "MiB-at-30-min")
+				b.ReportMetric(float64(s.Bytes(Short)>>20), "MiB-of-quota")
+				b.ReportMetric(float64(s.Memory()/s.Len()), "bytes/receipt")
+				s.Close()
+			}
+		})
 	}
 }
