@@ -78,9 +78,6 @@ func (m *Machine) applyOnSchedule(o *order, r *result) error {
 	err := m.keepSchedule()
 	if err == nil {
 		m.followUpgrades() // the command is a block of its own, so the other workers are idle
-		if o.Kind == Sweep {
-			o.Kind = Ping // the schedule may have changed the migration, so this step does nothing
-		}
 		err = m.apply(o, r)
 	}
 	if err != nil {
