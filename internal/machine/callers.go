@@ -82,10 +82,10 @@ func (m *Machine) refuseRevoked(by []byte) bool {
 
 // privateID returns the id under which a sender's receipt is kept. Two senders that choose the
 // same id get different ones, so neither can read the other's receipt, or take its id first.
-func (m *Machine) privateID(id ID, by []byte) ID {
-	if id == (ID{}) || len(by) == 0 {
+func (w *worker) privateID(id ID, by []byte) ID {
+	if len(by) == 0 {
 		return id
 	}
-	m.buf = append(append(m.buf[:0], id[:]...), by...)
-	return bytesOf(table.Hash(m.buf, m.seed))
+	w.buf = append(append(w.buf[:0], id[:]...), by...)
+	return bytesOf(table.Hash(w.buf, w.seed))
 }

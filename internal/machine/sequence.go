@@ -22,7 +22,7 @@ func ParsePosition(reply []byte) (Position, error) {
 // applyInSequence runs a call only if it is the next of its sequence. So each runs at most
 // once, and in order, however often and however late it is sent. A ping asks for the position.
 func (m *Machine) applyInSequence(o *order, r *result) error {
-	q := m.receipts.Sequence(o.id)
+	q := m.receipts.Sequence(r.lookup.ID)
 	quota := m.upgrades.limits.LongReceiptBytes
 	switch {
 	case o.Kind == Ping:

@@ -88,7 +88,7 @@ func (c *cast) perform() (*plan.Plan, error) {
 }
 
 // busyFor returns the seconds for which a task would hold up the machine, given those that it took here.
-// Its workers share that part, and storing the result is left to one: see journal/parallel-execution.md.
+// Its workers share that part, and validating the result is left to one: see journal/using-every-core.md.
 func (c *cast) busyFor(seconds float64) float64 {
 	const storing = 2e-6
 	return seconds/float64(c.host.Workers) + storing

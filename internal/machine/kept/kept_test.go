@@ -10,6 +10,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,12 +38,29 @@ type expiring struct {
 	end int64
 }
 
+func sideBySide(parts int, do func(part int)) {
+	var wg sync.WaitGroup
+	for part := range parts {
+		wg.Go(func() { do(part) })
+	}
+	wg.Wait()
+}
+
+func commit(s *Set) {
+	for shard := range Shards {
+		s.CommitShard(shard)
+	}
+	s.EndCommit()
+}
+
 const ids = 3000
 
 func (m *model) check(t *rapid.T, s *Set) {
 	for n := range ids {
 		id := idOf(n)
-		got, found := s.Find(&id)
+		lookup := Lookup{ID: id}
+		s.Look(&lookup)
+		got, found := s.Find(&lookup)
 		if want, ok := m.receipts[id]; found != ok || found && !reflect.DeepEqual(got, want.Receipt) {
 			t.Fatalf("Find(%d) = %+v, %v; want %+v, %v", n, got, found, want, ok)
 		}
@@ -94,10 +112,14 @@ func (tr *trial) apply(t *rapid.T) {
 		m.receipts[r.ID] = expiring{r, deadline - deadline%grain[class] + grain[class]}
 	}
 	m.sum, tr.unsettled = tr.set.Sum(), append(tr.unsettled, b)
+	if rapid.Bool().Draw(t, "commit") {
+		commit(tr.set)
+	}
 }
 
 func (tr *trial) rewind(*rapid.T) {
 	if last := len(tr.unsettled) - 1; last >= 0 {
+		commit(tr.set)
 		tr.set.Revert(&tr.unsettled[last].undo)
 		tr.model, tr.unsettled = tr.unsettled[last].before, tr.unsettled[:last]
 		tr.set.SetTime(tr.model.now)
@@ -127,7 +149,7 @@ func (v viewed) check(t *rapid.T) {
 	w := bufio.NewWriter(&out)
 	loaded := New(seed, v.want.now)
 	defer loaded.Close()
-	if err := errors.Join(v.view.Write(w), w.Flush(), loaded.Load(bufio.NewReader(&out))); err != nil {
+	if err := errors.Join(v.view.Write(w), w.Flush(), loaded.Load(bufio.NewReader(&out), sideBySide)); err != nil {
 		t.Fatal(err)
 	}
 	v.want.check(t, loaded)
@@ -159,6 +181,7 @@ func TestMemoryIsReused(t *testing.T) {
 		s.Keep(&Receipt{ID: idOf(n), Index: 1<<30 + uint64(n), Version: 3, Time: now, Until: Until(now+life*1e9, Short), Reply: make([]byte, 10)}, Short, &u)
 		u.Reset()
 		s.Clear(now, 2)
+		commit(s)
 	}
 	if each := s.Memory() / s.Len(); each > 80 {
 		t.Errorf("each receipt takes %d bytes", each)
@@ -192,7 +215,8 @@ func BenchmarkKeyedCalls(b *testing.B) {
 						s.Keep(&Receipt{ID: idOf(n + i), Index: 1<<30 + uint64(n+i), Version: 3, Time: now, Until: Until(now+life, Short), Reply: reply}, Short, u)
 					}
 					u.Reset()
-					if s.Clear(now, 2*perBatch); n == 600*perSecond {
+					s.Clear(now, 2*perBatch)
+					if commit(s); n == 600*perSecond {
 						b.ReportMetric(float64(s.Memory()>>20), "MiB-at-10-min")
 					}
 				}

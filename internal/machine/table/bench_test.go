@@ -114,7 +114,7 @@ func BenchmarkTable(b *testing.B) {
 		defer view.Close()
 		defer loaded.Close()
 		go func() { w.CloseWithError(view.Write(w)) }()
-		err := loaded.Load(bufio.NewReaderSize(r, 256<<10))
+		err := loaded.Load(bufio.NewReaderSize(r, 256<<10), sideBySide)
 		if _, end := io.Copy(io.Discard, r); err != nil || end != nil {
 			b.Fatal(err, end)
 		}

@@ -69,7 +69,7 @@ func TestValidatingIsRunningInOrder(t *testing.T) {
 				table.Accept(accesses, new(Undo))
 				p.runOn(want)
 			}
-			table.Commit()
+			commit(table)
 			want.check(t, table)
 			overlays[0].Reset()
 			overlays[1].Reset()
@@ -93,7 +93,7 @@ func TestOldRecordsLastUntilSettled(t *testing.T) {
 			r.Put(number, bytes.Repeat([]byte{byte(block)}, 300), 1)
 			table.Accept(r.End(), &u)
 		}
-		table.Commit()
+		commit(table)
 		r.Reset(1+block, 0)
 	}
 	if table.Revert(&u); table.Sum() != before {

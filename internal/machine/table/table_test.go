@@ -58,6 +58,19 @@ func (m model) check(t rapid.TB, table *Table) {
 	}
 }
 
+func sideBySide(parts int, do func(part int)) {
+	var wg sync.WaitGroup
+	for part := range parts {
+		wg.Go(func() { do(part) })
+	}
+	wg.Wait()
+}
+
+func commit(table *Table) {
+	sideBySide(table.BeginCommit(), table.CommitPart)
+	table.EndCommit()
+}
+
 // twins are pairs of keys with equal hashes.
 var twins = sync.OnceValue(func() (keys []string) {
 	t, seen := Table{seed: seed}, map[uint32]string{}
@@ -107,7 +120,7 @@ func (w *writing) advance(t rapid.TB, n int) (done bool) {
 		}
 		loaded := New(seed, 2)
 		defer loaded.Close()
-		if err := errors.Join(w.err, loaded.Load(&w.out)); err != nil || w.out.Len() > 0 {
+		if err := errors.Join(w.err, loaded.Load(&w.out, sideBySide)); err != nil || w.out.Len() > 0 {
 			t.Fatalf("writing and loading a view: %v, with %d bytes left", err, w.out.Len())
 		}
 		w.want.check(t, loaded)
@@ -190,7 +203,7 @@ func (tr *trial) write(key string, write func(number int)) {
 }
 
 func (tr *trial) commit(*rapid.T) {
-	tr.table.Commit()
+	commit(tr.table)
 	tr.recorder.Reset(1, 0)
 }
 
@@ -350,7 +363,7 @@ func (tr *trial) countPages(t *rapid.T) {
 
 func TestAgainstAModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		bits := rapid.SampledFrom([]int{0, 0, 3, 9}).Draw(t, "partition bits")
+		bits := rapid.SampledFrom([]int{0, 0, 3, shardBits, 9}).Draw(t, "partition bits")
 		tr := &trial{table: New(seed, bits), model: model{}, random: rand.NewChaCha8([32]byte{})}
 		tr.sweep = tr.table.BeginSweep(1, 2)
 		tr.recorder = tr.table.NewRecorder()

@@ -37,6 +37,13 @@ func (t *tally) follow(a *Access) {
 	}
 }
 
+func (t *tally) add(more *tally) {
+	t.sum, t.records, t.bytes = t.sum.Plus(more.sum), t.records+more.records, t.bytes+more.bytes
+	for _, l := range more.layouts {
+		t.countLayout(l.layout, l.count)
+	}
+}
+
 func (t *tally) inLayout(layout uint32) uint64 {
 	for _, l := range t.layouts {
 		if l.layout == layout {
