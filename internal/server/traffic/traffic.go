@@ -47,6 +47,10 @@ type Meter struct {
 	waited   float64 // seconds
 	outcomes [machine.Failed + 1]uint64
 	refusals map[string]uint64
+
+	// At the last LatestWait.
+	callsBefore  uint64
+	waitedBefore float64
 }
 
 // Count notes calls that have just ended.
@@ -77,6 +81,15 @@ func (m *Meter) Count(now time.Time, calls ...Call) {
 		}
 	}
 	m.waited += waited.Seconds()
+}
+
+// LatestWait returns the mean wait of the answers since it was last called, or 0 if there were none.
+func (m *Meter) LatestWait() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	calls, waited := m.waits.Calls()-m.callsBefore, m.waited-m.waitedBefore
+	m.callsBefore, m.waitedBefore = m.waits.Calls(), m.waited
+	return time.Duration(waited / float64(max(calls, 1)) * float64(time.Second))
 }
 
 // Since returns the seconds from the given one on in which calls ended, in no order.
