@@ -21,7 +21,7 @@ A history's name is a hash of the cluster's id and the era. The rules head [hist
 | The clock picks the era, so that later is higher | Rejected on paper. A wrong clock would still need rule 4, and 64 bits leave little room for a time. |
 | The candidate picks the era | Chosen. A term and an index again name one batch, so the library, the attestations and the snapshots needed no change. |
 
-Each leader says how much of the earlier histories it has kept: the last final batch of each, and the end of each later term in its log.
+Each leader says how much of the earlier histories it has kept: the last final batch of each, and the end of each later term in its log. Seeds 0 to 799 then passed.
 That is a few dozen bytes for an override, and one number cannot replace it, since a vouched log may end in batches that its own history had already replaced.
 Before any override it adds three bytes to a packet.
 
@@ -46,6 +46,9 @@ Halting for those would halt most voters that return after a *true* vouch under 
 - **`rejoin` lost its own reply,** once, under load, because the replica restarted first. It now restarts when the caller has ended the stream.
 - **On disks that take 1.2 s to sync, a vouch never ended.** Timeouts stretch for the disks that a quorum needs, and a vouched majority was not counted as one.
   Each founder was deposed after a second, and the next drew another era. The story `vouch-on-slow-disks` holds the mend.
+- **A name was used twice,** in seed 172 of 300. Every disk that held a history had been rolled back, but its term had spread, and all seven voters
+  then elected a leader in that era with another log. That takes four old disks, yet the name should hold even so.
+  Now only the candidate that drew an era may lead in it without a batch of it in its log. Seeds 0 to 799 then passed.
 
 ## Salvage
 
@@ -60,6 +63,6 @@ exactly 300,030 in under 3 s. `vouch` took 0.6 s. The three holders halted withi
 
 ## What is left
 
-- If a founding candidate is cut off in the instant after it raises its term, it brings that era with it when it returns. The name then changes late, with nothing lost.
+- If a founding candidate is cut off in the instant after it raises its term, it brings that era with it when it returns. The name then changes late, or it halts until it is rejoined, with nothing lost.
 - Two rival overrides draw the same era with a chance of one in two million.
 - The Spin model does not cover any of this.
