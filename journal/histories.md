@@ -21,7 +21,7 @@ A history's name is a hash of the cluster's id and the era. The rules head [hist
 | The clock picks the era, so that later is higher | Rejected on paper. A wrong clock would still need rule 4, and 64 bits leave little room for a time. |
 | The candidate picks the era | Chosen. A term and an index again name one batch, so the library, the attestations and the snapshots needed no change. |
 
-Each leader says how much of the earlier histories it has kept: the last final batch of each, and the end of each later term in its log. Seeds 0 to 799 then passed.
+Each leader says how much of the earlier histories it has kept: the last final batch of each, and the end of each later term in its log.
 That is a few dozen bytes for an override, and one number cannot replace it, since a vouched log may end in batches that its own history had already replaced.
 Before any override it adds three bytes to a packet.
 
