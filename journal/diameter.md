@@ -22,6 +22,9 @@ A copy of an old report would open its session again and be charged again. And a
 So `credit_control` declines a session that it does not know, and refuses a reservation that it has no room for. The price is a late report that is lost
 when its session has been silent for a day, or for five minutes in a full account.
 
+**The model's author found a hole in the specification.** An update that had been overtaken released the reservation of the later one, which left a grant uncovered.
+Refusing late requests any grant would starve a rating group whose update merely lost a race with another's. So a late request now grants, and releases nothing.
+
 **Reservations by slot.** A termination must release every rating group of its session, and a reservation has no field for a session. Half of a 64-bit hash in its id would
 have released a stranger's reservation every few days at full size. Each session now takes the account's next slot number, which cannot collide.
 
@@ -34,7 +37,29 @@ We use its messages and AVPs, and not its server. That answers no disconnect, se
 Our connection has one goroutine that reads and starts commands without waiting, and one that writes whatever has been queued.
 
 We do not use its dictionaries either. With them, one odd member makes its whole group unreadable, so a quirk in an address that we never read would hide the roaming network beside it.
-Ours is made from the AVPs that the code declares. Reading a request, translating it and writing its answer takes 8.6 µs. A minute of fuzzing that path, 2.2 million inputs, found nothing.
+Ours is made from the AVPs that the code declares. A minute of fuzzing from the bytes of a request to those of its answer, 2.2 million inputs, found nothing.
+
+## Its highest rate
+
+A small test request took 8.6 µs to read, translate and answer, and we took the codec to be cheap. A request of Open5GS's shape, 968 bytes and about 55 AVPs, showed otherwise.
+Half of the gateway's time went to decoding, and most of that to the AVPs that we had left out of the dictionary: for each, the library formats an error and a name that nobody reads.
+So a *sieve* now drops undefined AVPs from the bytes before the library sees them, and a fuzz test holds it to the library's own reading. After that the collector stood out, running constantly over a tiny heap.
+
+One gateway with `GOMAXPROCS=8` before one replica, with 4,000 requests in flight. These are single runs of 4 s on a machine that was busy with other work, so trust the processor time more than the rates.
+
+| | One connection | Four connections | Processor time for each request | Peak memory |
+|---|--:|--:|--:|--:|
+| At first | 23,000/s | 36,000/s | 58 µs | 60 MiB |
+| With the sieve | 47,000/s | 91,000/s | 32 µs | 68 MiB |
+| And collecting when the heap has grown fivefold | 67,000/s | 123,000/s | 28 µs | 144 MiB |
+
+What limits one connection now is its one reading goroutine, which has half of the work. We keep it single, so that a connection's requests start in the order in which they came.
+
+## In the drill
+
+The drill's commands never wait for answers, and its reports belong to no numbered session. Sharing sessions among load processes would need every process to generate every command,
+so each site numbers its own. An update can still overtake its initial request during a failover. It then gets 5002, the model agrees, and the drill opens a new session, as a network would.
+The checker needs each command's index, which Diameter has no place for. Hence the receipt AVPs. The grants that it checks are still read from the standard ones.
 
 ## What to say when the outcome is unknown
 

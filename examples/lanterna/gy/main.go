@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -49,6 +50,9 @@ type options struct {
 func main() {
 	var o options
 	command := kong.Parse(&o, kong.Name("gy"), kong.Description("Serves Diameter credit control from a Rulebook cluster that runs Lanterna's rules."))
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400) // the heap is small and nearly all garbage, so collecting less often is cheap
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	command.FatalIfErrorf(o.run(ctx))

@@ -3,8 +3,8 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -117,15 +117,15 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 		defer socket.Close()
 		socket.SetDeadline(time.Now().Add(story.Patience))
 		var heard bytes.Buffer
-		reader := bufio.NewReader(io.TeeReader(socket, &heard))
+		reader := diameter.NewReader(io.TeeReader(socket, &heard))
 		for _, m := range messages {
 			if m != nil {
 				_, err := m.WriteTo(socket)
 				ts.Check(err)
 			}
-			said, err := diameter.Read(reader)
+			_, err := reader.Read()
 			ts.Check(err)
-			fmt.Fprintf(dump, "000000 % x\n", heard.Next(int(said.Header.MessageLength)))
+			fmt.Fprintf(dump, "000000 % x\n", heard.Next(int(binary.BigEndian.Uint32(heard.Bytes())&0xffffff)))
 		}
 	}
 	hello := greeting(pgw, diameter.Application)

@@ -39,6 +39,9 @@ const (
 	sipURI = 2
 )
 
+// maxKept bounds the bytes of a request that are read and not skipped, since they stay in memory until it is answered.
+const maxKept = 8 << 10
+
 // A Request is a Credit-Control-Request.
 type Request struct {
 	Session string
@@ -98,6 +101,8 @@ func (r *Request) refusal(m *diam.Message) *Answer {
 	switch {
 	case m.DecodeErr != nil:
 		return &Answer{Result: diam.InvalidAVPLenght, Reason: "an AVP has the wrong length"}
+	case m.Header.MessageLength > maxKept:
+		return &Answer{Result: diam.InvalidMessageLength, Reason: "the request is too long"}
 	case r.Session == "":
 		return missing("Session-Id", diameter.SessionID.Text("0"))
 	case !avps.Has(requestType):

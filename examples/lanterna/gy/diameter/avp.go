@@ -22,7 +22,7 @@ const (
 	Uint64  Type = "Unsigned64"
 	Grouped Type = "Grouped"
 	// Opaque AVPs are written or copied, and never looked into.
-	Opaque Type = ""
+	Opaque = Text
 )
 
 // Vendor3GPP is the vendor of the AVPs that mobile networks add.
@@ -35,7 +35,9 @@ type Attribute struct {
 	kind         Type
 }
 
-var defined []Attribute
+type attributeID struct{ vendor, code uint32 }
+
+var defined = map[attributeID]Type{}
 
 // Define declares an attribute that is sent with the M flag. Call it only to initialize a package's variables.
 func Define(vendor, code uint32, kind Type) Attribute {
@@ -46,22 +48,19 @@ func Define(vendor, code uint32, kind Type) Attribute {
 
 // DefineOptional is Define for an attribute that a receiver may ignore.
 func DefineOptional(vendor, code uint32, kind Type) Attribute {
-	a := Attribute{Vendor: vendor, Code: code, kind: kind}
-	if kind != Opaque {
-		defined = append(defined, a)
-	}
-	return a
+	defined[attributeID{vendor, code}] = kind
+	return Attribute{Vendor: vendor, Code: code, kind: kind}
 }
 
 // dictionary has only the attributes that were defined. A real request carries dozens of others,
 // and with a full dictionary one quirk in any of them would spoil the group around it.
 var dictionary = sync.OnceValue(func() *dict.Parser {
 	var avps strings.Builder
-	for i, a := range defined {
-		fmt.Fprintf(&avps, `<avp name="avp-%d" code="%d" vendor-id="%d"><data type=%q/></avp>`, i, a.Code, a.Vendor, a.kind)
+	for id, kind := range defined {
+		fmt.Fprintf(&avps, `<avp name="avp-%d-%d" vendor-id="%[1]d" code="%[2]d"><data type=%[3]q/></avp>`, id.vendor, id.code, kind)
 	}
 	text := fmt.Sprintf(`<diameter><application id="0">%s</application><application id="%d">%[1]s</application></diameter>`, &avps, Application)
-	parser := &dict.Parser{MaxGroupedDepth: 4}
+	parser := &dict.Parser{MaxGroupedDepth: maxDepth}
 	if err := parser.Load(strings.NewReader(text)); err != nil {
 		panic(err)
 	}

@@ -1,7 +1,6 @@
 package diameter
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +33,7 @@ type Conn struct {
 
 	local    Node
 	socket   net.Conn
-	reader   *bufio.Reader
+	reader   Reader
 	watchdog time.Duration
 	began    time.Time
 	heard    atomic.Int64 // when the last message came, as a time.Duration since began
@@ -50,7 +49,7 @@ type Conn struct {
 
 func newConn(socket net.Conn, local Node, watchdog time.Duration) *Conn {
 	c := &Conn{
-		local: local, socket: socket, reader: bufio.NewReaderSize(socket, 32<<10), watchdog: watchdog, began: time.Now(),
+		local: local, socket: socket, reader: NewReader(socket), watchdog: watchdog, began: time.Now(),
 		queued: make(chan struct{}, 1), taken: make(chan struct{}, 1),
 	}
 	c.ctx, c.end = context.WithCancelCause(context.Background())
@@ -120,7 +119,7 @@ func survive(err *error) {
 
 func (c *Conn) read(handle func(*diam.Message)) error {
 	for {
-		m, err := Read(c.reader)
+		m, err := c.reader.Read()
 		if err != nil {
 			return err
 		}

@@ -79,7 +79,7 @@ func speaksCreditControl(capabilities AVPs) bool {
 func (c *Conn) greet(allowed func(host string) bool) error {
 	c.socket.SetDeadline(time.Now().Add(greetingTime))
 	defer c.socket.SetDeadline(time.Time{})
-	request, err := Read(c.reader)
+	request, err := c.reader.Read()
 	if err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (c *Conn) introduce() error {
 	if _, err := c.withCapabilities(c.local.Request(diam.CapabilitiesExchange, 0, "")).WriteTo(c.socket); err != nil {
 		return err
 	}
-	m, err := Read(c.reader)
+	m, err := c.reader.Read()
 	if err != nil {
 		return err
 	}

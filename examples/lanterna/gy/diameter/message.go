@@ -7,7 +7,9 @@ package diameter
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
+	"io"
 
 	"github.com/fiorix/go-diameter/v4/diam"
 )
@@ -63,19 +65,32 @@ func Add(m *diam.Message, avps ...*diam.AVP) {
 
 func isRequest(m *diam.Message) bool { return m.Header.CommandFlags&diam.RequestFlag != 0 }
 
-// Read reads one message. After an error, nobody can tell where the next would begin.
+// A Reader reads the messages of a stream.
+type Reader struct{ buffer *bufio.Reader }
+
+// NewReader returns a Reader, which reads ahead.
+func NewReader(stream io.Reader) Reader { return Reader{bufio.NewReaderSize(stream, MaxMessage)} }
+
+// Read reads one message, less the AVPs that were never defined. After an error, nobody can tell where the next would begin.
 // A message whose header is sound and whose AVPs are not is returned with its DecodeErr set.
-func Read(r *bufio.Reader) (*diam.Message, error) {
-	start, err := r.Peek(4)
+func (r Reader) Read() (*diam.Message, error) {
+	start, err := r.buffer.Peek(4)
 	if err != nil {
 		return nil, err
 	}
-	length := int(start[1])<<16 | int(start[2])<<8 | int(start[3])
+	length := lengthIn(start)
 	switch {
 	case start[0] != 1:
 		return nil, fmt.Errorf("a message began with %#x, where Diameter has its version, 1", start[0])
 	case length < diam.HeaderLength || length > MaxMessage || length%4 != 0:
 		return nil, fmt.Errorf("a message claimed %d bytes, and must have a multiple of 4 from %d to %d", length, diam.HeaderLength, MaxMessage)
 	}
-	return diam.ReadMessage(r, dictionary())
+	whole, err := r.buffer.Peek(length)
+	if err != nil {
+		return nil, err
+	}
+	defer r.buffer.Discard(length)
+	kept := sieve(append(make([]byte, 0, length), whole[:diam.HeaderLength]...), whole[diam.HeaderLength:], 0)
+	setLength(kept, len(kept))
+	return diam.ReadMessage(bytes.NewReader(kept), dictionary())
 }

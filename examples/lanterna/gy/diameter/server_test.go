@@ -1,7 +1,6 @@
 package diameter
 
 import (
-	"bufio"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -53,7 +52,7 @@ func must(t *testing.T, err error) {
 type wire struct {
 	*testing.T
 	net.Conn
-	reader *bufio.Reader
+	reader Reader
 }
 
 func dial(t *testing.T, address string) wire {
@@ -61,7 +60,7 @@ func dial(t *testing.T, address string) wire {
 	must(t, err)
 	t.Cleanup(func() { socket.Close() })
 	socket.SetDeadline(time.Now().Add(2 * time.Minute))
-	return wire{t, socket, bufio.NewReader(socket)}
+	return wire{t, socket, NewReader(socket)}
 }
 
 func greeting(from Node, application uint64) *diam.Message {
@@ -78,7 +77,7 @@ func connect(t *testing.T, address string) wire {
 
 func (w wire) next() *diam.Message {
 	w.Helper()
-	m, err := Read(w.reader)
+	m, err := w.reader.Read()
 	must(w.T, err)
 	return m
 }
@@ -96,7 +95,7 @@ func (w wire) ask(request *diam.Message, result uint32) *diam.Message {
 
 func (w wire) isClosed() {
 	w.Helper()
-	if m, err := Read(w.reader); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+	if m, err := w.reader.Read(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		w.Fatalf("the connection is still open: %v, %v", m, err)
 	}
 }

@@ -1,10 +1,10 @@
 package gateway
 
 import (
-	"bufio"
 	"bytes"
 	"math"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,13 +99,14 @@ var (
 		"a refund":                 {wire: request(credit.Event, "32274@3gpp.org", ada, u32(avp.RequestedAction, 1)), refusal: diam.InvalidAVPValue},
 		"no unit and no context":   {wire: request(credit.Initial, "", ada, entry(group(avp.RequestedServiceUnit))), refusal: credit.RatingFailed},
 		"no subscriber":            {wire: request(credit.Initial, ""), refusal: diam.MissingAVP},
+		"a long memory":            {wire: request(credit.Initial, "", ada, text(avp.ProxyInfo, strings.Repeat("x", 9000))), refusal: diam.InvalidMessageLength},
 		"no such type":             {wire: request(5, "", ada), refusal: diam.InvalidAVPValue},
 		"a short count":            {wire: request(credit.Update, "", ada, entry(group(avp.UsedServiceUnit, u32(avp.CCTotalOctets, 1)))), refusal: diam.InvalidAVPLenght},
 	}
 )
 
 func decode(wire []byte) (*diam.Message, error) {
-	return diameter.Read(bufio.NewReader(bytes.NewReader(wire)))
+	return diameter.NewReader(bytes.NewReader(wire)).Read()
 }
 
 func translate(m *diam.Message) (r credit.Request, args *tariff.CreditRequest, refusal *credit.Answer) {
@@ -126,7 +127,7 @@ func TestRequestsBecomeCalls(t *testing.T) {
 			if refusal.Result != c.refusal {
 				t.Errorf("%s got %+v", name, refusal)
 			}
-		case args.Account != "44" || args.Zone != c.zone || !reflect.DeepEqual(args.Services, c.uses):
+		case c.refusal != 0 || args.Account != "44" || args.Zone != c.zone || !reflect.DeepEqual(args.Services, c.uses):
 			t.Errorf("%s became %+v", name, args)
 		}
 	}
@@ -168,12 +169,12 @@ func FuzzRequest(f *testing.F) {
 }
 
 func BenchmarkTranslation(b *testing.B) {
-	wire, reader := bytes.NewReader(nil), bufio.NewReader(nil)
+	wire := bytes.NewReader(nil)
+	reader := diameter.NewReader(wire)
 	reply := tariff.Credit{Grants: []tariff.Grant{{Units: 1e6}}, ValidFor: 150}
 	for b.Loop() {
 		wire.Reset(requests["Open5GS"].wire)
-		reader.Reset(wire)
-		m, _ := diameter.Read(reader)
+		m, _ := reader.Read()
 		r, _, _ := translate(m)
 		answerOf(&r, &client.Answer{Outcome: client.OK}, &reply).Message(diameter.Node{Host: "gy", Realm: "example"}, m).Serialize()
 	}
