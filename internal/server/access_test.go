@@ -86,9 +86,9 @@ func TestACallerCanDoOnlyWhatItWasGiven(t *testing.T) {
 	})
 	t.Run("every RPC", func(t *testing.T) {
 		for name, want := range map[string][]string{
-			"reader":  {"Describe", "Ping", "Stream"},
-			"watcher": {"Describe", "Ping", "Progress", "Status", "Stream", "Versions"},
-			"caller":  {"Call", "Describe", "Ping", "Progress", "Status", "Stream", "Versions"},
+			"reader":  {"Describe", "Ping", "Position", "Stream"},
+			"watcher": {"Describe", "Ping", "Position", "Progress", "Status", "Stream", "Versions"},
+			"caller":  {"Call", "Describe", "Ping", "Position", "Progress", "Status", "Stream", "Versions"},
 		} {
 			if got := passing(t, dial(t, c, name), api.CodeForbidden); !slices.Equal(got, want) {
 				t.Errorf("%s may use %v, want %v", name, got, want)
