@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -25,35 +24,7 @@ import (
 const (
 	requestWithin = 10 * time.Second
 	idleWithin    = 2 * time.Minute
-	// maxHTTP2Requests is how many a connection carries at once. At 30 ms each, that is 34,000 a second.
-	maxHTTP2Requests = 1024
-	// maxUnreadBytes is how much of its bodies a client may send ahead of their being read.
-	maxUnreadBytes = 256 << 10
 )
-
-var outcomeNames = [...]string{
-	api.Outcome_OUTCOME_OK:       "ok",
-	api.Outcome_OUTCOME_DECLINED: "declined",
-	api.Outcome_OUTCOME_FAILED:   "failed",
-}
-
-type answerBody struct {
-	Index     uint64          `json:"index"`
-	History   string          `json:"history"`
-	Version   uint32          `json:"version"`
-	Time      time.Time       `json:"time"`
-	KeptUntil time.Time       `json:"kept_until,omitzero"`
-	Outcome   string          `json:"outcome"`
-	Reason    string          `json:"reason,omitempty"`
-	Reply     json.RawMessage `json:"reply"`
-}
-
-type errorBody struct {
-	Code      string `json:"code"`
-	Message   string `json:"message"`
-	Retryable bool   `json:"retryable"`
-	Unknown   bool   `json:"unknown"`
-}
 
 type connKey struct{}
 
@@ -86,16 +57,8 @@ func (s *Server) newHTTP() *http.Server {
 	if s.credentials == nil {
 		handler = OnlyAsLoopback(handler)
 	}
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetUnencryptedHTTP2(true) // The port has dealt with TLS.
 	return &http.Server{
-		Handler:   handler,
-		Protocols: &protocols,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxHTTP2Requests, MaxReceiveBufferPerConnection: maxUnreadBytes,
-			MaxReadFrameSize: maxHeaderBytes, WriteByteTimeout: readWithin,
-		},
+		Handler:        handler,
 		ReadTimeout:    requestWithin,
 		WriteTimeout:   requestWithin + 2*answerWithin,
 		IdleTimeout:    idleWithin,
@@ -130,25 +93,21 @@ type endpoint func(*http.Request) (body any, refusal *api.Refusal)
 
 func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, refusal := e(r)
-	status := http.StatusOK
-	if refusal != nil {
-		body = errorBody{Code: refusal.Code, Message: refusal.Message, Retryable: refusal.Retryable, Unknown: refusal.Unknown}
-		if status, _ = statusOf(refusal); refusal.Retryable {
-			w.Header().Set("Retry-After", "1")
-		}
-	}
-	var text bytes.Buffer
-	encoder := json.NewEncoder(&text)
-	encoder.SetEscapeHTML(false)
-	encoder.Encode(body)
-	if c, ok := r.Context().Value(connKey{}).(*conn); ok && r.ProtoMajor == 2 {
-		// The client decides when an answer may leave, and the connection's account cannot see it wait.
-		c.account.Hold(text.Len())
-		defer c.account.Hold(-text.Len())
-	}
 	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	w.Write(text.Bytes()) // It fails only if the client has gone.
+	var text []byte
+	if refusal != nil {
+		if refusal.Retryable {
+			w.Header().Set("Retry-After", retryAfter)
+		}
+		status, _ := statusOf(refusal)
+		w.WriteHeader(status)
+		text = appendRefusal(nil, refusal)
+	} else if answer, ok := body.(*api.Answer); ok {
+		text = appendAnswer(make([]byte, 0, 256), answer)
+	} else {
+		text = appendJSON(nil, body)
+	}
+	w.Write(text) // It fails only if the client has gone.
 }
 
 func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
@@ -163,26 +122,19 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 		return nil, refusal
 	}
 	command := &api.Command{Method: r.PathValue("method"), Json: cmp.Or(string(arguments), "{}"), IntegersAsStrings: quoted}
-	if refusal := readKey(r.Header, command); refusal != nil {
+	if refusal := readKey(command, r.Header.Get("Idempotency-Key"), r.Header.Get("Idempotency-Lifetime")); refusal != nil {
 		return nil, refusal
 	}
-	a, refusal := s.call(r.Context(), connOfRequest(r), command)
-	if refusal != nil {
-		return nil, refusal
-	}
-	return answerBody{
-		Index: a.Index, History: a.History, Version: a.Version, Time: api.Time(a.Time), KeptUntil: api.Time(a.KeptUntil),
-		Outcome: outcomeNames[a.Outcome], Reason: a.Reason, Reply: json.RawMessage(a.Json),
-	}, nil
+	return s.call(r.Context(), connOfRequest(r), command)
 }
 
 // readKey gives a command the id and lifetime that its request's headers ask for.
-func readKey(header http.Header, command *api.Command) *api.Refusal {
-	if key := header.Get("Idempotency-Key"); key != "" {
+func readKey(command *api.Command, key, lifetime string) *api.Refusal {
+	if key != "" {
 		id := api.KeyID(key)
 		command.Id = id[:]
 	}
-	if lifetime := header.Get("Idempotency-Lifetime"); lifetime != "" {
+	if lifetime != "" {
 		seconds, err := strconv.ParseUint(lifetime, 10, 32)
 		if err != nil || seconds == 0 || command.Id == nil {
 			return refuse(api.CodeBadRequest, "Idempotency-Lifetime is a whole number of seconds, above 0, and goes with an Idempotency-Key")

@@ -93,7 +93,7 @@ func TestAnHTTP2ConnectionMayIdleBeforeItsFirstRequest(t *testing.T) {
 				must(t, err)
 				if header := frame.Header(); header.Type == want && header.Flags&http2.FlagSettingsAck == flags {
 					return
-				} else if header.Type == http2.FrameGoAway || header.Type == http2.FramePing {
+				} else if header.Type == http2.FrameGoAway || header.Type == http2.FramePing || header.Type == http2.FrameSettings {
 					t.Fatalf("waiting for %v, got %v", want, frame)
 				}
 			}
@@ -101,6 +101,7 @@ func TestAnHTTP2ConnectionMayIdleBeforeItsFirstRequest(t *testing.T) {
 		if await(http2.FrameSettings, 0); ackFirst {
 			r.WriteSettingsAck()
 		}
+		await(http2.FrameSettings, http2.FlagSettingsAck)
 		r.WritePing(false, [8]byte{1})
 		await(http2.FramePing, http2.FlagPingAck)
 		r.openJSON("GET", "/livez", true)
@@ -112,4 +113,16 @@ func TestAnHTTP2ConnectionMayIdleBeforeItsFirstRequest(t *testing.T) {
 		r.openJSON("GET", "/livez", true)
 		await(http2.FrameHeaders, 0)
 	}
+}
+
+func TestTheShortWayChecksCredentialsToo(t *testing.T) {
+	cluster := servertest.Start(t, true, "a")
+	as := func(name string) curl {
+		return speaking(t, 2, cluster.Replicas[0].Client, cluster.Credentials(t, name).ClientTLS(""))
+	}
+	as("a1").want(t, `403 {"code":"forbidden"`, "POST /v1/call/get", "{}")
+	as("caller").want(t, `200 `, "POST /v1/call/get", "{}")
+	_, err := clientAs(t, cluster, "operator").Revoke(t.Context(), "caller")
+	must(t, err)
+	as("caller").want(t, ` {"code":"revoked"`, "POST /v1/call/get", "{}")
 }

@@ -79,8 +79,11 @@ func (c curl) want(t *testing.T, pattern, line, body string, header ...string) s
 	return got
 }
 
-func TestHTTP(t *testing.T) {
-	c := newCurl(t, servertest.Start(t, false, "a").Replicas[0].Client, nil)
+func TestHTTP1(t *testing.T) { testHTTP(t, 1) }
+func TestHTTP2(t *testing.T) { testHTTP(t, 2) }
+
+func testHTTP(t *testing.T, version int) {
+	c := speaking(t, version, servertest.Start(t, false, "a").Replicas[0].Client, nil)
 	for _, test := range []struct{ line, body, want string }{
 		{"POST /v1/call/add", `{"account": "ann", "amount": "5"}`, `200 {"index":...,"version":1,"time":"2...Z","outcome":"ok","reply":{"balance":5}}`},
 		{"POST /v1/call/add", `{"account": "ann", "amount": -9}`, `200 ..."outcome":"declined","reason":"overdrawn","reply":{"balance":5}}`},
@@ -111,6 +114,13 @@ func TestHTTP(t *testing.T) {
 		c.want(t, test.want, test.line, test.body)
 	}
 	c.want(t, `403 {"code":"forbidden"`, "POST /v1/call/add", `{}`, "Sec-Fetch-Site", "cross-site")
+	c.want(t, `403 {"code":"forbidden"`, "POST /v1/call/add", `{}`, "Origin", "http://example.net")
+	c.want(t, `403 {"code":"forbidden"`, "POST /v1/call/add", `{}`, "Host", "example.net")
+	c.want(t, `400 {"code":"bad_request"`, "POST /v1/call/add", `{}`, "Idempotency-Lifetime", "5")
+	c.want(t, `200 ..."reason":"?","reply"`, "POST /v1/call/garble", `{}`)
+	c.want(t, `200 ..."kept_until"..."reply":{"balance":"6"}}`, "POST /v1/call/add?integers=strings", `{"account": "ann", "amount": 1}`, "Idempotency-Key", "k")
+	c.want(t, `200 ..."kept_until"..."reply":{"balance":6}}`, "POST /v1/call/%61dd", `{"account": "ann", "amount": 1}`, "Idempotency-Key", "k")
+	c.want(t, `409 {"code":"id_reused"`, "POST /v1/call/add", `{}`, "Idempotency-Key", "k")
 }
 
 func TestHTTPAcrossAnUpgrade(t *testing.T) {

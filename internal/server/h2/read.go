@@ -1,0 +1,212 @@
+package h2
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// mostUnwritten is how many bytes of frames may wait for the writer while the reader goes on: see rule 3.
+const mostUnwritten = 16 << 10
+
+var errProtocol = http2.ConnectionError(http2.ErrCodeProtocol)
+
+// read runs until the connection fails.
+func (c *connection) read() {
+	in := bufio.NewReader(c.conn)
+	defer close(c.readEnded)
+	defer io.Copy(io.Discard, in) // see linger
+	frames := http2.NewFramer(nil, in)
+	frames.SetReuseFrames()
+	frames.SetMaxReadFrameSize(frameBytes)
+	frames.ReadMetaHeaders, frames.MaxHeaderListSize = hpack.NewDecoder(tableBytes, nil), uint32(c.MaxHeaderBytes)
+	preface := make([]byte, len(http2.ClientPreface))
+	_, err := io.ReadFull(in, preface)
+	if err == nil && string(preface) != http2.ClientPreface {
+		err = errProtocol
+	}
+	for err == nil {
+		var whole *Request
+		if whole, err = c.process(frames.ReadFrame()); whole != nil && !c.Take(whole) {
+			c.handle(whole)
+		}
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
+		c.goAway(http2.ErrCode(code))
+	} else if errors.Is(err, http2.ErrFrameTooLarge) {
+		c.goAway(http2.ErrCodeFrameSize)
+	}
+	c.broken = true
+	c.wakeWriter()
+}
+
+// process deals with what the framer has read, and returns the request that it completes, if any. An error ends the connection.
+func (c *connection) process(frame http2.Frame, err error) (whole *Request, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil {
+		whole, err = c.processFrame(frame)
+	}
+	if failure, ok := err.(http2.StreamError); ok {
+		c.latest, err = max(c.latest, failure.StreamID), nil
+		c.resetStream(failure.StreamID, failure.Code)
+	}
+	if c.out.Len() > 0 || c.freed > 0 {
+		c.wakeWriter()
+	}
+	for c.out.Len() > mostUnwritten && !c.broken {
+		c.written.Wait()
+	}
+	if c.broken {
+		return nil, io.ErrClosedPipe
+	}
+	return whole, err
+}
+
+func (c *connection) processFrame(frame http2.Frame) (*Request, error) {
+	id := frame.Header().StreamID
+	r := c.requests[id]
+	switch f := frame.(type) {
+	case *http2.MetaHeadersFrame:
+		if id > c.latest || id%2 == 0 {
+			return c.open(f)
+		} else if !f.StreamEnded() || len(f.PseudoFields()) > 0 {
+			return nil, errProtocol // Only trailers may come on a stream that is not new.
+		}
+		return c.gather(id, nil, true)
+	case *http2.DataFrame:
+		if c.received += int(f.Length); c.received >= c.MaxBodyBytes/4 {
+			c.frames.WriteWindowUpdate(0, uint32(c.received))
+			c.received = 0
+		}
+		return c.gather(id, f.Data(), f.StreamEnded())
+	case *http2.RSTStreamFrame:
+		if id > c.latest {
+			return nil, errProtocol
+		} else if r != nil {
+			c.abandon(r)
+		}
+	case *http2.WindowUpdateFrame:
+		return nil, c.widen(id, int64(f.Increment))
+	case *http2.SettingsFrame:
+		if !f.IsAck() {
+			if err := f.ForeachSetting(c.set); err != nil {
+				return nil, err
+			}
+			c.frames.WriteSettingsAck()
+		}
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			c.frames.WritePing(true, f.Data)
+		}
+	case *http2.PushPromiseFrame:
+		return nil, errProtocol
+	}
+	return nil, nil
+}
+
+func (c *connection) open(f *http2.MetaHeadersFrame) (*Request, error) {
+	if f.StreamID%2 == 0 {
+		return nil, errProtocol
+	}
+	r := &Request{
+		Method: f.PseudoValue("method"), Authority: f.PseudoValue("authority"), Path: f.PseudoValue("path"), fields: f.RegularFields(),
+		conn: c, id: f.StreamID, since: time.Now(), more: true,
+	}
+	switch {
+	case c.leaving || len(c.requests) >= c.MaxRequests:
+		return nil, http2.StreamError{StreamID: r.id, Code: http2.ErrCodeRefusedStream}
+	case !f.Truncated && (r.Method == "" || r.Path == "" || f.PseudoValue("scheme") == "" || slices.ContainsFunc(r.fields, forbidden)):
+		return nil, http2.StreamError{StreamID: r.id, Code: http2.ErrCodeProtocol}
+	}
+	c.requests[r.id], c.latest, c.usedAt = r, r.id, r.since
+	bytes := requestBytes
+	for _, field := range f.Fields {
+		bytes += int(field.Size())
+	}
+	if r.hold(bytes); f.Truncated {
+		r.more = !f.StreamEnded()
+		c.respond(r, Response{Status: http.StatusRequestHeaderFieldsTooLarge})
+		return nil, nil
+	}
+	return c.gather(r.id, nil, f.StreamEnded())
+}
+
+// forbidden reports whether a header belongs to HTTP/1's connections.
+func forbidden(field hpack.HeaderField) bool {
+	switch field.Name {
+	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
+		return true
+	}
+	return field.Name == "te" && field.Value != "trailers"
+}
+
+// gather adds to a request's body, and returns the request once it is whole or too long.
+func (c *connection) gather(id uint32, data []byte, last bool) (*Request, error) {
+	r := c.requests[id]
+	switch {
+	case id > c.latest:
+		return nil, errProtocol
+	case r == nil || !r.more || r.reset:
+		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeStreamClosed}
+	}
+	if r.more = !last; r.stage != gathering {
+		return nil, nil
+	}
+	before := cap(r.Body)
+	r.Body = append(r.Body, data[:min(len(data), c.MaxBodyBytes+1-len(r.Body))]...)
+	r.hold(cap(r.Body) - before)
+	if len(r.Body) <= c.MaxBodyBytes {
+		if r.more {
+			return nil, nil
+		}
+		if length := r.Header("content-length"); length != "" && length != strconv.Itoa(len(r.Body)) {
+			return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
+		}
+	}
+	r.stage = serving
+	return r, nil
+}
+
+// widen lets more be sent on a stream, or with id 0 on the connection.
+func (c *connection) widen(id uint32, bytes int64) error {
+	if len(c.stalled) > 0 {
+		c.wakeWriter()
+	}
+	switch r := c.requests[id]; {
+	case id > c.latest:
+		return errProtocol
+	case id == 0:
+		if c.window += bytes; c.window > mostWindow {
+			return http2.ConnectionError(http2.ErrCodeFlowControl)
+		}
+	case r != nil:
+		if r.credit += bytes; c.firstWindow+r.credit > mostWindow {
+			return http2.StreamError{StreamID: id, Code: http2.ErrCodeFlowControl}
+		}
+	}
+	return nil
+}
+
+func (c *connection) set(s http2.Setting) error {
+	if err := s.Valid(); err != nil {
+		return err
+	}
+	switch s.ID {
+	case http2.SettingHeaderTableSize:
+		c.headers.SetMaxDynamicTableSize(s.Val)
+	case http2.SettingInitialWindowSize:
+		c.firstWindow = int64(s.Val)
+	}
+	return nil
+}

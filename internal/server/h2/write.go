@@ -1,0 +1,153 @@
+package h2
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// keptBytes is the most room that a buffer keeps from one write to the next.
+const keptBytes = 32 << 10
+
+// write runs until the connection has failed, or is leaving and has answered everything.
+func (c *connection) write(leave <-chan struct{}) {
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.broken = true
+		c.written.Signal()
+	}()
+	patrol := time.NewTicker(c.RequestWithin / 4)
+	defer patrol.Stop()
+	var ready []*Request
+	var body, out []byte
+	for last := false; !last; {
+		select {
+		case <-c.wake:
+			c.mu.Lock()
+		case now := <-patrol.C:
+			c.mu.Lock()
+			c.enforceTimes(now)
+		case <-leave:
+			c.mu.Lock()
+			c.goAway(http2.ErrCodeNo)
+			leave = nil
+		}
+		c.stalled = slices.DeleteFunc(c.stalled, c.sendBody)
+		ready, c.ready = c.ready, ready[:0]
+		for _, r := range ready {
+			c.mu.Unlock()
+			response := r.responder.Respond(body[:0])
+			c.mu.Lock()
+			c.respond(r, response)
+			body = reuse(response.Body)
+		}
+		clear(ready)
+		out, c.out = c.out.Bytes(), *bytes.NewBuffer(reuse(out))
+		freed := c.freed
+		c.freed, last = 0, c.broken || c.leaving && len(c.requests) == 0
+		c.written.Signal()
+		c.mu.Unlock()
+
+		if len(out) > 0 {
+			c.conn.SetWriteDeadline(time.Now().Add(c.ResponseWithin))
+			if _, err := c.conn.Write(out); err != nil {
+				return
+			}
+		}
+		c.Hold(-freed)
+	}
+	c.linger()
+}
+
+func reuse(buffer []byte) []byte {
+	if cap(buffer) > keptBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// linger gives the client a moment to close first. Closing with its bytes unread would reset the connection, and could lose our last frames.
+func (c *connection) linger() {
+	if half, ok := c.conn.(interface{ CloseWrite() error }); ok {
+		half.CloseWrite()
+	}
+	select {
+	case <-c.readEnded:
+	case <-time.After(time.Second):
+	}
+}
+
+// enforceTimes is rule 4.
+func (c *connection) enforceTimes(now time.Time) {
+	if len(c.requests) > 0 {
+		c.usedAt = now
+	} else if now.Sub(c.usedAt) > c.IdleWithin {
+		c.goAway(http2.ErrCodeNo)
+	}
+	for id, r := range c.requests {
+		if waited := now.Sub(r.since); r.stage == gathering && waited > c.RequestWithin || r.stage == sending && waited > c.ResponseWithin {
+			c.resetStream(id, http2.ErrCodeCancel)
+		}
+	}
+}
+
+// respond sends as much of a response as the windows allow, and keeps a copy of the rest.
+func (c *connection) respond(r *Request, response Response) {
+	if r.stage, r.since = sending, time.Now(); r.reset {
+		c.forget(r)
+		return
+	}
+	if r.Method == http.MethodHead {
+		response.Body = nil
+	}
+	c.block.Reset()
+	c.headers.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(response.Status)})
+	c.headers.WriteField(hpack.HeaderField{Name: "date", Value: c.date(r.since)})
+	for _, field := range response.Header {
+		c.headers.WriteField(field)
+	}
+	c.frames.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: r.id, BlockFragment: c.block.Next(frameBytes), EndHeaders: c.block.Len() == 0, EndStream: len(response.Body) == 0,
+	})
+	for c.block.Len() > 0 {
+		fragment := c.block.Next(frameBytes)
+		c.frames.WriteContinuation(r.id, c.block.Len() == 0, fragment)
+	}
+	r.hold(len(response.Body))
+	if r.unsent = response.Body; !c.sendBody(r) {
+		r.unsent, c.stalled = bytes.Clone(r.unsent), append(c.stalled, r)
+	}
+}
+
+func (c *connection) date(now time.Time) string {
+	if second := now.Unix(); second != c.dateSecond {
+		c.dateSecond, c.dateText = second, now.UTC().Format(http.TimeFormat)
+	}
+	return c.dateText
+}
+
+// sendBody sends what the windows allow, and reports whether that was all.
+func (c *connection) sendBody(r *Request) (finished bool) {
+	if r.reset {
+		return true
+	}
+	for len(r.unsent) > 0 {
+		n := min(int64(len(r.unsent)), frameBytes, c.window, c.firstWindow+r.credit)
+		if n <= 0 {
+			return false
+		}
+		c.frames.WriteData(r.id, n == int64(len(r.unsent)), r.unsent[:n])
+		r.unsent, r.credit, c.window = r.unsent[n:], r.credit-n, c.window-n
+	}
+	if r.more {
+		c.frames.WriteRSTStream(r.id, http2.ErrCodeNo) // The rest of its body is not needed.
+	}
+	c.forget(r)
+	return true
+}

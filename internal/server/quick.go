@@ -1,0 +1,112 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2/hpack"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/server/h2"
+)
+
+// maxHTTP2Requests is how many a connection carries at once. At 30 ms each, that is 34,000 a second.
+const maxHTTP2Requests = 1024
+
+// serveHTTP2 returns when the connection has ended.
+func (s *Server) serveHTTP2(c *conn) {
+	s.servingHTTP2.RLock()
+	defer s.servingHTTP2.RUnlock()
+	defer context.AfterFunc(s.stopped, func() { c.raw.Close() })()
+	service := h2.Service{
+		Limits: h2.Limits{
+			MaxRequests: maxHTTP2Requests, MaxHeaderBytes: maxHeaderBytes, MaxBodyBytes: api.MaxMessageBytes,
+			RequestWithin: requestWithin, ResponseWithin: readWithin, IdleWithin: idleWithin,
+		},
+		Take:    func(r *h2.Request) bool { return s.takeCall(c, r) },
+		Handler: s.http.Handler, Hold: c.account.Hold, Log: s.log,
+	}
+	service.Serve(context.WithValue(context.Background(), connKey{}, c), c, s.stopping.Done())
+}
+
+// quickCall is a call over HTTP/2 that has no goroutine of its own.
+type quickCall struct {
+	server  *Server
+	method  string
+	quoted  bool
+	arrived time.Time
+
+	receipt machine.Receipt
+	refusal *api.Refusal
+}
+
+// takeCall is the short way for a call about which nothing is unusual. It refuses one only for overload,
+// before it looks at the body. Any other doubt leaves the call to postCall, which does the same work and explains.
+func (s *Server) takeCall(from *conn, r *h2.Request) bool {
+	path, quoted := strings.CutSuffix(r.Path, "?integers=strings")
+	method, isCall := strings.CutPrefix(path, "/v1/call/")
+	fromPage := r.Header("origin") != "" || r.Header("sec-fetch-site") != "" || s.credentials == nil && !namesLoopback(r.Authority)
+	if !isCall || r.Method != http.MethodPost || fromPage || s.permit(from, needMember, path) != nil || s.stopping.Err() != nil {
+		return false
+	}
+	k := &quickCall{server: s, method: method, quoted: quoted, arrived: time.Now()}
+	if !from.caller.enter(s.advice) {
+		k.refusal = tooMany
+		r.Reply(k, 0)
+		return true
+	}
+	command := k.encode(from, r)
+	if command == nil {
+		from.caller.leave()
+		return false
+	}
+	s.backend.Submit(command, func(receipt machine.Receipt, err error) {
+		from.caller.leave()
+		k.receipt, k.refusal = receipt, refusalOf(&receipt, err)
+		r.Reply(k, len(receipt.Reply))
+	})
+	return true
+}
+
+// encode returns nil unless the call is sound. A path with anything odd in it names no method.
+func (k *quickCall) encode(from *conn, r *h2.Request) []byte {
+	call := api.Command{Method: k.method, Json: cmp.Or(string(r.Body), "{}")}
+	if len(r.Body) > api.MaxMessageBytes || readKey(&call, r.Header("idempotency-key"), r.Header("idempotency-lifetime")) != nil {
+		return nil
+	}
+	command, _, _ := k.server.encode(from, &call, k.server.backend.Catalog())
+	return command
+}
+
+var (
+	plainHeader = []hpack.HeaderField{{Name: "content-type", Value: "application/json"}}
+	retryHeader = append(plainHeader, hpack.HeaderField{Name: "retry-after", Value: retryAfter})
+	// tooManyBody is made once, since callers who never slow down get it more often than any answer.
+	tooManyBody = appendRefusal(nil, tooMany)
+)
+
+// Respond implements h2.Responder.
+func (k *quickCall) Respond(buffer []byte) h2.Response {
+	s, refusal := k.server, k.refusal
+	var answer api.Answer
+	if refusal == nil {
+		answer.History = s.backend.History()
+		fillAnswer(&answer, &k.receipt)
+		refusal = s.replyAsJSON(s.stopped, &answer, k.method, k.quoted)
+	}
+	s.traffic.Count(s.backend.Now(), ending(&answer, refusal, time.Since(k.arrived)))
+	switch {
+	case refusal == nil:
+		return h2.Response{Status: http.StatusOK, Header: plainHeader, Body: appendAnswer(buffer, &answer)}
+	case refusal == tooMany:
+		return h2.Response{Status: http.StatusServiceUnavailable, Header: retryHeader, Body: append(buffer, tooManyBody...)}
+	case refusal.Retryable:
+		return h2.Response{Status: http.StatusServiceUnavailable, Header: retryHeader, Body: appendRefusal(buffer, refusal)}
+	}
+	status, _ := statusOf(refusal)
+	return h2.Response{Status: status, Header: plainHeader, Body: appendRefusal(buffer, refusal)}
+}

@@ -1,0 +1,112 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"strings"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// maxOpening bounds what a client may send up to the end of its first request's headers.
+	maxOpening      = 2 * maxHeaderBytes
+	hpackTableBytes = 4096 // as HTTP/2 starts with
+)
+
+// sortHTTP2 reads an HTTP/2 connection as far as its first request, which says whether it is for gRPC.
+// It returns the connection as if it had not been touched.
+//
+// A client may send no request until settings have been exchanged, so that is done from here. The server that
+// takes over then sends its own, ignores the extra acknowledgement, and has its second one to the client dropped.
+func sortHTTP2(c net.Conn) (untouched net.Conn, isGRPC bool, err error) {
+	var opening bytes.Buffer
+	var acks int
+	read := io.TeeReader(io.LimitReader(c, maxOpening), &opening)
+	preface := make([]byte, len(http2.ClientPreface))
+	if _, err := io.ReadFull(read, preface); err != nil || string(preface) != http2.ClientPreface {
+		return nil, false, errors.Join(err, errors.New("the connection does not begin as HTTP/2 does"))
+	}
+	framer := http2.NewFramer(c, read)
+	framer.SetMaxReadFrameSize(maxOpening)
+	framer.ReadMetaHeaders = hpack.NewDecoder(hpackTableBytes, nil)
+	framer.MaxHeaderListSize = maxOpening
+	err = framer.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxCallsPerConnection})
+	replay := func() net.Conn { return &ackDropper{Conn: &peeked{c, opening.Bytes()}, acks: acks} }
+	for err == nil {
+		start := opening.Len()
+		var frame http2.Frame
+		frame, err = framer.ReadFrame()
+		// A client's mistake is left to a server, which knows how to refuse it.
+		switch err.(type) {
+		case http2.StreamError:
+			return replay(), true, nil
+		case http2.ConnectionError:
+			return replay(), false, nil
+		}
+		switch frame := frame.(type) {
+		case *http2.DataFrame, *http2.RSTStreamFrame, *http2.PushPromiseFrame:
+			return replay(), false, nil
+		case *http2.SettingsFrame:
+			if frame.ForeachSetting(http2.Setting.Valid) != nil {
+				return replay(), false, nil
+			} else if !frame.IsAck() {
+				acks, err = acks+1, framer.WriteSettingsAck()
+			}
+		case *http2.PingFrame: // An idle client must not take the connection for dead.
+			if opening.Truncate(start); !frame.IsAck() {
+				err = framer.WritePing(true, frame.Data)
+			}
+		case *http2.MetaHeadersFrame:
+			return replay(), asksForGRPC(frame), nil
+		}
+	}
+	return nil, false, err
+}
+
+func asksForGRPC(request *http2.MetaHeadersFrame) bool {
+	for _, field := range request.RegularFields() {
+		if field.Name == "content-type" {
+			return strings.HasPrefix(field.Value, "application/grpc")
+		}
+	}
+	return false
+}
+
+// ackDropper leaves the first acknowledgements of settings out of what a server writes.
+type ackDropper struct {
+	net.Conn
+	acks    int    // still to drop
+	partial []byte // the start of a frame
+}
+
+var settingsAck = []byte{0, 0, 0, byte(http2.FrameSettings), byte(http2.FlagSettingsAck), 0, 0, 0, 0}
+
+func (d *ackDropper) Write(b []byte) (int, error) {
+	if d.acks == 0 {
+		return d.Conn.Write(b)
+	}
+	var out []byte
+	rest := append(d.partial, b...)
+	for d.acks > 0 {
+		header, err := http2.ReadFrameHeader(bytes.NewReader(rest))
+		size := len(settingsAck) + int(header.Length)
+		if err != nil || len(rest) < size {
+			break
+		}
+		if bytes.Equal(rest[:size], settingsAck) {
+			d.acks--
+		} else {
+			out = append(out, rest[:size]...)
+		}
+		rest = rest[size:]
+	}
+	if d.partial = rest; d.acks == 0 {
+		out, d.partial = append(out, rest...), nil
+	}
+	_, err := d.Conn.Write(out)
+	return len(b), err
+}
