@@ -120,13 +120,22 @@ func writePage(path string, result *report.Result) error {
 
 // wayFlags say how the load is sent.
 type wayFlags struct {
-	Via string `default:"go" enum:"go,http,gy" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), or with usage and charges in Diameter and the rest as JSON (gy)."`
+	Via     string `default:"go" enum:"go,http,gy" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), or with usage and charges in Diameter and the rest as JSON (gy)."`
+	NoRetry bool   `help:"With --via http, be callers that never slow down: drop a call that is refused as overloaded, and count only the waits of the others."`
+}
+
+// Validate implements kong's check of a command line.
+func (f wayFlags) Validate() error {
+	if f.NoRetry && f.Via != "http" {
+		return errors.New("--no-retry goes with --via http")
+	}
+	return nil
 }
 
 func (f wayFlags) way(file *workload.File, gateways map[string][]string) load.Way {
 	switch f.Via {
 	case "http":
-		return new(load.HTTP)
+		return &load.HTTP{NoRetry: f.NoRetry}
 	case "gy":
 		return &pgw.Way{People: file.Population(), Gateways: gateways}
 	}

@@ -34,7 +34,7 @@ func (d *drill) measure(ctx context.Context) error {
 	}
 
 	whole := tally.Between(0, figures.Forever).All()
-	r.Commands, r.Unanswered, r.Refused = tally.Commands, tally.Unanswered, tally.Refused
+	r.Commands, r.Unanswered, r.Refused, r.Shed = tally.Commands, tally.Unanswered, tally.Refused, tally.Shed
 	r.Declined, r.Failed, r.Resent, r.Refusals = tally.Declined, tally.Failed, tally.Resent, tally.Refusals
 	r.P50, r.P99, r.Max = report.Millis(whole.Percentile(50)), report.Millis(whole.Percentile(99)), report.Millis(whole.Max())
 	r.LagP99, r.LagMax = report.Millis(tally.Lag.Percentile(99)), report.Millis(tally.Lag.Max())
@@ -53,9 +53,9 @@ func (d *drill) measure(ctx context.Context) error {
 	return nil
 }
 
-// checkAnswered requires an answer to every command that had a majority to serve it all its life.
+// checkAnswered requires an answer to every command that had a majority to serve it all its life, unless its caller dropped it.
 func (d *drill) checkAnswered(r *history.Record) {
-	if !r.Fate.Answered() && !d.watch.OutageBetween(d.start.Add(r.Sent), d.start.Add(r.Done)) {
+	if !r.Fate.Answered() && r.Fate != history.Shed && !d.watch.OutageBetween(d.start.Add(r.Sent), d.start.Add(r.Done)) {
 		d.violations.Addf("unanswered", "client %d got no answer (%s) from %v to %v, although a majority served throughout",
 			r.Client, r.Reason, report.Seconds(r.Sent), report.Seconds(r.Done))
 	}

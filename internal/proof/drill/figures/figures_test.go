@@ -97,3 +97,18 @@ func TestAStarvedClientShowsInAnOverload(t *testing.T) {
 		t.Errorf("before it: %+v", got)
 	}
 }
+
+func TestShedCallsHaveNoWaitButShowAnOverload(t *testing.T) {
+	tally := NewTally(Window)
+	for due := time.Duration(0); due < Window; due += 100 * time.Millisecond {
+		tally.Add(&history.Record{Client: 0, Due: due, Sent: due, Done: due + time.Millisecond})
+		tally.Add(&history.Record{Client: 1, Due: due, Sent: due, Done: due, Receipt: history.Receipt{Fate: history.Shed}})
+	}
+	waits := tally.Between(0, Window).All()
+	if tally.Shed != 50 || tally.Unanswered != 0 || waits.Count() != 50 || waits.Max() == Forever {
+		t.Errorf("%d shed, %d unanswered, and %d waits of up to %v", tally.Shed, tally.Unanswered, waits.Count(), waits.Max())
+	}
+	if len(tally.Overloaded(2)) != 1 || tally.Service(0, Window, 2).LeastServed != 0 {
+		t.Error("one client got nothing, and that does not show")
+	}
+}

@@ -30,12 +30,12 @@ func (t *Tally) Service(from, to time.Duration, clients int) (s Service) {
 	return s
 }
 
-// Overloaded returns the start of every window, at whole seconds, in each second of which the backlog grew.
+// Overloaded returns the start of every window, at whole seconds, in each second of which the backlog grew or calls were shed.
 func (t *Tally) Overloaded(clients int) (starts []time.Duration) {
 	var since time.Duration
-	for second := range t.seconds {
-		end, waits := time.Duration(second+1)*time.Second, &t.seconds[second]
-		due, answered := waits.Writes.Count()+waits.Reads.Count(), t.Service(end-time.Second, end, clients).Answered
+	for second, due := range t.due {
+		end := time.Duration(second+1) * time.Second
+		answered := t.Service(end-time.Second, end, clients).Answered
 		if 100*answered >= keepingUpPercent*due {
 			since = end
 		} else if end-since >= Window {

@@ -60,12 +60,15 @@ func (s *Span) ServedWithin(limit time.Duration, clients int) float64 {
 // Tally gathers the figures of one load.
 type Tally struct {
 	Commands, Unanswered, Refused, Resent, Declined, Failed int
+	// Shed counts the commands that their callers dropped when refused. They have no wait.
+	Shed int
 	// Refusals counts the refused commands by the code of their last refusal.
 	Refusals map[string]int
 	// Lag is how long after they were due commands were sent: the generator's own part of the wait.
 	Lag Histogram
 
 	seconds []Waits
+	due     []int // the commands of each second
 	spans   []*Span
 	// answers counts those that arrived in each second, by client.
 	answers [][]uint32
@@ -76,7 +79,7 @@ type Tally struct {
 // NewTally returns a Tally for a load of the given length.
 func NewTally(length time.Duration) *Tally {
 	seconds := (length + time.Second - 1) / time.Second
-	return &Tally{Refusals: map[string]int{}, seconds: make([]Waits, seconds), answers: make([][]uint32, seconds)}
+	return &Tally{Refusals: map[string]int{}, seconds: make([]Waits, seconds), due: make([]int, seconds), answers: make([][]uint32, seconds)}
 }
 
 // Follow returns a Span that later calls of Add fill.
@@ -94,7 +97,6 @@ func (t *Tally) Add(r *history.Record) {
 		wait = r.Done - r.Due
 		t.noteAnswer(r)
 	}
-	countIf(&t.Unanswered, wait == Forever)
 	if len(r.Refusal) > 0 {
 		t.Refused++
 		t.Refusals[string(r.Refusal)]++
@@ -103,6 +105,11 @@ func (t *Tally) Add(r *history.Record) {
 	countIf(&t.Declined, r.Fate == history.Declined)
 	countIf(&t.Failed, r.Fate == history.Failed)
 	t.Lag.Add(r.Sent - r.Due)
+	if t.due[r.Due/time.Second]++; r.Fate == history.Shed {
+		t.Shed++
+		return
+	}
+	countIf(&t.Unanswered, wait == Forever)
 	t.seconds[r.Due/time.Second].add(r, wait)
 	for _, span := range t.spans {
 		if r.Due >= span.From && r.Due < span.To {

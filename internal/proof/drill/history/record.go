@@ -26,10 +26,11 @@ const (
 	Failed
 	NotRun  // the client knows that it did not run
 	Unknown // it may have run, at any time after it was sent
+	Shed    // it was refused as overloaded and did not run, and its caller does not retry
 )
 
 func (f Fate) String() string {
-	return [...]string{"ok", "declined", "failed", "not run", "unknown"}[f]
+	return [...]string{"ok", "declined", "failed", "not run", "unknown", "shed"}[f]
 }
 
 // Answered reports whether the command has a place in the order.

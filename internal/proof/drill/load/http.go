@@ -22,6 +22,10 @@ import (
 // HTTP is the way of a caller who has only Go's standard library: JSON over HTTP/2 and mutual TLS,
 // one connection for each of the workload's clients, and an Idempotency-Key on every write.
 type HTTP struct {
+	// NoRetry makes callers that never slow down: they drop a call that is refused as overloaded.
+	// One that may have run is still sent again, so that every answer can be checked.
+	NoRetry bool
+
 	mu    sync.Mutex
 	sites map[string]*httpSite
 }
@@ -40,7 +44,7 @@ func (w *HTTP) Connect(ctx context.Context, _ int, config client.Config) (Sender
 	if err != nil {
 		return nil, err
 	}
-	s := &httpSender{httpSite: site, life: ctx, routes: site.routes(ctx)}
+	s := &httpSender{httpSite: site, life: ctx, routes: site.routes(ctx), noRetry: w.NoRetry}
 	_, err = s.routes[0].connect(ctx)
 	return s, err
 }
@@ -69,8 +73,9 @@ func (w *HTTP) site(ctx context.Context, config client.Config) (*httpSite, error
 
 type httpSender struct {
 	*httpSite
-	life   context.Context
-	routes []*route
+	life    context.Context
+	routes  []*route
+	noRetry bool
 }
 
 func (s *httpSender) Send(r *Request, done func(Result)) {
@@ -120,6 +125,11 @@ func (s *httpSender) deliver(r *Request, routes []*route, via *route) Result {
 			r.Refused(failure.Code)
 		}
 		unknown = unknown || keyed && failure.Unknown
+		if s.noRetry && failure.Code == api.CodeOverloaded && !unknown {
+			shed := Failed(failure)
+			shed.Fate = history.Shed
+			return shed
+		}
 		var pause time.Duration
 		stay := failure.Code == api.CodeOverloaded || failure.Code == protocol.ReceiptsFull
 		if stay || tries > 1 {
@@ -186,6 +196,8 @@ func (r *route) post(method string, header http.Header, body []byte, giveUp time
 	refusal := new(client.Error)
 	if err := json.Unmarshal(text, refusal); err != nil {
 		return nil, badReply(err)
+	} else if refusal.Retryable && response.Header.Get("Retry-After") == "" {
+		return nil, badReply(fmt.Errorf("a refusal as %s has no Retry-After", refusal.Code))
 	}
 	return nil, refusal
 }

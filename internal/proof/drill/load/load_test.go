@@ -35,19 +35,22 @@ func TestACommandSentTwiceBecomesOneRecord(t *testing.T) {
 	answered := func(index uint64) Result { return Result{Receipt: history.Receipt{Fate: history.OK, Index: index}} }
 	unknown := Failed(&client.Error{Code: api.CodeTimeout, Retryable: true, Unknown: true})
 	refused := Failed(&client.Error{Code: api.CodeOverloaded, Retryable: true})
+	shed := Result{Receipt: history.Receipt{Fate: history.Shed}, Failure: refused.Failure}
 	reused := Failed(&client.Error{Code: protocol.IDReused})
 	for name, c := range map[string]struct {
 		first, second Result
 		fate          history.Fate
 		compared      bool
 	}{
-		"both answered":            {answered(1), answered(2), history.OK, true},
-		"the copy is turned away":  {answered(1), reused, history.OK, true},
-		"the copy is lost":         {answered(1), unknown, history.OK, false},
-		"the copy settles a doubt": {unknown, answered(1), history.OK, false},
-		"the copy raises a doubt":  {refused, unknown, history.Unknown, false},
-		"the doubt stays":          {unknown, refused, history.Unknown, false},
-		"neither ran":              {refused, refused, history.NotRun, false},
+		"both answered":               {answered(1), answered(2), history.OK, true},
+		"the copy is turned away":     {answered(1), reused, history.OK, true},
+		"the copy is lost":            {answered(1), unknown, history.OK, false},
+		"the copy settles a doubt":    {unknown, answered(1), history.OK, false},
+		"the copy raises a doubt":     {refused, unknown, history.Unknown, false},
+		"the doubt stays":             {unknown, refused, history.Unknown, false},
+		"a shed copy settles nothing": {unknown, shed, history.Unknown, false},
+		"the copy of a shed one runs": {shed, answered(1), history.OK, false},
+		"neither ran":                 {refused, refused, history.NotRun, false},
 	} {
 		log, err := history.Create(t.TempDir())
 		must(t, err)

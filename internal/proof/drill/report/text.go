@@ -24,6 +24,9 @@ func (r *Result) lines() []line {
 	}
 	add("wait", "p50 %v, p99 %v, longest %v", r.P50, r.P99, r.Max)
 	add("worst 5 s", "write p99 %v, or %v in a sliding window", r.WorstWindowP99, r.WorstSlidingWindowP99)
+	if r.Shed > 0 {
+		add("shed", "%s were dropped when refused; the waits are those of the rest", Count(r.Shed))
+	}
 	if o := r.Overload; o != nil {
 		add("overload", "from %v to %v; at worst %s answers/s against a best of %s, p99 over p50 %v, least-served client %v of the mean",
 			o.From, o.Until, Count(o.LeastRate), Count(o.BestRate), o.P99OverP50, o.LeastServed)
