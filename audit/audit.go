@@ -61,6 +61,30 @@ func (a *audit) launch(binary string) {
 	a.start(members...)
 }
 
+// annex starts seven voters of another cluster, made by init or restore with these arguments, on a rig of its own.
+func (a *audit) annex(args ...string) (b *audit, end func()) {
+	b, home := newAudit(), must(os.MkdirTemp(*dir, "annex-"))
+	b.Rig, b.random, b.began = must(rig.New(a.Binary)), a.random, a.began
+	b.replicas = must(b.Make(home, rig.Size, args...))
+	b.callers = connect(home)
+	b.start(voters...)
+	must(b.Run("status", "--wait", patience.String(), "--credentials", home+"/operator"))
+	return b, func() {
+		b.kill(voters...)
+		b.close()
+		a.checkLogsOf(b.replicas)
+	}
+}
+
+// cli runs a rulebook command as the operator, and decodes what it prints into result, unless that is nil.
+func (a *audit) cli(result any, args ...string) error {
+	out, err := a.Run(append(args, "--json", "--credentials", a.home+"/operator")...)
+	if err != nil || result == nil {
+		return err
+	}
+	return json.Unmarshal(out, result)
+}
+
 // begin opens the accounts, and starts the load.
 func (a *audit) begin() {
 	a.stopPoll = a.poll()
@@ -152,6 +176,7 @@ func (a *audit) save() {
 	check(lines.Encode(a.history.Versions))
 	check(lines.Encode(a.history.Cuts))
 	check(lines.Encode(a.history.Remote))
+	check(lines.Encode(a.history.Overrides))
 	for _, c := range a.history.Commands {
 		check(lines.Encode(c))
 	}

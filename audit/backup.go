@@ -43,7 +43,7 @@ func (a *audit) restore() {
 	if versions[len(versions)-1].Number != a.backup.Version {
 		a.fail("backup", "%+v should name version %+v", a.backup, versions[len(versions)-1])
 	}
-	a.history = history.History{Began: whole.Began, Versions: versions, Partial: true}
+	a.history = history.History{Began: whole.Began, Versions: versions, Overrides: append(slices.Clone(whole.Overrides), history.Span{From: a.now(), To: a.now() + 2*patience}), Partial: true}
 	for _, c := range whole.Commands {
 		if answer := c.Answer(); keyed(c) && answer != nil && answer.Index <= a.backup.Index {
 			kept := *c
@@ -58,6 +58,9 @@ func (a *audit) restore() {
 	a.deadline = deadline
 	a.start(members...)
 	a.mustRecover("a restore")
+	if name := a.status(0).History; slices.ContainsFunc(whole.Statuses, func(s history.Status) bool { return s.History == name }) {
+		a.fail("history", "a restore kept the name %q", name)
+	}
 	a.resendOld(a.history.Commands)
 
 	a.kill(0, 1, 2)

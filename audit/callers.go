@@ -34,6 +34,7 @@ type callers struct {
 	home      string
 	deadline  time.Time // of every id, so that any command can be resent at the end
 	web, peek *http.Client
+	conns     []*grpc.ClientConn
 	stubs     []api.RulebookClient
 	clients   []*client.Client // one at each site
 	operator  *client.Client
@@ -42,17 +43,32 @@ type callers struct {
 // codeBroken stands for any request that got no reply from the server.
 const codeBroken = "no_reply"
 
-func connect(home string) *callers {
-	config := tlsConfig(filepath.Join(home, "caller"), filepath.Join(home, "caller"))
+func connect(home string) *callers { return connectAs(home, filepath.Join(home, "caller")) }
+
+// connectAs calls with the credentials in a folder.
+func connectAs(home, folder string) *callers {
+	config := tlsConfig(folder, folder)
 	c := &callers{places: must(client.Load(filepath.Join(home, "caller"))).Replicas, home: home, deadline: time.Now().Add(12 * time.Hour), web: webClient(config), peek: webClient(config)}
 	for _, place := range c.places {
-		c.stubs = append(c.stubs, stub(place.Address, config))
+		conn := dial(place.Address, config)
+		c.conns, c.stubs = append(c.conns, conn), append(c.stubs, api.NewRulebookClient(conn))
 	}
 	for _, site := range sites {
-		c.clients = append(c.clients, goClient(filepath.Join(home, "caller"), site))
+		c.clients = append(c.clients, goClient(folder, site))
 	}
 	c.operator = goClient(filepath.Join(home, "operator"), "A")
 	return c
+}
+
+func (k *callers) close() {
+	for _, c := range append(k.clients, k.operator) {
+		c.Close()
+	}
+	for _, conn := range k.conns {
+		conn.Close()
+	}
+	k.web.CloseIdleConnections()
+	k.peek.CloseIdleConnections()
 }
 
 // tlsConfig trusts the authority in one folder, and shows the certificate in another, if any.
@@ -72,10 +88,14 @@ func webClient(config *tls.Config) *http.Client {
 }
 
 func stub(address string, config *tls.Config) api.RulebookClient {
+	return api.NewRulebookClient(dial(address, config))
+}
+
+func dial(address string, config *tls.Config) *grpc.ClientConn {
 	redial := grpc.ConnectParams{MinConnectTimeout: 4 * time.Second,
 		Backoff: backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second}}
-	return api.NewRulebookClient(must(grpc.NewClient(address,
-		grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithConnectParams(redial))))
+	return must(grpc.NewClient(address,
+		grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithConnectParams(redial)))
 }
 
 func goClient(folder, site string) *client.Client {
@@ -96,7 +116,7 @@ func broken(err error) history.Attempt {
 }
 
 // httpStatuses are those that docs/api.md gives for the codes that are not retryable.
-var httpStatuses = map[string]int{"bad_request": 400, "bad_arguments": 400, "deadline_too_far": 400, "forbidden": 403,
+var httpStatuses = map[string]int{"bad_request": 400, "bad_arguments": 400, "deadline_too_far": 400, "forbidden": 403, "revoked": 403,
 	"unknown_method": 404, "id_reused": 409, "deadline_passed": 409, "too_large": 413}
 
 func (k *callers) viaHTTP(web *http.Client, replica int, c *history.Command) history.Attempt {
@@ -107,6 +127,10 @@ func (k *callers) viaHTTP(web *http.Client, replica int, c *history.Command) his
 		request.Header.Set("Idempotency-Key", fmt.Sprint("audit-", c.Args.Token))
 		request.Header.Set("Idempotency-Lifetime", "86400") // so that it outlasts any run
 	}
+	return fromHTTP(web, request)
+}
+
+func fromHTTP(web *http.Client, request *http.Request) history.Attempt {
 	response, err := web.Do(request)
 	if err != nil {
 		return broken(err)
@@ -116,21 +140,34 @@ func (k *callers) viaHTTP(web *http.Client, replica int, c *history.Command) his
 	if err != nil {
 		return broken(err)
 	}
+	return fromJSON(response.StatusCode, text)
+}
+
+func fromJSON(status int, text []byte) history.Attempt {
 	var body struct {
 		history.Answer
 		Time               time.Time
+		History            string
+		KeptUntil          time.Time `json:"kept_until"`
 		Code, Message      string
 		Retryable, Unknown bool
 	}
-	if json.Unmarshal(text, &body) != nil || body.Retryable != (response.StatusCode == 503) || response.StatusCode == 500 ||
-		cmp.Or(httpStatuses[body.Code], response.StatusCode) != response.StatusCode {
-		return history.Attempt{Code: "malformed", Message: response.Status + string(text), Unknown: true}
+	if json.Unmarshal(text, &body) != nil || body.Retryable != (status == 503) || status == 500 ||
+		cmp.Or(httpStatuses[body.Code], status) != status {
+		return history.Attempt{Code: "malformed", Message: fmt.Sprint(status, " ", string(text)), Unknown: true}
 	}
-	if response.StatusCode != 200 {
+	if status != 200 {
 		return history.Attempt{Code: body.Code, Message: body.Message, Unknown: body.Unknown, Retryable: body.Retryable}
 	}
 	body.Answer.Time = body.Time.UnixNano()
-	return history.Attempt{Answer: &body.Answer}
+	return history.Attempt{Answer: &body.Answer, History: body.History, KeptUntil: nanos(body.KeptUntil)}
+}
+
+func nanos(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return t.UnixNano()
 }
 
 var outcomes = map[api.Outcome]string{api.Outcome_OUTCOME_OK: "ok", api.Outcome_OUTCOME_DECLINED: "declined", api.Outcome_OUTCOME_FAILED: "failed"}
@@ -150,7 +187,7 @@ func (k *callers) viaGRPC(replica int, c *history.Command, deadline time.Time) h
 	if got.Json != "" && json.Unmarshal([]byte(got.Json), &answer.Reply) != nil {
 		return history.Attempt{Code: "malformed", Message: got.Json, Unknown: true}
 	}
-	return history.Attempt{Answer: answer}
+	return history.Attempt{Answer: answer, History: got.History, KeptUntil: got.KeptUntil}
 }
 
 func refusal(err error) history.Attempt {
@@ -185,7 +222,7 @@ func fromClient(got client.Answer, err error) history.Attempt {
 	if err := errors.Join(err, got.Decode(&answer.Reply)); err != nil {
 		return history.Attempt{Code: "malformed", Message: err.Error(), Unknown: true}
 	}
-	return history.Attempt{Replica: got.Replica, Answer: answer}
+	return history.Attempt{Replica: got.Replica, Answer: answer, History: got.History, KeptUntil: nanos(got.KeptUntil)}
 }
 
 // get returns the HTTP status of a page, or 0 if there is no reply.

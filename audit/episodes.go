@@ -36,6 +36,11 @@ var episodes = map[string]func(*audit){
 	"cramped": (*audit).cramped, "snatch": (*audit).snatch, "dawdle": (*audit).dawdle, "neighbours": (*audit).neighbours,
 	"void": (*audit).void, "retreat": (*audit).retreat, "namesake": (*audit).namesake, "unwind": (*audit).unwind,
 	"siege": (*audit).siege, "hoard": (*audit).hoard, "bulk": (*audit).bulk,
+	"bitflip": (*audit).bitFlip, "perjury": (*audit).perjury, "salvage": (*audit).salvage,
+	"grants": (*audit).grants, "revoke": (*audit).revoke, "duel": (*audit).duel,
+	"lifetime": (*audit).lifetime, "quotas": (*audit).quotas, "batch": (*audit).batch,
+	"late": (*audit).late, "twins": (*audit).twins,
+	"treacle": (*audit).treacle, "triangle": (*audit).triangle, "crush": (*audit).crush, "diameter": (*audit).diameter,
 }
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.
@@ -59,6 +64,7 @@ func (a *audit) runEpisodes(list []string, length time.Duration) {
 			a.say("episode %s", list[i])
 			episodes[list[i]](a)
 			a.mustRecover(list[i])
+			a.endOverride()
 			a.checkLogs()
 			if length > 0 && time.Now().After(until) {
 				return
@@ -173,6 +179,7 @@ func (a *audit) vouch() {
 	time.Sleep(4 * time.Second)
 	end()
 	a.did("vouch", order[:4]...)
+	a.override()
 	if !eventually(patience/2, func() bool { return vouch() == nil || a.answers(order[0]) }) {
 		a.fail("vouch", "%v", vouch())
 	}
@@ -238,6 +245,7 @@ func (a *audit) survivors() {
 	time.Sleep(4 * time.Second)
 	end()
 	a.did("vouch", order[3:]...)
+	a.override()
 	for _, i := range order[3:] {
 		vouch := a.operator.Vouch
 		if a.torn(i) {

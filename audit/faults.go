@@ -91,10 +91,13 @@ func (a *audit) wipe(replicas ...int) {
 }
 
 // flip turns on a switch of the fault build, and returns what turns it off.
-func (a *audit) flip(name string, replicas ...int) (undo func()) {
+func (a *audit) flip(name string, replicas ...int) (undo func()) { return a.set(name, "", replicas...) }
+
+// set is flip for a switch that takes a value.
+func (a *audit) set(name, value string, replicas ...int) (undo func()) {
 	a.did(name, replicas...)
 	for _, i := range replicas {
-		check(os.WriteFile(a.replicas[i].Switch(name), nil, 0o644))
+		check(os.WriteFile(a.replicas[i].Switch(name), []byte(value), 0o644))
 	}
 	return func() {
 		for _, i := range replicas {

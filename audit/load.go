@@ -194,7 +194,7 @@ func (a *audit) openAccounts() {
 func (a *audit) resendOld(all []*history.Command) {
 	var commands []*history.Command
 	for i, c := range all {
-		if keyed(c) && (c.InDoubt() || i%37 == 0 && *upgrades == 0) {
+		if keyed(c) && !c.Foreign && (c.InDoubt() || i%37 == 0 && *upgrades == 0) {
 			commands = append(commands, c)
 		}
 	}

@@ -60,11 +60,18 @@ func main() {
 	log.Printf("passed: the logs and the history are in %s", *dir)
 }
 
+// source is the folder that the programs under test are built from.
+func source() string {
+	if *tree {
+		return "."
+	}
+	return filepath.Join(*dir, "source")
+}
+
 // build makes the fault build of rulebook, and returns its path.
 func build() string {
-	binary, source := filepath.Join(*dir, "rulebook"), "."
+	binary, source := filepath.Join(*dir, "rulebook"), source()
 	if !*tree {
-		source = filepath.Join(*dir, "source")
 		check(os.Mkdir(source, 0o755))
 		log.Printf("building commit %s", run(".", "git", "rev-parse", "--short", *commit))
 		run(".", "git", "archive", "-o", filepath.Join(source, "source.tar"), *commit)

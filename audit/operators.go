@@ -15,6 +15,7 @@ import (
 
 // resolve names the wrong replicas, which must do no harm, and then a right one when the service has stopped.
 func (a *audit) resolve() {
+	a.override()
 	order := a.lineup()
 	wrongly := func(i int) {
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
@@ -159,9 +160,7 @@ func (a *audit) rotate() {
 func (a *audit) restartCallers() {
 	a.stopLoad()
 	a.stopPoll()
-	for _, c := range append(a.clients, a.operator) {
-		c.Close()
-	}
+	a.close()
 	deadline := a.deadline
 	a.callers = connect(a.home)
 	a.deadline = deadline

@@ -148,3 +148,21 @@ func (a *audit) downgrade() {
 	undo()
 	a.start(old...)
 }
+
+// late schedules modules for times that pass as they are uploaded, compiled or activated. Each must be refused
+// for certain, or else rule every command from its time on, which the history's checks judge.
+func (a *audit) late() {
+	for _, delay := range []time.Duration{-time.Second, 100 * time.Millisecond, time.Duration(a.random.IntN(3000)) * time.Millisecond, 0, 0, 0} {
+		m, version := a.next(0, "none"), a.active().Number
+		if delay == 0 { // only the activation is left to race its time
+			_, _ = a.operator.Rehearse(context.Background(), m.code, client.UpgradeOptions{}, nil)
+			delay = time.Duration(a.random.IntN(20)) * time.Millisecond
+		}
+		err := a.submit(m, client.UpgradeOptions{At: time.Now().Add(delay)}, client.Scheduled)()
+		if m.dropped = err != nil; !m.dropped {
+			a.mustFollow("schedule", version)
+		} else if e, _ := errors.AsType[*client.Error](err); e == nil || e.Code != protocol.TimePassed || e.Unknown {
+			a.fail("schedule", "a late schedule ended with %#v", err)
+		}
+	}
+}

@@ -246,3 +246,21 @@ func (a *audit) namesake() {
 	a.mustRollBack(version + 1)
 	a.mustRollBack(version + 2)
 }
+
+// twins races a rollback against an upgrade to the very module that the rollback brings back. Exactly one may be told that it won.
+func (a *audit) twins() {
+	for range 3 {
+		m := a.next(0, "none")
+		m.again = &module{Settings: m.Settings, code: m.code}
+		a.mustSucceed(a.submit(m, client.UpgradeOptions{}, client.Done))
+		a.upgrade(0)
+		version := a.active().Number
+		wait := a.submit(m.again, client.UpgradeOptions{Replaces: version}, client.Compiling)
+		a.linger(10 * time.Millisecond)
+		one, other := a.rollBack(version), wait()
+		if (one == nil) == (other == nil) {
+			a.fail("rollback", "exactly one rival should win: %v, %v", one, other)
+		}
+		a.mustRefuse("rollback", "the loser", cmp.Or(one, other))
+	}
+}

@@ -40,6 +40,8 @@ func Check(h *History) []Violation {
 	}
 	c.steps(ran)
 	c.minorities()
+	c.histories()
+	c.receipts()
 	c.statuses()
 	if h.Remote != nil {
 		c.remote()

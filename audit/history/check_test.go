@@ -18,7 +18,7 @@ func honest() *History {
 		c := &Command{Method: method, Made: time.Duration(at), Args: Args{Account: "a1", Amount: 100 >> (2 * i), Token: uint64(i + 1)}}
 		answer := &Answer{Index: uint64(at), Version: v.Number, Time: int64(at)}
 		answer.Outcome, answer.Reply = m.run(c, v, answer.Time)
-		c.Attempts = []Attempt{{Replica: "a1", Sent: time.Duration(at), Ended: time.Duration(at + 5), Answer: answer}}
+		c.Attempts = []Attempt{{Replica: "a1", Sent: time.Duration(at), Ended: time.Duration(at + 5), Answer: answer, History: "h1", KeptUntil: 100}}
 		h.Commands = append(h.Commands, c)
 	}
 	return h
@@ -106,6 +106,17 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		{"a wrong clock was not", "skew", func(h *History, _, _ *Answer) {
 			h.Remote = &Remote{Skews: []Note{{Span{0, time.Minute}, []string{"a1"}}}}
 			h.Statuses = slices.Repeat([]Status{{Name: "a1", State: "serving", At: 30 * time.Second}}, 100)
+		}},
+		{"an answer named no history", "history", func(h *History, _, _ *Answer) { h.Commands[3].Attempts[0].History = "" }},
+		{"a history began without an override", "history", func(h *History, _, _ *Answer) { h.Commands[3].Attempts[0].History = "h2" }},
+		{"an abandoned history answered", "history", func(h *History, _, _ *Answer) {
+			h.Overrides, h.Commands[2].Attempts[0].History = []Span{{26, 36}}, "h2"
+		}},
+		{"a key was not kept", "kept", func(h *History, _, _ *Answer) { h.Commands[2].Attempts[0].KeptUntil = 0 }},
+		{"a resend extended its key's life", "kept", func(h *History, _, _ *Answer) {
+			again := h.Commands[2].Attempts[0]
+			again.KeptUntil++
+			h.Commands[2].Attempts = append(h.Commands[2].Attempts, again)
 		}},
 		{"a fork", "digest", func(h *History, _, _ *Answer) { h.Statuses = []Status{status("x"), status("y")} }},
 	} {

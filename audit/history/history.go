@@ -6,13 +6,14 @@ import "time"
 
 // History is everything seen from outside in one run. Times count from its start.
 type History struct {
-	Began    int64 // in Unix nanoseconds
-	Commands []*Command
-	Versions []Version
-	Statuses []Status
-	Cuts     []Cut
-	Remote   *Remote // nil unless someone else dealt the faults
-	Partial  bool    // the list of versions may describe more than the commands do, as after a restore
+	Began     int64 // in Unix nanoseconds
+	Commands  []*Command
+	Versions  []Version
+	Statuses  []Status
+	Cuts      []Cut
+	Overrides []Span  // in which an operator vouched or resolved, until the cluster was whole again
+	Remote    *Remote // nil unless someone else dealt the faults
+	Partial   bool    // the list of versions may describe more than the commands do, as after a restore
 }
 
 // Args are those of every method.
@@ -53,6 +54,8 @@ type Attempt struct {
 	Via, Replica       string
 	Sent, Ended        time.Duration
 	Answer             *Answer `json:",omitempty"`
+	History            string  `json:",omitempty"` // that the answer names. A resend after an override names the new one
+	KeptUntil          int64   `json:",omitempty"`
 	Code, Message      string  `json:",omitempty"`
 	Unknown, Retryable bool    `json:",omitempty"`
 }
@@ -67,6 +70,8 @@ type Command struct {
 	Loose bool `json:",omitempty"`
 	// Guest is set if it is sent with an id from the first, so that it may not be resent by HTTP, whose ids differ.
 	Guest bool `json:",omitempty"`
+	// Foreign is set if it was sent under another name, so that ours cannot resend it.
+	Foreign bool `json:",omitempty"`
 	// Probe is set if it asks whether a replica serves, so that it must not wait behind the load for one of our own connections.
 	Probe    bool `json:",omitempty"`
 	Attempts []Attempt
@@ -119,6 +124,8 @@ type Version struct {
 type Status struct {
 	At                time.Duration
 	Name, Role, State string
+	History           string
+	Parted            bool `json:",omitempty"`
 	Index             uint64
 	Version           uint32
 	Digest            struct {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -117,6 +118,32 @@ func (r *Replica) Damage(random *rand.Rand) (string, error) {
 	}
 	data[at] ^= 1 << (at % 8)
 	return fmt.Sprintf("flipped %s at %d of %d", path, at, len(data)), os.WriteFile(path, data, 0o644)
+}
+
+// DamageTail harms the last 20 kB of a stopped replica's newest write-ahead file, in one of these ways: "flip", "cut", "zero" or "remove".
+func (r *Replica) DamageTail(how string, random *rand.Rand) (string, error) {
+	paths, _ := filepath.Glob(filepath.Join(r.Data(), "log/*.log"))
+	for _, path := range slices.Backward(paths) {
+		data, err := os.ReadFile(path)
+		if len(data) == 0 && err == nil {
+			continue
+		}
+		if err != nil || how == "remove" {
+			return "removed " + path, errors.Join(err, os.Remove(path))
+		}
+		at := len(data) - 1 - random.IntN(min(len(data), 20_000))
+		did := fmt.Sprintf("%s %s at %d of %d", how, path, at, len(data))
+		switch how {
+		case "flip":
+			data[at] ^= 1 << (at % 8)
+		case "cut":
+			data = data[:at]
+		case "zero":
+			clear(data[at:])
+		}
+		return did, os.WriteFile(path, data, 0o644)
+	}
+	return "", errors.New("there is no write-ahead file in " + r.Data())
 }
 
 // Usage returns the bytes of resident memory, and of disk.
