@@ -36,7 +36,7 @@ var episodes = map[string]func(*audit){
 	"cramped": (*audit).cramped, "snatch": (*audit).snatch, "dawdle": (*audit).dawdle, "neighbours": (*audit).neighbours,
 	"void": (*audit).void, "retreat": (*audit).retreat, "namesake": (*audit).namesake, "unwind": (*audit).unwind,
 	"siege": (*audit).siege, "hoard": (*audit).hoard, "bulk": (*audit).bulk,
-	"bitflip": (*audit).bitFlip, "perjury": (*audit).perjury, "salvage": (*audit).salvage,
+	"bitflip": (*audit).bitFlip, "perjury": (*audit).perjury, "wreck": (*audit).wreck, "encore": (*audit).encore, "salvage": (*audit).salvage,
 	"grants": (*audit).grants, "revoke": (*audit).revoke, "duel": (*audit).duel,
 	"lifetime": (*audit).lifetime, "quotas": (*audit).quotas, "batch": (*audit).batch,
 	"late": (*audit).late, "twins": (*audit).twins,

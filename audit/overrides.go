@@ -126,6 +126,81 @@ func (a *audit) bitFlip() {
 	}
 }
 
+// wreck is like bitFlip, for any file of the disk, and accepts no loss. If vouch goes ahead, or once the others are back, no answer may be missing.
+func (a *audit) wreck() {
+	for range 6 {
+		order, w := a.random.Perm(len(voters)), a.wager()
+		harmed, four, witnesses := order[3], order[:4], slices.Concat(order[4:], observers)
+		heal := a.isolate("both", order[:3]...)
+		stop := a.stake(w, order[3:])
+		if a.random.IntN(2) == 0 {
+			a.startSnapshots(harmed)()
+		}
+		stop()
+		time.Sleep(time.Second)
+		a.kill(members...)
+		a.Net.Break(members...)
+		heal()
+		a.did("damage", harmed)
+		a.say("  %s", must(a.replicas[harmed].Damage(a.random)))
+		a.excuse(exits, harmed)
+		a.start(four...)
+		time.Sleep(3 * time.Second)
+		a.override()
+		err := a.cli(nil, "vouch", "--yes", "--timeout", "10s")
+		a.say("  vouch: %.300v", err)
+		if err == nil {
+			found := a.fates(four, w.writes)
+			if i := slices.IndexFunc(w.writes, func(c *history.Command) bool { return c.Answer() != nil && !found[c.Args.Account].Found }); i >= 0 {
+				a.fail("doubt", "vouch did not refuse, and index %d is lost", w.writes[i].Answer().Index)
+			}
+		}
+		a.start(witnesses...)
+		if !a.replicas[harmed].Running() {
+			a.did("refused its disk", harmed)
+			a.wipe(harmed)
+			a.start(harmed)
+		}
+		a.mustRecover("a damaged disk")
+		a.stopLoad = a.startLoad()
+	}
+}
+
+// encore vouches twice for copies of the same disks, and writes in between. The two histories that begin at one index must have different names.
+// The second time one disk keeps the first of them, and returns with it.
+func (a *audit) encore() {
+	for _, rivals := range []int{0, 1} {
+		order, w := a.random.Perm(len(voters)), a.wager()
+		first, second := order[:4], order[rivals:][:4]
+		a.kill(members...)
+		for _, i := range first {
+			check(a.replicas[i].CopyDisk(a.replicas[i].Dir + ".lie"))
+		}
+		a.start(first...)
+		a.override()
+		a.did("vouch", first...)
+		eventually(patience, func() bool {
+			return a.cli(nil, "vouch", "--yes", "--accept-loss", "--timeout", "10s") == nil || a.status(first[0]).State == "serving"
+		})
+		stop := a.stake(w, first)
+		w.name = a.status(first[0]).History
+		stop()
+		a.kill(first...)
+		a.Net.Break(members...)
+		a.did("old disk", first[rivals:]...)
+		for _, i := range first[rivals:] {
+			check(a.replicas[i].ReplaceDisk(a.replicas[i].Dir + ".lie"))
+		}
+		a.start(second...)
+		lost, witnesses := a.vouchWrongly(w, second), slices.Concat(others(second), observers)
+		if rivals == 0 { // no disk is left to list them
+			a.writeOff(w, lost)
+			lost = nil
+		}
+		a.reckon(w, lost, witnesses, func() { a.start(witnesses...) })
+	}
+}
+
 // perjury vouches for a disk that is an old copy, beside three that missed the latest answers.
 // Those that hold the answers are dead the first time. The second time they live on, cut off, and have written snapshots.
 func (a *audit) perjury() {
