@@ -95,3 +95,8 @@ The fault itself, and `runbook-binary.txtar`, are unchanged. Review: pending.
 
 `checkReset` compared the globals with the image after each reset. Globals are now restored as a call enters its gate, so there is nothing to compare at that moment.
 In its place, the hostile module "keep a global" changes one, traps, and spins if the next call sees the change. `TestAGateSetsEveryGlobal` covers all four types. Review: pending.
+
+## The audit records histories and the lives of keys
+
+Every attempt now records the answer's `history` and `kept_until`, and two more checks read them in every episode. So `vouch`, `survivors` and `resolve` note when they
+override, and the checker's made-up honest history has both fields. No fault, limit or earlier check changed. There are 17 new episodes, so a seed now shuffles them differently. Review: pending.
