@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/govern"
 	"example.com/rulebook/internal/replica/members"
 	"example.com/rulebook/internal/replica/order"
@@ -23,7 +24,7 @@ func (r *Replica) Advice() *govern.Advice { return &r.advice }
 func (r *voting) condition(v *govern.Vitals, grace int) {
 	v.Serving, v.Replaying = r.serving(), r.state() == status.Joining && r.keeper.Live() && r.lagging()
 	v.Halted = r.keeper.Phase() == state.Halted || r.keeper.Sourceless()
-	v.SlowDisk, v.Reach = r.syncs.slow(r.loop.Elapsed()), r.roster.Voters()-len(r.roster.Silent())
+	v.SlowDisk, v.Reach = r.syncs.slow(), r.roster.Voters()-len(r.roster.Silent())
 	v.Unfit, v.Ending = "", ""
 	switch {
 	case r.leaving:
@@ -46,6 +47,7 @@ func (r *voting) vitals() govern.Vitals {
 func (r *voting) govern() {
 	own := r.roster.Own()
 	c := govern.Cluster{Size: r.roster.Voters(), Voters: r.voters[:0], Leader: r.raft.Leader(), Gap: r.scale.batchGap}
+	c.Committed = r.raft.Holds(consensus.Position{Term: r.raft.Term(), Index: r.raft.Commit()})
 	c.Voters = append(c.Voters, govern.Voter{Vitals: own.Vitals, Number: r.Self, Site: r.who.Site, RoundTrips: own.RoundTrips})
 	// Its neighbours may be no better off with a new module, and their next reports will tell.
 	r.condition(&c.Voters[0].Vitals, 2*members.ReportTicks)

@@ -111,7 +111,7 @@ func (r *Replica) alarms() []string {
 	if r.refusal != nil && (r.refusal.Code == protocol.Halted || r.refusal.Code == protocol.NoMajority) {
 		alarms = append(alarms, r.refusal.Message)
 	}
-	if r.syncs.slow(r.loop.Elapsed()) {
+	if r.syncs.slow() {
 		alarms = append(alarms, "its disk is slow to sync, so it will not lead")
 	}
 	if c := r.Catalog(); c != nil && c.Migration != nil && c.Migration.Stuck > 0 {

@@ -30,11 +30,10 @@ func (cs *callers) of(member string, from net.Addr) *caller {
 // enter reports whether one more call is allowed. If it is, leave must follow.
 func (c *caller) enter(advice *govern.Advice) bool {
 	n := int(c.unanswered.Add(1))
-	if n > advice.Limit() {
+	if advice.Saw(n); n > advice.Limit() {
 		c.leave()
 		return false
 	}
-	advice.Saw(n)
 	return true
 }
 

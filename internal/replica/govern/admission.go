@@ -74,7 +74,7 @@ func (c *Cluster) admit(p *Plan, last Plan) {
 	if p.Quorum == c.majority() && p.overload > 0 && (last.TopSpeed > 0 || busy > saturated && c.self().Speed > saturated*chasing) {
 		p.TopSpeed = yielded * chasing
 	}
-	p.Limit = c.limit(max(windows*p.Window, burst), waiting, windows*lead)
+	c.limit(p, last, waiting, windows*lead)
 }
 
 // limit scales the largest client's unanswered commands by the factor that would bring
@@ -82,13 +82,18 @@ func (c *Cluster) admit(p *Plan, last Plan) {
 //
 // A client's rate is its limit over its wait. So a voter that lags
 // behind the majority, beyond the intended wait, allows its own clients more.
-func (c *Cluster) limit(wanted, waiting int, intended time.Duration) int {
+func (c *Cluster) limit(p *Plan, last Plan, waiting int, intended time.Duration) {
 	usual := c.usual((*Voter).wait)
 	allowance := func(v *Voter) float64 { return clamp(1+(v.wait()-usual)/intended.Seconds(), 1, windows) }
 	largest := 1.0
 	for i := range c.Voters {
-		largest = max(largest, float64(c.Voters[i].Largest)/allowance(&c.Voters[i]))
+		v := &c.Voters[i]
+		largest = max(largest, float64(v.Largest)/allowance(v))
 	}
-	share := largest * float64(wanted) / float64(max(waiting, 1))
-	return int(clamp(math.Round(share*allowance(c.self())), 1, NoLimit))
+	p.share = clamp(largest*float64(max(windows*p.Window, burst))/float64(max(waiting, 1)), 1, NoLimit)
+	if last.overload > 0 {
+		// The largest client takes up a rise before the total shows it, which would call for another.
+		p.share = min(p.share, last.share*(1+gain))
+	}
+	p.Limit = int(min(math.Round(p.share*allowance(c.self())), NoLimit))
 }

@@ -48,7 +48,7 @@ type scenario struct {
 }
 
 func newScenario() *scenario {
-	s := &scenario{Cluster: Cluster{Size: 7, Leader: 1, Gap: 2 * time.Millisecond}, plans: map[int]Plan{}}
+	s := &scenario{Cluster: Cluster{Size: 7, Leader: 1, Committed: true, Gap: 2 * time.Millisecond}, plans: map[int]Plan{}}
 	between := map[string]time.Duration{"ab": 10, "ba": 10, "ac": 20, "ca": 20, "bc": 30, "cb": 30}
 	for number := 1; number <= s.Size; number++ {
 		v := Voter{Number: number, Site: names[number][:1], RoundTrips: make([]time.Duration, len(names))}
