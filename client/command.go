@@ -167,7 +167,7 @@ type Error struct {
 const (
 	CodeUnreachable = "unreachable" // the connection failed
 	CodeSilent      = "silent"      // the replica did not even send a pulse
-	CodeStalled     = "stalled"     // the replica lives, but answers nothing
+	CodeStalled     = "stalled"     // the replica was late to answer
 	CodeCanceled    = "canceled"
 	CodeClosed      = "closed"
 	CodeBadReply    = "bad_reply" // the command ran, but its reply does not fit the struct

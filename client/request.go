@@ -45,15 +45,15 @@ func (c *Client) awaitCurrent(ctx context.Context) (*link, *Error) {
 	for ctx.Err() == nil && c.ctx.Err() == nil {
 		if c.search == nil && c.current != nil {
 			c.current.await(time.Now())
+			c.current.requests++
 			return c.current, nil
 		}
 		c.startSearch()
-		ended := c.search.ended
+		ended := c.search.Done()
 		c.mu.Unlock()
 		select {
 		case <-ended:
 		case <-ctx.Done():
-		case <-c.ctx.Done():
 		}
 		c.mu.Lock()
 	}
@@ -61,20 +61,18 @@ func (c *Client) awaitCurrent(ctx context.Context) (*link, *Error) {
 }
 
 func (c *Client) try(ctx context.Context, l *link, r request) *Error {
-	sent := time.Now()
 	failure := r(ctx, l.rpc)
 	c.mu.Lock()
 	defer c.unlock()
 	l.waiting--
+	l.requests--
 	if failure == nil {
-		l.health = health{answeredAt: time.Now()}
-		c.window.answered(l.answeredAt, 0) // some requests are slow by nature
+		l.answeredAt = time.Now()
 		return nil
 	}
 	err := c.explain(ctx, l, failure)
 	if err.unserved() && ctx.Err() == nil {
-		own := *err
-		c.refusedBy(l, &own, sent)
+		c.turnedAway(l, new(*err))
 	}
 	return err
 }
