@@ -3,37 +3,30 @@ package client
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/rulebook/api"
 )
 
-// A link gets no answers. What its pulses say decides how long the client waits.
-func TestPatience(t *testing.T) {
-	for _, test := range []struct {
-		name  string
-		pulse func(ms int) *api.Pulse // nil for none
-		code  string
-		after int
-	}{
-		{"paused", func(int) *api.Pulse { return nil }, CodeSilent, 275},
-		{"cut off", func(int) *api.Pulse { return &api.Pulse{Index: 7} }, CodeStalled, 500},
-		{"slow", func(ms int) *api.Pulse { return &api.Pulse{Index: uint64(ms)} }, CodeStalled, 2000},
-	} {
-		start := time.Unix(1, 0)
-		h := health{answeredAt: start}
-		code, ms := "", 0
-		for code == "" {
-			ms += 25
-			now := start.Add(time.Duration(ms) * time.Millisecond)
-			if h.needsPulse(now) && test.pulse(ms) != nil {
-				h.heard(now, &api.Answers{Pulse: test.pulse(ms)})
+// A search goes on for a minute. A replica that sends pulses keeps its connection and the commands on it.
+func TestOnlyASilentConnectionIsGivenUp(t *testing.T) {
+	for _, pulses := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			d, start := newDesk(t), time.Now()
+			d.offer(1)
+			d.startSearch()
+			for d.link.dropped == nil && time.Since(start) < time.Minute {
+				time.Sleep(watchEvery)
+				if d.inspect(d.link, time.Now()); d.link.wantPulse && pulses {
+					d.link.wantPulse = false
+					d.hear(d.link, &api.Answers{Pulse: &api.Pulse{}})
+				}
 			}
-			code = h.ailment(now)
-		}
-		if code != test.code || ms != test.after {
-			t.Errorf("%s: %s after %d ms, want %s after %d", test.name, code, ms, test.code, test.after)
-		}
+			if took := time.Since(start); pulses && d.link.dropped != nil || !pulses && took > 2500*time.Millisecond {
+				t.Errorf("with pulses %v, it ended after %v with %v", pulses, took, d.link.dropped)
+			}
+		})
 	}
 }
 
@@ -73,25 +66,25 @@ func TestVotersAreSparedWhereObserversOutnumberThem(t *testing.T) {
 }
 
 // Answers keep coming, so there is no stall. But they take three times as long as they did.
-func TestASlowReplicaIsComparedLessAndLessOften(t *testing.T) {
+func TestASlowReplicaIsComparedForAWhile(t *testing.T) {
 	const ms = time.Millisecond
 	var w waits
 	now := time.Unix(1, 0)
-	comparisons := func(wait, length time.Duration) (count int) {
+	grownFor := func(wait, length time.Duration) (total time.Duration) {
 		for end := now.Add(length); now.Before(end); now = now.Add(10 * ms) {
-			if w.note(now, wait); w.worthComparing(now) {
-				count++
+			if w.note(now, wait); w.grown() {
+				total += 10 * ms
 			}
 		}
-		return count
+		return total
 	}
-	if n := comparisons(20*ms, time.Minute); n != 0 {
-		t.Errorf("%d comparisons while all was well", n)
+	if d := grownFor(20*ms, time.Minute); d != 0 {
+		t.Errorf("it compared for %v while all was well", d)
 	}
-	if n := comparisons(60*ms, 100*ms); n == 0 || !w.beatenBy(22*ms) || w.beatenBy(55*ms) {
-		t.Errorf("%d comparisons as it turned slow, with %+v", n, w)
+	if d := grownFor(60*ms, 100*ms); d == 0 || !w.beatenBy(22*ms) || w.beatenBy(55*ms) {
+		t.Errorf("it compared for %v as it turned slow, with %+v", d, w)
 	}
-	if n := comparisons(60*ms, time.Minute); n > 12 {
+	if n := grownFor(60*ms, time.Minute) / moveEvery; n > 12 {
 		t.Errorf("%d comparisons in a slow minute", n)
 	}
 	if !w.matchedBy(65*ms) || w.matchedBy(100*ms) {

@@ -17,10 +17,10 @@ type desk struct {
 }
 
 func newDesk(t *testing.T) *desk {
-	d := &desk{link: &link{}}
+	d := &desk{link: &link{close: func() {}}}
 	d.Client = &Client{
 		config: Config{Timeout: time.Hour, MaxOutstanding: 1000}, ctx: t.Context(),
-		calls: map[uint64]*call{}, current: d.link, window: window{size: 1000}, lastSearch: time.Now(),
+		calls: map[uint64]*call{}, links: map[string]*link{"": d.link}, current: d.link,
 	}
 	return d
 }
@@ -38,13 +38,11 @@ func (d *desk) offer(n int) {
 	}
 }
 
-// round answers the first few commands that are out, refuses the rest, and returns the tags of both.
+// round answers the first few commands that are out and gives that number as the limit.
+// It refuses the rest, and returns the tags of both.
 func (d *desk) round(capacity int) (served, refused []uint64) {
-	d.mu.Lock()
-	d.window.pausedTo = time.Time{}
-	d.unlock()
 	var out api.Commands
-	var back api.Answers
+	back := api.Answers{Limit: uint32(capacity)}
 	d.link.fill(&out)
 	for i, c := range out.Commands {
 		a := &api.Answer{Tag: c.Tag}
@@ -55,8 +53,11 @@ func (d *desk) round(capacity int) (served, refused []uint64) {
 		}
 		back.Answers = append(back.Answers, a)
 	}
-	slices.Reverse(back.Answers) // refusals come at once, and answers take their time
-	d.hear(d.link, &back)
+	// Refusals come at once, and answers take their time.
+	d.hear(d.link, &api.Answers{Limit: back.Limit, Answers: back.Answers[len(served):]})
+	if back.Answers, back.Time = back.Answers[:len(served)], 1; served != nil {
+		d.hear(d.link, &back)
+	}
 	return served, refused
 }
 
@@ -78,7 +79,7 @@ func TestOverloadIsWorkedOffInOrder(t *testing.T) {
 		}
 	}
 	// Sending everything again each time would make 24,000 refusals.
-	if refusals > 2*calls || rounds > 2*calls/capacity || d.search != nil || d.failed != nil {
+	if refusals > 0 || rounds > calls/capacity || d.search != nil || d.failed != nil {
 		t.Errorf("%d refusals in %d rounds; search %v; failures %v", refusals, rounds, d.search, d.failed)
 	}
 }
@@ -87,8 +88,10 @@ func TestAHeldCallIsGivenUpBeforeItIsTooLate(t *testing.T) {
 	d := newDesk(t)
 	d.offer(4)
 	d.round(0)
+	d.waits.usual = time.Minute
 	d.calls[1].expires, d.calls[2].expires = time.Now().Add(-time.Second), time.Now().Add(time.Minute)
 	d.expire(time.Now())
+	d.hear(d.link, &api.Answers{Limit: 1, Time: 1})
 	if served, _ := d.round(1); len(served) != 1 || served[0] != 3 || len(d.failed) != 2 {
 		t.Fatalf("served %v, and failed %v", served, d.failed)
 	}
@@ -100,15 +103,26 @@ func TestAHeldCallIsGivenUpBeforeItIsTooLate(t *testing.T) {
 }
 
 func TestPatienceFollowsTheCluster(t *testing.T) {
-	w, now := window{}, time.Now()
-	if w.answered(now, 50*time.Millisecond); w.patienceAt(now) != 0 {
-		t.Error("a quick cluster made the client slower to fail over")
+	const ms = time.Millisecond
+	d := newDesk(t)
+	d.offer(1)
+	patience := func(waits ...time.Duration) time.Duration {
+		for _, wait := range waits {
+			d.waits.note(time.Now(), wait)
+		}
+		return -d.lateBy(d.link, d.link.answeredAt)
 	}
-	if w.overloaded(now, now, 10); w.patienceAt(now) == 0 || w.shutOut(now) {
-		t.Error("one refusal is a reason to wait, and none to search")
+	if got := patience(); got != 250*ms {
+		t.Errorf("before any answer, it waits %v", got)
 	}
-	if later := now.Add(time.Minute); w.patienceAt(later) != 0 || !w.shutOut(later) {
-		t.Error("a replica that only refuses is a reason to search")
+	if got := patience(25 * ms); got != 65*ms {
+		t.Errorf("in a quick cluster, it waits %v", got)
+	}
+	if got := patience(slices.Repeat([]time.Duration{time.Second}, 10)...); got < time.Second {
+		t.Errorf("in an overload, it waits only %v", got)
+	}
+	if got := patience(25 * ms); got != 65*ms {
+		t.Errorf("once that is over, it waits %v", got)
 	}
 }
 

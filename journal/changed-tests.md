@@ -100,3 +100,13 @@ In its place, the hostile module "keep a global" changes one, traps, and spins i
 
 Every attempt now records the answer's `history` and `kept_until`, and two more checks read them in every episode. So `vouch`, `survivors` and `resolve` note when they
 override, and the checker's made-up honest history has both fields. No fault, limit or earlier check changed. There are 17 new episodes, so a seed now shuffles them differently. Review: pending.
+## The client's unit tests follow its simpler failover
+
+Four tests named parts that no longer exist. `TestFailover`, the tests of lost answers and the drills are unchanged. Review: pending.
+
+| Test | Before | Now |
+|---|---|---|
+| `TestOverloadIsWorkedOffInOrder` | A replica that gave no limit could refuse 2,000 calls in 100 rounds | It gives its limit, as real ones do. After the first round nothing may be refused, and 50 rounds must do |
+| `TestAHeldCallIsGivenUpBeforeItIsTooLate` | A refusal showed the client that the cluster was slow | Its usual wait does. The assertions are the same |
+| `TestPatience`, `TestPatienceFollowsTheCluster` | A search began after 275, 500 or 2,000 ms, by what pulses said | It begins after 65 ms, or 250 ms before any answer. `TestOnlyASilentConnectionIsGivenUp` covers the pulses |
+| `TestASlowReplicaIsComparedLessAndLessOften` | At most 12 comparisons in a slow minute, at growing gaps | The same bound, at even gaps |
