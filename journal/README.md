@@ -49,6 +49,8 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 **Clients and operators**
 
 - [gRPC streams and HTTP](client-protocol.md): both on one port.
+- [HTTP at full rate](http.md): JSON over HTTP/2, why we left net/http for calls, and cheap refusals.
+- [Loading a file exactly once](batches.md): one sequence number in place of millions of receipts.
 - [When a client gives up on its replica](client-failover.md): suspect quickly, and move only on proof.
 - [Overload that ends](overload.md): a window in the client, and admission by throughput.
 - [One governor](governor.md): the pace of the fifth voter, a limit for each client, stalls, slow disks and a cut link.

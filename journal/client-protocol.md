@@ -46,7 +46,7 @@ We chose among these by reading, and measured none:
 - **Splitting by HTTP version** needs three bytes: HTTP/2 is gRPC, and HTTP/1 is JSON.
 
 The catch is that curl offers HTTP/2 under TLS. It offers HTTP/1.1 as well, while gRPC clients do not, and the server
-chooses. So we prefer HTTP/1.1. Real curl and grpcurl both work unchanged. We lose JSON over HTTP/2.
+chooses. So we prefer HTTP/1.1. Real curl and grpcurl both work unchanged. We lost JSON over HTTP/2, and [later won it back](http.md#grpc-and-json-on-one-port).
 
 ## Descriptions ride on the stream
 
