@@ -73,3 +73,11 @@ A request that is being resent goes to the back of that line, or one stuck comma
 
 Erlang's client and freeDiameter's relay worked at the first try. Wireshark found one fault: the example that a 5005 answer gives of a missing Subscription-Id held the phone number `0`, which it could not parse.
 Wireshark does not know the receipt AVPs and would remark on them, so they are sent only to a peer that asks.
+
+At 30,000 commands a second on a crowded machine, in one run each way, the busiest replica used 0.66 cores through Diameter against 0.50 through the Go client, and the busiest gateway 0.32.
+Both ways declined the same share of commands, 0.6%.
+
+## Waiting out the five minutes
+
+No test waits that long, so we did it once by hand, against real processes. A copy of an update got its first answer again after 290 s. After 315 s it got 2001 and was not charged,
+and the money that an abandoned session had held was granted to a new one.
