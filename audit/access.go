@@ -4,11 +4,15 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"example.com/rulebook/api"
@@ -24,13 +28,17 @@ func (a *audit) admit(flags ...string) (name, folder string) {
 	return name, folder
 }
 
-// anyWay sends a command once, in one of three ways.
+const ways = 4
+
+// anyWay sends a command once, in one of the ways: HTTP/1.1, gRPC, HTTP/2 or the Go client.
 func (k *callers) anyWay(way, replica int, c *history.Command) (got history.Attempt) {
-	switch way % 3 {
+	switch way % ways {
 	case 0:
 		got = k.viaHTTP(k.web, replica, c)
 	case 1:
 		got = k.viaGRPC(replica, c, k.deadline)
+	case 2:
+		got = k.viaHTTP(k.web2, replica, c)
 	default:
 		return k.viaClient(replica, c, k.deadline)
 	}
@@ -41,7 +49,7 @@ func (k *callers) anyWay(way, replica int, c *history.Command) (got history.Atte
 // mustTurnAway requires every member to refuse a method with the code, every way. The replay shows that it never ran.
 func (a *audit) mustTurnAway(k *callers, method, code string) {
 	for _, i := range members {
-		for way := range 3 {
+		for way := range ways {
 			var got history.Attempt
 			eventually(patience/3, func() bool {
 				c := a.loose()
@@ -62,9 +70,11 @@ var statusPages = []string{"/v1/status", "/v1/versions", "/v1/survey", "/v1/vita
 func (a *audit) mustShow(k *callers, want int, pages ...string) {
 	for _, i := range members {
 		for _, page := range pages {
-			got := 0
-			if eventually(patience/3, func() bool { got = k.get(i, page); return got != 0 && got != 503 }); got != want {
-				a.fail("access", "%s gives %d for %s, and should give %d", roster[i], got, page, want)
+			for _, web := range []*http.Client{k.web, k.web2} {
+				got := 0
+				if eventually(patience/3, func() bool { got = k.getBy(web, i, page); return got != 0 && got != 503 }); got != want {
+					a.fail("access", "%s gives %d for %s, and should give %d", roster[i], got, page, want)
+				}
 			}
 		}
 	}
@@ -88,14 +98,14 @@ func (a *audit) grants() {
 	a.mustShow(reader, 200, statusPages...)
 	a.mustShow(reader, 403, "/v1/rehearsal")
 	for _, page := range []string{"/livez/../v1/status", "//v1/status", "/v1/%73tatus", "/v1/call/../status", "/v1/describe/../../metrics", "/v1/status?/livez"} {
-		if shop.get(a.random.IntN(len(members)), page) == http.StatusOK {
+		if i := a.random.IntN(len(members)); shop.get(i, page) == http.StatusOK || shop.getBy(shop.web2, i, page) == http.StatusOK {
 			a.fail("access", "credentials without --read status may read %s", page)
 		}
 	}
 	for _, path := range []string{"topup/../gift", "topup%2f..%2fgift", "%67ift", "gift?topup", "gift/topup", "topup,gift"} {
 		c := a.loose()
 		c.Method = path
-		if got := shop.viaHTTP(shop.web, a.random.IntN(len(members)), c); got.Answer != nil {
+		if i := a.random.IntN(len(members)); shop.viaHTTP(shop.web, i, c).Answer != nil || shop.viaHTTP(shop.web2, i, c).Answer != nil {
 			a.fail("access", "credentials for topup may call %s", path)
 		}
 	}
@@ -143,7 +153,7 @@ func (a *audit) revoke() {
 	var calls []*history.Command
 	var sending sync.WaitGroup
 	stop := a.repeat(func(random *rand.Rand) {
-		c, way, i := a.loose(), random.IntN(3), random.IntN(len(members))
+		c, way, i := a.loose(), random.IntN(ways), random.IntN(len(members))
 		calls = append(calls, c)
 		sending.Go(func() { a.record(c, func() history.Attempt { return k.anyWay(way, i, c) }) })
 		time.Sleep(2 * time.Millisecond)
@@ -226,5 +236,59 @@ func (a *audit) duel() {
 		if slices.Contains(s.Revoked, name) == (results[i] == nil) || (results[0] == nil) == (results[1] == nil) {
 			a.fail("revoke", "%v were told %v, and the revoked are %s", names, results, strings.Join(s.Revoked, ", "))
 		}
+	}
+}
+
+func freePort() int {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	return listener.Addr().(*net.TCPAddr).Port
+}
+
+// spy admits another observer at the site that has only observers, and revokes it as it serves.
+// No call through it may run after that, and nobody may feed it, even when it restarts with an empty disk.
+func (a *audit) spy() {
+	name, address := fmt.Sprint("spy", a.tokens.Add(1)), fmt.Sprint("127.0.0.1:", freePort())
+	folder := filepath.Join(*dir, name)
+	must(a.Run("credentials", fmt.Sprintf("%s@D=%s:%d", name, address, freePort()), "--role", "observer", "--dir", a.home, "-o", folder))
+	serve := func() (stop func()) {
+		process := exec.Command(a.Binary, "serve", "--dir", folder)
+		process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		check(process.Start())
+		return func() { _, _ = process.Process.Kill(), process.Wait() }
+	}
+	door := &callers{places: []client.Replica{{Address: address}}, peek: a.peek}
+	var calls []*history.Command
+	call := func() bool {
+		c := a.loose()
+		calls = append(calls, c)
+		return a.record(c, func() history.Attempt { return door.viaHTTP(a.web, 0, c) }).Answer != nil
+	}
+	stop := serve()
+	if !eventually(patience, call) {
+		a.fail("door", "a new observer does not answer: %+v", door.status(0))
+	}
+	a.did("revoke an observer")
+	if _, err := a.operator.Revoke(context.Background(), name); err != nil {
+		a.fail("revoke", "%v", err)
+	}
+	calls = nil
+	eventually(3*time.Second, call)
+	a.mustRecover("revoking an observer") // so every member knows
+	known := a.highest.Load()
+	for _, emptied := range []bool{false, true} {
+		if emptied {
+			stop()
+			check(os.RemoveAll(filepath.Join(folder, "data")))
+			stop = serve()
+		}
+		eventually(4*time.Second, call)
+		if s := door.status(0); s.Index > known || emptied && s.Index > 0 {
+			a.fail("revoke", "every member knew by index %d, and a revoked observer is fed: %+v", known, s)
+		}
+	}
+	stop()
+	if found := a.fates(members, calls); len(found) > 0 {
+		a.fail("revoke", "%d calls ran through a revoked observer", len(found))
 	}
 }

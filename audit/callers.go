@@ -34,6 +34,7 @@ type callers struct {
 	home      string
 	deadline  time.Time // of every id, so that any command can be resent at the end
 	web, peek *http.Client
+	web2      *http.Client // speaks only HTTP/2
 	conns     []*grpc.ClientConn
 	stubs     []api.RulebookClient
 	clients   []*client.Client // one at each site
@@ -49,6 +50,10 @@ func connect(home string) *callers { return connectAs(home, filepath.Join(home, 
 func connectAs(home, folder string) *callers {
 	config := tlsConfig(folder, folder)
 	c := &callers{places: must(client.Load(filepath.Join(home, "caller"))).Replicas, home: home, deadline: time.Now().Add(12 * time.Hour), web: webClient(config), peek: webClient(config)}
+	c.web2 = webClient(config)
+	only := new(http.Protocols)
+	only.SetHTTP2(true)
+	c.web2.Transport.(*http.Transport).Protocols = only
 	for _, place := range c.places {
 		conn := dial(place.Address, config)
 		c.conns, c.stubs = append(c.conns, conn), append(c.stubs, api.NewRulebookClient(conn))
@@ -68,6 +73,7 @@ func (k *callers) close() {
 		conn.Close()
 	}
 	k.web.CloseIdleConnections()
+	k.web2.CloseIdleConnections()
 	k.peek.CloseIdleConnections()
 }
 
@@ -226,8 +232,10 @@ func fromClient(got client.Answer, err error) history.Attempt {
 }
 
 // get returns the HTTP status of a page, or 0 if there is no reply.
-func (k *callers) get(replica int, path string) int {
-	response, err := k.peek.Get("https://" + k.places[replica].Address + path)
+func (k *callers) get(replica int, path string) int { return k.getBy(k.peek, replica, path) }
+
+func (k *callers) getBy(web *http.Client, replica int, path string) int {
+	response, err := web.Get("https://" + k.places[replica].Address + path)
 	if err != nil {
 		return 0
 	}

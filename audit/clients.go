@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -101,4 +102,40 @@ func (a *audit) standby() {
 		a.signal("resume", syscall.SIGCONT, i)
 	}
 	wait()
+}
+
+// multiplex sends the usual mix over one HTTP/2 connection to each member, through two faults. A third of the requests are abandoned
+// within 10 ms, while their neighbours go on. Every write that has a key is sent again over HTTP/1.1.
+func (a *audit) multiplex() {
+	a.did("multiplex")
+	var sending sync.WaitGroup
+	room := make(chan struct{}, 2000)
+	stop := a.repeat(func(random *rand.Rand) {
+		for range 10 {
+			room <- struct{}{}
+			c, i, web := a.draw(random), random.IntN(len(members)), *a.web2
+			c.Args.Token *= 5 << 32 // a multiple of five is resent by HTTP
+			if random.IntN(3) == 0 {
+				web.Timeout = time.Duration(1+random.IntN(10_000)) * time.Microsecond
+			}
+			sending.Go(func() {
+				defer func() { <-room }()
+				got := a.record(c, func() history.Attempt { return a.viaHTTP(&web, i, c) })
+				if got.Answer == nil && !got.Retryable {
+					a.fail("retryable", "token %d, over HTTP/2: %+v", c.Args.Token, got)
+				}
+				if keyed(c) {
+					a.attempt(c, (i+1)%len(members), true)
+				}
+			})
+		}
+		time.Sleep(5 * time.Millisecond)
+	})
+	for range 2 {
+		time.Sleep(3 * time.Second)
+		a.strike(a.lineup())
+		a.mustRecover("a fault under HTTP/2")
+	}
+	stop()
+	sending.Wait()
 }

@@ -37,7 +37,7 @@ var episodes = map[string]func(*audit){
 	"void": (*audit).void, "retreat": (*audit).retreat, "namesake": (*audit).namesake, "unwind": (*audit).unwind,
 	"siege": (*audit).siege, "hoard": (*audit).hoard, "bulk": (*audit).bulk,
 	"bitflip": (*audit).bitFlip, "perjury": (*audit).perjury, "wreck": (*audit).wreck, "encore": (*audit).encore, "salvage": (*audit).salvage,
-	"grants": (*audit).grants, "revoke": (*audit).revoke, "duel": (*audit).duel,
+	"grants": (*audit).grants, "revoke": (*audit).revoke, "duel": (*audit).duel, "spy": (*audit).spy, "multiplex": (*audit).multiplex,
 	"lifetime": (*audit).lifetime, "quotas": (*audit).quotas, "batch": (*audit).batch,
 	"late": (*audit).late, "twins": (*audit).twins,
 	"treacle": (*audit).treacle, "triangle": (*audit).triangle, "crush": (*audit).crush, "diameter": (*audit).diameter,

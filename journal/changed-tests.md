@@ -110,3 +110,4 @@ Four tests named parts that no longer exist. `TestFailover`, the tests of lost a
 | `TestAHeldCallIsGivenUpBeforeItIsTooLate` | A refusal showed the client that the cluster was slow | Its usual wait does. The assertions are the same |
 | `TestPatience`, `TestPatienceFollowsTheCluster` | A search began after 275, 500 or 2,000 ms, by what pulses said | It begins after 65 ms, or 250 ms before any answer. `TestOnlyASilentConnectionIsGivenUp` covers the pulses |
 | `TestASlowReplicaIsComparedLessAndLessOften` | At most 12 comparisons in a slow minute, at growing gaps | The same bound, at even gaps |
+override, and the checker's made-up honest history has both fields. No fault, limit or earlier check changed. There are 19 new episodes, so a seed now shuffles them differently. Review: pending.
