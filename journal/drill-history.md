@@ -60,3 +60,9 @@ thread took 10 s in cache misses. What remains is the cluster's: it answered 300
 Opening the accounts took 80 s, with the checker nearly idle. A method that reads many accounts at once would help, but Lanterna has no need of one.
 
 Reading early caused one bug. Reads count towards a version's probation, so it could end between two replicas' lists of versions, which then differed. The lists are now compared first.
+
+## Reading the accounts through every load machine
+
+On separate machines the check still took 132 to 175 s. The answers were done in 40 to 60 s, and the rest was reading 30 million accounts back:
+about 12 GB through the one checker's link of 120 MB/s. So the load processes, which were idle by then, now read a third each, and send the replies compressed.
+The checker still compares every field itself. Sending only a hash of each reply would have been smaller, but could not have shown what differed.

@@ -54,18 +54,23 @@ func (c Checker) Run(ctx context.Context) (*report.Result, error) {
 	if d.modules, err = c.modules(ctx); err != nil {
 		return nil, err
 	}
+	hangUp := func() {}
+	defer func() { hangUp() }()
 	return d.run(ctx, func(ctx context.Context) (func(context.Context) error, error) {
 		d.sayf("Waiting at %s for %d shares of the load.", c.Listener.Addr(), c.Shares)
 		receiver, err := stream.Gather(ctx, c.Listener, c.File, c.Shares)
+		if err != nil {
+			return nil, err
+		}
+		hangUp, d.readElsewhere = receiver.Close, receiver.Read
 		return func(ctx context.Context) error {
-			defer receiver.Close()
 			late, err := receiver.Receive(ctx, d.start, d.history.Append)
 			d.doubts = []time.Duration{0}
 			for _, roundTrip := range late {
 				d.doubts = append(d.doubts, roundTrip+c.Drift)
 			}
 			return err
-		}, err
+		}, nil
 	})
 }
 
@@ -100,7 +105,7 @@ type Share struct {
 	Number, Of int
 }
 
-// Run connects the clients, waits for the checker's word, and streams their history to it.
+// Run connects the clients, waits for the checker's word, streams their history to it, and reads its part of the final accounts.
 func (s Share) Run(ctx context.Context) error {
 	if s.Number < 0 || s.Number >= s.Of {
 		return fmt.Errorf("there is no share %d among %d: they count from 0", s.Number, s.Of)
@@ -121,6 +126,9 @@ func (s Share) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = l.Run(ctx, sender.Start, uint32(1+s.Number), sender.Send)
+	voters, _ := s.Caller.Split()
+	bulk := load.Bulk{Config: voters, People: s.File.Population(), Window: max(auditWindow/s.Of, 1), Start: sender.Start, Clock: uint32(1 + s.Number)}
+	sender.Read = func(from, to uint32, sink stream.Sink) error { return bulk.Read(ctx, from, to, sink) }
+	err = l.Run(ctx, sender.Start, bulk.Clock, sender.Send)
 	return errors.Join(err, sender.Close(err == nil))
 }

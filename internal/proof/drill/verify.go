@@ -101,13 +101,16 @@ func (d *drill) replay(ctx context.Context, run check.Run) error {
 // readAccounts reads every account, a part at a time, while the history is replayed.
 func (d *drill) readAccounts(ctx context.Context, parts chan<- *history.Log) error {
 	people := d.File.Population()
-	bulk := load.Bulk{Config: d.direct, People: people, Window: auditWindow, Start: d.start}
+	read := d.readElsewhere
+	if read == nil {
+		read = load.Bulk{Config: d.direct, People: people, Window: auditWindow, Start: d.start}.Read
+	}
 	for from := uint32(0); from < people.Accounts; from += auditPart {
 		part, err := history.Create(d.Dir)
 		if err != nil {
 			return err
 		}
-		if err := bulk.Run(ctx, people.Audit(from, from+auditPart), part.Append); err != nil {
+		if err := read(ctx, from, min(from+auditPart, people.Accounts), part.Append); err != nil {
 			part.Close()
 			return err
 		}

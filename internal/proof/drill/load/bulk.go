@@ -19,6 +19,13 @@ type Bulk struct {
 	Window int
 	// Start is what the records' times count from.
 	Start time.Time
+	// Clock says whose those times are: 0 for the checker, and otherwise one more than a share's number.
+	Clock uint32
+}
+
+// Read reads every field of the accounts in [from, to).
+func (b Bulk) Read(ctx context.Context, from, to uint32, sink func(history.Block) error) error {
+	return b.Run(ctx, b.People.Audit(from, to), sink)
 }
 
 // Run sends every operation, and stops at the first that gets no answer.
@@ -34,7 +41,7 @@ func (b Bulk) Run(ctx context.Context, ops iter.Seq[workload.Op], sink func(hist
 		context.AfterFunc(ctx, c.Close)
 		clients = append(clients, c)
 	}
-	r := newRecorder(b.People, b.Start, 0, sink)
+	r := newRecorder(b.People, b.Start, b.Clock, sink)
 	waiting := make(chan struct{}, b.Window)
 	sent := 0
 	for op := range ops {

@@ -1,9 +1,10 @@
 // Package stream carries histories from load processes on other machines to the checker.
 //
 // A load process says which share of which workload it runs, is told when to
-// start, and then sends blocks of history until it is done. That one time is all
-// that the checker ever sends. It is relative, so no wall clock matters: a load's
-// start is late by at most the round trip in which it was told and answered.
+// start, and then sends blocks of history until it is done. That time is relative,
+// so no wall clock matters: a load's start is late by at most the round trip in which
+// it was told and answered. Afterwards the checker asks each share for stretches of the final
+// accounts. They come compressed, since one machine's link would take minutes to carry them all.
 package stream
 
 import (
@@ -13,9 +14,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/rulebook/internal/proof/drill/clock"
@@ -44,6 +47,17 @@ type part struct {
 	End   bool
 }
 
+// A stretch of accounts is answered with parts, as the load was.
+type stretch struct{ From, To uint32 }
+
+// Sink takes blocks of history.
+type Sink = func(history.Block) error
+
+var (
+	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	unpacker, _ = zstd.NewReader(nil)
+)
+
 // fingerprint covers all that decides the commands.
 func fingerprint(file workload.File) [sha256.Size]byte {
 	file.Events = nil
@@ -65,6 +79,10 @@ func wrap(conn net.Conn) *connection {
 type Sender struct {
 	// Start is when the load starts.
 	Start time.Time
+	// Read, if it is set, reads the accounts in [from, to) for the checker, once the load is complete.
+	Read func(from, to uint32, sink Sink) error
+
+	conn  *connection
 	parts chan part
 	done  chan error
 }
@@ -88,9 +106,8 @@ func Join(ctx context.Context, addr string, file *workload.File, share, shares i
 		c.Close()
 		return nil, fmt.Errorf("the checker did not start the load: %w", err)
 	}
-	s := &Sender{Start: time.Now().Add(w.StartsIn), parts: make(chan part), done: make(chan error, 1)}
+	s := &Sender{Start: time.Now().Add(w.StartsIn), conn: c, parts: make(chan part), done: make(chan error, 1)}
 	go func() {
-		defer c.Close()
 		err := c.out.Encode(part{})
 		for p := range s.parts {
 			if err == nil {
@@ -108,12 +125,29 @@ func (s *Sender) Send(b history.Block) error {
 	return nil
 }
 
-// Close ends the stream, and tells the checker whether the history is complete.
+// Close tells the checker whether the history is complete, reads what it then asks for, and ends the stream.
 func (s *Sender) Close(complete bool) error {
+	defer s.conn.Close()
 	s.parts <- part{End: complete}
 	close(s.parts)
 	if err := <-s.done; err != nil {
 		return fmt.Errorf("sending the history: %w", err)
+	}
+	for complete && s.Read != nil {
+		var next stretch
+		err := s.conn.in.Decode(&next)
+		if err == io.EOF {
+			break
+		}
+		if err == nil {
+			err = s.Read(next.From, next.To, func(b history.Block) error {
+				b.Bytes = packer.EncodeAll(b.Bytes, nil)
+				return s.conn.out.Encode(part{Block: b})
+			})
+		}
+		if err = errors.Join(err, s.conn.out.Encode(part{End: err == nil})); err != nil {
+			return fmt.Errorf("reading the final accounts for the checker: %w", err)
+		}
 	}
 	return nil
 }
@@ -163,7 +197,7 @@ func (r *Receiver) admit(c *connection, file *workload.File) error {
 
 // Receive starts the load at the given time, and hands on its blocks until every
 // share has ended. It returns the most by which each share can have started late.
-func (r *Receiver) Receive(ctx context.Context, start time.Time, sink func(history.Block) error) ([]time.Duration, error) {
+func (r *Receiver) Receive(ctx context.Context, start time.Time, sink Sink) ([]time.Duration, error) {
 	defer context.AfterFunc(ctx, r.Close)()
 	late := make([]time.Duration, len(r.shares))
 	var group errgroup.Group
@@ -172,11 +206,8 @@ func (r *Receiver) Receive(ctx context.Context, start time.Time, sink func(histo
 			told := time.Now()
 			var p part
 			err := errors.Join(c.out.Encode(welcome{StartsIn: start.Sub(told)}), c.in.Decode(&p))
-			for late[share] = time.Since(told); err == nil && !p.End; {
-				p = part{}
-				if err = c.in.Decode(&p); err == nil {
-					err = sink(p.Block)
-				}
+			if late[share] = time.Since(told); err == nil {
+				err = c.drain(sink)
 			}
 			if err != nil {
 				return fmt.Errorf("the history of share %d is incomplete, so nothing can be checked: %w", share, err)
@@ -185,6 +216,45 @@ func (r *Receiver) Receive(ctx context.Context, start time.Time, sink func(histo
 		})
 	}
 	return late, group.Wait()
+}
+
+// Read has each share read an equal part of the accounts in [from, to), and hands on their blocks.
+func (r *Receiver) Read(ctx context.Context, from, to uint32, sink Sink) error {
+	defer context.AfterFunc(ctx, r.Close)()
+	edge := func(share int) uint32 { return from + uint32(uint64(to-from)*uint64(share)/uint64(len(r.shares))) }
+	unpack := func(b history.Block) (err error) {
+		if b.Bytes, err = unpacker.DecodeAll(b.Bytes, nil); err != nil {
+			return err
+		}
+		return sink(b)
+	}
+	var group errgroup.Group
+	for share, c := range r.shares {
+		group.Go(func() error {
+			err := c.out.Encode(stretch{edge(share), edge(share + 1)})
+			if err == nil {
+				err = c.drain(unpack)
+			}
+			if err != nil {
+				return fmt.Errorf("share %d did not read its part, and its output says why: %w", share, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// drain hands on blocks until the end.
+func (c *connection) drain(sink Sink) error {
+	for {
+		var p part
+		if err := c.in.Decode(&p); err != nil || p.End {
+			return err
+		}
+		if err := sink(p.Block); err != nil {
+			return err
+		}
+	}
 }
 
 // Close closes every connection.
