@@ -122,12 +122,13 @@ func writePage(path string, result *report.Result) error {
 type wayFlags struct {
 	Via     string `default:"go" enum:"go,http,gy" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), or with usage and charges in Diameter and the rest as JSON (gy)."`
 	NoRetry bool   `help:"With --via http, be callers that never slow down: drop a call that is refused as overloaded, and count only the waits of the others."`
+	Lean    bool   `help:"With --via http, use a minimal HTTP/2 client and not net/http, to offer more load from the same cores."`
 }
 
 // Validate implements kong's check of a command line.
 func (f wayFlags) Validate() error {
-	if f.NoRetry && f.Via != "http" {
-		return errors.New("--no-retry goes with --via http")
+	if (f.NoRetry || f.Lean) && f.Via != "http" {
+		return errors.New("--no-retry and --lean go with --via http")
 	}
 	return nil
 }
@@ -135,7 +136,7 @@ func (f wayFlags) Validate() error {
 func (f wayFlags) way(file *workload.File, gateways map[string][]string) load.Way {
 	switch f.Via {
 	case "http":
-		return &load.HTTP{NoRetry: f.NoRetry}
+		return &load.HTTP{NoRetry: f.NoRetry, Lean: f.Lean}
 	case "gy":
 		return &pgw.Way{People: file.Population(), Gateways: gateways}
 	}

@@ -2,8 +2,6 @@ package load
 
 import (
 	"context"
-	"crypto/tls"
-	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -17,7 +15,7 @@ const (
 	probeEvery  = 100 * time.Millisecond
 	probeWithin = 500 * time.Millisecond
 	dialWithin  = 5 * time.Second
-	// A connection that was opened during a failover is closed once it has been idle for this long.
+	// A standard connection that was opened during a failover is closed once it has been idle for this long.
 	idleWithin = 20 * time.Second
 )
 
@@ -32,8 +30,8 @@ type balancer struct {
 // target is a replica, as a balancer sees it.
 type target struct {
 	client.Replica
-	transport *http.Transport
-	ready     atomic.Bool
+	dial  func(context.Context) (connection, error)
+	ready atomic.Bool
 	// Requests are sent within a spell, which ends when the replica is found
 	// not to be ready while another is. They are then sent again elsewhere.
 	spell atomic.Pointer[spell]
@@ -45,10 +43,11 @@ type spell struct {
 }
 
 // newBalancer returns one that probes until ctx ends.
-func newBalancer(ctx context.Context, config client.Config) *balancer {
+func newBalancer(ctx context.Context, config client.Config, dial dialer) *balancer {
 	b := &balancer{site: config.Site}
 	for _, replica := range config.Replicas {
-		t := &target{Replica: replica, transport: newTransport(config.Credentials.ClientTLS(replica.Name))}
+		credentials := config.Credentials.ClientTLS(replica.Name)
+		t := &target{Replica: replica, dial: func(ctx context.Context) (connection, error) { return dial(ctx, replica.Address, credentials) }}
 		t.ready.Store(true)
 		t.beginSpell(ctx)
 		b.targets = append(b.targets, t)
@@ -57,12 +56,6 @@ func newBalancer(ctx context.Context, config client.Config) *balancer {
 		go b.watch(ctx, t)
 	}
 	return b
-}
-
-func newTransport(config *tls.Config) *http.Transport {
-	transport := &http.Transport{TLSClientConfig: config, Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: idleWithin}
-	transport.Protocols.SetHTTP2(true)
-	return transport
 }
 
 func (t *target) beginSpell(ctx context.Context) {
@@ -108,18 +101,18 @@ type route struct {
 	*target
 	life context.Context // closes it
 
-	mu   sync.Mutex
-	dial *dial // the latest
+	mu     sync.Mutex
+	latest *opening
 }
 
-// dial is an attempt to connect, which all the requests that need it share.
-type dial struct {
+// opening is an attempt to connect, which all the requests that need it share.
+type opening struct {
 	ended chan struct{}
-	conn  *http.ClientConn
+	conn  connection
 	err   error
 }
 
-func (d *dial) failed() bool {
+func (d *opening) failed() bool {
 	select {
 	case <-d.ended:
 		return d.err != nil || d.conn.Err() != nil
@@ -128,13 +121,13 @@ func (d *dial) failed() bool {
 	}
 }
 
-func (r *route) connect(ctx context.Context) (*http.ClientConn, error) {
+func (r *route) connect(ctx context.Context) (connection, error) {
 	r.mu.Lock()
-	if r.dial == nil || r.dial.failed() {
-		r.dial = &dial{ended: make(chan struct{})}
-		go r.open(r.dial)
+	if r.latest == nil || r.latest.failed() {
+		r.latest = &opening{ended: make(chan struct{})}
+		go r.open(r.latest)
 	}
-	d := r.dial
+	d := r.latest
 	r.mu.Unlock()
 	select {
 	case <-d.ended:
@@ -144,11 +137,11 @@ func (r *route) connect(ctx context.Context) (*http.ClientConn, error) {
 	}
 }
 
-func (r *route) open(d *dial) {
+func (r *route) open(d *opening) {
 	defer close(d.ended)
 	ctx, cancel := context.WithTimeout(r.life, dialWithin)
 	defer cancel()
-	if d.conn, d.err = r.transport.NewClientConn(ctx, "https", r.Address); d.err == nil {
+	if d.conn, d.err = r.dial(ctx); d.err == nil {
 		context.AfterFunc(r.life, func() { d.conn.Close() })
 	}
 }
@@ -160,12 +153,6 @@ func (r *route) isReady(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+r.Address+"/readyz", nil)
-	response, err := conn.RoundTrip(request)
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	io.Copy(io.Discard, response.Body)
-	return response.StatusCode == http.StatusOK
+	got, err := conn.exchange(ctx, "/readyz", "", nil)
+	return err == nil && got.status == http.StatusOK
 }

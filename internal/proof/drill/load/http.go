@@ -1,14 +1,11 @@
 package load
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"sync"
 	"time"
 
@@ -25,6 +22,8 @@ type HTTP struct {
 	// NoRetry makes callers that never slow down: they drop a call that is refused as overloaded.
 	// One that may have run is still sent again, so that every answer can be checked.
 	NoRetry bool
+	// Lean sends the same requests without net/http, for loads that it is too slow to offer.
+	Lean bool
 
 	mu    sync.Mutex
 	sites map[string]*httpSite
@@ -66,7 +65,11 @@ func (w *HTTP) site(ctx context.Context, config client.Config) (*httpSite, error
 	if w.sites == nil {
 		w.sites = map[string]*httpSite{}
 	}
-	b := newBalancer(ctx, config)
+	dial := dialStandard
+	if w.Lean {
+		dial = dialLean
+	}
+	b := newBalancer(ctx, config, dial)
 	w.sites[config.Site] = &httpSite{balancer: b, copies: b.routes(ctx), describer: describer}
 	return w.sites[config.Site], nil
 }
@@ -107,17 +110,16 @@ func choose(routes []*route, failed *route) *route {
 // deliver sends a request until it is answered, is refused for good, or has had its minute.
 func (s *httpSender) deliver(r *Request, routes []*route, via *route) Result {
 	body, _ := json.Marshal(r.Args)
-	header := http.Header{"Content-Type": {"application/json"}}
-	keyed := !r.Op.Kind.ReadOnly()
+	key, keyed := "", !r.Op.Kind.ReadOnly()
 	if id := r.ID; keyed {
 		if id == (client.ID{}) {
 			id = client.NewID()
 		}
-		header["Idempotency-Key"] = []string{id.String()}
+		key = id.String()
 	}
 	giveUp, unknown := time.Now().Add(api.DefaultLife), false
 	for tries := 1; ; tries++ {
-		answer, failure := via.post(r.Args.Method(), header, body, giveUp)
+		answer, failure := via.post(r.Args.Method(), key, body, giveUp)
 		if failure == nil {
 			return s.resultOf(answer, r.Args.Method(), keyed)
 		}
@@ -166,37 +168,28 @@ type httpAnswer struct {
 }
 
 // post makes one attempt.
-func (r *route) post(method string, header http.Header, body []byte, giveUp time.Time) (*httpAnswer, *client.Error) {
+func (r *route) post(method, key string, body []byte, giveUp time.Time) (*httpAnswer, *client.Error) {
 	ctx, cancel := context.WithDeadline(r.spell.Load(), giveUp)
 	defer cancel()
 	conn, err := r.connect(ctx)
 	if err != nil {
 		return nil, &client.Error{Code: client.CodeUnreachable, Message: err.Error(), Retryable: true}
 	}
-	request := http.Request{
-		Method: http.MethodPost, URL: &url.URL{Scheme: "https", Host: r.Address, Path: "/v1/call/" + method},
-		Header: header, Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)),
-	}
-	var text []byte
-	response, err := conn.RoundTrip(request.WithContext(ctx))
-	if err == nil {
-		text, err = io.ReadAll(response.Body)
-		response.Body.Close()
-	}
+	got, err := conn.exchange(ctx, "/v1/call/"+method, key, body)
 	if err != nil {
 		return nil, &client.Error{Code: client.CodeUnreachable, Message: err.Error(), Retryable: true, Unknown: true}
 	}
-	if response.StatusCode == http.StatusOK {
+	if got.status == http.StatusOK {
 		answer := &httpAnswer{at: time.Now()}
-		if err := json.Unmarshal(text, answer); err != nil {
+		if err := json.Unmarshal(got.body, answer); err != nil {
 			return nil, badReply(err)
 		}
 		return answer, nil
 	}
 	refusal := new(client.Error)
-	if err := json.Unmarshal(text, refusal); err != nil {
+	if err := json.Unmarshal(got.body, refusal); err != nil {
 		return nil, badReply(err)
-	} else if refusal.Retryable && response.Header.Get("Retry-After") == "" {
+	} else if refusal.Retryable && got.retryAfter == "" {
 		return nil, badReply(fmt.Errorf("a refusal as %s has no Retry-After", refusal.Code))
 	}
 	return nil, refusal
