@@ -40,10 +40,10 @@ func (c *Cluster) admit(p *Plan, last Plan) {
 	var costs []float64
 	var farthest time.Duration
 	var chasing float64 // the speed of the fastest voter that is behind
-	waiting, queued := 0, 0
+	waiting, queued := c.waiting(), 0
 	for i := range c.Voters {
 		v := &c.Voters[i]
-		waiting, queued = waiting+v.Waiting, max(queued, v.Queued)
+		queued = max(queued, v.Queued)
 		switch {
 		case v.SlowDisk || v.Busy > saturated && v.cost() > 2*usual:
 		case v.Serving && (v.wait() < wait+ahead.Seconds() || slices.Contains(last.Pacers, v.Number)): // nobody waits for one to finish catching up
