@@ -42,6 +42,7 @@ func startFull(t testing.TB, full bool) (string, *tls.Config) {
 }
 
 func TestARefusalForOverloadSaysWhenToRetry(t *testing.T) {
+	t.Parallel()
 	address, config := startFull(t, true)
 	for _, version := range []int{1, 2} {
 		c := speaking(t, version, address, config.Clone())

@@ -30,6 +30,7 @@ func speaking(t *testing.T, version int, address string, config *tls.Config) cur
 }
 
 func TestJSONOverEitherVersionOfHTTP(t *testing.T) {
+	t.Parallel()
 	for _, secure := range []bool{false, true} {
 		cluster := servertest.Start(t, secure, "a")
 		for _, version := range []int{1, 2} {
@@ -81,6 +82,7 @@ func posts(n int, method, body string, end bool) func(io.Writer) {
 
 // Node.js, for one, connects first and asks later. It acknowledges settings whenever it gets to them.
 func TestAnHTTP2ConnectionMayIdleBeforeItsFirstRequest(t *testing.T) {
+	t.Parallel()
 	address := servertest.Start(t, false, "a").Replicas[0].Client
 	for _, ackFirst := range []bool{true, false} {
 		conn, err := net.Dial("tcp", address)
@@ -116,6 +118,7 @@ func TestAnHTTP2ConnectionMayIdleBeforeItsFirstRequest(t *testing.T) {
 }
 
 func TestTheShortWayChecksCredentialsToo(t *testing.T) {
+	t.Parallel()
 	cluster := servertest.Start(t, true, "a")
 	as := func(name string) curl {
 		return speaking(t, 2, cluster.Replicas[0].Client, cluster.Credentials(t, name).ClientTLS(""))

@@ -83,6 +83,7 @@ func TestHTTP1(t *testing.T) { testHTTP(t, 1) }
 func TestHTTP2(t *testing.T) { testHTTP(t, 2) }
 
 func testHTTP(t *testing.T, version int) {
+	t.Parallel()
 	c := speaking(t, version, servertest.Start(t, false, "a").Replicas[0].Client, nil)
 	for _, test := range []struct{ line, body, want string }{
 		{"POST /v1/call/add", `{"account": "ann", "amount": "5"}`, `200 {"index":...,"version":1,"time":"2...Z","outcome":"ok","reply":{"balance":5}}`},

@@ -20,6 +20,7 @@ func wantKept(t *testing.T, ran, until time.Time, life time.Duration) {
 }
 
 func TestAnAnswerSaysHowLongItsKeyIsKept(t *testing.T) {
+	t.Parallel()
 	cluster := servertest.Start(t, true, "a")
 	credentials := cluster.Credentials(t, "caller")
 	web := newCurl(t, cluster.Replicas[0].Client, credentials.ClientTLS(""))

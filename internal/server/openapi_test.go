@@ -56,6 +56,7 @@ func (v validator) post(t *testing.T, path, body string) (answer string, ofReque
 }
 
 func TestOpenAPIDescribesRealCalls(t *testing.T) {
+	t.Parallel()
 	cluster := servertest.Start(t, false, "a", "b", "c")
 	c := newCurl(t, cluster.Replicas[0].Client, nil)
 	operator, err := client.New(client.Addresses(cluster.Replicas[0].Client))
