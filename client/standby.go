@@ -65,11 +65,18 @@ func (c *Client) considerMoving(now time.Time) {
 		if standbys := c.standbys(); len(standbys) > 0 {
 			go c.tryMove(l, standbys[0], c.waits.beatenBy)
 		}
-	case l.replica != home && due(&c.returnAt):
-		if away := slices.IndexFunc(c.preferred, func(r Replica) bool { return r.Site != home.Site }); l.replica.Site != home.Site {
-			home = c.preferred[rand.N(away)]
-		}
+	case l.replica == home || !due(&c.returnAt):
+	case l.replica.Site == home.Site:
 		go c.tryMove(l, home, c.waits.matchedBy)
+	default:
+		abroad := slices.IndexFunc(c.preferred, func(r Replica) bool { return r.Site != home.Site })
+		go c.tryMove(l, c.preferred[rand.N(abroad)], c.waits.matchedBy)
+		// The site that won the search need not be the nearest.
+		for _, r := range c.standbys() {
+			if r.Site != home.Site && r.Site != l.replica.Site {
+				go c.tryMove(l, r, func(ping time.Duration) bool { return ping+margin/3 < c.waits.lately() })
+			}
+		}
 	}
 }
 
