@@ -532,7 +532,7 @@ type Answers struct {
 	// The replica reads no more from the stream while it has that many.
 	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The replicas to which the client should send its next commands, since this
-	// one keeps stalling or will soon stop. It still answers what it is sent.
+	// one is slow or will soon stop. It still answers what it is sent.
 	Elsewhere []string `protobuf:"bytes,6,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	// Set while the replica gets more messages than it cares to. The client should let this
 	// long pass between two of its own, so that more commands share each. Nothing enforces it.
