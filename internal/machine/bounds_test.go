@@ -1,6 +1,9 @@
 package machine
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // What holds up other commands is the work of one command, so that must not grow with the records.
 func TestNoCommandRewritesMoreThanOneStep(t *testing.T) {
@@ -28,6 +31,21 @@ func TestDigestsComeEveryTenThousandCommands(t *testing.T) {
 		apply(t, m, Command{Kind: Ping})
 		if c := m.Checkpoint(); c.Index != m.Index()/10_000*10_000 || c.Index == m.Index() && c.Digest != m.Digest() {
 			t.Fatalf("at index %d, the latest digest is %+v", m.Index(), c)
+		}
+	}
+}
+
+// A block holds what its calls read and write until it is committed, so large records must shorten it.
+func TestABlockHoldsLittleMemoryHoweverLargeItsRecords(t *testing.T) {
+	const calls, recordBytes = 1000, 60_000
+	for _, workers := range []int{1, 2} {
+		m := start(t, Genesis{Voters: 1, Module: variant(t, "whole")}, Options{Workers: workers})
+		defer m.Close()
+		apply(t, m, call(t, m, "set", `{"key": "large", "pad": %d}`, recordBytes))
+		add, most := call(t, m, "add", `{"key": "large", "amount": 1}`), 0
+		err := m.Apply(0, slices.Repeat([][]byte{add.Append(nil)}, calls), func(int, *Receipt) { most = max(most, m.workers[0].recorder.Bytes()) })
+		if err != nil || m.Index() != 1+calls || most > 3*mostHeld {
+			t.Errorf("with %d workers: %v at index %d, and one worker held %d MiB", workers, err, m.Index(), most>>20)
 		}
 	}
 }
