@@ -49,6 +49,7 @@ type Credentials struct {
 // LoadCredentials reads a credentials folder, and checks that its four files
 // belong together.
 func LoadCredentials(folder string) (*Credentials, error) {
+	defer lockFolder(folder, false)()
 	f, fileErr := Load(filepath.Join(folder, FileName))
 	authorities, authorityErr := readCertificates(filepath.Join(folder, AuthorityFile))
 	pair, pairErr := tls.LoadX509KeyPair(filepath.Join(folder, CertificateFile), filepath.Join(folder, KeyFile))
@@ -78,8 +79,12 @@ func newCredentials(f File, authorities []*x509.Certificate, pair tls.Certificat
 	return c, nil
 }
 
-// Save writes a credentials folder.
+// Save writes a credentials folder. LoadCredentials, in any process, sees all of its old files or all of the new.
 func (c *Credentials) Save(folder string) error {
+	if err := makeFolder(folder); err != nil {
+		return err
+	}
+	defer lockFolder(folder, true)()
 	if err := writePair(folder, CertificateFile, c.pair.Leaf, c.pair.PrivateKey); err != nil {
 		return err
 	}

@@ -48,3 +48,23 @@ func TestAnInterruptedStepIsTakenAgain(t *testing.T) {
 	_, err = Rotate(dir, Switch)
 	mustMention(t, err, "the next step is trust")
 }
+
+func TestAFolderThatIsBeingRewrittenIsReadWhole(t *testing.T) {
+	dir, _ := initCluster(t)
+	rotated := make(chan error, 1)
+	go func() {
+		var err error
+		for _, step := range []Step{Trust, Switch, Retire} {
+			if err == nil {
+				_, err = Rotate(dir, step)
+			}
+		}
+		rotated <- err
+	}()
+	var torn error
+	for len(rotated) == 0 && torn == nil {
+		_, torn = LoadCredentials(filepath.Join(dir, "a1"))
+	}
+	check(t, <-rotated)
+	check(t, torn)
+}
