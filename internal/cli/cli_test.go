@@ -116,3 +116,17 @@ func TestInitSaysWhatAClusterCanLose(t *testing.T) {
 		}
 	}
 }
+
+func TestVouchSaysWhenTheMissingVotersAreOnlyCutOff(t *testing.T) {
+	voter := func(name string, peers ...status.Peer) member {
+		return member{Name: name, Status: &client.Status{Name: name, State: status.Joining, Reason: "waits for others", Peers: peers}}
+	}
+	_, err := vouchable(roster{
+		voter("a1", status.Peer{Name: "b1"}, status.Peer{Name: "c1"}),
+		voter("b1", status.Peer{Name: "a1"}, status.Peer{Name: "c1", Reachable: true}),
+		voter("c1", status.Peer{Name: "a1"}, status.Peer{Name: "b1", Reachable: true}),
+	})
+	if want := "every voter is running, but b1 cannot reach a1"; err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want it to say %q", err, want)
+	}
+}
