@@ -50,7 +50,7 @@ type entry struct {
 // Open counts a file's calls and works out its id, which a key makes another.
 // With a method each line is its arguments, and otherwise {"method": ..., "args": ...}.
 func Open(ctx context.Context, text io.ReaderAt, method, key string) (*File, error) {
-	f := &File{text: text, method: method, marks: []place{{line: 1}}}
+	f := &File{text: &pinned{file: text, hashes: map[int64]uint64{}}, method: method, marks: []place{{line: 1}}}
 	sum := sha256.New()
 	fmt.Fprintf(sum, "%q %q\n", method, key)
 	for e, err := range f.after(ctx, 0) {
