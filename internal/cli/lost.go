@@ -87,11 +87,29 @@ func (r *lostReport) listBefore(replay *node.Replay, log *remoteLog) error {
 	if err := each(func(int64, []byte) { r.First-- }); err != nil {
 		return err
 	}
-	index := r.First
+	index, listed := r.First, commandSet{}
 	return each(func(time int64, command []byte) {
-		r.add(replay.Catalog(), command, replica.LostCommand{Index: index, Time: api.Time(time), Final: true}, nil)
+		if listed.add(command) {
+			r.add(replay.Catalog(), command, replica.LostCommand{Index: index, Time: api.Time(time), Final: true}, nil)
+		}
 		index++
 	})
+}
+
+// commandSet tells resends apart where there are no receipts to do so. Whoever redoes a list must not redo one twice.
+type commandSet map[string]bool
+
+// add reports whether a command is new. One without an id always is.
+func (s commandSet) add(encoded []byte) bool {
+	var c machine.Command
+	if c.Parse(encoded) != nil || c.ID == (machine.ID{}) {
+		return true
+	}
+	c.Deadline, c.Life = 0, 0 // a resend may name others
+	key := string(c.Append(nil))
+	seen := s[key]
+	s[key] = true
+	return !seen
 }
 
 // listAfter replays the rest of the log, and lists what is lost of that.
