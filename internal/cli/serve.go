@@ -14,6 +14,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"syscall"
+	"time"
 
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
@@ -29,6 +30,9 @@ type serveCommand struct {
 	Listen  string `placeholder:"HOST" help:"The host to listen on, such as 0.0.0.0, if not the one in the cluster file."`
 	Monitor string `placeholder:"HOST:PORT" help:"Also serve /metrics, /livez and /readyz here, without TLS or credentials."`
 	Pprof   uint16 `placeholder:"PORT" help:"Serve Go's profiles at /debug/pprof/ on this loopback port."`
+
+	// SnapshotEvery is for tests that must know which snapshot a replica holds. A long time lets the log fill the disk.
+	SnapshotEvery time.Duration `hidden:""`
 }
 
 func (*serveCommand) Help() string {
@@ -59,7 +63,7 @@ func (c *serveCommand) Run(ctx context.Context, out *output) error {
 	}
 	return serve(ctx, c.Listen, c.Monitor, node.Config{
 		File: credentials.File, Self: self, Credentials: credentials,
-		Data: cmp.Or(c.Data, filepath.Join(c.Dir, cluster.DataFolder)), Log: out.logger(),
+		Data: cmp.Or(c.Data, filepath.Join(c.Dir, cluster.DataFolder)), Log: out.logger(), SnapshotEvery: c.SnapshotEvery,
 	})
 }
 
