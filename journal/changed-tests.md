@@ -111,3 +111,10 @@ Four tests named parts that no longer exist. `TestFailover`, the tests of lost a
 | `TestPatience`, `TestPatienceFollowsTheCluster` | A search began after 275, 500 or 2,000 ms, by what pulses said | It begins after 65 ms, or 250 ms before any answer. `TestOnlyASilentConnectionIsGivenUp` covers the pulses |
 | `TestASlowReplicaIsComparedLessAndLessOften` | At most 12 comparisons in a slow minute, at growing gaps | The same bound, at even gaps |
 override, and the checker's made-up honest history has both fields. No fault, limit or earlier check changed. There are 19 new episodes, so a seed now shuffles them differently. Review: pending.
+
+## `mistaken-vouch.txtar` says which snapshots there are
+
+The story expects `lost` to replay the last commands, which it can do only if no snapshot holds them. A periodic snapshot once came in between. So `a1` and `a2` now start with
+the hidden flag `--snapshot-every`, and write only the snapshot that the story asks for. Both ways of listing are still checked, by the same lines.
+It also resends the first top-up, which `a2` must list once. And `status` may now name `o1` beside the three voters of the old history: it finds an observer for as long as
+some replica still counts it as a child, and that failed one run. The next line checks the history of `o1`, as before. Review: pending.
