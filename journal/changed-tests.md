@@ -118,3 +118,8 @@ The story expects `lost` to replay the last commands, which it can do only if no
 the hidden flag `--snapshot-every`, and write only the snapshot that the story asks for. Both ways of listing are still checked, by the same lines.
 It also resends the first top-up, which `a2` must list once. And `status` may now name `o1` beside the three voters of the old history: it finds an observer for as long as
 some replica still counts it as a child, and that failed one run. The next line checks the history of `o1`, as before. Review: pending.
+
+## The storage crash tests take no crash inside two of MemFS's calls
+
+Pebble's `MemFS.ReuseForWrite` and `Lock` take a read lock twice, so a `CrashClone` that arrives between the two deadlocks. Two bare loops of those calls hung within seconds.
+A crash now waits for them to return, as `MemFS` meant it to. One is still taken before every change, with the same seeds and checks. Review: pending.

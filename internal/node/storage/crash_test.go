@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -50,13 +51,32 @@ type crash struct {
 func newCrasher(seed uint64) (*crasher, vfs.FS) {
 	c := &crasher{mem: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(seed, 1))}
 	c.now = expectation{[]model{{blank: true}}, []uint64{0}}
-	return c, beforeChanges(c.mem, func() error {
+	return c, beforeChanges(unnested{c.mem, &c.mu}, func() error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		config := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(3), RNG: c.random}
 		c.crashes = append(c.crashes, crash{c.mem.CrashClone(config), c.now})
 		return nil
 	})
+}
+
+// unnested keeps CrashClone out of the calls in which MemFS takes its read lock twice.
+// A clone that began to wait between the two would block the second, for ever.
+type unnested struct {
+	*vfs.MemFS
+	cloning *sync.Mutex
+}
+
+func (u unnested) ReuseForWrite(oldname, newname string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	u.cloning.Lock()
+	defer u.cloning.Unlock()
+	return u.MemFS.ReuseForWrite(oldname, newname, category)
+}
+
+func (u unnested) Lock(name string) (io.Closer, error) {
+	u.cloning.Lock()
+	defer u.cloning.Unlock()
+	return u.MemFS.Lock(name)
 }
 
 func (c *crasher) expect(logs []model, snapshots ...uint64) {
