@@ -19,6 +19,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | The Go client could send a call twice in one attempt, if it left a link and came back while that link's writer was held up. One copy could be refused and the other run, and the caller be told that it certainly had not. No run has shown it | Review, then `TestACallThatComesBackIsSentOnce` | 21f7e5e |
 | A schedule whose time passed during compilation was accepted, so commands logged after that time ran the old rules. The machine now refuses it | An independent check | `TestAScheduleIsRefusedIfItsTimePassesDuringCompilation` |
 | An upgrade that lost a race to a rollback, or to another upgrade, reported success if the winner had the same module. A version now records the id of the command that made it, and the client goes by that | An independent check | `TestOnlyOneOperatorIsToldThatAVersionIsTheirs` |
+| `call --batch` sent lines that were added or edited after it had hashed the file. They ran again with the changed file, which is a new batch | Review | `TestOnlyTheCallsThatWereHashedAreRead` |
 | **Stopped or slowed a replica, or the cluster** | | |
 | An observer's key [could halt every voter](attacks.md#what-got-through), or silence one | Attacking it | 7a75414 |
 | Strangers could use up a replica's connections and files, and empty commands its memory | Attacking it | 7044822 |
@@ -55,6 +56,8 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A replica that replayed a quiet cluster's sweep [took 400 to 630 MiB more, beside 1,500](converting-ahead.md#a-review-and-a-replay-that-held-the-records-twice) | Review, then measuring | 1857430 |
 | An empty replica [copied the old snapshot of a neighbour that was itself catching up](one-machine.md#catching-up), and then had to copy another | `catch-up.json` | 844d334 |
 | [A second rollback](probation.md#going-back-is-going-forward) held up every answer while its rules compiled | The audit | c2dbee8 |
+| A block kept a copy of each large record that its calls read or wrote until its commit, on every replica at once. 1,000 calls on one record of 60 KB held 57 MiB, and a block has 4,096 calls of up to 128 records | Review | `TestABlockHoldsLittleMemoryHoweverLargeItsRecords` |
+| A replica that started while `rotate` rewrote its folder could read the new key with the old certificate, and exit | `runbook-rotate.txtar`, on busy cores | `TestAFolderThatIsBeingRewrittenIsReadWhole` |
 | **Said something untrue or unclear** | | |
 | With four voters halted, the other three said that they served | Review | a589859 |
 | After a split, some said only that they were catching up | The story `wrong-choice` | a589859 |
@@ -80,6 +83,9 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | Rules that imported `text/template` or `net` were refused for using files. The Go client ran a command before it refused the place for its reply | [A second new user](new-user.md#a-second-newcomer) | 270ff53, 1a4beb1 |
 | After all had restarted, the new alarm [blamed the right clocks](the-loop.md#time) for a slow one | The audit, `skew` | d1f8d26 |
 | A snapshot with a flipped bit in the byte that names its first partition could be restored. The state was still right | `TestRestoreRefusesWhatIsCutOrChanged`, when a longer header moved which bit it flips | The byte is followed by its complement |
+| `lost` listed a resent command twice if both copies were older than the snapshot, which invited redoing it twice | Review | `mistaken-vouch.txtar` |
+| `vouch` said that the cluster waited for no voter, and then named three, when those were up but cut off | The audit | `TestVouchSaysWhenTheMissingVotersAreOnlyCutOff` |
+| An observer whose disk had once been damaged warned of it at every start | Review | `TestAnObserverEndsItsDoubtWithItsFirstSave` |
 | **In the checks themselves** | | |
 | `TestEnginesThatDisagreeBlock` [passed by an accident of fuel](new-user.md#a-second-newcomer) | A change to the SDK | 3050706 |
 | `TestReplayRepeatsHistory` had to compile within a seat's 30 s, which it missed under the race detector on busy cores | All of CI, beside the audit | Its seat no longer expires |
