@@ -15,7 +15,7 @@ const (
 	fieldExamples = 2
 	valueBytes    = 200 // of a value in an example
 	// Comparing counts as this much fuel a byte, so that its time is not taken for the conversion's.
-	comparingFuel = 2
+	comparingFuel = 10
 )
 
 // A comparer finds what a conversion does to each field of a record. It pairs the fields by name.
