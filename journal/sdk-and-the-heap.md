@@ -30,6 +30,8 @@ the small classes that it used.
 We expected Go's trivial allocator (`GODEBUG=sbrk=1`, set by the linker) to win, since nothing is ever freed. It lost on
 that last row: 41,533 fuel and 8.9 µs, against 37,808 and 8.5 µs.
 
+Later we gave the runtime [an allocator that only moves a pointer](a-cheaper-command.md), which did win.
+
 The collector is off. A collection costs 0.7 to 1.5 million fuel (spikes/sandbox at 7852344), which is a whole command's
 allowance, and the reset frees everything anyway.
 

@@ -79,7 +79,7 @@ func describeResult(r Result) string {
 func TestGoStillMeansWhatItSays(t *testing.T) {
 	in := startInstance(t, unruly(t), Options{})
 	reply := in.program.Description().Methods[0].Reply
-	for deed, want := range map[string]uint64{"climb": 465, "rescue": 13, "relay": 99, "grow": 0, "nan": 0x7ff8 << 48} {
+	for deed, want := range map[string]uint64{"climb": 465, "rescue": 13, "relay": 99, "churn": 1770 * 1770, "grow": 0, "nan": 0x7ff8 << 48} {
 		r := act(t, in, deed)
 		var got struct{ Numbers []uint64 }
 		if err := reply.Unmarshal(r.Reply, &got); err != nil || !slices.Equal(got.Numbers, []uint64{want}) {

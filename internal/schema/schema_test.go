@@ -170,5 +170,6 @@ func FuzzParse(f *testing.F) {
 		_ = fmt.Sprint(d.Record)
 		checkWire(t, d.Record, wire)
 		checkMemory(t, d.Record, wire)
+		checkPacked(t, d.Record, wire)
 	})
 }

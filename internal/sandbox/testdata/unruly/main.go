@@ -80,6 +80,20 @@ func meddle() uint64 {
 	return pool.Get().(weak.Pointer[[4]uint64]).Value()[0] + unique.Make(n[0]).Value()
 }
 
+// churn allocates more than the SDK lends the runtime. Every piece must start as zeros, and be its own.
+func churn() (sum uint64) {
+	pieces := map[int][]byte{}
+	for i := range 60 {
+		piece := make([]byte, 1+i*401)
+		sum += uint64(piece[0]) + uint64(piece[len(piece)-1])
+		piece[0], piece[len(piece)-1], pieces[i] = byte(i), byte(i), piece
+	}
+	for i, piece := range pieces {
+		sum += uint64(i * int(piece[0]) * int(piece[len(piece)-1]))
+	}
+	return sum
+}
+
 func act(_ sdk.Tx[Reply], r Request) (reply Reply, _ error) {
 	say := func(numbers ...uint64) { reply.Numbers = append(reply.Numbers, numbers...) }
 	switch calls++; r.Do {
@@ -105,6 +119,8 @@ func act(_ sdk.Tx[Reply], r Request) (reply Reply, _ error) {
 		say(rescue())
 	case "relay":
 		say(relay())
+	case "churn":
+		say(churn())
 	case "meddle":
 		say(meddle())
 	case "panic":
