@@ -32,6 +32,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 
 - [The sandbox](sandbox.md): limits that are in the bytecode, and a reset after every command.
 - [Making Go's WebAssembly faster](guest-speed.md): what a command and a compilation cost.
+- [A cheaper command](a-cheaper-command.md): packed records, one crossing, a smaller reset, and allocation that moves a pointer.
 - [A smaller runtime](a-smaller-runtime.md): the build closes what cannot run, and the linker drops it.
 - [The host encodes](host-side-codec.md): rules see plain structs.
 - [Keeping ordinary Go off the heap](sdk-and-the-heap.md): the SDK's arena and its warm-up.
