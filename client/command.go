@@ -230,9 +230,12 @@ func decodable(reply any) bool {
 }
 
 // Do runs a command and waits for its answer. Any error is an *Error.
-func (c *Client) Do(ctx context.Context, command Command) (Answer, error) {
+func (c *Client) Do(ctx context.Context, command Command) (answer Answer, err error) {
 	finished := make(chan struct{})
-	k := &call{command: command, done: func(Answer, error) { close(finished) }}
+	k := &call{command: command, done: func(a Answer, failure error) {
+		answer, err = a, failure
+		close(finished)
+	}}
 	if ctx.Err() == nil {
 		c.start(k)
 	}
@@ -244,7 +247,7 @@ func (c *Client) Do(ctx context.Context, command Command) (Answer, error) {
 		c.unlock()
 		<-finished
 	}
-	return k.answer, k.err
+	return answer, err
 }
 
 // Go starts a command and never blocks. It calls done exactly once, from one of

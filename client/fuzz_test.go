@@ -36,13 +36,15 @@ func FuzzAnswers(f *testing.F) {
 				return nil, ctx.Err()
 			}
 			c, _ := New(config)
-			ends := make([]int, 2)
+			ends := make([][]ending, 2)
 			calls := make([]*call, 2)
 			c.mu.Lock()
 			l := c.linkTo(c.config.Replicas[0])
 			for i := range calls {
 				c.lastTag++
-				calls[i] = &call{command: Command{Method: "add", Once: i == 0}, done: func(Answer, error) { ends[i]++ }}
+				calls[i] = &call{command: Command{Method: "add", Once: i == 0}, done: func(a Answer, err error) {
+					ends[i] = append(ends[i], ending{answer: a, err: err})
+				}}
 				calls[i].message.Tag, calls[i].message.Id, c.calls[c.lastTag] = c.lastTag, make([]byte, 16), calls[i]
 				l.enqueue(calls[i])
 			}
@@ -56,35 +58,35 @@ func FuzzAnswers(f *testing.F) {
 			c.Close()
 			synctest.Wait()
 			for i, k := range calls {
-				if ends[i] != 1 {
-					t.Fatalf("command %d ended %d times", i+1, ends[i])
+				if len(ends[i]) != 1 {
+					t.Fatalf("command %d ended %d times", i+1, len(ends[i]))
 				}
-				checkEnd(t, k, message.Answers)
+				checkEnd(t, k, ends[i][0], message.Answers)
 			}
 		})
 	})
 }
 
-func checkEnd(t *testing.T, k *call, answers []*api.Answer) {
+func checkEnd(t *testing.T, k *call, end ending, answers []*api.Answer) {
 	at := slices.IndexFunc(answers, func(a *api.Answer) bool { return a.Tag == k.message.Tag })
 	if at < 0 {
-		if !Unknown(k.err) {
-			t.Errorf("a command that was sent, and not answered, got %+v and %v", k.answer, k.err)
+		if !Unknown(end.err) {
+			t.Errorf("a command that was sent, and not answered, got %+v and %v", end.answer, end.err)
 		}
 		return
 	}
 	first := answers[at]
 	if first.Refusal != nil {
-		if first.Refusal.Unknown && k.err != nil && !Unknown(k.err) || k.command.Once && k.err == nil {
-			t.Errorf("%v became %+v and %v", first, k.answer, k.err)
+		if first.Refusal.Unknown && end.err != nil && !Unknown(end.err) || k.command.Once && end.err == nil {
+			t.Errorf("%v became %+v and %v", first, end.answer, end.err)
 		}
 		return
 	}
-	if k.err != nil || k.answer.Index != first.Index || (k.answer.Outcome == OK) != (first.Outcome == api.Outcome_OUTCOME_OK) {
-		t.Errorf("%v became %+v and %v", first, k.answer, k.err)
+	if end.err != nil || end.answer.Index != first.Index || (end.answer.Outcome == OK) != (first.Outcome == api.Outcome_OUTCOME_OK) {
+		t.Errorf("%v became %+v and %v", first, end.answer, end.err)
 	}
-	k.answer.Decode(new(struct{ Balance int64 }))
-	if text, err := k.answer.JSON(); err == nil && !json.Valid(text) {
+	end.answer.Decode(new(struct{ Balance int64 }))
+	if text, err := end.answer.JSON(); err == nil && !json.Valid(text) {
 		t.Errorf("the reply is %q", text)
 	}
 }

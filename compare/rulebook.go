@@ -14,8 +14,8 @@ import (
 
 // Rulebook's clients batch nothing themselves. They send each command when it is due, without waiting for the last.
 var rulebookStyles = []style{
-	{name: "few", connections: 24, guess: 120_000, rewrites: true},
-	{name: "many", connections: 1000, guess: 60_000, rewrites: true},
+	{name: "few", connections: 24, guess: 240_000, rewrites: true},
+	{name: "many", connections: 1000, guess: 240_000, rewrites: true},
 }
 
 // rulebook runs a whole drill for each trial, on a new cluster with the default settings.
