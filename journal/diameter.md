@@ -77,6 +77,26 @@ Wireshark does not know the receipt AVPs and would remark on them, so they are s
 At 30,000 commands a second on a crowded machine, in one run each way, the busiest replica used 0.66 cores through Diameter against 0.50 through the Go client, and the busiest gateway 0.32.
 Both ways declined the same share of commands, 0.6%.
 
+## On separate machines
+
+Seven replicas of 8 cores at commit 4d06cad. At each site, the gateway shared one more such machine with the load generator. Each figure is from one run, with every answer and final account checked.
+
+With `rewrite-30m.json` cut to 130 s, the worst window's write p99 was 43 ms, against a limit of 60, and nothing was refused. It had been 57 ms at bc1b04d, which had neither the sieve nor the later work on the replicas.
+**The slowest command took 1.5 s, which misses its limit of 260 ms.** No gateway held a request for more than 256 ms, and in those windows the p99 of reads, which go over HTTP, reached 400 ms.
+They coincide with the snapshots of site C's replicas. We did not prove the cause.
+
+For the highest rate we raised the same mix in steps of 10 s, on 5 million accounts and with no upgrade:
+
+| Offered, a second | Answered | Write p99 of its two windows | Cores of the busiest gateway |
+|--:|--:|--:|--:|
+| 60,000, just after the accounts were opened | all | 156 and 95 ms | 1.3 |
+| 120,000 | all | 44 and 36 ms | 1.8 |
+| 180,000 | all | 55 and 45 ms | 2.2 |
+| 210,000 | all | 127 and 62 ms | 2.3 |
+| 250,000 | about 240,000 | 772 and 1,450 ms | 2.5 |
+
+At the last step the shared machines had about one idle core, and the generator ran up to 0.7 s late at p99, so this is a lower bound on what gateways with their own machines can carry.
+
 ## Waiting out the five minutes
 
 No test waits that long, so we did it once by hand, against real processes. A copy of an update got its first answer again after 290 s. After 315 s it got 2001 and was not charged,
