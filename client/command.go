@@ -194,7 +194,9 @@ func refused(r *api.Refusal) *Error {
 }
 
 // unserved reports whether another replica might do better.
-func (e *Error) unserved() bool { return e.Retryable && e.Index == 0 }
+func (e *Error) unserved() bool {
+	return e.Retryable && (e.Index == 0 || e.Code == protocol.RelayRevoked)
+}
 
 // Attempt is one sending of a command to one replica.
 type Attempt struct {

@@ -48,6 +48,11 @@ for a resend. That makes the revocation's index exact, and it also prevents a lo
 The replicated state alone is not enough either. After all voters restart, nothing is released until there is a majority, and that is just when `vouch` is used, which can lose answers.
 So each replica also keeps the names in a small file. It has a checksum, because one flipped bit turns `gy1` into `gy3`.
 
+Observers at first had only the check at the port. The audit then revoked one whose parent was another observer, and in nine runs of nine a call sent afterwards still ran:
+the parent heard some milliseconds later, and the command bore only its caller's name. Waiting for every replica to confirm would have let one that is cut off hold up a revocation.
+So each parent now stamps a command with the name of the child that it came from, which the connection proves, and the machine refuses one with a revoked stamp. A stamp on the parcel
+would be smaller, but the machine would then need to know about parcels. A stamp takes two bytes and the name, for each level of the tree, before compression. Commands sent to a voter have none.
+
 A new connection in a revoked name is not refused in the TLS handshake. It would see only an alert, and the Go client would try other replicas until its timeout.
 It gets a 403 that says why, takes no seat from anyone, and is closed within ten seconds.
 

@@ -25,6 +25,7 @@ const (
 // Reasons that concern credentials.
 const (
 	Revoked      = "revoked"       // the sender's credentials were revoked
+	RelayRevoked = "relay_revoked" // those of an observer that passed the command on were
 	CannotRevoke = "cannot_revoke" // they are the sender's own, or a voter's
 )
 

@@ -181,9 +181,13 @@ func (s *story) do(l line) {
 	case "ping":
 		c.Kind = Ping
 		s.apply(c.Append(nil))
-	case "call": // call METHOD [FIELD=VALUE ...], or raw=BYTES
+	case "call": // call METHOD [via=OBSERVER,...] [FIELD=VALUE ...], or raw=BYTES
+		var stamps []byte
+		for _, observer := range strings.FieldsFunc(l.take("via", ""), func(r rune) bool { return r == ',' }) {
+			stamps = AppendStamp(stamps, observer)
+		}
 		c.Kind, c.Method, c.Args = Call, l.subject, s.arguments(l)
-		s.apply(c.Append(nil))
+		s.apply(c.Append(stamps))
 	case "stage": // stage VARIANT [chunks=all|backwards|first|rest|none|spoiled] [size=N] [offset=N]
 		s.stage(l)
 	case "ready": // ready VARIANT voter=N [refusal=TEXT] [incapable]

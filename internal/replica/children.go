@@ -16,6 +16,8 @@ const (
 	feedGap = 4 * time.Millisecond
 	// testifyTicks keeps observers from taking a replica's time with inquiries. They ask again.
 	testifyTicks = 20
+	// mostCarriedBytes is several times what an honest child sends at once, and less than a parent takes.
+	mostCarriedBytes = 6 << 20
 )
 
 func (r *Replica) newFeeder(fanout int, gap time.Duration) *tree.Feeder {
@@ -42,7 +44,7 @@ func (r *Replica) FromChild(name string, u tree.Up) {
 		r.feeder.Drop(name)
 	}
 	if u.Term != 0 && wire.ValidParcels(u.Parcels, mayComeFromObserver) {
-		r.intake.Carry(wire.Parcels{Term: u.Term, Data: u.Parcels})
+		r.intake.Carry(wire.Parcels{Term: u.Term, Data: wire.Stamp(u.Parcels, machine.AppendStamp(nil, name), mostCarriedBytes)})
 	}
 	if u.Aside == nil || r.loop.Ticks() < r.testifyAt {
 		return

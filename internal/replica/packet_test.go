@@ -111,6 +111,9 @@ func FuzzBatch(f *testing.F) {
 	var b, packed wire.Batch
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if wire.ValidParcels(data, mayComeFromObserver) {
+			if !wire.ValidParcels(wire.Stamp(data, machine.AppendStamp(nil, "o1"), mostCarriedBytes), mayComeFromObserver) {
+				t.Fatal("stamping spoiled the parcels")
+			}
 			if err := b.Parse(append(wire.AppendBatchHeader(nil, 1, wire.Seal{}), data...)); err != nil {
 				t.Fatal(err)
 			}
@@ -140,4 +143,17 @@ func FuzzBatch(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestStampsCannotSwellWhatAChildSends(t *testing.T) {
+	pings := func(n int) []byte { return sizedAll(slices.Repeat([][]byte{{byte(machine.Ping)}}, n)) }
+	stamp := machine.AppendStamp(nil, "an-observer-with-a-long-name")
+	for name, parcels := range map[string][]byte{
+		"one parcel":   wire.AppendParcel(nil, 2, 1, pings(100_000)),
+		"many parcels": bytes.Repeat(wire.AppendParcel(nil, 2, 1, pings(1000)), 1000),
+	} {
+		if stamped := wire.Stamp(parcels, stamp, mostCarriedBytes); stamped != nil {
+			t.Errorf("%s grew from %d bytes to %d", name, len(parcels), len(stamped))
+		}
+	}
 }

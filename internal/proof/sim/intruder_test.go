@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,6 +61,29 @@ func TestAnObserverHasOnlyACallersRights(t *testing.T) {
 			w.mustAnswer(o)
 		}
 	})
+}
+
+// The simulator closes no connection for a revocation, just as a parent that has yet to hear of it does not.
+func TestNothingRunsThroughARevokedObserver(t *testing.T) {
+	for _, revoked := range []int{0, 1} { // the child, and then its parent
+		inFairWeather(t, 16, func(w *world) {
+			at := slices.IndexFunc(w.observers, func(o *host) bool { return len(o.boot.replica.Status().FedBy) == 2 })
+			child := w.observers[at]
+			line := []*host{child, w.byName[child.boot.replica.Status().FedBy[1]]}
+			send := func(h *host, c machine.Command) (receipt machine.Receipt) {
+				h.boot.replica.Submit(c.Append(nil), func(r machine.Receipt, _ error) { receipt = r })
+				w.runUntil(5*time.Second, func() bool { return receipt.Index != 0 })
+				return receipt
+			}
+			send(w.machines[1], machine.Command{Kind: machine.Revoke, By: "operator", Name: line[revoked].who.Name})
+			for i, o := range line {
+				r := send(o, machine.Command{Kind: machine.Ping, By: "shop"})
+				if refused := r.Reason == protocol.RelayRevoked && r.Retryable; r.Index == 0 || refused != (i <= revoked) {
+					t.Errorf("with %s revoked, %s got %+v", line[revoked].who.Name, o.who.Name, r)
+				}
+			}
+		})
+	}
 }
 
 func TestAnObserverCannotPassForAVoter(t *testing.T) {

@@ -93,6 +93,24 @@ func ValidParcels(b []byte, allowed func(boot uint64, command []byte) bool) bool
 	return !r.Failed
 }
 
+// Stamp returns valid parcels with a stamp before each command. It returns nil if that takes more than
+// limit bytes, or makes a parcel too large, as it could for a flood of tiny commands.
+func Stamp(parcels, stamp []byte, limit int) (stamped []byte) {
+	var body []byte
+	for r := (Reader{Rest: parcels}); len(r.Rest) > 0; body = body[:0] {
+		boot, number := r.Fixed(), r.Number()
+		for commands := (Reader{Rest: r.Sized()}); len(commands.Rest) > 0; {
+			command := commands.Sized()
+			body = append(append(binary.AppendUvarint(body, uint64(len(stamp)+len(command))), stamp...), command...)
+			if len(body) > min(mostParcelBytes, limit-len(stamped)) {
+				return nil
+			}
+		}
+		stamped = AppendParcel(stamped, boot, number, body)
+	}
+	return stamped
+}
+
 // Parse reads a batch, reusing b's memory. The commands share memory with data,
 // or with the next batch that b reads.
 func (b *Batch) Parse(data []byte) error {
