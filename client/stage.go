@@ -15,12 +15,14 @@ import (
 )
 
 const (
-	chunksInFlight = 3 // more would hold up commands on the leader's link
+	// Chunks leave by the clock, and not as answers come, so that distance and load do not slow an upgrade.
+	// In a burst they would hold up commands on the leader's link.
+	chunkGap, chunksInFlight = 5 * time.Millisecond, 12
 	// Each look at the progress also takes a round of consensus.
 	votePoll = 10 * time.Millisecond
 )
 
-// stage uploads the module's chunks, a few at a time.
+// stage uploads the module's chunks.
 func (u *upgrade) stage(ctx context.Context) error {
 	var mu sync.Mutex
 	u.Staged = 0
@@ -43,6 +45,7 @@ func (u *upgrade) stage(ctx context.Context) error {
 			}
 			return err
 		})
+		sleep(ctx, chunkGap)
 	}
 	return group.Wait()
 }
