@@ -190,9 +190,10 @@ func TestCalls(t *testing.T) {
 	})
 	t.Run("giving up", func(t *testing.T) {
 		c := connect(t, cluster, "a", func(config *client.Config) { config.MaxOutstanding = 1 })
+		wantBalance(t, c, "fay", 0) // so its stream is open
 		cluster.Replicas[0].Clients.Shut()
 		defer cluster.Replicas[0].Clients.Open()
-		first := make(chan error)
+		first := make(chan error, 1)
 		c.Go(client.Command{Method: "add", Args: change{Account: "fay", Amount: 1}}, func(_ client.Answer, err error) { first <- err })
 		_, err := c.Call(ctx, "add", change{Account: "fay", Amount: 1}, nil)
 		wantError(t, err, "overloaded", false)

@@ -123,3 +123,8 @@ some replica still counts it as a child, and that failed one run. The next line 
 
 Pebble's `MemFS.ReuseForWrite` and `Lock` take a read lock twice, so a `CrashClone` that arrives between the two deadlocks. Two bare loops of those calls hung within seconds.
 A crash now waits for them to return, as `MemFS` meant it to. One is still taken before every change, with the same seeds and checks. Review: pending.
+
+## `TestCalls/giving_up` waits for its stream
+
+The test holds back all that a new client hears, and expects that client's command to run. But a client sends nothing until its stream's header has come, which can be after `Connect` returns.
+The test hung once on a busy machine, and always does if that header is 300 ms late. It now makes one read first. Its assertions are the same. Review: pending.
