@@ -20,7 +20,7 @@ func beyond(reason, format string, args ...any) error {
 // transaction is the records as one call sees them. Its writes wait here until
 // the call has succeeded, so a call that has not leaves no trace.
 type transaction struct {
-	execution
+	*execution
 	worker  *worker
 	method  []byte
 	touched []touched
@@ -45,8 +45,9 @@ const noRoom = math.MinInt64
 // fewRecords are quicker to search than to look up.
 const fewRecords = 8
 
-func (tx *transaction) reset(w *worker, o *order) {
-	*tx = transaction{execution: execution{needs: noRoom}, worker: w, method: o.method, touched: tx.touched[:0], arena: tx.arena[:0]}
+func (tx *transaction) reset(w *worker, o *order, e *execution) {
+	*e = execution{needs: noRoom}
+	*tx = transaction{execution: e, worker: w, method: o.method, touched: tx.touched[:0], arena: tx.arena[:0]}
 }
 
 // touch returns the position of a key's record. Every key counts against the limit,
@@ -161,7 +162,7 @@ func (tx *transaction) roomNeeded() int64 {
 }
 
 // end records the call's writes if it succeeded. Its conversions stay whatever became of it, since no command can tell.
-func (tx *transaction) end(inTurn bool) execution {
+func (tx *transaction) end(inTurn bool) {
 	w := tx.worker
 	for i := range tx.touched {
 		switch r := &tx.touched[i]; {
@@ -178,5 +179,4 @@ func (tx *transaction) end(inTurn bool) execution {
 		}
 	}
 	tx.accesses = w.recorder.End()
-	return tx.execution
 }

@@ -29,7 +29,7 @@ func (p *Pool) Append(c *Chain, b []byte) Addr {
 	}
 	at := addr(c.Pages.last, Size-int(c.room))
 	for {
-		n := copy(p.page(c.Pages.last).data[Size-c.room:], b)
+		n := copy(p.data(c.Pages.last)[Size-c.room:], b)
 		c.room -= uint32(n)
 		if b = b[n:]; len(b) == 0 {
 			return at
@@ -58,7 +58,7 @@ func (p *Pool) Label(a Addr) int64 {
 // Peek returns the bytes from a to the end of its page.
 func (p *Pool) Peek(a Addr) []byte {
 	id, offset := a.split()
-	return p.page(id).data[offset:]
+	return p.data(id)[offset:]
 }
 
 // Read returns the n bytes at a: in place if they lie in one page, and otherwise in *scratch.
@@ -74,16 +74,16 @@ func (p *Pool) Read(a Addr, n int, scratch *[]byte) []byte {
 func (p *Pool) Copy(dst []byte, a Addr, n int) []byte {
 	id, offset := a.split()
 	for ; offset+n > Size; id, offset = p.page(id).next, 0 {
-		dst = append(dst, p.page(id).data[offset:]...)
+		dst = append(dst, p.data(id)[offset:]...)
 		n -= Size - offset
 	}
-	return append(dst, p.page(id).data[offset:offset+n]...)
+	return append(dst, p.data(id)[offset:offset+n]...)
 }
 
 // Write overwrites the bytes at a.
 func (p *Pool) Write(a Addr, b []byte) {
 	for id, offset := a.split(); ; id, offset = p.page(id).next, 0 {
-		if b = b[copy(p.page(id).data[offset:], b):]; len(b) == 0 {
+		if b = b[copy(p.data(id)[offset:], b):]; len(b) == 0 {
 			return
 		}
 	}

@@ -1,24 +1,56 @@
 package pages
 
-// A load from main memory takes as long as a thousand instructions, but a dozen
-// loads that do not depend on each other take little longer than one. So callers
-// that know what they will need soon read a byte of each cache line first. They
-// must store the result somewhere, or the compiler drops the loads.
+import (
+	"runtime"
+	"unsafe"
+)
+
+// A load from main memory takes as long as a thousand instructions, but a dozen loads that do not
+// depend on each other take little longer than one. So callers that know what they will need soon
+// gather its addresses, and then read them in a loop so tight that all those loads are under way together.
 
 const cacheLine = 64
 
-// Prefetch reads the index's header and the start of the search for a hash.
-func (x *Index) Prefetch(hash uint32) byte {
-	home := Home(hash)
-	return byte(x.count) + byte(x.Slots[home]) + byte(x.Slots[min(home+4, slots-1)])
+// A Prefetcher gathers bytes to draw into the processor's cache. Its zero value is empty.
+type Prefetcher struct {
+	bytes [64]*byte
+	n     int
 }
 
-// Prefetch reads the n bytes at a, as far as their page goes.
-func (p *Pool) Prefetch(a Addr, n int) (seen byte) {
-	b := p.Peek(a)
-	b = b[:min(n, len(b))]
+// Add adds each cache line of b.
+func (p *Prefetcher) Add(b []byte) {
 	for i := 0; i < len(b); i += cacheLine {
-		seen += b[i]
+		p.add(&b[i])
 	}
-	return seen + b[len(b)-1]
+	if len(b) > 1 {
+		p.add(&b[len(b)-1])
+	}
+}
+
+// AddSearch adds an index's header, and the start of the search for a hash.
+func (p *Prefetcher) AddSearch(x *Index, hash uint32) {
+	// Taking a field's address would check x for nil, by a load that waits for memory.
+	start, home := unsafe.Pointer(x), Home(hash)
+	slot := func(pos int) *byte { return (*byte)(unsafe.Add(start, int(unsafe.Offsetof(x.Slots))+8*pos)) }
+	p.add((*byte)(start))
+	p.add(slot(home))
+	p.add(slot(min(home+4, slots-1)))
+}
+
+func (p *Prefetcher) add(b *byte) {
+	if p.n == len(p.bytes) {
+		p.Fetch()
+	}
+	p.bytes[p.n] = b
+	p.n++
+}
+
+// Fetch reads what was added, and empties the prefetcher.
+func (p *Prefetcher) Fetch() {
+	var seen byte
+	for _, b := range p.bytes[:p.n] {
+		seen += *b
+	}
+	runtime.KeepAlive(seen) // or the compiler would drop the loads
+	p.n = 0
 }
