@@ -38,3 +38,13 @@ Evicting the oldest receipts when a quota is full was never an option: a key tha
 The quotas moved from the constants of genesis into the immutable part of the state that upgrades already replace. The command that changes them
 therefore needed no code for rewinding, hashing or snapshots. Entries are now aligned to eight bytes and not four, which costs two bytes each
 on average and doubles what a 32-bit reference can reach, so each of the two quotas may be raised to 12 GiB.
+
+`BenchmarkKeyedCalls` keeps 60,000 receipts for each second of logged time, for five minutes each, through half an hour. That is 18 million at once.
+
+| Reply | Bytes a receipt | Memory after 10 minutes | After 30 | Of the default quota |
+|---|--:|--:|--:|--:|
+| 12 bytes, like a charge's | 63 | 1,087 MiB | 1,087 MiB | 26% |
+| 100 bytes | 151 | 2,611 MiB | 2,611 MiB | 63% |
+
+Of the 51 bytes beside the reply, the id takes 16, the index about 15, and the command's index and time 11. Storing those last two
+once for each batch would save about 7 bytes, or 120 MiB, at the price of a second structure to rewind and snapshot. We did not build that.

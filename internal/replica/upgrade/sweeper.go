@@ -11,7 +11,8 @@ const (
 	leastStep = 64 // records
 	mostSteps = 32 // unanswered at once
 	// mostOwed is how many steps' worth one step makes up for, when answers are slow to come.
-	mostOwed = 8
+	mostOwed   = 8
+	longestGap = 8 * time.Millisecond
 )
 
 // Sweeper orders the steps of a migration's sweep, as the leader.
@@ -20,13 +21,19 @@ type Sweeper struct {
 	steps     int // unanswered
 }
 
-// Step orders one if it is due, at a rate in records a second. There is about one in each batch,
-// so that no command waits long behind one. It returns how soon it wants to run again, or 0.
-func (s *Sweeper) Step(intake *order.Intake, now time.Duration, rate float64, batchGap time.Duration) (wait time.Duration) {
+// Step orders one if it is due, at a rate in records a second, given the most records that a step may
+// convert. It returns how soon it wants to run again, or 0.
+//
+// Each step ends a block of calls, and so makes the machine's workers meet. Steps are therefore
+// spaced out until they are half full, but no further than longestGap, and at most one to a batch.
+func (s *Sweeper) Step(intake *order.Intake, now time.Duration, rate float64, limit int64, batchGap time.Duration) (wait time.Duration) {
 	if rate == 0 || s.steps >= mostSteps {
 		return 0
 	}
-	gap := max(batchGap, time.Duration(leastStep/rate*float64(time.Second)))
+	timeFor := func(records int64) time.Duration {
+		return time.Duration(float64(records) / rate * float64(time.Second))
+	}
+	gap := max(batchGap, timeFor(leastStep), min(timeFor(limit/2), longestGap))
 	if now < s.steppedAt+gap {
 		return s.steppedAt + gap - now
 	}
