@@ -2,6 +2,7 @@ package crew
 
 import (
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 )
@@ -67,4 +68,16 @@ func TestAJobInterruptsBackgroundWork(t *testing.T) {
 	<-busy // it went back to the background by itself
 	ended.Store(true)
 	c.SetBackground(nil)
+}
+
+func TestSpreadDoesEachPartOnce(t *testing.T) {
+	c := New(4)
+	defer c.Close()
+	for round := range 1000 {
+		done := make([]int, round%50)
+		c.Spread(1+round%c.Size(), len(done), func(part int) { done[part]++ })
+		if slices.ContainsFunc(done, func(n int) bool { return n != 1 }) {
+			t.Fatalf("round %d did its parts %v times", round, done)
+		}
+	}
 }
