@@ -115,11 +115,12 @@ func (a *audit) usualWait() time.Duration {
 func (a *audit) crush() {
 	before := a.usualWait()
 	a.did("overload")
-	answers, stops := make([]atomic.Int64, 9), []func(){}
+	answers, stops, clients := make([]atomic.Int64, 9), []func(){}, []*client.Client{}
 	var sending sync.WaitGroup
 	for n := range answers {
 		through, room := goClient(filepath.Join(a.home, "caller"), sites[n%len(sites)]), make(chan struct{}, []int{2000, 1}[n/8])
 		defer through.Close()
+		clients = append(clients, through)
 		stops = append(stops, a.repeat(func(random *rand.Rand) {
 			select {
 			case room <- struct{}{}:
@@ -139,19 +140,19 @@ func (a *audit) crush() {
 		}))
 	}
 	time.Sleep(5 * time.Second)
-	shares := make([]int64, len(answers))
+	shares, at := make([]int64, len(answers)), make([]string, len(answers))
 	for n := range answers {
 		answers[n].Store(0)
 	}
 	time.Sleep(20 * time.Second)
 	for n := range answers {
-		shares[n] = answers[n].Load()
+		shares[n], at[n] = answers[n].Load(), clients[n].Current()
 	}
 	for _, stop := range stops {
 		stop()
 	}
 	sending.Wait()
-	if a.say("  answers in 20 s: %v", shares); slices.Min(shares[:8])*10 < slices.Max(shares[:8]) || shares[8] == 0 {
+	if a.say("  answers in 20 s: %v, at %v", shares, at); slices.Min(shares[:8])*10 < slices.Max(shares[:8]) || shares[8] == 0 {
 		a.fail("fair", "in 20 s of overload the clients got %v answers", shares)
 	}
 	var after time.Duration
