@@ -27,6 +27,7 @@ type Rig struct {
 	Binary string
 	Net    Network
 	port   int
+	claim  net.PacketConn // on the first port, so that no other rig takes them while the replicas are down
 	routes [Members][Size]string
 	doors  [Members]string
 }
@@ -34,7 +35,7 @@ type Rig struct {
 // New finds free ports, below those that the system gives to outgoing connections.
 func New(binary string) (r *Rig, err error) {
 	r = &Rig{Binary: binary}
-	for r.port == 0 || !r.portsFree() {
+	for r.port == 0 || !r.claimPorts() {
 		r.port = 12000 + 2*Members*rand.IntN(300)
 	}
 	for from := range Members {
@@ -55,7 +56,7 @@ func New(binary string) (r *Rig, err error) {
 	return r, nil
 }
 
-func (r *Rig) portsFree() bool {
+func (r *Rig) claimPorts() bool {
 	for i := range 2 * Members {
 		listener, err := net.Listen("tcp", r.Address(i))
 		if err != nil {
@@ -63,7 +64,9 @@ func (r *Rig) portsFree() bool {
 		}
 		listener.Close()
 	}
-	return true
+	var err error
+	r.claim, err = net.ListenPacket("udp", r.Address(0))
+	return err == nil
 }
 
 // Address is where replica i serves clients.
