@@ -316,3 +316,52 @@ In step 8 all seven again lost power twice. Only a1, b2 and c2 raised the alarm,
 In that run 32 of the restarts came in a migration, and no log has a fork, a halt or a panic. The longest time without an answer was 11.2 s, in step 4.
 
 From the 60th upgrade to the 300th, a replica's memory went from 582 to 823 MiB, its disk from 84 to 391 MiB, and the p99 from 24 to 21 ms. That run had the default load, so it does not compare with seed 303.
+
+## The eighth auditor's runs
+
+Damage, histories, permissions, quotas, batches and Diameter were new, and no episode aimed at them. Listing the promises afresh added numbers 77 to 94, and 19 episodes.
+Two checks now read every answer of every episode: its `history`, and its `kept_until`. The audit had also never spoken JSON over HTTP/2.
+All these runs shared one machine, at load averages of 70 to 170. None failed because the machine froze.
+
+**Auditing a history that loses answers.** The model replays one sequence, and a mistaken `vouch` makes two. Replaying both would need the fate of every write in doubt
+on a branch that no longer answers. So these episodes pause the usual load, and put at risk only top-ups to accounts of their own. One read then tells whether each was kept.
+
+| Seed | Commit | What | Commands | Verdict |
+|--:|---|---|--:|---|
+| 120 | 0bfb68d | The 81 earlier episodes, unchanged, in two parts | 1,390,985 and 1,169,266 | Passed |
+| 121, 122 | 0d53594 | First tries of 9 new episodes | | **Void,** by our mistakes: we ran `vouch` where it rightly refuses, and took a stream's opening for its result |
+| 123 to 127 | 0d53594, and soon after | 13 new episodes | 486,235 | Passed. In 124 the gateways answered 72,105 requests, and 104 of 200 accounts ran dry |
+| 140 | 947eb64 | The 98 episodes there were, in three parts | 1,246,689, 1,423,546 and 1,066,143 | **Failed** `fair` once |
+| 128 | Just before 201720e | `spy`, `multiplex`, `grants` and `revoke` | 59,656 | **Failed** `revoke`, in `spy` |
+| 129 | The same | `spy`, 9 times | 79,908 | **Failed** `revoke` all 9 times |
+| 130 | 4c1487d | `crush`, 6 times | | Passed |
+| 150 | 4c1487d | All 100 episodes, in four parts | 1,039,167, 796,359, 819,858 and 637,847 | **Failed** `revoke` once, in `spy`. Every other check passed |
+| 129 | cc22104 | `spy`, 9 times, after the cure | 80,051 | Passed |
+| 132 | cc22104 | `grants`, `revoke`, `duel`, `batch` and `multiplex` | 190,989 | Passed |
+
+Part 2 of seed 150 was started twice. The first never served, since its ports were taken, and a rig now claims its ports.
+
+**A revoked observer's command ran.** A call that was sent to it after `Revoke` had returned was passed on by its parent, another observer, which learned of the revocation 4 ms
+after the voters. The command bore only its caller's name, so nothing refused it. The machine now refuses every command that came through a revoked observer (5983311).
+
+**One client starved under overload.** Eight equal clients got 7,268 to 11,761 answers in 20 s, except for one that got 117. That was 1 of the 2 runs of `crush` before the client was rewritten
+and a collapse of its limit was mended (826fbd7, ce10b37). In 7 runs since, the least served got at least 69% of what the best served did.
+We did not establish that the collapse was the cause, so those passes do not prove the cure.
+
+**Slow, and within the promise.** With every disk taking 5 s, losing the leader kept a write waiting for 60 s at 0d53594, for 50 s at 947eb64, and for 40 s at 4c1487d. The client's usual timeout is 60 s.
+
+Each new check was shown a planted violation, in a changed copy of the audit (seeds 131 and 132, on the same day) or in a made-up history:
+
+| Planted | Caught by |
+|---|---|
+| An old disk in place of a damaged one, so that the loss is silent | `doubt` |
+| The first command is taken out of each list of lost ones | `lost` |
+| A salvage that names an index 100 too low | `salvage` |
+| Another name is revoked, by one operator and by both in a duel; credentials with one method too many | `revoke`, `access` |
+| A key that changes before its time; a quota that is not lowered | `kept`, `quota` |
+| A batch that is repeated under another key | `once`, `replay` |
+| A disk that is not slow; a client that can reach nobody; one that hardly sends | `slow`, `link`, `fair` |
+| A message that is sent again under a new Session-Id | `diameter` |
+| Made-up histories: no name, a new name without an override, an old name that returns, a key with no life or a longer one | `history`, `kept` |
+
+Nothing was planted for `parted`, `rejoin`, a batch's counts, a grant that is too large, or the waits after an overload.
