@@ -330,7 +330,7 @@ on a branch that no longer answers. So these episodes pause the usual load, and 
 |--:|---|---|--:|---|
 | 120 | 0bfb68d | The 81 earlier episodes, unchanged, in two parts | 1,390,985 and 1,169,266 | Passed |
 | 121, 122 | 0d53594 | First tries of 9 new episodes | | **Void,** by our mistakes: we ran `vouch` where it rightly refuses, and took a stream's opening for its result |
-| 123 to 127 | 0d53594, and soon after | 13 new episodes | 486,235 | Passed. In 124 the gateways answered 72,105 requests, and 104 of 200 accounts ran dry |
+| 123 to 127 | 0d53594, and soon after | 12 new episodes | 486,235 | Passed. In 124 the gateways answered 72,105 requests, and 104 of 200 accounts ran dry |
 | 140 | 947eb64 | The 98 episodes there were, in three parts | 1,246,689, 1,423,546 and 1,066,143 | **Failed** `fair` once |
 | 128 | Just before 201720e | `spy`, `multiplex`, `grants` and `revoke` | 59,656 | **Failed** `revoke`, in `spy` |
 | 129 | The same | `spy`, 9 times | 79,908 | **Failed** `revoke` all 9 times |
@@ -350,7 +350,7 @@ We did not establish that the collapse was the cause, so those passes do not pro
 
 **Slow, and within the promise.** With every disk taking 5 s, losing the leader kept a write waiting for 60 s at 0d53594, for 50 s at 947eb64, and for 40 s at 4c1487d. The client's usual timeout is 60 s.
 
-Each new check was shown a planted violation, in a changed copy of the audit (seeds 131 and 132, on the same day) or in a made-up history:
+Each new check was shown a planted violation, in a changed copy of the audit or in a made-up history:
 
 | Planted | Caught by |
 |---|---|
