@@ -9,6 +9,37 @@ import (
 	"example.com/rulebook/api"
 )
 
+// A link gets no answers. Its replica may be paused, cut off or slow, and no pulse may put off the search.
+func TestALateReplicaStartsASearch(t *testing.T) {
+	for name, pulse := range map[string]func(ms int) *api.Pulse{
+		"paused":  func(int) *api.Pulse { return nil },
+		"cut off": func(int) *api.Pulse { return &api.Pulse{Index: 7} },
+		"slow":    func(ms int) *api.Pulse { return &api.Pulse{Index: uint64(ms)} },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d, ms := newDesk(t), 0
+			d.preferred = []Replica{d.link.replica}
+			for d.offer(1); d.search == nil && ms < 5000; d.review(time.Now()) {
+				time.Sleep(25 * time.Millisecond)
+				if ms += 25; pulse(ms) != nil {
+					d.hear(d.link, &api.Answers{Pulse: pulse(ms)})
+				}
+			}
+			if ms != 275 || d.trouble.Code != CodeStalled {
+				t.Errorf("%s: %v after %d ms", name, d.trouble, ms)
+			}
+		})
+	}
+}
+
+func TestAReplicaThatOnlyRefusesStartsASearch(t *testing.T) {
+	d := newDesk(t)
+	d.offer(1)
+	if d.round(0); d.search == nil || d.failed != nil {
+		t.Errorf("search %v; failures %v", d.search, d.failed)
+	}
+}
+
 // A search goes on for a minute. A replica that sends pulses keeps its connection and the commands on it.
 func TestOnlyASilentConnectionIsGivenUp(t *testing.T) {
 	for _, pulses := range []bool{false, true} {
@@ -68,23 +99,26 @@ func TestVotersAreSparedWhereObserversOutnumberThem(t *testing.T) {
 // Answers keep coming, so there is no stall. But they take three times as long as they did.
 func TestASlowReplicaIsComparedForAWhile(t *testing.T) {
 	const ms = time.Millisecond
-	var w waits
-	now := time.Unix(1, 0)
-	grownFor := func(wait, length time.Duration) (total time.Duration) {
+	d, now := newDesk(t), time.Unix(1, 0)
+	d.preferred, d.config.MaxConnections = []Replica{d.link.replica}, 2
+	w := &d.waits
+	comparisons := func(wait, length time.Duration) (count int) {
 		for end := now.Add(length); now.Before(end); now = now.Add(10 * ms) {
-			if w.note(now, wait); w.grown() {
-				total += 10 * ms
+			next := d.compareAt
+			w.note(now, wait)
+			if d.considerMoving(now); d.compareAt != next {
+				count++
 			}
 		}
-		return total
+		return count
 	}
-	if d := grownFor(20*ms, time.Minute); d != 0 {
-		t.Errorf("it compared for %v while all was well", d)
+	if n := comparisons(20*ms, time.Minute); n != 0 {
+		t.Errorf("%d comparisons while all was well", n)
 	}
-	if d := grownFor(60*ms, 100*ms); d == 0 || !w.beatenBy(22*ms) || w.beatenBy(55*ms) {
-		t.Errorf("it compared for %v as it turned slow, with %+v", d, w)
+	if n := comparisons(60*ms, 100*ms); n == 0 || !w.beatenBy(22*ms) || w.beatenBy(55*ms) {
+		t.Errorf("%d comparisons as it turned slow, with %+v", n, w)
 	}
-	if n := grownFor(60*ms, time.Minute) / moveEvery; n > 12 {
+	if n := comparisons(60*ms, time.Minute); n > 12 {
 		t.Errorf("%d comparisons in a slow minute", n)
 	}
 	if !w.matchedBy(65*ms) || w.matchedBy(100*ms) {

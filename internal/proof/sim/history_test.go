@@ -162,9 +162,10 @@ func (w *world) payUnderNames() {
 }
 
 // mendHistories does as the runbook says, until all serve one history. If the operator has vouched for
-// disks of rival histories, `rulebook rejoin` refuses, and some replica must have an alarm that says why.
+// disks of rival histories, `rulebook rejoin` refuses, and to the end some replica must have an alarm that says why.
 func (w *world) mendHistories(all []*host) {
 	var waiting []string
+	var refused bool
 	for range 5 {
 		w.runFor(5 * time.Second)
 		waiting = nil
@@ -175,9 +176,8 @@ func (w *world) mendHistories(all []*host) {
 				holders[s.History]++
 			}
 		})
-		if alarmed && !slices.ContainsFunc(slices.Collect(maps.Values(holders)), func(n int) bool { return n >= w.majority() }) {
-			w.note("needs a restore")
-			return
+		if refused = alarmed && !slices.ContainsFunc(slices.Collect(maps.Values(holders)), func(n int) bool { return n >= w.majority() }); refused {
+			continue
 		}
 		for _, h := range all {
 			if s := w.checkStatus(h); s.State != status.Serving || s.History != w.checkStatus(all[0]).History {
@@ -191,5 +191,8 @@ func (w *world) mendHistories(all []*host) {
 			return
 		}
 	}
-	w.fail("stuck", "%q", waiting)
+	if !refused {
+		w.fail("stuck", "%q", waiting)
+	}
+	w.note("needs a restore")
 }
