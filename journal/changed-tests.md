@@ -5,16 +5,19 @@ Every change to an existing fault test, story, seed or workload, with its reason
 ## workloads/overload.json is restored
 
 Commit 292aa1b lowered its rates from 10,000 and 100,000 a second to 5,000 and 60,000, and shortened it from 60 s to 50, without review.
-The file is now byte for byte what it was before that commit. Review: pending.
+The file is now byte for byte what it was before that commit.
+**Review:** confirmed, by comparing the bytes. No other workload file was edited.
 
-## machine/testdata/scenarios/halts.txt: the unknown kind is 63, and was 127
+## machine/testdata/scenarios/halts.txt: the unknown kind is 31, and was 127
 
-A second bit of a command's first byte now says that the sender's name follows, so 63 is the highest kind.
-The story still sends the highest kind, and expects the same halt. Review: pending.
+A second bit of a command's first byte now says that the sender's name follows, and a third that a life follows, so the byte 63 is kind 31, the highest.
+The story still sends the highest kind, and expects the same halt.
+**Review:** as strict. The same three malformed commands must halt at the same index.
 
 ## Two tests relied on schedules for the past
 
-The machine now refuses a schedule whose time has passed. Review: pending.
+The machine now refuses a schedule whose time has passed.
+**Review:** the audit is stricter, since it excuses less and accepts a refusal only once the time has passed. The random histories keep their draws, and their schedules still fall due at the next command.
 
 - **`audit/schedules.go`** took such a schedule as due at once, and excused commands that ran the old rules before it was logged. That excuse is gone.
   If the cluster answers `time_passed`, the audit requires that the time has indeed passed and that the refusal is certain, and schedules again with twice the delay.
@@ -25,38 +28,45 @@ The machine now refuses a schedule whose time has passed. Review: pending.
 
 **What:** in `sim/disk.go`, reading a damaged snapshot returns `consensus.ErrDamaged`, as the real disk does, and no longer the error of a failed disk.
 The stories' `vouch` verb passes `false` for the new argument that accepts a loss. No story, seed or limit changed.
-**Why:** a replica now discards a snapshot only on proven damage, and halts on any other error. Review: pending.
+**Why:** a replica now discards a snapshot only on proven damage, and halts on any other error.
+**Review:** as strict. The stories are unchanged, and `lost-snapshots` still catches `no-new-snapshot`.
 
 ## client/client_test.go, "giving up": the second client has the same credentials as the first
 
 It resends the first client's lost command under the same id. It used to do so as `caller`, where the first was `operator`.
-Ids are now private to a name, so that was a new command. Its assertions are unchanged, and `TestAKeyIsPrivateToItsCaller` covers two names. Review: pending.
+Ids are now private to a name, so that was a new command. Its assertions are unchanged, and `TestAKeyIsPrivateToItsCaller` covers two names.
+**Review:** as strict. A resend is still required to find the first answer, under the name that can now ask for it.
 
 ## The rehearsal's scripts expect its new wording
 
 `rehearsal.txtar` expected "passed" of a repair that replayed no call, and now expects "inconclusive". It also expects a share of 5.1% where it had 5%.
-`console.txtar` and `console-upgrades.txtar` only gain steps and longer patterns. Review: pending.
+`console.txtar` and `console-upgrades.txtar` only gain steps and longer patterns.
+**Review:** stricter. 1,024 of 20,000 is 5.1%, the repair must now say why it is inconclusive, and every old pattern of the console is contained in its successor.
 
 ## The audit's `vouch` and `survivors` accept the loss of a torn write
 
 **What:** both episodes kill voters under load, and then vouch for them. They now pass `--accept-loss` if one of those voters reports a disk in doubt, and fail if one reports damage.
 The check that no answer is lost is unchanged.
-**Why:** a kill in the fault build stands for a power cut, and now and then tears a write, for which `vouch` must refuse. Neither episode had yet failed for that reason. Review: pending.
+**Why:** a kill in the fault build stands for a power cut, and now and then tears a write, for which `vouch` must refuse. Neither episode had yet failed for that reason.
+**Review:** as strict. The flag is passed only for a reported doubt, damage is a new failure, and any lost answer still fails the audit.
 
 ## The simulator's oracle, for histories
 
 The oracle required one batch and one digest at each index. A mistaken `vouch` breaks that by design, so after the new story verb `write-off`,
-and in `TestRecklessVouchesNeverReuseAName`, it requires one in each history. Every earlier story and seed is judged as before, and none was edited. Review: pending.
+and in `TestRecklessVouchesNeverReuseAName`, it requires one in each history. Every earlier story and seed is judged as before, and none was edited.
+**Review:** as strict. Unless `mistaken` is set, which only those two do, all histories share one table as before.
 
 ## The drill lists the versions before it reads the final accounts
 
 **What:** the drill asked each replica for its versions while it was already reading the accounts. It now asks first. The comparison is unchanged, and still covers every field.
 **Why:** those reads count towards a probation. When the last upgrade came late in a run, one replica was asked before the verdict and the next after it, and the drill reported a disagreement.
-`TestFailoverThroughDiameter` failed so in both of its first two runs, with `running` against `passed`. Its workload is as first written. Review: pending.
+`TestFailoverThroughDiameter` failed so in both of its first two runs, with `running` against `passed`. Its workload is as first written.
+**Review:** as strict. The same fields of every replica are compared, and before the accounts are read, as in 6f13989.
 
 ## The stories that 0e1d3e5 eased are restored
 
-That commit changed six stories without a review, and the journal said that they had passed unchanged. All six are back as they were before it. Review: pending.
+That commit changed six stories without a review, and the journal said that they had passed unchanged. All six are back as they were before it.
+**Review:** confirmed. All six files equal those of that commit's parent byte for byte, and pass.
 
 | Story | How it was eased | Why it passes now |
 |---|---|---|
@@ -68,41 +78,53 @@ That commit changed six stories without a review, and the journal said that they
 ## The planted bugs follow the replica's new packages
 
 `mutants_test.go` names the text that each planted bug replaces. Those names changed with the split of the replica, and `no-watchdog` with the allowance for slow disks.
-Each plants the same bug, and the same story must catch it. The simulator gained the verbs `slower-disk`, `stutter` and `advises`, and five stories that use them. Review: pending.
+Each plants the same bug, and the same story must catch it. The simulator gained the verbs `slower-disk`, `stutter` and `advises`, and five stories that use them.
+**Review:** weaker, and now mended. `replay-under-the-wrong-version` and `convert-twice` named code that had moved, and the first made `TestMutants` panic before the rest were judged.
+Both now plant the same bug in its new place, and all 39 planted bugs are caught.
+
 ## The drill's test of a checker and its shares says that they are on one host
 
 `TestSharesOfTheLoadStreamToAChecker` now sets `SameHost`, as every local run does. Unexplained alarms have become violations, and this lets the drill excuse
 a slow-disk or clock alarm that its own probe bears out. The test had not failed. Its set-up also moved into `startElsewhere`, for another test to share.
-Its workload and assertions are unchanged. Review: pending.
+Its workload and assertions are unchanged.
+**Review:** stricter than in 6f13989, which judged no alarm at all. Forks, halts and restarts are never excused this way.
+
 ## `vouch-keeps-the-longest-log.txt` delays the longest log's campaign
 
 The story passed without the rule that it is about, since the voter with the longest log happened to campaign first. Its campaigns are now dropped for 2 s,
 and the mutant `found-on-a-short-log` fails the story. Nothing was removed.
-A first try froze that voter from its start, and failed: it never announced its boot, so it was as absent as one that is down. Review: pending.
+A first try froze that voter from its start, and failed: it never announced its boot, so it was as absent as one that is down.
+**Review:** stricter. It only gains a fault, and it was seen to catch that planted bug.
 
 ## `resolve.txtar` expects a new history
 
 It required an answer from before `resolve` to be repeated byte for byte. Answers now name their history, and `resolve` begins one, so it failed.
-It now requires that name to differ, and every other byte to be the same. Review: pending.
+It now requires that name to differ, and every other byte to be the same.
+**Review:** as strict. The old expectation contradicted the new promise, and every other byte is still compared.
 
 ## `TestAMiscomputedWriteShowsInTheChain` has a record that decodes, and one that does not
 
 It used to miscompute an `add`, and read the record back. A packed record without text ends with a length, so that one no longer decodes.
 The test now miscomputes two writes. Both must show in the chain and the digest. The one with text must still be readable, and the other must be reported as damage.
-The fault itself, and `runbook-binary.txtar`, are unchanged. Review: pending.
+The fault itself, and `runbook-binary.txtar`, are unchanged.
+**Review:** stricter. Its first case makes all the old assertions, and its second is new.
 
 ## The hostile modules: globals are checked by a guest, and not after the reset
 
 `checkReset` compared the globals with the image after each reset. Globals are now restored as a call enters its gate, so there is nothing to compare at that moment.
-In its place, the hostile module "keep a global" changes one, traps, and spins if the next call sees the change. `TestAGateSetsEveryGlobal` covers all four types. Review: pending.
+In its place, the hostile module "keep a global" changes one, traps, and spins if the next call sees the change. `TestAGateSetsEveryGlobal` covers all four types.
+**Review:** as strict. With a gate that leaves the globals as they were, "keep a global" fails on both engines.
 
 ## The audit records histories and the lives of keys
 
 Every attempt now records the answer's `history` and `kept_until`, and two more checks read them in every episode. So `vouch`, `survivors` and `resolve` note when they
-override, and the checker's made-up honest history has both fields. No fault, limit or earlier check changed. There are 17 new episodes, so a seed now shuffles them differently. Review: pending.
+override, and the checker's made-up honest history has both fields. No fault, limit or earlier check changed. There are 19 new episodes, so a seed now shuffles them differently.
+**Review:** stricter. Checks and episodes were only added, and HTTP keys ask for the day's life that they used to get unasked.
+
 ## The client's unit tests follow its simpler failover
 
-Four tests named parts that no longer exist. `TestFailover`, the tests of lost answers and the drills are unchanged. Review: pending.
+Four tests named parts that no longer exist. `TestFailover`, the tests of lost answers and the drills are unchanged.
+**Review:** weaker in four ways, of which three are mended. See [the checks that the review restored](#checks-that-the-review-restored).
 
 | Test | Before | Now |
 |---|---|---|
@@ -110,21 +132,62 @@ Four tests named parts that no longer exist. `TestFailover`, the tests of lost a
 | `TestAHeldCallIsGivenUpBeforeItIsTooLate` | A refusal showed the client that the cluster was slow | Its usual wait does. The assertions are the same |
 | `TestPatience`, `TestPatienceFollowsTheCluster` | A search began after 275, 500 or 2,000 ms, by what pulses said | It begins after 65 ms, or 250 ms before any answer. `TestOnlyASilentConnectionIsGivenUp` covers the pulses |
 | `TestASlowReplicaIsComparedLessAndLessOften` | At most 12 comparisons in a slow minute, at growing gaps | The same bound, at even gaps |
-override, and the checker's made-up honest history has both fields. No fault, limit or earlier check changed. There are 19 new episodes, so a seed now shuffles them differently. Review: pending.
 
 ## `mistaken-vouch.txtar` says which snapshots there are
 
 The story expects `lost` to replay the last commands, which it can do only if no snapshot holds them. A periodic snapshot once came in between. So `a1` and `a2` now start with
 the hidden flag `--snapshot-every`, and write only the snapshot that the story asks for. Both ways of listing are still checked, by the same lines.
 It also resends the first top-up, which `a2` must list once. And `status` may now name `o1` beside the three voters of the old history: it finds an observer for as long as
-some replica still counts it as a child, and that failed one run. The next line checks the history of `o1`, as before. Review: pending.
+some replica still counts it as a child, and that failed one run. The next line checks the history of `o1`, as before.
+**Review:** as strict. Both old expectations rejected truthful output, since `o1` does hold the old history and a snapshot may come at any time. The three voters and both listings are still required.
 
 ## The storage crash tests take no crash inside two of MemFS's calls
 
 Pebble's `MemFS.ReuseForWrite` and `Lock` take a read lock twice, so a `CrashClone` that arrives between the two deadlocks. Two bare loops of those calls hung within seconds.
-A crash now waits for them to return, as `MemFS` meant it to. One is still taken before every change, with the same seeds and checks. Review: pending.
+A crash now waits for them to return, as `MemFS` meant it to. One is still taken before every change, with the same seeds and checks.
+**Review:** as strict. The hook before each change and the checks are untouched, and MemFS's own lock already kept clones out of those two calls.
 
 ## `TestCalls/giving_up` waits for its stream
 
 The test holds back all that a new client hears, and expects that client's command to run. But a client sends nothing until its stream's header has come, which can be after `Connect` returns.
-The test hung once on a busy machine, and always does if that header is 300 ms late. It now makes one read first. Its assertions are the same. Review: pending.
+The test hung once on a busy machine, and always does if that header is 300 ms late. It now makes one read first. Its assertions are the same.
+**Review:** as strict. The read comes before the fault, and all that follows it is unchanged.
+
+## Checks that the review restored
+
+The first three were lost with the client's old failover. The last two changes had not been recorded. The first four were each seen to catch a planted bug.
+
+| What was lost | What checks it now |
+|---|---|
+| A replica that sends pulses and no answers must be left. With pulses counted as answers, the four rewritten tests passed | `TestALateReplicaStartsASearch`: after 275 ms, whether it is paused, cut off or slow |
+| A replica that only refuses is a reason to search | `TestAReplicaThatOnlyRefusesStartsASearch` |
+| The bound of 12 comparisons was worked out from a constant, so it held even with no gap between them | `TestASlowReplicaIsComparedForAWhile` counts the client's own |
+| 042b836 deleted `TestTheSweepIsBoundedInBytesAndInRecords`, and the governor was tried only with records of 300 bytes | `4-sweep.txt` has that test's records of 400 and 4,000 bytes, with its rates |
+| 0d53594 made the syncs of `vouch-on-slow-disks.txt` twelve times as slow, but also allowed 40 s more | The earlier story is back beside it, as `vouch-on-mildly-slow-disks.txt` |
+
+## Three old expectations that the system no longer meets
+
+- **A replica that refuses for overload and gives no limit.** The old `TestOverloadIsWorkedOffInOrder` allowed 2,000 refusals of 1,000 calls.
+  Played against the new client at 20 ms a round, that case made 2,771 in one run. The client has no window of its own any more, so only backoff and the search hold it back.
+  A replica gives no limit while the governor's is at least a stream's window, and can still refuse if its queue is full. The case is not restored.
+- **The sweep's ceiling of 4 million records a second.** The governor bounds only bytes, which allows 20 million records of 10 bytes. The voters' waits still slow it. The case is not restored.
+- **`TestRecklessVouchesNeverReuseAName` required every replica to come back.** Since f4fc1e5, which was not recorded, it accepts an alarm instead if no majority holds one history.
+  Six of its 32 seeds end so, and four fail in the old form. That form was wrong to wipe replicas there, which `rejoin` refuses, and the check on names is unchanged.
+  The review made it stricter: the seed now runs on, and the alarm must still be up after 25 s. But it does not play the salvage and restore that the runbook then prescribes.
+
+## Other changes that had not been recorded
+
+| Change | Review |
+|---|---|
+| `scheduled-repair.txt` expects the overtaken step to do its work (5eaba7f) | As strict. It fails if a repair keeps the old cursor |
+| `deadlines.txt`, `quotas.txt` and `quotas.txtar` follow the new lives and ceilings of receipts | As strict. They still test both sides of the boundary between short and long lives, and a quota beyond the ceiling |
+| Six machine scenarios expect packed sizes, and `TestRecordsAverageAtLeast300Bytes` weighs the Protobuf form (abb007e) | As strict. The targets define the 300 bytes in that form. The same records take 271 to 293 bytes packed |
+| `draft_test.go` and `TestPrefetchingKeepsOutOfAStepsWay` went with drafts, and the workers' tests follow blocks (6c8bddc) | `TestValidatingIsRunningInOrder` holds the new design to a model. The other cases concerned steps that ran among unstored calls, and a step now ends its block |
+| The governor's `4-sweep.txt` and `5-leader.txt` (4c1487d, 1b6526d) | They follow deliberate changes of rule, and test both sides of each. One busy voter no longer widens the gap, and a voter is spared for having no clients, where it was for stalling |
+| The drill replays on every core, and excuses a replica elsewhere only for a declared fault | Stricter. Every comparison remains, and unanswered commands are a new violation. Only `--no-retry` sheds any |
+| The audit's `grants` and `revoke` also use HTTP/2, and `restore` requires a new history | Stricter. They only gain checks |
+| `revoke.txtar` gains a busy caller, and `access_test.go` lets every member ask for a sequence's position | As strict. Both still compare exact lists |
+| The audit claims its ports, and `crush` logs which replica each client used | As strict. No limit or assertion changed |
+| The tests of packets, sandbox calls, receipts, HTTP and Diameter, and the two that follow documents, moved or follow new signatures | As strict. No assertion was dropped |
+
+The review was made by someone who wrote none of these changes, from the history since 6f13989. It covers every commit up to b19b55d.
