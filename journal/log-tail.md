@@ -39,13 +39,14 @@ since a lost write may have replaced uncommitted batches. It gives no upper boun
 
 ## Results
 
-`TestHarmToTheLogsEndIsNeverSilent` harms the newest file at 158 places. With an up-to-date mark, all 632 cases are reported as damaged. With a mark that knows nothing:
+`TestHarmToTheLogsEndIsNeverSilent` harms the newest file at 158 places. With an up-to-date mark, all 790 cases are reported as damaged. With a mark that knows nothing:
 
 | Harm | Damaged | In doubt | Unnoticed |
 |---|---|---|---|
 | A flipped bit | 134 | 24 | 0 |
 | A zeroed sector | 133 | 25 | 0 |
-| Zeros from a sector to the end | 5 | 153 | 0 |
+| Zeros from a sector to the end | 5 | 150 | 3, from a sector that begins exactly between two records |
+| Zeros from any byte to the end | 5 | 150 | 3, each exactly between two records |
 | Cut short | 5 | 150 | 3, each exactly between two records |
 
 Of 1,300 power cuts, one before every change to the disk, none was taken for damage. 476 left a doubt, as most of those cuts fall in mid-write. Of 300 between saves, none did.

@@ -123,12 +123,18 @@ func (w walFile) fragment(at int) (kind byte, end int) {
 
 // beginsFragment reports whether a fragment of this file, sound or not, begins at an offset.
 func (w walFile) beginsFragment(at int) bool {
-	if left := len(w.data) - at; left < trailerSize {
-		return left > 0 && bytes.Count(w.data[at:], []byte{0}) < left // cut short within its header
+	rest := w.data[min(at, len(w.data)):]
+	if len(rest) < trailerSize {
+		return !allZero(rest) // cut short within its header
 	}
+	// A sector may end before the file number, and the next be lost. Leftovers seldom have so many zeros.
+	const halfSector = 256
+	begun := !allZero(rest[:fileNumberAt]) && allZero(rest[fileNumberAt:min(halfSector, len(rest))])
 	_, ok := w.checksOut(at)
-	return ok || w.numberAt(at) == w.number
+	return ok || begun || w.numberAt(at) == w.number
 }
+
+func allZero(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 
 func (w walFile) numberAt(at int) uint32 { return binary.LittleEndian.Uint32(w.data[at+fileNumberAt:]) }
 
