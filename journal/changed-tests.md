@@ -191,3 +191,10 @@ The first three were lost with the client's old failover. The last two changes h
 | The tests of packets, sandbox calls, receipts, HTTP and Diameter, and the two that follow documents, moved or follow new signatures | As strict. No assertion was dropped |
 
 The review was made by someone who wrote none of these changes, from the history since 6f13989. It covers every commit up to b19b55d.
+The test hung once on a busy machine, and always does if that header is 300 ms late. It now makes one read first. Its assertions are the same. Review: pending.
+
+## `TestHarmToTheLogsEndIsNeverSilent` knows a vanished save by what is left
+
+It excused a silent loss only if the file was cut exactly between two records. Once the log's head grew by two bytes, a record began exactly at a sector, and zeroing from there failed the test
+every time. What is then left is byte for byte a log that never had that save, which is the limit that the guarantees state. The test now excuses a loss only if the harmed file is
+such a log, apart from zeros at its end. It also has a fifth harm, zeros from any byte on, which found a real gap at 15 of its 158 places. The places and the seed are the same. Review: pending.

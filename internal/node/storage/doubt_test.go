@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -79,6 +80,7 @@ func TestHarmToTheLogsEndIsNeverSilent(t *testing.T) {
 		"flipped bit":   func(data []byte, at int) []byte { data[at] ^= 1 << (at % 8); return data },
 		"zeroed sector": func(data []byte, at int) []byte { clear(data[at&^511 : min(at|511+1, len(data))]); return data },
 		"zeroed end":    func(data []byte, at int) []byte { clear(data[at&^511:]); return data },
+		"zeroed rest":   func(data []byte, at int) []byte { clear(data[at:]); return data },
 		"cut short":     func(data []byte, at int) []byte { return data[:at] },
 	} {
 		verdicts := map[string]int{}
@@ -94,7 +96,10 @@ func TestHarmToTheLogsEndIsNeverSilent(t *testing.T) {
 			// With no help from the mark, only a save that vanishes whole leaves no trace.
 			got := harmed(stale)
 			verdicts[got]++
-			vanished := name == "cut short" && slices.Contains(starts, at)
+			left := harm(slices.Clone(wal.data), at)
+			vanished := slices.ContainsFunc(starts, func(start int) bool {
+				return bytes.Equal(bytes.TrimRight(left, "\x00"), bytes.TrimRight(wal.data[:start], "\x00"))
+			})
 			if got == "silent loss" && !vanished || name == "flipped bit" && at < last && got != "damaged" {
 				t.Errorf("%s at byte %d, of which the mark knew nothing: %s", name, at, got)
 			}
