@@ -61,6 +61,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A block kept a copy of each large record that its calls read or wrote until its commit, on every replica at once. 1,000 calls on one record of 60 KB held 57 MiB, and a block has 4,096 calls of up to 128 records | Review | `TestABlockHoldsLittleMemoryHoweverLargeItsRecords` |
 | A replica that started while `rotate` rewrote its folder could read the new key with the old certificate, and exit | `runbook-rotate.txtar`, on busy cores | `TestAFolderThatIsBeingRewrittenIsReadWhole` |
 | A single call stopped counting against its caller's limit when the caller gave up, although its command still waited. So resets or short timeouts got past the limit | Review | `TestACallCountsAgainstItsCallerEvenIfThatGivesUp` |
+| An HTTP/2 client could gather responses behind a closed window, and then open it. They were all copied at once, under a lock that the replica's loop takes to answer | Review | `TestAWindowThatOpensWideIsFilledALittleAtATime` |
 | **Said something untrue or unclear** | | |
 | With four voters halted, the other three said that they served | Review | a589859 |
 | After a split, some said only that they were catching up | The story `wrong-choice` | a589859 |

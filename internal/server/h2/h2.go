@@ -12,6 +12,7 @@
 //  2. A request counts against MaxRequests until its response is ready, even if the client has reset it.
 //  3. The reader stops while frames that it has caused wait to be written.
 //  4. Sending a request, taking a response and idling each have a time limit.
+//  5. Responses are made and framed a bounded write at a time, so Reply never waits long for the lock.
 package h2
 
 import (

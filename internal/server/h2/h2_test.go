@@ -197,6 +197,76 @@ func TestAResponseIsChargedUntilTheClientTakesIt(t *testing.T) {
 	})
 }
 
+// Reply waits for the lock under which a write is put together, and the replica's loop calls Reply.
+func TestAWindowThatOpensWideIsFilledALittleAtATime(t *testing.T) {
+	play(t, func(p *peer) {
+		const size = 1 << 20
+		p.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+		p.want("SETTINGS")
+		p.WriteWindowUpdate(0, 1<<30)
+		for i := range uint32(limits.MaxRequests) {
+			p.open(1+2*i, "/wait", true)
+			(<-p.waiting).Reply(make(echo, size), 0)
+			p.want("HEADERS")
+		}
+		p.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: size})
+		p.want("SETTINGS")
+		p.WritePing(false, [8]byte{})
+		synctest.Wait()
+		sent := p.dataUntil(func(f http2.Frame) bool { return f.Header().Type == http2.FramePing })
+		if sent >= size {
+			t.Fatalf("one write took %d bytes", sent)
+		}
+		p.takeResponses(limits.MaxRequests)
+		p.wantHeld(0, 0)
+	})
+}
+
+// A response may be many times the size of the reply that it is made from.
+func TestResponsesAreMadeOnlyAsFastAsTheyAreTaken(t *testing.T) {
+	play(t, func(p *peer) {
+		const size = 1 << 20
+		p.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: size})
+		p.want("SETTINGS")
+		p.WriteWindowUpdate(0, 1<<30)
+		p.WritePing(false, [8]byte{}) // whose answer holds the writer up
+		for i := range uint32(limits.MaxRequests) {
+			p.open(1+2*i, "/wait", true)
+			synctest.Wait()
+			(<-p.waiting).Reply(make(echo, size), 0)
+		}
+		p.want("PING")
+		p.wantHeld(size, 2*size)
+		p.takeResponses(limits.MaxRequests)
+		p.wantHeld(0, 0)
+	})
+}
+
+// dataUntil reads frames up to the one that last picks, and returns their bytes of data.
+func (p *peer) dataUntil(last func(http2.Frame) bool) (bytes int) {
+	for {
+		frame, err := p.ReadFrame()
+		if err != nil {
+			p.t.Fatal(err)
+		}
+		if data, ok := frame.(*http2.DataFrame); ok {
+			bytes += len(data.Data())
+		}
+		if last(frame) {
+			return bytes
+		}
+	}
+}
+
+func (p *peer) takeResponses(count int) {
+	for range count {
+		p.dataUntil(func(f http2.Frame) bool {
+			data, ok := f.(*http2.DataFrame)
+			return ok && data.StreamEnded()
+		})
+	}
+}
+
 func TestResettingRequestsDoesNotMakeRoomForMore(t *testing.T) {
 	play(t, func(p *peer) {
 		id := uint32(1)

@@ -14,6 +14,11 @@ import (
 // keptBytes is the most room that a buffer keeps from one write to the next.
 const keptBytes = 32 << 10
 
+// writeBytes is about the most that one write takes: see rule 5.
+const writeBytes = 256 << 10
+
+func (c *connection) full() bool { return c.out.Len() >= writeBytes }
+
 // write runs until the connection has failed, or is leaving and has answered everything.
 func (c *connection) write(leave <-chan struct{}) {
 	defer func() {
@@ -40,14 +45,20 @@ func (c *connection) write(leave <-chan struct{}) {
 		}
 		c.stalled = slices.DeleteFunc(c.stalled, c.sendBody)
 		ready, c.ready = c.ready, ready[:0]
-		for _, r := range ready {
+		for i, r := range ready {
+			if c.full() {
+				c.ready = slices.Insert(c.ready, 0, ready[i:]...)
+				break
+			}
 			c.mu.Unlock()
 			response := r.responder.Respond(body[:0])
 			c.mu.Lock()
 			c.respond(r, response)
 			body = reuse(response.Body)
 		}
-		clear(ready)
+		if clear(ready); c.full() {
+			c.wakeWriter() // for the rest
+		}
 		out, c.out = c.out.Bytes(), *bytes.NewBuffer(reuse(out))
 		freed := c.freed
 		c.freed, last = 0, c.broken || c.leaving && len(c.requests) == 0
@@ -132,14 +143,14 @@ func (c *connection) date(now time.Time) string {
 	return c.dateText
 }
 
-// sendBody sends what the windows allow, and reports whether that was all.
+// sendBody sends what the windows and this write allow, and reports whether that was all.
 func (c *connection) sendBody(r *Request) (finished bool) {
 	if r.reset {
 		return true
 	}
 	for len(r.unsent) > 0 {
 		n := min(int64(len(r.unsent)), frameBytes, c.window, c.firstWindow+r.credit)
-		if n <= 0 {
+		if n <= 0 || c.full() {
 			return false
 		}
 		c.frames.WriteData(r.id, n == int64(len(r.unsent)), r.unsent[:n])
