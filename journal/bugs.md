@@ -22,6 +22,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | `call --batch` sent lines that were added or edited after it had hashed the file. They ran again with the changed file, which is a new batch | Review | `TestOnlyTheCallsThatWereHashedAreRead` |
 | A revoked observer's commands [still ran](access.md#revoking), until its parent heard of the revocation | The audit, `spy` | `TestNothingRunsThroughARevokedObserver` |
 | After a power cut, a log that was zeroed from within the first seven bytes of a record passed for whole, if the mark had not yet counted that save | Review of a failed test | `TestHarmToTheLogsEndIsNeverSilent` |
+| A founder that was paused could accept its roll from an old copy that was vouched for later, and commit other batches at the same indexes under one history's name. Now only the boots that elected it count | Spin | `TestOnlyTheBootsThatElectedAFounderCanAcceptItsRoll` |
 | **Stopped or slowed a replica, or the cluster** | | |
 | An observer's key [could halt every voter](attacks.md#what-got-through), or silence one | Attacking it | 7a75414 |
 | Strangers could use up a replica's connections and files, and empty commands its memory | Attacking it | 7044822 |

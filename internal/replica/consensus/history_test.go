@@ -60,3 +60,43 @@ func TestTheEndOfALogGivesWayUnlessADiskWasInDoubt(t *testing.T) {
 		}
 	}
 }
+
+// The founder may have been paused while the others went on in later terms of its era. A voter that comes
+// back on an old copy has forgotten that, and vouching for it again must begin another history.
+func TestOnlyTheBootsThatElectedAFounderCanAcceptItsRoll(t *testing.T) {
+	for boot, counts := range map[uint64]bool{2: true, 22: false} {
+		n := New(Config{
+			Self: 1, Voters: 3, Boot: 1, CacheBytes: 1 << 20, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler),
+			Saved:    Saved{HardState: HardState{Term: 1, Commit: 1}, Base: Position{1, 1}, Last: 1},
+			Send:     func(Packet) {},
+			Name:     func(int) string { return "" },
+			Released: func() Position { return Position{} },
+		})
+		settle := func() {
+			for n.TakeWrites() != nil {
+				n.Saved()
+			}
+		}
+		hear := func(boot uint64, m *raftpb.Message) {
+			if m != nil {
+				m.From, m.Term = new(uint64(2)), new(n.Term())
+			}
+			n.Receive(Packet{From: 2, FromBoot: boot, To: 1, ToBoot: 1, Standing: Vouched, Term: n.Term(), History: n.History(), Raft: m})
+			settle()
+		}
+		if err := n.Vouch(false); err != nil {
+			t.Fatal(err)
+		}
+		n.BeginHistory("a test")
+		settle()
+		if hear(2, &raftpb.Message{Type: raftpb.MsgVoteResp.Enum()}); !n.Leads() {
+			t.Fatal("two vouched voters of three elected no founder")
+		}
+		hear(boot, nil)
+		n.Tick() // which calls the roll
+		settle()
+		if hear(boot, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Index: new(n.Last())}); (n.Commit() == n.Last()) != counts {
+			t.Errorf("boot 2 voted and boot %d saved the roll, which committed through %d of %d", boot, n.Commit(), n.Last())
+		}
+	}
+}
