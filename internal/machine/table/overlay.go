@@ -21,6 +21,7 @@ func (o *Overlay) Reset() {
 	if len(o.writes) > fewWrites {
 		clear(o.index)
 	}
+	clear(o.writes) // or they would keep a large block's memory alive
 	o.writes = o.writes[:0]
 }
 
