@@ -46,6 +46,7 @@ type Loop struct {
 	leastSlack   int
 	ticks, slack int
 	tickedAt     time.Duration
+	delay        time.Duration
 }
 
 // New returns a loop whose slack never wears off below leastSlack ticks.
@@ -57,6 +58,9 @@ func New(host Host, log *slog.Logger, leastSlack int) *Loop {
 func (l *Loop) Tick() (gap time.Duration) {
 	now := l.Elapsed()
 	gap, l.tickedAt = now-l.tickedAt, now
+	if l.delay -= l.delay / mostSlack; l.ticks > 0 {
+		l.delay = max(l.delay, min(gap, Late)-consensus.TickInterval)
+	}
 	if l.ticks++; gap > Late && l.ticks > 1 {
 		l.slack = min(l.slack+int(2*(gap-Late)/consensus.TickInterval), mostSlack)
 	} else if l.ticks%10 == 0 {
@@ -74,6 +78,9 @@ func (l *Loop) Slack() int { return l.slack }
 
 // SlackTime is Slack as a duration.
 func (l *Loop) SlackTime() time.Duration { return time.Duration(l.slack) * consensus.TickInterval }
+
+// Delay is how long this process has lately had to wait for a processor. It wears off within a second or so.
+func (l *Loop) Delay() time.Duration { return l.delay }
 
 // Sooner returns the lesser of two waits or distances, where 0 is none.
 func Sooner[T time.Duration | int](a, b T) T {
