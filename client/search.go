@@ -24,8 +24,8 @@ const (
 // breaks, refuses or is late. That one starts first, and any answer from it ends the race too.
 type search struct {
 	context.Context
-	end   context.CancelFunc
-	began time.Time
+	end           context.CancelFunc
+	began, dialAt time.Time
 	// Commands still go to the current replica while hopeful lasts, which is until it breaks or refuses.
 	hopeful context.Context
 	despair context.CancelFunc
@@ -45,11 +45,10 @@ func (c *Client) startSearch() {
 	} else if candidates, headStart, gap = afterTrouble(c.preferred, l.replica), 0, stagger; l.requests > 0 {
 		headStart = stagger // late commands have had theirs
 	}
-	open := 0
-	for open+1 < len(candidates) && c.links[candidates[open+1].Name] != nil {
-		open++
+	if len(c.links) > 1 {
+		s.dialAt = s.began.Add(dialAfter)
 	}
-	go c.race(s, candidates, open, headStart, gap)
+	go c.race(s, candidates, headStart, gap)
 }
 
 // turnedAway holds all commands until a search has ended, if it is the current replica that broke or refused.
@@ -77,8 +76,8 @@ func afterTrouble(preferred []Replica, troubled Replica) []Replica {
 	return slices.Concat([]Replica{troubled}, best, rest)
 }
 
-// race courts the candidates one after another. So many of them, after the first, have a connection open.
-func (c *Client) race(s *search, candidates []Replica, open int, wait, gap time.Duration) {
+// race courts the candidates one after another.
+func (c *Client) race(s *search, candidates []Replica, wait, gap time.Duration) {
 	atOnce := c.config.MaxConnections
 	for first := 0; first < min(len(candidates), atOnce) && s.Err() == nil; first++ {
 		turns := []Replica{candidates[first]}
@@ -87,9 +86,6 @@ func (c *Client) race(s *search, candidates []Replica, open int, wait, gap time.
 		}
 		failed := make(chan struct{}, 1)
 		go c.court(s, turns, failed)
-		if first == open && open > 1 {
-			wait += dialAfter
-		}
 		select {
 		case <-time.After(wait):
 		case <-failed:
@@ -105,8 +101,13 @@ func (c *Client) race(s *search, candidates []Replica, open int, wait, gap time.
 // with the outage, so they add little to a short one and cost little in a long one.
 func (c *Client) court(s *search, turns []Replica, failed chan<- struct{}) {
 	for began := time.Now(); s.Err() == nil; {
+		replica := turns[int(time.Since(began)/courtFor)%len(turns)]
+		if !c.connectedTo(replica) {
+			if sleep(s, time.Until(s.dialAt)); s.Err() != nil {
+				return
+			}
+		}
 		asked := time.Now()
-		replica := turns[int(asked.Sub(began)/courtFor)%len(turns)]
 		l, err := c.ask(s, replica, c.justPing)
 		if err == nil && replica.Name != c.Current() {
 			// After an election all replicas answer at about the same time, and that is no reason to move.
@@ -127,6 +128,12 @@ func (c *Client) court(s *search, turns []Replica, failed chan<- struct{}) {
 		}
 		sleep(s, jitter(min(stagger+time.Since(began)/8, time.Second)))
 	}
+}
+
+func (c *Client) connectedTo(replica Replica) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.links[replica.Name] != nil
 }
 
 // moveTo makes a link that has just served the current one.
