@@ -67,6 +67,7 @@ func (r *voting) govern() {
 	for _, voter := range r.plan.Elsewhere {
 		elsewhere = append(elsewhere, r.roster.Name(voter))
 	}
+	r.advice.SetUnready(r.plan.Unready)
 	if r.advice.Set(r.plan.Limit, elsewhere); elsewhere != nil && last.Elsewhere == nil {
 		r.Log.Info("sending clients elsewhere", "to", elsewhere)
 	}

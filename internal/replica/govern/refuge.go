@@ -43,4 +43,6 @@ func (c *Cluster) shelter(p *Plan, last Plan) {
 		}
 	}
 	slices.Sort(p.Elsewhere)
+	// A balancer opens new connections and repeats calls, which would only add to an overload.
+	p.Unready = p.Elsewhere != nil && (self.Ending != "" || p.overload == 0 && (c.stalling(self) || p.lagging >= settleTicks))
 }
