@@ -12,9 +12,9 @@ const (
 	stagger = 30 * time.Millisecond
 	// or from this the first time, when nothing has gone wrong.
 	firstStagger = 500 * time.Millisecond
-	// Open connections get this long to themselves. An election takes about as
-	// long, and every client dialling every replica meanwhile would drag it out.
-	dialAfter = 300 * time.Millisecond
+	// A full set of standbys gets this long to itself. By then an election is over, and its
+	// backlog too, which would take far longer if every client dialled every replica meanwhile.
+	dialAfter = time.Second
 	// A search courts one replica for each connection that the client may have. It keeps to the
 	// first, and takes others in place of the rest this often. So a fleet's clients do not all dial all of it.
 	courtFor = 3 * time.Second
@@ -45,8 +45,10 @@ func (c *Client) startSearch() {
 	} else if candidates, headStart, gap = afterTrouble(c.preferred, l.replica), 0, stagger; l.requests > 0 {
 		headStart = stagger // late commands have had theirs
 	}
-	if len(c.links) > 1 {
+	if len(c.links) > mostStandbys {
 		s.dialAt = s.began.Add(dialAfter)
+	} else if len(c.links) > 1 {
+		s.dialAt = s.began.Add(blindPatience)
 	}
 	go c.race(s, candidates, headStart, gap)
 }
