@@ -14,6 +14,7 @@ type desk struct {
 	*Client
 	link   *link
 	failed []error
+	silent bool // the replica gives no limit
 }
 
 func newDesk(t *testing.T) *desk {
@@ -43,6 +44,9 @@ func (d *desk) offer(n int) {
 func (d *desk) round(capacity int) (served, refused []uint64) {
 	var out api.Commands
 	back := api.Answers{Limit: uint32(capacity)}
+	if d.silent {
+		back.Limit = 0
+	}
 	d.link.fill(&out)
 	for i, c := range out.Commands {
 		a := &api.Answer{Tag: c.Tag}
@@ -62,8 +66,14 @@ func (d *desk) round(capacity int) (served, refused []uint64) {
 }
 
 func TestOverloadIsWorkedOffInOrder(t *testing.T) {
+	t.Run("with a limit", func(t *testing.T) { workOff(t, false, 0, 50) })
+	t.Run("without one", func(t *testing.T) { workOff(t, true, 2000, 100) })
+}
+
+func workOff(t *testing.T, silent bool, mostRefusals, mostRounds int) {
 	const calls, capacity = 1000, 20
 	d := newDesk(t)
+	d.silent = silent
 	d.offer(calls)
 	if _, refused := d.round(capacity); len(refused) != calls-capacity {
 		t.Fatalf("before any refusal, only %d of %d calls left", capacity+len(refused), calls)
@@ -79,7 +89,7 @@ func TestOverloadIsWorkedOffInOrder(t *testing.T) {
 		}
 	}
 	// Sending everything again each time would make 24,000 refusals.
-	if refusals > 0 || rounds > calls/capacity || d.search != nil || d.failed != nil {
+	if refusals > mostRefusals || rounds > mostRounds || d.search != nil || d.failed != nil {
 		t.Errorf("%d refusals in %d rounds; search %v; failures %v", refusals, rounds, d.search, d.failed)
 	}
 }

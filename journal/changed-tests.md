@@ -169,8 +169,10 @@ The first three were lost with the client's old failover. The last two changes h
 
 - **A replica that refuses for overload and gives no limit.** The old `TestOverloadIsWorkedOffInOrder` allowed 2,000 refusals of 1,000 calls.
   Played against the new client at 20 ms a round, that case made 2,771 in one run. The client has no window of its own any more, so only backoff and the search hold it back.
-  A replica gives no limit while the governor's is at least a stream's window, and can still refuse if its queue is full. The case is not restored.
-- **The sweep's ceiling of 4 million records a second.** The governor bounds only bytes, which allows 20 million records of 10 bytes. The voters' waits still slow it. The case is not restored.
+  A replica gives no limit while the governor's is at least a stream's window, and can still refuse if its queue is full.
+  **Since mended:** the client guesses a limit, and `TestOverloadIsWorkedOffInOrder/without_one` has the old bounds. Review: pending.
+- **The sweep's ceiling of 4 million records a second.** The governor bounds only bytes, which allows 20 million records of 10 bytes. The voters' waits still slow it.
+  **Since mended:** the ceiling is back, and `4-sweep.txt` has the case. Review: pending.
 - **`TestRecklessVouchesNeverReuseAName` required every replica to come back.** Since f4fc1e5, which was not recorded, it accepts an alarm instead if no majority holds one history.
   Six of its 32 seeds end so, and four fail in the old form. That form was wrong to wipe replicas there, which `rejoin` refuses, and the check on names is unchanged.
   The review made it stricter: the seed now runs on, and the alarm must still be up after 25 s. But it does not play the salvage and restore that the runbook then prescribes.
@@ -198,3 +200,11 @@ The test hung once on a busy machine, and always does if that header is 300 ms l
 It excused a silent loss only if the file was cut exactly between two records. Once the log's head grew by two bytes, a record began exactly at a sector, and zeroing from there failed the test
 every time. What is then left is byte for byte a log that never had that save, which is the limit that the guarantees state. The test now excuses a loss only if the harmed file is
 such a log, apart from zeros at its end. It also has a fifth harm, zeros from any byte on, which found a real gap at 15 of its 158 places. The places and the seed are the same. Review: pending.
+
+## The governor's scenarios follow its new rules
+
+These show the rules at work, so they change with them. No simulator story was edited. Review: pending.
+
+- `2-limits.txt` waits before it expects a much higher limit, since a limit now rises slowly in an overload.
+- `4-sweep.txt`: a sweep starts a little faster. A voter is excused from the strict wait for having no clients, and no longer for stalling. Batches grow when most voters are busy, and no longer when one is.
+- `5-leader.txt` and `6-clients.txt` only gained cases.
