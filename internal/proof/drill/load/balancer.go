@@ -2,12 +2,14 @@ package load
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 )
 
@@ -33,7 +35,7 @@ type target struct {
 	dial  func(context.Context) (connection, error)
 	ready atomic.Bool
 	// Requests are sent within a spell, which ends when the replica is found
-	// not to be ready while another is. They are then sent again elsewhere.
+	// not to be answering while another is ready. They are then sent again elsewhere.
 	spell atomic.Pointer[spell]
 }
 
@@ -69,9 +71,9 @@ func (t *target) beginSpell(ctx context.Context) {
 func (b *balancer) watch(ctx context.Context, t *target) {
 	probes := &route{target: t, life: ctx}
 	for tick := time.Tick(probeEvery); ctx.Err() == nil; <-tick {
-		ready := probes.isReady(ctx)
+		ready, answering := probes.probe(ctx)
 		t.ready.Store(ready)
-		if !ready && slices.ContainsFunc(b.targets, func(other *target) bool { return other.ready.Load() }) {
+		if !answering && slices.ContainsFunc(b.targets, func(other *target) bool { return other.ready.Load() }) {
 			t.beginSpell(ctx)
 		}
 	}
@@ -146,13 +148,17 @@ func (r *route) open(d *opening) {
 	}
 }
 
-func (r *route) isReady(ctx context.Context) bool {
+// probe asks /readyz. A replica that only sends callers elsewhere still answers the calls that it has.
+func (r *route) probe(ctx context.Context) (ready, answering bool) {
 	ctx, cancel := context.WithTimeout(ctx, probeWithin)
 	defer cancel()
 	conn, err := r.connect(ctx)
 	if err != nil {
-		return false
+		return false, false
 	}
 	got, err := conn.exchange(ctx, "/readyz", "", nil)
-	return err == nil && got.status == http.StatusOK
+	var refusal client.Error
+	json.Unmarshal(got.body, &refusal)
+	ready = err == nil && got.status == http.StatusOK
+	return ready, ready || refusal.Code == api.CodeOverloaded
 }
