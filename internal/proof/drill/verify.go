@@ -101,20 +101,26 @@ func (d *drill) replay(ctx context.Context, run check.Run) error {
 // readAccounts reads every account, a part at a time, while the history is replayed.
 func (d *drill) readAccounts(ctx context.Context, parts chan<- *history.Log) error {
 	people := d.File.Population()
-	read := d.readElsewhere
-	if read == nil {
-		read = load.Bulk{Config: d.direct, People: people, Window: auditWindow, Start: d.start}.Read
-	}
-	for from := uint32(0); from < people.Accounts; from += auditPart {
+	here := load.Bulk{Config: d.direct, People: people, Window: auditWindow, Start: d.start}.Read
+	for from := uint32(0); from < people.Accounts; {
 		part, err := history.Create(d.Dir)
 		if err != nil {
 			return err
 		}
-		if err := read(ctx, from, min(from+auditPart, people.Accounts), part.Append); err != nil {
-			part.Close()
+		read, to := here, min(from+auditPart, people.Accounts)
+		if d.readElsewhere != nil {
+			read = d.readElsewhere
+		}
+		if err = read(ctx, from, to, part.Append); err == nil {
+			parts <- part
+			from = to
+			continue
+		}
+		if part.Close(); d.readElsewhere == nil {
 			return err
 		}
-		parts <- part
+		d.notef("the checker reads the remaining accounts itself: %v", err)
+		d.readElsewhere = nil
 	}
 	d.eventf("the final accounts are read")
 	return nil

@@ -14,7 +14,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"time"
 
@@ -133,20 +132,14 @@ func (s *Sender) Close(complete bool) error {
 	if err := <-s.done; err != nil {
 		return fmt.Errorf("sending the history: %w", err)
 	}
-	for complete && s.Read != nil {
-		var next stretch
-		err := s.conn.in.Decode(&next)
-		if err == io.EOF {
+	// This ends when the checker hangs up. If it ends sooner, the checker reads the rest itself.
+	for next := (stretch{}); complete && s.Read != nil && s.conn.in.Decode(&next) == nil; next = (stretch{}) {
+		err := s.Read(next.From, next.To, func(b history.Block) error {
+			b.Bytes = packer.EncodeAll(b.Bytes, nil)
+			return s.conn.out.Encode(part{Block: b})
+		})
+		if err != nil || s.conn.out.Encode(part{End: true}) != nil {
 			break
-		}
-		if err == nil {
-			err = s.Read(next.From, next.To, func(b history.Block) error {
-				b.Bytes = packer.EncodeAll(b.Bytes, nil)
-				return s.conn.out.Encode(part{Block: b})
-			})
-		}
-		if err = errors.Join(err, s.conn.out.Encode(part{End: err == nil})); err != nil {
-			return fmt.Errorf("reading the final accounts for the checker: %w", err)
 		}
 	}
 	return nil
@@ -236,7 +229,7 @@ func (r *Receiver) Read(ctx context.Context, from, to uint32, sink Sink) error {
 				err = c.drain(unpack)
 			}
 			if err != nil {
-				return fmt.Errorf("share %d did not read its part, and its output says why: %w", share, err)
+				return fmt.Errorf("share %d did not read its part: %w", share, err)
 			}
 			return nil
 		})
