@@ -19,8 +19,8 @@ const (
 	// NoLimit is more than any client has unanswered.
 	NoLimit = 1 << 16
 
-	saturated = 0.9     // of a voter's time
-	yielded   = 2.0 / 3 // of the speed of a voter that is to catch up
+	halfBusy, saturated = 0.5, 0.9 // of a voter's time
+	yielded             = 2.0 / 3  // of the speed of a voter that is to catch up
 )
 
 // cost returns the seconds that a command takes a voter, or 0 if it has had none.

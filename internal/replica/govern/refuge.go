@@ -14,19 +14,20 @@ const (
 // shelter is rule 6. It finds the nearest site with voters that would serve this one's clients better.
 func (c *Cluster) shelter(p *Plan, last Plan) {
 	self := c.self()
-	// Most voters lag a little when the cluster is busy, and whoever took on more would lag next.
+	// Most voters lag a little when the cluster is busy.
 	usual := time.Duration(c.usual((*Voter).wait) * float64(time.Second))
-	lag := self.Wait - 2*usual - margin
-	if lag > 0 {
+	if self.Wait > 2*usual+margin {
 		p.lagging = last.lagging + 1
 	}
 	var better func(v *Voter) bool
 	switch {
 	case self.Ending != "":
 		better = func(*Voter) bool { return true }
+	case p.overload > 0: // the queue dwarfs any stall, and whoever took on the clients would lag next
+		return
 	case p.lagging >= lagTicks:
 		better = func(v *Voter) bool { return 2*(v.Wait+distance(self, v)) < self.Wait-margin }
-	case p.overload == 0 && c.stalling(self): // any other site is further away than a stall is long
+	case c.stalling(self): // any other site is further away than a stall is long
 		better = func(v *Voter) bool { return v.Site == self.Site }
 	default:
 		return
@@ -43,6 +44,7 @@ func (c *Cluster) shelter(p *Plan, last Plan) {
 		}
 	}
 	slices.Sort(p.Elsewhere)
-	// A balancer opens new connections and repeats calls, which would only add to an overload.
-	p.Unready = p.Elsewhere != nil && (self.Ending != "" || p.overload == 0 && (c.stalling(self) || p.lagging >= settleTicks))
+	// A balancer opens new connections and repeats calls. A lag is worth that only if it lasts, and the others have time to spare.
+	lasting := p.lagging >= settleTicks && c.usual((*Voter).busy) < halfBusy
+	p.Unready = p.Elsewhere != nil && (self.Ending != "" || c.stalling(self) || lasting)
 }
