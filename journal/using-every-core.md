@@ -100,6 +100,9 @@ The wait had another cause: the share followed the time that each host stole fro
   cache line, one page at a time. That was 5% of a replica's CPU time, in a function that only multiplies. We did not time the cure on its own.
 - **That a buffer which shrinks frees its memory.** Stale pointers in other reused slices kept its old arrays alive: 60 to 80 MB, which the collector's
   headroom multiplies by four. Workers now take fixed chunks, and those slices are cleared.
+  On `saturate-5m.json` at 1.5 times its rate, a replica's peak went from 4.07 GiB to 3.23, in one run each. Other work crowded that host, so the second run
+  answered only about 110,000 commands a second, and the drill failed it because some of its backlog waited past the clients' one-minute deadline.
+  A quiet host would answer more, and so keep more receipts.
 - **That a busy share measures capacity.** A replica that was 84% busy at 240,000 a second applied 440,000 when full, since larger blocks cost less for each call.
 
 ## Where the limit is
