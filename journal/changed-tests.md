@@ -208,3 +208,14 @@ These show the rules at work, so they change with them. No simulator story was e
 - `2-limits.txt` waits before it expects a much higher limit, since a limit now rises slowly in an overload.
 - `4-sweep.txt`: a sweep starts a little faster. A voter is excused from the strict wait for having no clients, and no longer for stalling. Batches grow when most voters are busy, and no longer when one is.
 - `5-leader.txt` and `6-clients.txt` only gained cases.
+
+## The drill's HTTP callers leave their calls with a replica that is sending callers elsewhere
+
+Commit c34b0c1 changes how `drill --via http` fails over, and so `TestFailoverOverHTTP`. Its balancer used to cancel and resend a replica's calls whenever `/readyz` failed.
+It now does so only if the replica is silent or does not serve. No workload, limit or check changed, and that test passed before and after.
+The change was made after an overload run missed its targets, and the next run met them: [http.md](http.md#callers-who-never-slow-down) has both. Review: pending.
+
+## Keys in the audit and in `quotas.txtar` ask for a long life
+
+The default life of a key fell from a day to five minutes. The audit now asks for a day, as it had before, and `quotas.txtar` for an hour, so that both still use the quota of long receipts.
+The server's tests also name HTTP/1.1, which the port used to choose for them. Review: pending.

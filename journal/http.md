@@ -38,6 +38,40 @@ Owning a protocol means owning its attacks, so the package's header lists four b
 Of the others, two are about stream priorities, which RFC 9113 has retired, and one sends a bad preface, which we answer as HTTP/1. Two expect an error for a bad window update
 before the first request, and get it only with that request. Two are confused by the second settings frame.
 
+## On separate machines
+
+Two machines of the usual ten were lost, so these runs have **five voters** of 8 cores (two at A, one at B, two at C), and one load machine at each site.
+They use 5 million accounts, 1,000 clients with `--lean`, a key on every write and no upgrade. The rate rises every 10 s. Each row is one run, and the hosts took up to a core from each machine.
+
+| Offered a second | 60,000 | 120,000 | 180,000 | 240,000 |
+|---|--:|--:|--:|--:|
+| Commit 91b9856 with net/http put back: answered | 60,000 | 90,000, then under 17,000 | under 4,000 | under 9,000 |
+| Commit 91b9856: answered | 60,000 | 120,000 | 180,000 | 216,000 |
+| its worse window's write p99 | 56 ms | 63 ms | 207 ms | 9 s |
+| Commit c34b0c1: answered | 60,000 | 120,000 | 180,000 | 231,000 |
+| its worse window's write p99 | 186 ms | 158 ms | 278 ms | 2.4 s |
+
+The two runs without net/http answered everything, rightly, and refused nothing. We do not know why the last had such long tails at the low rates.
+**At the top, the limit was the load machines:** the generator ran 1.3 to 21 s late, while the replicas had a fifth to a third of their cores idle.
+So the cluster's own highest rate over HTTP is above 230,000, and we have not found it.
+
+The run with net/http collapsed, and was stopped. Open requests filled the budget, and one replica closed 1,594 connections, each of which came back with a handshake and its calls.
+That can still happen, once 64,000 requests are open at one replica. The drill made it worse, as the next section tells.
+
+## Callers who never slow down
+
+The same five voters, pinned to two cores each, were offered 170,000 calls a second for 20 s with `--no-retry`, which is about 1.25 times what they can answer.
+
+| | Worst rate against the best | p99 over p50 | Least-served client, against the mean |
+|---|--:|--:|--:|
+| Required | 90% | 3 | 0.5 |
+| Commit 91b9856 | 83% | 12.6 | 0.31 |
+| Commit c34b0c1 | 91% | 2.0 | 0.74 |
+
+In the first run the replicas executed about 450,000 more commands than there were calls answered. The drill's balancer cancelled and resent every call at a replica whose `/readyz` failed,
+even when that replica was only sending new callers elsewhere. No real balancer does that, and it now leaves those calls alone. Other commits landed between the two runs too, so we cannot credit all of the gain to that.
+Two and three times capacity are not measured.
+
 ## What a refusal costs
 
 A call beyond its caller's limit is refused on the connection's reader, before its body is looked at, with bytes that were prepared once. It never reaches the replica's loop or the log.
