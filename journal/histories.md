@@ -65,4 +65,4 @@ exactly 300,030 in under 3 s. `vouch` took 0.6 s. The three holders halted withi
 
 - If a founding candidate is cut off in the instant after it raises its term, it brings that era with it when it returns. The name then changes late, or it halts until it is rejoined, with nothing lost.
 - Two rival overrides draw the same era with a chance of one in two million.
-- The Spin model does not cover any of this.
+- [Spin](../spec/README.md#vouching) covers one override, but neither rival ones nor the rules by which a replica refuses a history.
