@@ -76,3 +76,16 @@ Once that was the way from one site's clients to both of its replicas, and they 
 We considered sending the overdue command itself as the probe, which saves a round trip. By arithmetic that moves under 0.1% of a window's commands, so we kept the ping, which costs the cluster nothing twice.
 
 **Stopping a leader** cost its own clients the election and then their move, since it refused them first. It now hands over, waits for its successor to order a batch, and then refuses (80cf9cf).
+
+## One race
+
+By now the client had three ways to leave a replica that did not answer, and a window of its own for overload: 661 lines and 30 constants. The [governor's](governor.md) limit made most of the window needless.
+The pulses' three verdicts were needless too, since the race itself is the proof. One rule is left: a replica is late when it has answered nothing for twice the usual wait and 15 ms. That grows with an overload by itself.
+
+- Commands keep going to a late replica, and are held only after a refusal. So a pause of the whole cluster costs no extra round trip.
+- After an election every replica answers at about the same time. So the current one gets a quarter as long again as the winning ping took.
+- A ping has no timeout. With a disk that takes 1.2 s, the old 2 s had made the first ones fail. A pulse now only shows whether the connection is alive.
+- A client that has lost its site also pings the third one, since the winner of the race need not be the nearer.
+
+**What went wrong.** Searches now began sooner, so clients dialled every other replica just as an election ended. We take that for the cause of a 1.1 s gap, without proof, and standbys now get a whole second.
+Giving up on a held command when twice the usual wait was left failed 21,691 of them with disks that took 5 s. And a replica can refuse without giving a limit, so a small guess at one came back.

@@ -1,5 +1,7 @@
 # Overload that ends
 
+[The governor](governor.md) has since replaced the admission by throughput and most of the client's window.
+
 **The problem.** In two drills, a cluster that fell behind for a moment never recovered, although the load was within its capacity.
 One refused 4 million commands and had 4 elections with no fault. Reading the code gave four causes, which feed each other:
 
