@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,7 +32,7 @@ func (r rulebook) drill(ctx context.Context, s style, file *workload.File) (*rep
 	if err != nil {
 		return nil, trial{}, err
 	}
-	if len(result.Violations) > 0 {
+	if slices.ContainsFunc(result.Violations, isFatal) {
 		return nil, trial{}, fmt.Errorf("the drill found violations:\n%s", strings.Join(result.Violations, "\n"))
 	}
 	return result, trial{
@@ -39,6 +40,10 @@ func (r rulebook) drill(ctx context.Context, s style, file *workload.File) (*rep
 		p50: result.P50, p99: result.P99, max: result.Max, lag: result.LagP99,
 	}, nil
 }
+
+// isFatal excepts commands that got no answer. Far above the limit, a client's own line
+// overflows. That fails the trial, as it does for the other systems, and the search goes on.
+func isFatal(violation string) bool { return !strings.HasPrefix(violation, "unanswered:") }
 
 func (r rulebook) try(ctx context.Context, s style, file *workload.File) (trial, error) {
 	_, t, err := r.drill(ctx, s, file)
@@ -52,6 +57,9 @@ func (r rulebook) rewrite(ctx context.Context, s style, file *workload.File) ([]
 	result, t, err := r.drill(ctx, s, file)
 	if err != nil {
 		return nil, err
+	}
+	if result.Unanswered > 0 {
+		return nil, fmt.Errorf("%d commands got no answer during the rewrite", result.Unanswered)
 	}
 	upgrade := result.Upgrades[0]
 	t.p99 = upgrade.P99

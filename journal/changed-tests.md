@@ -219,3 +219,7 @@ The change was made after an overload run missed its targets, and the next run m
 
 The default life of a key fell from a day to five minutes. The audit now asks for a day, as it had before, and `quotas.txtar` for an hour, so that both still use the quota of long receipts.
 The server's tests also name HTTP/1.1, which the port used to choose for them. Review: pending.
+## In `compare/`, unanswered commands fail a trial and not the whole search
+
+The search doubles the rate until a trial fails. At 480,000 a second, each of 24 clients reached its limit of 65,536 outstanding commands and refused more, and the drill now calls that a violation.
+That ended the comparison. Such a rate now counts as not sustained, as it does for PostgreSQL. Any other violation still ends the comparison, and the drill is unchanged. Review: pending.
