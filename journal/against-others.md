@@ -3,7 +3,7 @@
 **The question.** Is Rulebook worth having, beside a stored function in a replicated database? We aimed at three times the rate of
 batched PostgreSQL, and a rewrite five times as fast at a lower p99. **We met only the lower p99.**
 
-[compare/](../compare/README.md) gives the method, the tuning, and how the clients and the work differ. We ran PostgreSQL 15 and etcd 3.7.4 on two
+[The second round](#the-second-round) has the latest figures. [compare/](../compare/README.md) gives the method, the tuning, and how the clients and the work differ. We ran PostgreSQL 15 and etcd 3.7.4 on two
 quiet machines of 32 cores. The *new* figures are of one run, with Rulebook at **9a812c0** (`--systems rulebook,postgres --styles few,many,batched,gateway`).
 The *older* are from the other machine, with f80f9cd, and of one to three runs. The money added up in every trial.
 
@@ -48,3 +48,28 @@ At first one PostgreSQL cluster served every trial, which was unfair. After the 
 its one-worker rewrite had a p99 of 369 ms, and rewrites under batches from the sites dropped thousands of commands. We did not find why.
 Each figure now starts a new cluster. The tables leave those runs out. The older figures keep the first run batched at each site and etcd's gateway,
 which followed only the unbatched trials.
+
+## The second round
+
+We then aimed to beat PostgreSQL behind its gateway on rate, p99 and time to rewrite at once. **We drew on rate, and still rewrite more slowly.**
+These figures are from one quiet machine of 32 cores, at commit a05b455, with `--refine 3 --rewrite 15s`. We ran PostgreSQL's search twice, and everything else once.
+
+| p99 at each rate, ms | 240,000/s | 261,700 | 285,400 | 311,200 | 339,400 |
+|---|--:|--:|--:|--:|--:|
+| Rulebook, 24 connections | **39** | | | | |
+| Rulebook, 1,000 connections | 149 | | **203** | 315 | 1,151 |
+| PostgreSQL, gateway, first search | **227** | 959 | 872 | | 2,163 |
+| PostgreSQL, gateway, second search | 109 | | **250** | 319 | 590 |
+
+The highest rate that each sustained is in bold. The search on 24 connections [ended with an error](changed-tests.md#in-compare-unanswered-commands-fail-a-trial-and-not-the-whole-search)
+at its second trial, of 480,000 a second, and we did not repeat it. So we do not know that limit.
+
+| Rewriting a million records at 30,000/s | Time | p99 |
+|---|--:|--:|
+| Rulebook, 24 connections | 4.4 s | 36 ms |
+| Rulebook, 1,000 connections | 5.0 s | 37 ms |
+| PostgreSQL, gateway, one worker | 4.0 s | 77 ms |
+| The same, four workers | 2.3 s | 594 ms |
+
+On 1,000 connections Rulebook sustains twice what it did, though not on the same machine. [The front door](front-door.md) and [execution](using-every-core.md) both changed.
+At 240,000 a second its p99 on 24 connections fell from 241 ms to 39. Its rewrite includes about a second of staging and compiling, and a sweep that gathers speed slowly to protect the p99.

@@ -3,9 +3,9 @@
 **The problem.** With 1,000 connections a cluster sustained 142,700 commands a second, and with 24 it sustained 285,400 (commit 6f13989).
 The leader's link of 120 MB/s would also fill before 500,000 a second. Every microsecond that the front door takes is one that execution lacks.
 
-We profiled whole drills with `perf`. At 120,000 commands a second from 1,000 clients, the replicas' time went as follows:
+We profiled whole drills with `perf`. With 1,000 clients, the replicas' time went as follows. The first column is at 120,000 commands a second.
 
-| Share of the replicas' processor time | Before | With a gap between messages | With all of this page, and a faster machine |
+| Share of the replicas' processor time | Before | With a gap between messages | With all of this page, and faster execution |
 |---|--:|--:|--:|
 | Reading commands | 11.0% | 4.5% | 2.7% |
 | Writing answers | 10.9% | 3.8% | 2.9% |

@@ -196,3 +196,18 @@ The workload was `failover.json` cut to 65 s, with the rewrite from 10 s and the
 
 So it is no regression, but it is real: all six runs were worst just after the site returned. Our guess is that the overloaded bare majority then rests for a third of its time,
 as it is meant to, while the load goes on. We have not tested that.
+
+## Saturated, in a rewrite
+
+`saturate-5m.json` with `--rate-scale 1.25` offers 412,500 commands a second, which saturates both commits. They ran alternately on a quiet machine, each with its own drill and client.
+The older drill has no `answered`, so for both we took the mean of the answers a second that the drill prints every two seconds.
+
+| | 6f13989 | 67e8d1e |
+|---|--:|--:|
+| Answers a second, from 10 to 20 s | 78,700, 117,500, 115,500 | 195,700, 197,300, 213,000 |
+| Refused | 866,527, 493,713, 560,163 | none |
+| Unanswered | 117,055, 0, 0 | none |
+| Rewrite, s | 73, 59, 58 | 40, 38, 36 |
+| Most memory of a replica, GiB | 3.66, 3.81, 3.95 | 3.53, 3.71, 3.67 |
+
+**The medians differ by 1.7 times, and the target was 1.4.** The first run of 6f13989 lost much more time to its host than any other. Our worst run is 1.67 times its best.
