@@ -299,3 +299,15 @@ func TestDamageNearTheEndKeepsTheSavesBeforeIt(t *testing.T) {
 		check(t, d.Close())
 	}
 }
+
+func TestANewDiskIsNotInDoubt(t *testing.T) {
+	created, blank := vfs.NewMem(), vfs.NewMem()
+	check(t, Create(created, testDir, testID, consensus.SnapshotMeta{}, strings.NewReader("state")))
+	for _, fs := range []vfs.FS{created, blank} {
+		d := openTiny(t, fs)
+		if doubt := d.Doubt(); doubt != nil {
+			t.Errorf("it opened with %+v", doubt)
+		}
+		check(t, d.Close())
+	}
+}

@@ -113,7 +113,7 @@ func (f folder) write(name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	_, err = file.Write(bytes.Clone(data)) // a vfs.File may change what it is given
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
