@@ -223,3 +223,10 @@ The server's tests also name HTTP/1.1, which the port used to choose for them. R
 
 The search doubles the rate until a trial fails. At 480,000 a second, each of 24 clients reached its limit of 65,536 outstanding commands and refused more, and the drill now calls that a violation.
 That ended the comparison. Such a rate now counts as not sustained, as it does for PostgreSQL. Any other violation still ends the comparison, and the drill is unchanged. Review: pending.
+
+## The drill's own hold-ups bear out an alarm about being out of touch
+
+`TestSmoke` failed under the race detector on a starved machine. A replica's log showed that it had been held up for 422 ms, so its alarm was true, and the host was the fault.
+The rule that a fault must explain every alarm now takes one more kind of evidence, as it does for slow disks and clocks: [drill-checks.md](drill-checks.md) has the design.
+This is looser in one case: an alarm that a replica is out of touch, raised and ended within 2 s of the drill's own process being held up on the same machine. That is listed in `host_alarms`.
+Forks, disputes, halts, restarts, other alarms, unanswered commands and runs on separate machines are judged as before, and `TestSmoke` still allows no refusal. Review: pending.
