@@ -230,3 +230,9 @@ That ended the comparison. Such a rate now counts as not sustained, as it does f
 The rule that a fault must explain every alarm now takes one more kind of evidence, as it does for slow disks and clocks: [drill-checks.md](drill-checks.md) has the design.
 This is looser in one case: an alarm that a replica is out of touch, raised and ended within 2 s of the drill's own process being held up on the same machine. That is listed in `host_alarms`.
 Forks, disputes, halts, restarts, other alarms, unanswered commands and runs on separate machines are judged as before, and `TestSmoke` still allows no refusal. Review: pending.
+
+## Four of the drill's tests moved to `internal/proof/trials`
+
+The drill's package took over five minutes on 32 busy cores, and `go test` ends a package after ten. `TestEveryFault`, `TestFailover`, `TestStutterACutLinkAndAVerySlowDisk` and `TestFailoverOverHTTP`
+moved, with their three workload files unchanged. The two helpers that both packages use moved to `drill/drilltest`. No limit, workload, seed or assertion changed.
+The new package comes after the simulator's in the order of `go test`, so that two cores do not run two drills at once. Review: pending.

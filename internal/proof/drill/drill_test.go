@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/rulebook/internal/proof/drill/load"
+	"example.com/rulebook/internal/proof/drill/drilltest"
 	"example.com/rulebook/internal/proof/drill/local"
 	"example.com/rulebook/internal/proof/drill/pgw"
 	"example.com/rulebook/internal/proof/drill/report"
@@ -21,48 +21,10 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// read reads a workload. Under -short it keeps every event, and thins the rest.
-func read(t *testing.T, path string) *workload.File {
-	file, err := workload.Read(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if testing.Short() {
-		file.Accounts /= 10
-		file.ScaleRate(0.25)
-	}
-	return file
-}
-
-// mustPass requires that every command of the file was answered and checked, and that every event ran its course.
-func mustPass(t *testing.T, file *workload.File, r *report.Result, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-	r.WriteText(t.Output())
-	commands := 0
-	for range file.Commands() {
-		commands++
-	}
-	if len(r.Violations) > 0 || r.Unanswered > 0 || r.Commands != commands || r.Checked != commands || r.AccountsChecked != file.Accounts {
-		t.Fatalf("the workload has %d commands and %d accounts, and all must be answered and right", commands, file.Accounts)
-	}
-	if len(r.Upgrades)+len(r.Faults) != len(file.Events) || r.Resent == 0 || r.DigestsCompared == 0 || r.Linearizable == 0 {
-		t.Fatal("some event or check did not happen")
-	}
-}
-
-func run(t *testing.T, path string) *report.Result {
-	file := read(t, path)
-	result, err := Run(t.Context(), Options{File: file, Progress: t.Output()})
-	mustPass(t, file, result, err)
-	return result
-}
-
 func TestSmoke(t *testing.T) {
-	result := run(t, "../../../workloads/smoke.json")
-	if result.Refused > 0 {
+	file := drilltest.Read(t, "../../../workloads/smoke.json")
+	result, err := Run(t.Context(), Options{File: file, Progress: t.Output()})
+	if drilltest.MustPass(t, file, result, err); result.Refused > 0 {
 		t.Errorf("%d commands met a refusal", result.Refused)
 	}
 	text, err := json.Marshal(result)
@@ -79,12 +41,6 @@ func TestSmoke(t *testing.T) {
 		}
 	}
 }
-
-func TestEveryFault(t *testing.T) { run(t, "testdata/every-fault.json") }
-
-func TestFailover(t *testing.T) { run(t, "testdata/failover.json") }
-
-func TestStutterACutLinkAndAVerySlowDisk(t *testing.T) { run(t, "testdata/slow-and-cut.json") }
 
 // startElsewhere starts a cluster that the drill will take to be on other machines, and a listener for its checker.
 func startElsewhere(t *testing.T, file *workload.File, faults bool) (*local.Workshop, *local.Cluster, net.Listener) {
@@ -111,23 +67,17 @@ func startElsewhere(t *testing.T, file *workload.File, faults bool) (*local.Work
 	return shop, cluster, listener
 }
 
-func TestFailoverOverHTTP(t *testing.T) {
-	file := read(t, "testdata/failover.json")
-	result, err := Run(t.Context(), Options{File: file, Way: new(load.HTTP), Progress: t.Output()})
-	mustPass(t, file, result, err)
-}
-
 // Sessions go on through a price change and two rewrites, while gateways and then a whole site are lost.
 func TestFailoverThroughDiameter(t *testing.T) {
-	file := read(t, "testdata/gateways.json")
+	file := drilltest.Read(t, "testdata/gateways.json")
 	result, err := Run(t.Context(), Options{File: file, Way: &pgw.Way{People: file.Population()}, Progress: t.Output()})
-	if mustPass(t, file, result, err); result.Declined > result.Commands/4 {
+	if drilltest.MustPass(t, file, result, err); result.Declined > result.Commands/4 {
 		t.Errorf("%d of %d commands were declined, so sessions are being lost", result.Declined, result.Commands)
 	}
 }
 
 func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
-	file := read(t, "../../../workloads/smoke.json")
+	file := drilltest.Read(t, "../../../workloads/smoke.json")
 	file.Accounts, file.Duration, file.ResendShare = file.Accounts/5, 6, 0.02
 	file.Events = []workload.Event{{At: 1, Upgrade: "v3"}, {At: 1, Upgrade: "v4"}, {At: 1, Upgrade: "v5"}} // they wait their turn
 	shop, cluster, listener := startElsewhere(t, file, false)
@@ -149,14 +99,14 @@ func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
 		return err
 	})
 	err := group.Wait()
-	mustPass(t, file, result, err)
+	drilltest.MustPass(t, file, result, err)
 }
 
 func TestObservers(t *testing.T) {
 	const observers = 9
-	file := read(t, "testdata/observers.json")
+	file := drilltest.Read(t, "testdata/observers.json")
 	result, err := Run(t.Context(), Options{File: file, Progress: t.Output(), Observers: observers})
-	if mustPass(t, file, result, err); result.Observers.Agreed != observers {
+	if drilltest.MustPass(t, file, result, err); result.Observers.Agreed != observers {
 		t.Errorf("only %d observers agree with the voters", result.Observers.Agreed)
 	}
 }

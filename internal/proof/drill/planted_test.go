@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/proof/drill/drilltest"
 	"example.com/rulebook/internal/proof/drill/local"
 	"example.com/rulebook/internal/proof/drill/workload"
 )
@@ -46,7 +47,7 @@ func (c *cues) await(ctx context.Context, words string) {
 // The operator declares one fault. Behind the checker's back, a replica miscomputes
 // and repairs itself, another is restarted, and some clients lose their network.
 func TestAnUndeclaredForkRestartOrLostCommandFailsTheRun(t *testing.T) {
-	file := read(t, "../../../workloads/smoke.json")
+	file := drilltest.Read(t, "../../../workloads/smoke.json")
 	file.Accounts, file.Duration, file.Events, file.Rate = 5000, 12, nil, []workload.Step{{PerSecond: 300}}
 	shop, cluster, listener := startElsewhere(t, file, true)
 	declared, progress := filepath.Join(t.TempDir(), "faults"), &cues{Writer: t.Output()}
@@ -105,7 +106,7 @@ func TestAnUndeclaredForkRestartOrLostCommandFailsTheRun(t *testing.T) {
 }
 
 func TestAStepOfAFaultThatFailsEndsTheRunAtOnce(t *testing.T) {
-	file := read(t, "../../../workloads/smoke.json")
+	file := drilltest.Read(t, "../../../workloads/smoke.json")
 	file.Accounts, file.Duration, file.Rate = 1000, 3600, []workload.Step{{PerSecond: 100}}
 	file.Events = []workload.Event{{At: 1, Fault: workload.Kill, Target: workload.All}}
 	dir := t.TempDir()

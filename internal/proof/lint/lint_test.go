@@ -26,7 +26,7 @@ var layers = []string{
 	"client",
 	"internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
 	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running", "examples/lanterna/gy",
-	"internal/proof/replay", "internal/proof/sim", "internal/proof/drill", "cmd/drill", "audit", "compare", "spec",
+	"internal/proof/replay", "internal/proof/sim", "internal/proof/drill", "internal/proof/trials", "cmd/drill", "audit", "compare", "spec",
 	"internal/proof/lint",
 }
 

@@ -1,0 +1,38 @@
+// Package trials puts real clusters through every fault that the drill can inject.
+//
+// These tests mostly wait on the clock. They are apart from the drill's own because
+// go test gives a package ten minutes, and two cores may need most of that for both.
+package trials
+
+import (
+	"os"
+	"testing"
+
+	"example.com/rulebook/internal/proof/drill"
+	"example.com/rulebook/internal/proof/drill/drilltest"
+	"example.com/rulebook/internal/proof/drill/load"
+	"example.com/rulebook/internal/proof/drill/local"
+)
+
+func TestMain(m *testing.M) {
+	local.RunSidecar()
+	os.Exit(m.Run())
+}
+
+func run(t *testing.T, path string) {
+	file := drilltest.Read(t, path)
+	result, err := drill.Run(t.Context(), drill.Options{File: file, Progress: t.Output()})
+	drilltest.MustPass(t, file, result, err)
+}
+
+func TestEveryFault(t *testing.T) { run(t, "testdata/every-fault.json") }
+
+func TestFailover(t *testing.T) { run(t, "testdata/failover.json") }
+
+func TestStutterACutLinkAndAVerySlowDisk(t *testing.T) { run(t, "testdata/slow-and-cut.json") }
+
+func TestFailoverOverHTTP(t *testing.T) {
+	file := drilltest.Read(t, "testdata/failover.json")
+	result, err := drill.Run(t.Context(), drill.Options{File: file, Way: new(load.HTTP), Progress: t.Output()})
+	drilltest.MustPass(t, file, result, err)
+}
