@@ -43,7 +43,7 @@ With a host that had lost half of its cores, the longest wait in a like run was 
 
 ## What real processes showed
 
-The first governor had passed the simulator and its scenarios. Each of these was found with the drill, and has a scenario, a story or a workload now.
+The first governor had passed the simulator and its scenarios. These were found with the drill and the audit.
 
 - **The limit collapsed to one command a client.** The largest client was sampled only as commands were admitted. When all were at their limits, a report could see none.
   On two shared cores the limit swung between 1 and 17, and the least served client got 13% of the mean. It is now sampled as they are answered too, and an empty report repeats the last.
@@ -67,7 +67,7 @@ All are single runs, and every answer in them was checked. The separate machines
 | Separate machines, 15 million accounts in a rewrite, 1.4 times capacity | 93% | 1.9 | 87% | 1 s |
 | Pinned to two cores: 1.25, 2 and 3 times, with advice for lag | 90% | 2.1 | 73% | 1 s |
 | The same rates at 01a1dff, without it | **78%** | under 2.7 | 60% | 1 s |
-| The leader frozen at 90% of capacity, in those two runs | **69% and 59%** | 1.9 and 5.1 | 65% and **44%** | |
+| The leader frozen at 90% of capacity, in those two runs | **69% and 59%** | 2.9 and **5.1** | 65% and **44%** | |
 
 Nobody was elected without a fault. The last row misses: waits reached 4.9 s and took about 17 s to come down. With a voter gone, the second slowest sets the pace, so that load was then more than the cluster's capacity.
 In the second run another voter fell behind too, and the leader slowed down for it. [HTTP callers](http.md#callers-who-never-slow-down) are measured only at 1.25 times. Our try at more overloaded the generator first.
@@ -78,12 +78,13 @@ In the second run another voter fell behind too, and the leader slowed down for 
 | The same over HTTP, at 6,000 a second | 26 to 36 ms, and no call waited over 84 ms |
 | The leader is killed, its site cut off, the leader frozen. One machine, 10,000 a second | Gaps of 163, 495 and 405 ms, so the aim of 300 ms is missed where the loss is silent |
 | Site A cut off on separate machines, at 120,000 a second | A gap of **1.1 s,** and windows of 68 to **94 ms** until it had caught up, which took 12 s. That was before 78d4403 |
-| `slow-majority.json`: site A is down, and one disk takes 1.2 s, and later 5 s | Every command is answered. Waits are 2.4 s, and up to 10 s with the election; at 5 s, up to 35 s. Pebble syncs four times when it begins a file |
+| The leader is stopped on purpose, twice, on separate machines at 60,000 a second | The longest waits were 133 and 124 ms, against about 40 ms without it |
+| `slow-majority.json`: site A is down, and one disk takes 1.2 s, and later 5 s | Every command is answered. Waits are 2.4 s, and up to 10 s with the election; at 5 s, up to 35 s. Some saves take four syncs, probably as Pebble begins a file |
 | `cut-link.json` | Every command is answered, with a gap of 766 ms. In a shorter run on a quieter machine, windows were then 39 to 52 ms |
 
 On separate machines at 60,000 a second, 10 million records were rewritten in 17 s at a p99 of 33 ms, against 30 ms before it. That was before the sweep's three regimes, which do not change one of 30 million at that speed.
 
-**What it costs with no fault.** Deciding takes 4.5 µs a tick. The limit is about thirty times what any client uses, and no advice is given. The control had a p50 of 15 ms and windows of 27 to 31 ms on separate machines.
+**What it costs with no fault.** Deciding takes 4.5 µs a tick. The limit is over thirty times what any client uses, and no advice is given. The control had a p50 of 15 ms and windows of 27 to 31 ms on separate machines.
 We did not measure each control on its own, since execution became twice as fast at the same time.
 
 ## Its size

@@ -40,6 +40,18 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
+func TestAReportWithoutNewsRepeatsTheLargestClient(t *testing.T) {
+	var a Advice
+	a.Saw(12)
+	a.Saw(3)
+	if first, second := a.Largest(), a.Largest(); first != 12 || second != 12 {
+		t.Errorf("it reported %d, and then %d", first, second)
+	}
+	if a.Saw(3); a.Largest() != 3 {
+		t.Error("it did not follow the clients down")
+	}
+}
+
 var names = []string{"none", "a1", "a2", "a3", "b1", "b2", "c1", "c2"}
 
 type scenario struct {
