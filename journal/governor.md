@@ -84,6 +84,14 @@ In the second run another voter fell behind too, and the leader slowed down for 
 
 On separate machines at 60,000 a second, 10 million records were rewritten in 17 s at a p99 of 33 ms, against 30 ms before it. That was before the sweep's three regimes, which do not change one of 30 million at that speed.
 
+The workload files as they are, once each on one machine of 32 cores, with the governor and the client of 01a1dff:
+
+| File | Held | Missed |
+|---|---|---|
+| `failover.json` | Gaps of 404, 656 and 493 ms. Rewrites in 43 and 42 s at 120,000 a second. 3.6 GiB. Degraded windows of 71 and 50 ms | With a site away in mid-rewrite, **146 ms** against 120. The drill and the replicas used 25 of the cores |
+| `overload.json` on two shared cores | Nothing unanswered or refused, and no election. The p99 was 1.7 times the p50, and the least served client got 75% | The worst window's answers were **73%** of the best. It includes the first two seconds, in which they rose from 16,000 to 35,000 a second |
+| `stutter-5m.json` | Windows of 33 to 37 ms before the stutter and after it began. The rewrite took 35 s | During the rewrite, windows of 37 to **67 ms**, and a p99 of 47 ms, or about **1.35 times** that before it. The host took 0.4 cores, and there was no control run, so we cannot say how much was the stutter's |
+
 **What it costs with no fault.** Deciding takes 4.5 µs a tick. The limit is over thirty times what any client uses, and no advice is given. The control had a p50 of 15 ms and windows of 27 to 31 ms on separate machines.
 We did not measure each control on its own, since execution became twice as fast at the same time.
 
