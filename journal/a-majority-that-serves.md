@@ -60,7 +60,7 @@ can campaign in a past membership, with votes from copies that are older still. 
   goes on counting in a membership that no disk holds as its latest. That search stays in `spec/check larger`, as a counterexample. It is also a warning about every "no violation" at small bounds.
 - We moved the `NO_11_COMMIT` search to cheaper bounds, where it found nothing, because its counterexample needs one more boot. It went back to its first bounds.
 - Our first tries at removing parts of rules 15 and 16 found nothing either. One needs an old copy rather than an empty disk, and the other a cluster that starts with two voters.
-- One search was too ambitious: a change of voters with moves and three boots filled 4 GiB, at 28 million states. The script has it with two boots.
+- Two searches with moves and three boots were too ambitious, one with a change of voters and one with a vouch and two campaigns. Each ran out of memory at 28 million states, so the script has them with two boots.
 
 ## Why we believe it, and how far
 
