@@ -236,3 +236,10 @@ Forks, disputes, halts, restarts, other alarms, unanswered commands and runs on 
 The drill's package took over five minutes on 32 busy cores, and `go test` ends a package after ten. `TestEveryFault`, `TestFailover`, `TestStutterACutLinkAndAVerySlowDisk` and `TestFailoverOverHTTP`
 moved, with their three workload files unchanged. The two helpers that both packages use moved to `drill/drilltest`. No limit, workload, seed or assertion changed.
 The new package comes after the simulator's in the order of `go test`, so that two cores do not run two drills at once. Review: pending.
+
+## Two planted bugs are now caught by `figure-8-new-leader.txt`
+
+Since bacb2d1 a new leader sends heartbeats every 90 ms for its first 600 ms, where it sent them every 30. `figure-8.txt` waits 60 ms twice for those to prompt its appends.
+It still passed, but no longer reached its situation, so `mix-terms` and `no-term-condition` went uncaught. Taking that change out made it catch `mix-terms` again.
+The story is unchanged. The new one is a copy whose first wait is 300 ms, and both bugs must fail it.
+We tried first waits from 90 to 300 ms. The sound code passed with all twelve pairs of waits that we ran it with, and only 300 ms caught both bugs. Review: pending.
