@@ -61,6 +61,16 @@ and `vouch` refused. Once the others returned, the balances matched every one of
 | 4 KiB | 0.37, 0.64, 0.42 | 0.46, 0.48, 0.38 |
 | 40 KiB | 0.31, 0.51, 0.36 | 0.40, 0.44, 0.35 |
 
+## Two bugs in reading Pebble's files
+
+**Every new or wiped disk opened in doubt.** Pebble creates a store in its oldest format and then upgrades it, so its very first write-ahead file has shorter headers, which we took for a torn write.
+No test saw it, because each made a save first, and the doubt ends as soon as a replica has caught up. We noticed the warning on the first line of all seven logs of a drill.
+Creating a log now flushes once, which begins a file in the present format. `TestANewDiskIsNotInDoubt` fails without that.
+
+**Under the race detector, damage near the end cost the whole log.** We feared that the report of damage was lost, and then suspected timing. It was neither: the doubt was recorded, and it failed every time.
+Pebble's file interface allows a write to change the bytes that it is given, and in a race build its in-memory files do so on purpose. Keeping a copy of the damaged file thus spoiled the bytes from which
+we then wrote the sound part. Real files do not do that. Our writes now pass a copy.
+
 ## What is left
 
 - Saves of the last 100 ms before a power cut that vanish whole leave no trace. Only a second sync in each save would show them.
