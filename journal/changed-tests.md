@@ -243,3 +243,7 @@ Since bacb2d1 a new leader sends heartbeats every 90 ms for its first 600 ms, wh
 It still passed, but no longer reached its situation, so `mix-terms` and `no-term-condition` went uncaught. Taking that change out made it catch `mix-terms` again.
 The story is unchanged. The new one is a copy whose first wait is 300 ms, and both bugs must fail it.
 We tried first waits from 90 to 300 ms. The sound code passed with all twelve pairs of waits that we ran it with, and only 300 ms caught both bugs. Review: pending.
+## Ten stories moved to `cmd/rulebook/recovering`
+
+The stories in `cmd/rulebook/running` grew to 24. On two cores they took 333 s in one run, and ran out of `go test`'s ten minutes in another, in which other work shared those cores.
+The ten about damage and recovery now have a package of their own. No script changed. Review: pending.

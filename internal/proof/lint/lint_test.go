@@ -25,7 +25,7 @@ var layers = []string{
 	"internal/server/budget", "internal/server/traffic", "internal/server/console", "internal/server/openapi", "internal/server/h2", "internal/server",
 	"client",
 	"internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
-	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running", "examples/lanterna/gy",
+	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "examples/lanterna/gy",
 	"internal/proof/replay", "internal/proof/sim", "internal/proof/drill", "internal/proof/trials", "cmd/drill", "audit", "compare", "spec",
 	"internal/proof/lint",
 }
