@@ -59,7 +59,7 @@ type Peer struct {
 	Base        uint64                // where its log starts
 	Checkpoints [2]machine.Checkpoint // its last two, in case it is just ahead of us
 
-	heardAt    int              // tick, plus one; 0 if never
+	heardAt    int              // tick, plus one; 0 if it is lost
 	severedFor int              // ticks
 	reportedBy uint64           // its boot
 	roundTrips [2]time.Duration // this spell's shortest, and the last one's
@@ -204,8 +204,18 @@ func (r *Roster) AnyServing() bool {
 // Heard notes any packet from a voter.
 func (r *Roster) Heard(voter int) { r.peers[voter].heardAt = r.loop.Ticks() + 1 }
 
-// Lost notes that a voter's connection was closed.
+// Lost puts a voter out of reach until it is heard again, as when its connection closes.
 func (r *Roster) Lost(voter int) { r.peers[voter].heardAt = 0 }
+
+// Tick gives up the voters that have been silent for too long. Otherwise slack
+// that grew later would bring them back, although nothing had come from them.
+func (r *Roster) Tick() {
+	for voter := range r.Reporting() {
+		if !r.heardWithin(voter, SilenceTicks+r.loop.Slack()) {
+			r.Lost(voter)
+		}
+	}
+}
 
 // Publish completes this voter's report with its clock and its round trips, and
 // has send take it to each of the others, in the given envelope.

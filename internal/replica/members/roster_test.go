@@ -1,0 +1,39 @@
+package members
+
+import (
+	"testing"
+	"time"
+
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/loop"
+)
+
+type stopwatch struct {
+	loop.Host
+	now time.Duration
+}
+
+func (s *stopwatch) Elapsed() time.Duration { return s.now }
+
+func TestOnlyAPacketBringsASilentVoterBack(t *testing.T) {
+	clock := new(stopwatch)
+	l := loop.New(clock, nil, 0)
+	r := NewRoster(l, cluster.File{Replicas: make([]cluster.Replica, 3)}, 1, 1)
+	tick := func(after time.Duration) {
+		clock.now += after
+		l.Tick()
+		r.Tick()
+	}
+	r.Take(consensus.Packet{From: 2}, &Report{RoundTrips: []time.Duration{0, 1, 0, 0}})
+	r.Heard(2)
+	for range SilenceTicks + 1 {
+		tick(consensus.TickInterval)
+	}
+	if tick(time.Second); r.Reachable(2) {
+		t.Error("a hold-up of our own brought it back")
+	}
+	if r.Heard(2); !r.Reachable(2) {
+		t.Error("a packet did not bring it back")
+	}
+}
