@@ -66,3 +66,15 @@ exactly 300,030 in under 3 s. `vouch` took 0.6 s. The three holders halted withi
 - If a founding candidate is cut off in the instant after it raises its term, it brings that era with it when it returns. The name then changes late, or it halts until it is rejoined, with nothing lost.
 - Two rival overrides draw the same era with a chance of one in two million.
 - [Spin](../spec/README.md#vouching) covers one override, but neither rival ones nor the rules by which a replica refuses a history.
+
+## A vouch that began no history
+
+The story `damaged-logs` hung in a few runs on a busy machine. Two of its three logs are lost whole, and the operator vouches for the sound disk and for one damaged one.
+The stuck replicas' disks showed two bugs, both of which need every voter to be present.
+
+- **No history began, in any run.** The vouch raised the damaged disk from blank to doubted, and the rule for a true quorum counted it as not blank. So an ordinary election followed,
+  and the cluster kept its name although answers could have been lost. A doubted disk now counts only towards a vouched quorum, whose election begins a history.
+- **The vouch chose the shorter of two snapshots.** Both held the same commands, but one also held a later batch with none. The leader ordered another batch in its place, the third voter
+  could never acknowledge it, and elections repeated every second. A doubt now names its snapshot's last batch, and `vouch` breaks ties by that.
+
+Afterwards 20 runs of 20 passed on a busy machine, and some of them chose the second disk. The simulator has no story of a damaged disk that is vouched for, which is why it saw neither.

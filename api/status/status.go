@@ -91,8 +91,11 @@ type Doubt struct {
 	// cannot be told from a write that a power cut tore, which loses nothing.
 	Damaged bool `json:"damaged"`
 	// From is the first index in doubt. How many followed it, the disk cannot tell.
-	From  uint64 `json:"from"`
-	Cause string `json:"cause"`
+	From uint64 `json:"from"`
+	// Snapshot is the last batch of the log that the disk's snapshot holds. Some batches hold no
+	// command, so this tells which is further of two disks with the same From.
+	Snapshot uint64 `json:"snapshot"`
+	Cause    string `json:"cause"`
 }
 
 func (d *Doubt) String() string {

@@ -120,3 +120,11 @@ func TestALatePacketFromAnEarlierBootCostsOneMoreRoll(t *testing.T) {
 		t.Errorf("the log grew by %d entries", l.Last()-roll)
 	}
 }
+
+// Otherwise an ordinary election would carry on from it, and begin no history.
+func TestADoubtedDiskMakesNoTrueQuorum(t *testing.T) {
+	members := []Standing{Doubted, Blank, Vouched}
+	if IsQuorum(members) || !IsVouchedQuorum(members) {
+		t.Error("these must be a quorum on the operator's word alone")
+	}
+}
