@@ -237,12 +237,12 @@ The drill's package took over five minutes on 32 busy cores, and `go test` ends 
 moved, with their three workload files unchanged. The two helpers that both packages use moved to `drill/drilltest`. No limit, workload, seed or assertion changed.
 The new package comes after the simulator's in the order of `go test`, so that two cores do not run two drills at once. Review: pending.
 
-## Two planted bugs are now caught by `figure-8-new-leader.txt`
+## `figure-8.txt` stopped catching two planted bugs, and the system was mended
 
-Since bacb2d1 a new leader sends heartbeats every 90 ms for its first 600 ms, where it sent them every 30. `figure-8.txt` waits 60 ms twice for those to prompt its appends.
-It still passed, but no longer reached its situation, so `mix-terms` and `no-term-condition` went uncaught. Taking that change out made it catch `mix-terms` again.
-The story is unchanged. The new one is a copy whose first wait is 300 ms, and both bugs must fail it.
-We tried first waits from 90 to 300 ms. The sound code passed with all twelve pairs of waits that we ran it with, and only 300 ms caught both bugs. Review: pending.
+bacb2d1 slowed a new leader's clock, and with it the heartbeats that `figure-8.txt` relies on. The story still passed, but `mix-terms` and `no-term-condition` went uncaught.
+1ce22a3 pointed both at a copy of the story, with a wait that was searched for. That changed a test where the system was at fault, so it is reverted.
+Keeping the slowed clock with heartbeats at the usual pace did not bring the story back. So bacb2d1 is reverted too, and the original story catches both bugs again.
+
 ## Ten stories moved to `cmd/rulebook/recovering`
 
 The stories in `cmd/rulebook/running` grew to 24. On two cores they took 333 s in one run, and ran out of `go test`'s ten minutes in another, in which other work shared those cores.
