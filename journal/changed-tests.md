@@ -170,9 +170,11 @@ The first three were lost with the client's old failover. The last two changes h
 - **A replica that refuses for overload and gives no limit.** The old `TestOverloadIsWorkedOffInOrder` allowed 2,000 refusals of 1,000 calls.
   Played against the new client at 20 ms a round, that case made 2,771 in one run. The client has no window of its own any more, so only backoff and the search hold it back.
   A replica gives no limit while the governor's is at least a stream's window, and can still refuse if its queue is full.
-  **Since mended:** the client guesses a limit, and `TestOverloadIsWorkedOffInOrder/without_one` has the old bounds. Review: pending.
+  **Since mended:** the client guesses a limit, and `TestOverloadIsWorkedOffInOrder/without_one` has the old bounds.
+  **Review:** as strict. It has the 1,000 calls, 2,000 refusals and 100 rounds of 6f13989, and the same check of order.
 - **The sweep's ceiling of 4 million records a second.** The governor bounds only bytes, which allows 20 million records of 10 bytes. The voters' waits still slow it.
-  **Since mended:** the ceiling is back, and `4-sweep.txt` has the case. Review: pending.
+  **Since mended:** the ceiling is back, and `4-sweep.txt` has the case.
+  **Review:** as strict. Records of 10 bytes must be swept at exactly 4 million a second.
 - **`TestRecklessVouchesNeverReuseAName` required every replica to come back.** Since f4fc1e5, which was not recorded, it accepts an alarm instead if no majority holds one history.
   Six of its 32 seeds end so, and four fail in the old form. That form was wrong to wipe replicas there, which `rejoin` refuses, and the check on names is unchanged.
   The review made it stricter: the seed now runs on, and the alarm must still be up after 25 s. But it does not play the salvage and restore that the runbook then prescribes.
@@ -192,18 +194,18 @@ The first three were lost with the client's old failover. The last two changes h
 | The audit claims its ports, and `crush` logs which replica each client used | As strict. No limit or assertion changed |
 | The tests of packets, sandbox calls, receipts, HTTP and Diameter, and the two that follow documents, moved or follow new signatures | As strict. No assertion was dropped |
 
-The review was made by someone who wrote none of these changes, from the history since 6f13989. It covers every commit up to b19b55d.
-The test hung once on a busy machine, and always does if that header is 300 ms late. It now makes one read first. Its assertions are the same. Review: pending.
-
 ## `TestHarmToTheLogsEndIsNeverSilent` knows a vanished save by what is left
 
 It excused a silent loss only if the file was cut exactly between two records. Once the log's head grew by two bytes, a record began exactly at a sector, and zeroing from there failed the test
 every time. What is then left is byte for byte a log that never had that save, which is the limit that the guarantees state. The test now excuses a loss only if the harmed file is
-such a log, apart from zeros at its end. It also has a fifth harm, zeros from any byte on, which found a real gap at 15 of its 158 places. The places and the seed are the same. Review: pending.
+such a log, apart from zeros at its end. It also has a fifth harm, zeros from any byte on, which found a real gap at 15 of its 158 places. The places and the seed are the same.
+**Review:** a fair replacement of a wrong test. It newly excuses zeros that begin exactly at a record, which nothing on the disk could reveal, and the fifth harm is stricter.
+Trimming zeros from both sides would also excuse a cut within a record's own trailing zeros. No place relies on that: the test passes with an exact comparison too.
 
 ## The governor's scenarios follow its new rules
 
-These show the rules at work, so they change with them. No simulator story was edited. Review: pending.
+These show the rules at work, so they change with them. No simulator story was edited.
+**Review:** as strict. Every expectation is still an exact value, and each changed rule is tested on both sides. The added wait in `2-limits.txt` comes with a case that requires the slow rise.
 
 - `2-limits.txt` waits before it expects a much higher limit, since a limit now rises slowly in an overload.
 - `4-sweep.txt`: a sweep starts a little faster. A voter is excused from the strict wait for having no clients, and no longer for stalling. Batches grow when most voters are busy, and no longer when one is.
@@ -213,37 +215,64 @@ These show the rules at work, so they change with them. No simulator story was e
 
 Commit c34b0c1 changes how `drill --via http` fails over, and so `TestFailoverOverHTTP`. Its balancer used to cancel and resend a replica's calls whenever `/readyz` failed.
 It now does so only if the replica is silent or does not serve. No workload, limit or check changed, and that test passed before and after.
-The change was made after an overload run missed its targets, and the next run met them: [http.md](http.md#callers-who-never-slow-down) has both. Review: pending.
+The change was made after an overload run missed its targets, and the next run met them: [http.md](http.md#callers-who-never-slow-down) has both.
+**Review:** the checks are as strict, but the load is gentler, since a replica that sends callers elsewhere no longer causes a wave of resends.
+So the second overload run does not show that the first one's miss was mended. A balancer that cancels calls whenever `/readyz` fails is now untested.
 
 ## Keys in the audit and in `quotas.txtar` ask for a long life
 
 The default life of a key fell from a day to five minutes. The audit now asks for a day, as it had before, and `quotas.txtar` for an hour, so that both still use the quota of long receipts.
-The server's tests also name HTTP/1.1, which the port used to choose for them. Review: pending.
+The server's tests also name HTTP/1.1, which the port used to choose for them.
+**Review:** as strict. The audit's keys live as long as before, the script fills the same quota with the same calls, and the server's tests run over both versions of HTTP.
+
 ## In `compare/`, unanswered commands fail a trial and not the whole search
 
 The search doubles the rate until a trial fails. At 480,000 a second, each of 24 clients reached its limit of 65,536 outstanding commands and refused more, and the drill now calls that a violation.
-That ended the comparison. Such a rate now counts as not sustained, as it does for PostgreSQL. Any other violation still ends the comparison, and the drill is unchanged. Review: pending.
+That ended the comparison. Such a rate now counts as not sustained, as it does for PostgreSQL. Any other violation still ends the comparison, and the drill is unchanged.
+**Review:** as strict. One unanswered command still disqualifies a rate, and during a rewrite it still ends the comparison.
 
 ## The drill's own hold-ups bear out an alarm about being out of touch
 
 `TestSmoke` failed under the race detector on a starved machine. A replica's log showed that it had been held up for 422 ms, so its alarm was true, and the host was the fault.
 The rule that a fault must explain every alarm now takes one more kind of evidence, as it does for slow disks and clocks: [drill-checks.md](drill-checks.md) has the design.
 This is looser in one case: an alarm that a replica is out of touch, raised and ended within 2 s of the drill's own process being held up on the same machine. That is listed in `host_alarms`.
-Forks, disputes, halts, restarts, other alarms, unanswered commands and runs on separate machines are judged as before, and `TestSmoke` still allows no refusal. Review: pending.
+Forks, disputes, halts, restarts, other alarms, unanswered commands and runs on separate machines are judged as before, and `TestSmoke` still allows no refusal.
+**Review:** **weaker.** The check was eased (4dc650a) after a test failed, and the evidence that it accepts is too slight. A voter is out of reach only after 300 ms of silence,
+but a hold-up of 40 ms in the drill excuses that, even one that comes up to 1 s after the alarm. Only the alarm's two ends need one, so on a busy machine a false alarm of any length can pass.
+9fc30da has since mended a real bug in how a held-up replica judges whom it reaches, so the system is not above suspicion here. The change should be taken back, or else require hold-ups that are long enough to cause the alarm, and cover it.
 
 ## Four of the drill's tests moved to `internal/proof/trials`
 
 The drill's package took over five minutes on 32 busy cores, and `go test` ends a package after ten. `TestEveryFault`, `TestFailover`, `TestStutterACutLinkAndAVerySlowDisk` and `TestFailoverOverHTTP`
 moved, with their three workload files unchanged. The two helpers that both packages use moved to `drill/drilltest`. No limit, workload, seed or assertion changed.
-The new package comes after the simulator's in the order of `go test`, so that two cores do not run two drills at once. Review: pending.
+The new package comes after the simulator's in the order of `go test`, so that two cores do not run two drills at once.
+**Review:** as strict. The workload files are byte for byte the same, and the tests and both helpers differ only in names.
 
 ## `figure-8.txt` stopped catching two planted bugs, and the system was mended
 
 bacb2d1 slowed a new leader's clock, and with it the heartbeats that `figure-8.txt` relies on. The story still passed, but `mix-terms` and `no-term-condition` went uncaught.
 1ce22a3 pointed both at a copy of the story, with a wait that was searched for. That changed a test where the system was at fault, so it is reverted.
 Keeping the slowed clock with heartbeats at the usual pace did not bring the story back. So bacb2d1 is reverted too, and the original story catches both bugs again.
+**Review:** confirmed. The story is unchanged since b19b55d, passes as it stands, and fails with either bug planted.
+`new-leader-bears-a-stall.txt` went with bacb2d1, so the fault that it showed, a new leader stepping down behind its backlog, now has neither that fix nor a test.
 
 ## Ten stories moved to `cmd/rulebook/recovering`
 
 The stories in `cmd/rulebook/running` grew to 24. On two cores they took 333 s in one run, and ran out of `go test`'s ten minutes in another, in which other work shared those cores.
-The ten about damage and recovery now have a package of their own. No script changed. Review: pending.
+The ten about damage and recovery now have a package of their own. No script changed.
+**Review:** as strict. All ten are byte for byte the same, and run with the same settings.
+
+## Further changes that had not been recorded
+
+| Change | Review |
+|---|---|
+| The first review's own edits to two planted bugs (30a33d9) | As strict. Each plants the same bug where its code now is, for the same story or seeds to catch |
+| Its edits to the client's tests, the reckless vouches and the sweep (85bc701) | Stricter. Cases were added, the bound of 12 counts real comparisons, and an alarm that excuses a seed must last to its end |
+| `4-sweep.txt` expects a start at 126,465 records a second, where it had 125,000, and `6-clients.txt` says when a voter is unready (807d022, 4462274, 01a1dff) | As strict. The first follows a deliberate change of rule, and still requires the floor of 125,000. The rest only adds cases |
+| If a load's machine cannot read its part of the final accounts, the checker reads them itself (779ab3f) | As strict about the accounts: the partial read is thrown away, and every one is still compared. But that machine's failure to read is now a note, where it ended the run |
+| `.ci/run` runs the drills after the other tests, and gives those others 30 minutes a package under the race detector, where they had 10 (765d608) | No test's own limit, workload or seed changed, and none is left out. But the drills meet a quieter machine in CI than under `go test ./...`, and a slowdown under the race detector shows later |
+| `spec/check` was rewritten for more models (a0a88d7) | Stricter. Its eight searches keep their model and bounds, and a missing rule must now break an assertion, where any error used to do |
+| The tests of consensus, the roster, HTTP/2, the governor's advice, a new disk and the drill's incidents | Stricter. They only gain cases |
+
+Two reviewers who wrote none of the changes that they judged made these reviews, from the history. The first covers 6f13989 to b19b55d.
+The second covers the first's own edits, the entries that it left open, and every commit up to 1037f8e.
