@@ -240,6 +240,7 @@ Forks, disputes, halts, restarts, other alarms, unanswered commands and runs on 
 **Review:** **weaker.** The check was eased (4dc650a) after a test failed, and the evidence that it accepts is too slight. A voter is out of reach only after 300 ms of silence,
 but a hold-up of 40 ms in the drill excuses that, even one that comes up to 1 s after the alarm. Only the alarm's two ends need one, so on a busy machine a false alarm of any length can pass.
 9fc30da has since mended a real bug in how a held-up replica judges whom it reaches, so the system is not above suspicion here. The change should be taken back, or else require hold-ups that are long enough to cause the alarm, and cover it.
+**It is taken back.** The check is what it was before, so a drill can again fail on a starved host.
 
 ## Four of the drill's tests moved to `internal/proof/trials`
 

@@ -48,7 +48,4 @@ One weakness remains. The checker polls from one place, so if it is cut off it s
 Exempting those two alarms would have hidden a replica that raises them falsely. So the drill gathers its own evidence. It syncs a byte on the same disk ten times a second and
 compares its two clocks, and an alarm that this bears out is reported in `host_alarms`. On separate machines it has no such evidence, and every alarm counts.
 In one batch of test runs the host stalled and its clock jumped by 94 s. Four tests failed, for commands whose deadlines had passed or for alarms about unreachable voters.
-At first the probe excused neither. Then `TestSmoke` failed beside the race detector's tests, on a machine with far more work than cores: one replica was held up for 422 ms,
-the others stopped counting it, and for 90 ms it said, truthfully, that it reached no majority. So the drill now also wakes every 10 ms, as a replica does, and notes hold-ups of over 40 ms.
-They bear out only the alarms about being out of touch, and only if there was one within 2 s of both the alarm's start and its end. Unanswered commands are still never excused.
-We considered the kernel's figure for processor pressure, but it is Linux's alone, and is high in any run that fills the machine, whether or not anything is held up.
+The probe does not excuse those. For a while the drill's own hold-ups bore out such alarms (4dc650a), but on a busy host that let any false one pass, so we took it back.

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"example.com/rulebook/internal/proof/drill/clock"
@@ -17,9 +15,7 @@ const (
 	probeEvery = 100 * time.Millisecond
 	// Both are a little under what makes a replica raise an alarm.
 	slowSync, clockStep = 50 * time.Millisecond, 100 * time.Millisecond
-	// The drill's pulse is a replica's tick, and it counts a hold-up as a replica does.
-	pulse, holdUp = 10 * time.Millisecond, 40 * time.Millisecond
-	// A replica takes up to this long to be sure that its disk is slow, or that others are gone.
+	// A replica takes up to this long to be sure that its disk is slow.
 	suspicion = 2 * time.Second
 )
 
@@ -28,31 +24,11 @@ const (
 // The zero value has suffered nothing.
 type Host struct {
 	slowSyncs  []period
-	holdUps    []period
 	clockSteps []time.Time
 }
 
-// Probe notes the machine's troubles until ctx ends. It tries the disk that holds dir.
+// Probe times a small sync in a folder ten times a second, and watches the wall clock, until ctx ends.
 func (h *Host) Probe(ctx context.Context, dir string) error {
-	var processor sync.WaitGroup
-	defer processor.Wait()
-	processor.Go(func() { h.probeProcessor(ctx) })
-	return h.probeDiskAndClock(ctx, dir)
-}
-
-// probeProcessor notes when this process was due to run and had to wait.
-func (h *Host) probeProcessor(ctx context.Context) {
-	for last := time.Now(); clock.Wait(ctx, pulse) == nil; {
-		now := time.Now()
-		if now.Sub(last) > holdUp {
-			h.holdUps = append(h.holdUps, period{last, now})
-		}
-		last = now
-	}
-}
-
-// probeDiskAndClock times a small sync ten times a second, and watches the wall clock.
-func (h *Host) probeDiskAndClock(ctx context.Context, dir string) error {
 	file, err := os.CreateTemp(dir, "probe")
 	if err != nil {
 		return err
@@ -75,25 +51,16 @@ func (h *Host) probeDiskAndClock(ctx context.Context, dir string) error {
 	return err
 }
 
-// outOfTouch matches the alarms of a replica that has stopped hearing others, or being heard, in time.
-var outOfTouch = regexp.MustCompile(`reaches only \d+ of|reaches no leader|hears from no voter`)
-
 // bearsOut reports whether an incident is an alarm about this machine that the drill knows to be true.
 func (h *Host) bearsOut(in *incident) bool {
-	// The trouble must have been there when the alarm began, and at most so long before it ended.
-	spans := func(troubles []period, lingers time.Duration) bool {
-		near := func(at time.Time, before time.Duration) bool {
-			return slices.ContainsFunc(troubles, func(p period) bool { return p.overlaps(at.Add(-before), at.Add(pollTimeout)) })
-		}
-		return near(in.first, suspicion) && near(in.last, lingers)
+	slowNear := func(from, until time.Time) bool {
+		return slices.ContainsFunc(h.slowSyncs, func(p period) bool { return p.overlaps(from, until) })
 	}
 	switch {
 	case in.kind != alarm:
 		return false
-	case outOfTouch.MatchString(in.what):
-		return spans(h.holdUps, suspicion)
 	case strings.Contains(in.what, "slow to sync"):
-		return spans(h.slowSyncs, afterglow)
+		return slowNear(in.first.Add(-suspicion), in.first.Add(pollTimeout)) && slowNear(in.last.Add(-afterglow), in.last.Add(pollTimeout))
 	case strings.Contains(in.what, "clock"):
 		return slices.ContainsFunc(h.clockSteps, func(at time.Time) bool { return at.Before(in.first.Add(pollTimeout)) })
 	}

@@ -96,8 +96,6 @@ func TestAnOutageIsTheLackOfAServingMajority(t *testing.T) {
 func TestTheHostBearsOutOnlyWhatItSuffered(t *testing.T) {
 	const slowDisk, wrongClock = "its disk is slow to sync", "its clock is 3s behind"
 	slow, stepped := Host{slowSyncs: []period{{second(10), second(11)}}}, Host{clockSteps: []time.Time{second(10)}}
-	const alone = "replica c1 reaches only 2 of 7 voters"
-	starved := Host{holdUps: []period{{second(10), second(11)}}}
 	for _, c := range []struct {
 		host        Host
 		kind        kind
@@ -114,13 +112,6 @@ func TestTheHostBearsOutOnlyWhatItSuffered(t *testing.T) {
 		{stepped, alarm, wrongClock, 2, 60, false},
 		{stepped, alarm, slowDisk, 11, 12, false},
 		{stepped, halt, wrongClock, 11, 12, false},
-		{starved, alarm, alone, 11, 12, true},
-		{starved, alarm, alone, 2, 12, false},
-		{starved, alarm, alone, 11, 14, false},
-		{starved, alarm, "has stopped, because no majority gets the same results", 11, 12, false},
-		{starved, alarm, slowDisk, 11, 12, false},
-		{starved, fork, alone, 11, 12, false},
-		{slow, alarm, alone, 11, 12, false},
 	} {
 		if got := c.host.bearsOut(&incident{kind: c.kind, what: c.what, first: second(c.first), last: second(c.last)}); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
