@@ -64,6 +64,8 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A single call stopped counting against its caller's limit when the caller gave up, although its command still waited. So resets or short timeouts got past the limit | Review | `TestACallCountsAgainstItsCallerEvenIfThatGivesUp` |
 | An HTTP/2 client could gather responses behind a closed window, and then open it. They were all copied at once, under a lock that the replica's loop takes to answer | Review | `TestAWindowThatOpensWideIsFilledALittleAtATime` |
 | **Said something untrue or unclear** | | |
+| [A vouch for a damaged disk began no new history](histories.md#a-vouch-that-began-no-history), if every voter was present | The story `damaged-logs`, on a busy machine | e13f824 |
+| [Old disks halted as contradicted](histories.md#a-founder-that-had-forgotten-earlier-histories), after an override by a voter that had lost its log | The audit, `relay` | `TestAFounderThatLostItsLogKeepsWhatEarlierHistoriesKept` |
 | A replica that was cut off served again for up to a second if it was then held up, since its longer patience brought silent voters back. It took commands that it should have refused, and left their outcome unknown | The client's `TestFailover` on a starved machine, and then with its process stopped for 0.6 s at a time | 9fc30da |
 | [Every new disk said that it might have lost writes](log-tail.md#two-bugs-in-reading-pebbles-files) | Reading a drill's logs | 97c9a54 |
 | With four voters halted, the other three said that they served | Review | a589859 |

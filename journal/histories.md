@@ -78,3 +78,10 @@ The stuck replicas' disks showed two bugs, both of which need every voter to be 
   could never acknowledge it, and elections repeated every second. A doubt now names its snapshot's last batch, and `vouch` breaks ties by that.
 
 Afterwards 20 runs of 20 passed on a busy machine, and some of them chose the second disk. The simulator has no story of a damaged disk that is vouched for, which is why it saw neither.
+
+## A founder that had forgotten earlier histories
+
+In the audit's `relay`, two voters came back on copies from before three overrides. They held nothing that was lost, yet they halted.
+The last founder's whole log had been set aside, and the list of what earlier histories kept is stored with the log. So its own history began with its snapshot's era, and disowned all before.
+A founder in that state now takes the list from any voter of its snapshot's era. That is sound because only the candidate that drew an era may lead in it without a batch of it, so all the era's leaders share the founder's log.
+If no voter within reach still has the list, such copies halt as before, and `rejoin` brings them back. Keeping the list in snapshots too would end that.

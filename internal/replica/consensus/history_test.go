@@ -100,3 +100,38 @@ func TestOnlyTheBootsThatElectedAFounderCanAcceptItsRoll(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise a disk from before the last override would halt, although it holds nothing that was lost.
+func TestAFounderThatLostItsLogKeepsWhatEarlierHistoriesKept(t *testing.T) {
+	earlier := founded(false)
+	n := New(Config{
+		Self: 1, Voters: 3, Boot: 1, CacheBytes: 1 << 20, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler),
+		Saved:    Saved{Blank: true, Doubt: &Doubt{Damaged: true}},
+		Send:     func(Packet) {},
+		Name:     func(int) string { return "" },
+		Released: func() Position { return Position{} },
+	})
+	settle := func() {
+		for n.TakeWrites() != nil {
+			n.Saved()
+		}
+	}
+	n.SetSnapshot(SnapshotMeta{Position: Position{earlier.Began, 20}})
+	if err := n.Vouch(true); err != nil {
+		t.Fatal(err)
+	}
+	settle()
+	n.BeginHistory("a test")
+	settle()
+	n.Receive(Packet{From: 2, FromBoot: 2, To: 1, ToBoot: 1, Standing: Vouched, Term: n.Term(), History: earlier, Raft: &raftpb.Message{
+		Type: raftpb.MsgVoteResp.Enum(), From: new(uint64(2)), Term: new(n.Term()),
+	}})
+	if settle(); !n.Leads() {
+		t.Fatal("it was not elected")
+	}
+	for p, want := range map[Position]bool{{2, 5}: true, {earlier.Began, 20}: true, {2, 6}: false, {earlier.Began, 21}: false} {
+		if n.History().Keeps(p) != want {
+			t.Errorf("Keeps(%v) is not %v", p, want)
+		}
+	}
+}
