@@ -19,6 +19,10 @@ Alone, `cmd/rulebook` took 266 s, and kept both cores busy. But `go test` runs t
 There `TestEveryFault` gave up on its last two upgrades. No answer was wrong. We think that its replicas, which compile at a low priority, were starved by the stories' replicas.
 Now the stories take both turns first. No test's limits or load changed. The margin is still thin: a much busier neighbour could starve the drill again.
 
+As the tests grew, two packages came near the limit again. On two cores that other work shared, the drill's took 489 s, and `cmd/rulebook/running` ran out of time.
+Each is now two packages. Since then the longest has taken 299 s, and all of them 18 min 20 s with warm caches (20bcae5).
+We did not put the drill's two halves next to each other in the order of `go test`, since two cores would then run two clusters at once.
+
 ## Stumbles
 
 | What happened | What we did |
