@@ -32,4 +32,5 @@ The sets differed more than many of our changes did, so only the highest rate, w
 | `site-loss-30m.json` at 45e51b2 | A gap of 882 ms, and 144 ms while degraded |
 | `site-loss-30m.json` at a6b95cd, the first time | A gap of 758 ms, and caught up in 21 s. Two machines were lost during the check, so it is unchecked |
 | `rewrite-30m.json`, seed 32, the first time | The rewrite took 67 s. The checker's machine was lost, so it is unchecked |
+| `rewrite-30m.json`, seed 33 | The rewrite took 45 s, and the longest wait was 211 ms. Four replicas' machines were lost before the check ended, so it has no windows and is unchecked. The headline therefore has two runs, and not three |
 | `failover-30m.json` | We froze the leader late, and so for 0.3 s in place of 5. That fault is unmeasured |

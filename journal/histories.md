@@ -79,6 +79,9 @@ The stuck replicas' disks showed two bugs, both of which need every voter to be 
 
 Afterwards 20 runs of 20 passed on a busy machine, and some of them chose the second disk. The simulator has no story of a damaged disk that is vouched for, which is why it saw neither.
 
+Review then found a dead end in that mend. If the sound disk's replica restarted before the election, `vouch` counted the doubted disk as sound, and refused to run again.
+A doubt now says whether its loss was accepted, and `vouch` counts as the replicas do.
+
 ## A founder that had forgotten earlier histories
 
 In the audit's `relay`, two voters came back on copies from before three overrides. They held nothing that was lost, yet they halted.

@@ -96,6 +96,8 @@ type Doubt struct {
 	// command, so this tells which is further of two disks with the same From.
 	Snapshot uint64 `json:"snapshot"`
 	Cause    string `json:"cause"`
+	// Accepted is true once an operator has accepted the loss. The disk then counts only in an override.
+	Accepted bool `json:"accepted,omitempty"`
 }
 
 func (d *Doubt) String() string {

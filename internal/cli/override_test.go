@@ -16,3 +16,15 @@ func TestVouchTakesTheFurtherOfTwoSnapshotsWithTheSameCommands(t *testing.T) {
 		t.Errorf("got %v, %v", disks, err)
 	}
 }
+
+// The sound disk's replica restarted after the first vouch, and so needs the operator's word again.
+func TestAVouchThatWasCutShortCanBeRepeated(t *testing.T) {
+	disks, err := vouchable(roster{
+		{Name: "a1", Status: new(client.Status)},
+		{Name: "b1", Status: &client.Status{Doubt: &status.Doubt{Damaged: true, Accepted: true}}},
+		{Name: "c1", Status: &client.Status{Blank: true}},
+	})
+	if err != nil || disks.String() != "a1, b1" {
+		t.Errorf("got %v, %v", disks, err)
+	}
+}
