@@ -365,3 +365,25 @@ Each new check was shown a planted violation, in a changed copy of the audit or 
 | Made-up histories: no name, a new name without an override, an old name that returns, a key with no life or a longer one | `history`, `kept` |
 
 Nothing was planted for `parted`, `rejoin`, a batch's counts, a grant that is too large, or the waits after an overload.
+
+## The ninth auditor's runs
+
+All had seed 74029, on one shared machine that did not freeze. No check had changed.
+
+| Commit | What | Commands | Verdict |
+|---|---|--:|---|
+| 20bcae5 | `go run ./audit -seed 74029 -part 1/4`, and parts 2 and 3: 75 episodes | 2,628,051 | Passed |
+| 20bcae5 | Part 4 | | **Failed** `recovery` in `relay`, its 12th episode. We stopped it soon after, so its history was not checked |
+| cd31eb8 | All four parts, and the episodes that part 4 had missed | | Stopped for the cure, with no violation so far. Their histories were not checked |
+| cd31eb8 | `-only vouch,rewind -minutes 2`, to reproduce the failure | 195,222 | Passed |
+| 1d04537 | All 100 episodes, as parts 1/4, 2/8, 6/8, 3/4 and 4/4 | 3,395,667 | Passed |
+
+**Two old disks halted for no reason.** They held only the start of the log, from before three overrides, so they should have caught up. Both said that the new history contradicted them.
+The last override had been founded by a voter that had lost its log. 1d04537 is meant to cure that.
+`relay` then went on to replace the other five disks, which is beyond the promises. After a restart of all, the voters began a new history from the old disks with no operator, and the observers halted.
+
+**The pass does not prove the cure.** `relay` also passed on cd31eb8, before it. There and on 1d04537 another voter founded that history, so the case did not arise.
+
+**Not checked:** promises 20 (scale) and 21 (Go); 29, since we did not run `-upgrades`; 13 at 2 million commands behind; 11 by its timing; 17 on a second architecture;
+wrong clocks and real power loss, which need separate machines; and row 56 of [the audit's list](../audit/README.md#promises).
+No episode covers live changes of voters or binaries, the feed, or exports and archives, none of which the guarantees promise. 4dd01d1, which changes `vouch`, came after these runs.
