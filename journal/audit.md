@@ -387,3 +387,6 @@ The last override had been founded by a voter that had lost its log. 1d04537 is 
 **Not checked:** promises 20 (scale) and 21 (Go); 29, since we did not run `-upgrades`; 13 at 2 million commands behind; 11 by its timing; 17 on a second architecture;
 wrong clocks and real power loss, which need separate machines; and row 56 of [the audit's list](../audit/README.md#promises).
 No episode covers live changes of voters or binaries, the feed, or exports and archives, none of which the guarantees promise. 4dd01d1, which changes `vouch`, came after these runs.
+
+Afterwards the author of those two fixes ran `-seed 9117 -only vouch,rewind,bitflip,amnesia,survivors -minutes 2` on 4dd01d1's code: 220,638 commands and 32 vouches passed.
+`TestAFounderThatLostItsLogKeepsWhatEarlierHistoriesKept` plays the case that the seed does not fix, and fails without 1d04537. A reviewer who wrote neither found that cure sound, by reading.
