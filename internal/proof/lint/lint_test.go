@@ -11,7 +11,7 @@ import (
 // layers lists the packages from the bottom up, each folder's parts before the folder itself.
 // Each may import only those before it. A package that is not listed belongs to the folder above it.
 var layers = []string{
-	"internal/schema/snake", "sdk", "api/protocol", "api/status", "api/plan", "internal/schema",
+	"internal/schema/snake", "sdk", "api/protocol", "api/status", "api/plan", "internal/schema", "api/feed",
 	"internal/sandbox/meter", "internal/sandbox",
 	"internal/machine/crew", "internal/machine/pages", "internal/machine/table", "internal/machine/kept", "internal/machine",
 	"internal/rehearsal/past", "internal/rehearsal",
@@ -19,7 +19,7 @@ var layers = []string{
 	"internal/cluster", "internal/size",
 	"internal/replica/consensus", "internal/replica/attest", "internal/replica/tree",
 	"internal/replica/loop", "internal/replica/wire", "internal/replica/govern", "internal/replica/members", "internal/replica/order",
-	"internal/replica/apply", "internal/replica/upgrade", "internal/replica/state", "internal/replica",
+	"internal/replica/recent", "internal/replica/apply", "internal/replica/upgrade", "internal/replica/state", "internal/replica",
 	"internal/node/storage", "internal/node/transport", "internal/node",
 	"api", "internal/bypass",
 	"internal/server/budget", "internal/server/traffic", "internal/server/console", "internal/server/openapi", "internal/server/h2", "internal/server",

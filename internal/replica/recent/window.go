@@ -1,0 +1,191 @@
+// Package recent keeps the latest writes for readers of the feed, in a fixed amount of memory.
+//
+// The machine lane appends each write as it runs, in the form that the machine has it. That is a copy of
+// a few dozen bytes, into pages outside the Go heap, and it is all that the feed costs while nobody reads.
+// The loop does nothing. A reader copies one block at a time, and decodes it on its own goroutine.
+//
+// Three rules make what a reader gets right:
+//
+//  1. A window holds every write after its oldest index, up to its head. Where a snapshot would leave a
+//     hole, it drops all that came before. A reader who is behind the oldest index is told so.
+//  2. A reader takes nothing past the last released index. Writes beyond it may yet be undone.
+//  3. What was released stays as it is. A replica that rebuilds its state runs those commands again unheard.
+//
+// The window never waits for a reader, and keeps nothing for one.
+package recent
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/pages"
+	"example.com/rulebook/internal/replica/wire"
+)
+
+// blockBytes is about what a reader copies under the lock. It leaves room for a last record in 16 pages.
+const blockBytes = 16*pages.Size - 512
+
+// Window is written by the machine lane alone. Any goroutine may read it, through a Cursor.
+type Window struct {
+	size int
+
+	// These are the lane's own.
+	open  []byte // the newest block
+	last  context
+	heard uint64 // commands up to this index are not added again
+
+	mu        sync.Mutex
+	pool      *pages.Pool // nil once closed
+	sealed    []block     // oldest first
+	bytes     int         // of their pages
+	openAfter uint64
+	published []byte // the part of open that readers may copy
+	head      uint64
+}
+
+// A block holds the writes after an index, up to the one at which the next block begins.
+type block struct {
+	after uint64
+	chain pages.Chain
+	bytes int
+}
+
+func (b *block) footprint() int { return (b.bytes + pages.Size - 1) / pages.Size * pages.Size }
+
+// New returns an empty window of so many bytes, which it takes as they are needed.
+func New(size int) *Window { return &Window{size: size, pool: pages.NewPool()} }
+
+// Hear takes each receipt, from a batch's Emit.
+func (w *Window) Hear(m *machine.Machine, r *machine.Receipt) {
+	if ran := m.Written(); ran != nil {
+		w.add(r, ran)
+	}
+}
+
+func (w *Window) add(r *machine.Receipt, ran *machine.Written) {
+	if r.Index <= w.heard {
+		return
+	}
+	if w.open = w.last.append(w.open, r, ran); len(w.open) >= blockBytes {
+		w.seal()
+	}
+}
+
+func (w *Window) seal() {
+	b := block{after: w.openAfter, bytes: len(w.open)}
+	w.pool.Append(&b.chain, w.open)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sealed, w.bytes = append(w.sealed, b), w.bytes+b.footprint()
+	for w.bytes > w.size && len(w.sealed) > 1 {
+		w.free(&w.sealed[0])
+		w.sealed = w.sealed[1:]
+	}
+	w.begin(w.last.index)
+}
+
+func (w *Window) free(b *block) {
+	w.pool.Free(b.chain.Pages)
+	w.bytes -= b.footprint()
+}
+
+// begin opens an empty block after an index.
+func (w *Window) begin(after uint64) {
+	w.open, w.published, w.last = w.open[:0], nil, context{index: after}
+	w.openAfter, w.head = after, after
+}
+
+// Publish says that all commands up to an index have been heard. It must come before that index is released.
+func (w *Window) Publish(index uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.published, w.head = w.open, max(w.head, index)
+}
+
+// Rewind forgets the writes after an index, except those that are released.
+func (w *Window) Rewind(index, released uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.rewind(max(index, released))
+}
+
+// Load follows the loading of a state at an index, in place of any other.
+func (w *Window) Load(index, released uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.rewind(released); index > released {
+		for i := range w.sealed {
+			w.free(&w.sealed[i])
+		}
+		w.sealed, w.heard = nil, index
+		w.begin(index)
+	}
+}
+
+func (w *Window) rewind(index uint64) {
+	for w.openAfter > index && len(w.sealed) > 0 {
+		b := &w.sealed[len(w.sealed)-1]
+		w.open, w.openAfter = w.pool.Copy(w.open[:0], b.chain.Start(), b.bytes), b.after
+		w.free(b)
+		w.sealed = w.sealed[:len(w.sealed)-1]
+	}
+	if w.heard = index; w.openAfter > index {
+		w.begin(index) // all that it held came later
+		return
+	}
+	r, from := record{context: context{index: w.openAfter}}, wire.Reader{Rest: w.open}
+	kept := 0
+	for w.last = r.context; len(from.Rest) > 0; w.last, kept = r.context, len(w.open)-len(from.Rest) {
+		if r.next(&from); r.index > index {
+			break
+		}
+	}
+	w.open = w.open[:kept]
+	w.published, w.head = w.open, index
+}
+
+// Close frees the memory. The lane must have stopped. Readers then find nothing more.
+func (w *Window) Close() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.pool != nil {
+		w.pool.Release()
+		w.pool = nil
+	}
+}
+
+// Oldest returns the lowest index that a reader can start after.
+func (w *Window) Oldest() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.oldest()
+}
+
+func (w *Window) oldest() uint64 {
+	if len(w.sealed) > 0 {
+		return w.sealed[0].after
+	}
+	return w.openAfter
+}
+
+// copyBlock appends the block that holds what follows an index, and returns the range that it covers.
+func (w *Window) copyBlock(dst []byte, index uint64) (_ []byte, after, through uint64, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case index < w.oldest():
+		return dst, 0, 0, &Gone{w.oldest()}
+	case w.pool == nil:
+		return dst, index, index, nil
+	case index >= w.openAfter:
+		return append(dst, w.published...), w.openAfter, w.head, nil
+	}
+	next, _ := slices.BinarySearchFunc(w.sealed, index+1, func(b block, index uint64) int { return cmp.Compare(b.after, index) })
+	if through = w.openAfter; next < len(w.sealed) {
+		through = w.sealed[next].after
+	}
+	b := &w.sealed[next-1]
+	return w.pool.Copy(dst, b.chain.Start(), b.bytes), b.after, through, nil
+}
