@@ -263,6 +263,11 @@ The stories in `cmd/rulebook/running` grew to 24. On two cores they took 333 s i
 The ten about damage and recovery now have a package of their own. No script changed.
 **Review:** as strict. All ten are byte for byte the same, and run with the same settings.
 
+## The simulator's disks can be damaged
+
+A simulated disk can now report a doubt, and stories have the verbs `lose-log`, `lose-end` and `vouch R accepting`. No existing story uses them, and no seed's draws changed.
+**Review:** pending.
+
 ## Further changes that had not been recorded
 
 | Change | Review |
