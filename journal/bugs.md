@@ -23,6 +23,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A revoked observer's commands [still ran](access.md#revoking), until its parent heard of the revocation | The audit, `spy` | `TestNothingRunsThroughARevokedObserver` |
 | After a power cut, a log that was zeroed from within the first seven bytes of a record passed for whole, if the mark had not yet counted that save | Review of a failed test | `TestHarmToTheLogsEndIsNeverSilent` |
 | A founder that was paused could accept its roll from an old copy that was vouched for later, and commit other batches at the same indexes under one history's name. Now only the boots that elected it count | Spin | `TestOnlyTheBootsThatElectedAFounderCanAcceptItsRoll` |
+| With every disk old or empty, [the voters began a new history with no operator](histories.md#a-history-that-began-with-no-operator) | The audit, `relay` | `old-disks-begin-no-history.txt` |
 | **Stopped or slowed a replica, or the cluster** | | |
 | An observer's key [could halt every voter](attacks.md#what-got-through), or silence one | Attacking it | 7a75414 |
 | Strangers could use up a replica's connections and files, and empty commands its memory | Attacking it | 7044822 |
@@ -63,6 +64,8 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A replica that started while `rotate` rewrote its folder could read the new key with the old certificate, and exit | `runbook-rotate.txtar`, on busy cores | `TestAFolderThatIsBeingRewrittenIsReadWhole` |
 | A single call stopped counting against its caller's limit when the caller gave up, although its command still waited. So resets or short timeouts got past the limit | Review | `TestACallCountsAgainstItsCallerEvenIfThatGivesUp` |
 | An HTTP/2 client could gather responses behind a closed window, and then open it. They were all copied at once, under a lock that the replica's loop takes to answer | Review | `TestAWindowThatOpensWideIsFilledALittleAtATime` |
+| Old disks still halted as contradicted if [every voter had lost the list of earlier histories](histories.md#a-founder-that-had-forgotten-earlier-histories) | Review | `snapshots-remember-histories.txt` |
+| `vouch` could [rely on a replica that had halted](histories.md#review-of-the-vouch-that-can-be-run-again), and then never succeeded | Review | `TestVouchPassesOverADoubtedDiskThatHasParted` |
 | **Said something untrue or unclear** | | |
 | [A vouch for a damaged disk began no new history](histories.md#a-vouch-that-began-no-history), if every voter was present | The story `damaged-logs`, on a busy machine | e13f824 |
 | [Old disks halted as contradicted](histories.md#a-founder-that-had-forgotten-earlier-histories), after an override by a voter that had lost its log | The audit, `relay` | `TestAFounderThatLostItsLogKeepsWhatEarlierHistoriesKept` |

@@ -63,7 +63,7 @@ exactly 300,030 in under 3 s. `vouch` took 0.6 s. The three holders halted withi
 
 ## What is left
 
-- If a founding candidate is cut off in the instant after it raises its term, it brings that era with it when it returns. The name then changes late, or it halts until it is rejoined, with nothing lost.
+- If a founding candidate is cut off in the instant after it raises its term, it brings that era with it when it returns. The name then changes late, or it halts until it is rejoined, or after a restart of all the cluster waits for another `vouch`. Nothing is lost.
 - Two rival overrides draw the same era with a chance of one in two million.
 - [Spin](../spec/README.md#vouching) covers one override, but neither rival ones nor the rules by which a replica refuses a history.
 
@@ -77,7 +77,7 @@ The stuck replicas' disks showed two bugs, both of which need every voter to be 
 - **The vouch chose the shorter of two snapshots.** Both held the same commands, but one also held a later batch with none. The leader ordered another batch in its place, the third voter
   could never acknowledge it, and elections repeated every second. A doubt now names its snapshot's last batch, and `vouch` breaks ties by that.
 
-Afterwards 20 runs of 20 passed on a busy machine, and some of them chose the second disk. The simulator has no story of a damaged disk that is vouched for, which is why it saw neither.
+Afterwards 20 runs of 20 passed on a busy machine, and some of them chose the second disk. The simulator had no story of a damaged disk that is vouched for, which is why it saw neither.
 
 Review then found a dead end in that mend. If the sound disk's replica restarted before the election, `vouch` counted the doubted disk as sound, and refused to run again.
 A doubt now says whether its loss was accepted, and `vouch` counts as the replicas do.
@@ -87,4 +87,41 @@ A doubt now says whether its loss was accepted, and `vouch` counts as the replic
 In the audit's `relay`, two voters came back on copies from before three overrides. They held nothing that was lost, yet they halted.
 The last founder's whole log had been set aside, and the list of what earlier histories kept is stored with the log. So its own history began with its snapshot's era, and disowned all before.
 A founder in that state now takes the list from any voter of its snapshot's era. That is sound because only the candidate that drew an era may lead in it without a batch of it, so all the era's leaders share the founder's log.
-If no voter within reach still has the list, such copies halt as before, and `rejoin` brings them back. Keeping the list in snapshots too would end that.
+
+That cure left a gap: if no voter within reach still had the list, such copies halted as before. `snapshots-remember-histories.txt` shows it with four lost logs.
+Every snapshot's header now carries the list, and a voter that restarts its log from a snapshot takes the list with it. Asking the other voters became needless, and is gone.
+
+## A history that began with no operator
+
+In the ninth audit all seven disks ended up old or empty, and after a restart the voters began a new history by themselves.
+
+The cause was the rule that keeps a name from being used twice. A disk can learn an override's term, from a vote request for instance, without getting any of its batches.
+That term then spreads to every voter. A candidate with no batch of the era may not lead in it, so it drew a new era, and it did so on *any* quorum, including all seven voters freshly restarted.
+The rule was meant to finish an override whose founder had crashed. But restarted voters cannot tell that from the loss of every disk that held the history.
+`old-disks-begin-no-history.txt` reproduces it: five answered payments vanished with no operator's word.
+
+| Option | Verdict |
+|---|---|
+| Lead in the same era | Rejected. It reuses the name, which is the bug that the rule had cured |
+| Go on unless some disk shows that the era had a leader | Rejected. A disk can hold the term alone, so the loss would still be silent at times |
+| Wait for an operator, unless a proven majority votes | Chosen. A proven majority has forgotten nothing, so it still finishes an override that was cut short, with nothing lost. `resolve` needs that |
+
+The cost is that a `vouch` which is cut short by another restart, between raising the term and saving the first batch, must be run again even if all seven return.
+The first draft of `override-cut-short.txt` hit that window by accident, and expected the cluster to go on. The story now plays both sides of it.
+The status says why the cluster waits, and `vouch` no longer refuses on the ground that no voter is missing.
+
+## Review of the vouch that can be run again
+
+Someone who had not written commit 4dd01d1 read it for ways to lose an answer or to strand a cluster.
+
+| Question | Finding |
+|---|---|
+| Does `vouch` now count as the replicas do? | Yes. `Accepted` is true exactly when the standing is `Doubted`, which a true quorum counts as blank. A restart clears both |
+| Can a second run do without `--accept-loss`? | No. An accepted doubt is still a doubt |
+| Can a second run choose another damaged disk than the first did? | Yes, and both then count. That is safe: the candidates leave the founding to the longest log within reach |
+| Was it tested? | Only the command line's half, with a status written by hand. `vouch-for-a-damaged-disk.txt` now cuts a vouch short on the real replica, and checks the flag |
+| Is every chosen disk able to vote? | **No,** and this is older than the commit. A doubted disk that had halted with a contradicting history could be chosen, and was preferred if it held the most. It casts no vote, so the vouch could never succeed. It is now passed over |
+
+One weakness is left. A voter whose log failed while it ran also casts no vote, and `vouch` still counts it. Its status says to restart it, after which `vouch` can be run again.
+
+The simulator's disks can now be damaged, and three stories vouch for one: for a lost log with voters missing, for lost logs with all present, and for a torn end.

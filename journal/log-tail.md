@@ -71,9 +71,19 @@ Creating a log now flushes once, which begins a file in the present format. `Tes
 Pebble's file interface allows a write to change the bytes that it is given, and in a race build its in-memory files do so on purpose. Keeping a copy of the damaged file thus spoiled the bytes from which
 we then wrote the sound part. Real files do not do that. Our writes now pass a copy.
 
+## Can the mark's lag lose an answer?
+
+Saves of the last 100 ms before a power cut leave no trace if they vanish whole. The disk is then exactly an old copy of itself, and reports no doubt.
+
+- **Without an operator, not while three disks or fewer do it.** No disk is believed after a restart, whether or not it reports a doubt, and an answered command is on four.
+  In `last-saves-vanish.txt` three of the four holders lose the save, and the cluster waits for the fourth. Four such disks are beyond the promise, as any four old disks are.
+- **With `vouch`, yes.** If the only holder within reach is such a disk, `vouch` does not ask for `--accept-loss`. The loss still gets a new history, and a holder that returns lists it or halts.
+
+We chose not to close that gap. A second sync before every answer would make the mark exact, and cost about 0.4 ms a save. But in the table above the gap needs harm that begins exactly between two records,
+and the likely cause of that is a disk that acknowledges syncs it has not done. Such a disk would drop the mark's write too. The guarantees and the help of `vouch` now state the limit.
+
 ## What is left
 
-- Saves of the last 100 ms before a power cut that vanish whole leave no trace. Only a second sync in each save would show them.
 - We now parse Pebble's write-ahead format. The tests above fail if it changes.
 - A caller could put bytes that look like a record in a command, and a reused file could later show them past its end. That would be a false report of damage, and never a lost answer.
 

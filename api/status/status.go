@@ -49,6 +49,8 @@ type Status struct {
 	History string `json:"history"`
 	// Parted says that it has halted because the cluster's history contradicts its own.
 	Parted bool `json:"parted,omitempty"`
+	// MissedOverride says that it has heard of an override, and holds nothing of the history that followed.
+	MissedOverride bool `json:"missed_override,omitempty"`
 
 	Index     uint64     `json:"index"`
 	Version   uint32     `json:"version"`

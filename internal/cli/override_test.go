@@ -28,3 +28,30 @@ func TestAVouchThatWasCutShortCanBeRepeated(t *testing.T) {
 		t.Errorf("got %v, %v", disks, err)
 	}
 }
+
+func TestVouchIsNeededWhenEveryDiskHasMissedAnOverride(t *testing.T) {
+	members := roster{
+		{Name: "a1", Status: &client.Status{MissedOverride: true}},
+		{Name: "b1", Status: &client.Status{MissedOverride: true}},
+		{Name: "c1", Status: &client.Status{Blank: true}},
+	}
+	if disks, err := vouchable(members); err != nil || disks.String() != "a1, b1" {
+		t.Errorf("got %v, %v", disks, err)
+	}
+	members[1].Status.MissedOverride = false
+	if disks, err := vouchable(members); err == nil {
+		t.Errorf("it would vouch for %v, although b1 can be elected", disks)
+	}
+}
+
+// A replica that has parted from the cluster casts no vote, however much its disk holds.
+func TestVouchPassesOverADoubtedDiskThatHasParted(t *testing.T) {
+	disks, err := vouchable(roster{
+		{Name: "a1", Status: new(client.Status)},
+		{Name: "b1", Status: &client.Status{Parted: true, Doubt: &status.Doubt{From: 90}}},
+		{Name: "c1", Status: &client.Status{Doubt: &status.Doubt{From: 7}}},
+	})
+	if err != nil || disks.String() != "a1, c1" {
+		t.Errorf("got %v, %v", disks, err)
+	}
+}

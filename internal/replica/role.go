@@ -17,7 +17,6 @@ type orderedLog interface {
 	apply.Log
 	state.Log
 	Position(index uint64) consensus.Position
-	History() consensus.History
 	Parted() *consensus.History
 	TakeWrites() []consensus.Write
 	Saved()

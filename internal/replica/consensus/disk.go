@@ -58,6 +58,8 @@ type SnapshotMeta struct {
 	// Decided is a term by which that batch was known to be final. A leader of
 	// an earlier term may hold another batch there.
 	Decided uint64 `json:"decided"`
+	// History is the one that its writer followed, for a disk that loses its log.
+	History PackedHistory `json:"history,omitempty"`
 	// Command is the index of the last command in the state.
 	Command uint64 `json:"command"`
 	// Version is the version of the rules that comes next.

@@ -41,14 +41,21 @@ func (n *Node) checkVouchable(acceptLoss bool) error {
 
 // resumeFromSnapshot restarts a log that no longer reaches this voter's own snapshot.
 // A snapshot holds only final batches, so the answers in it need not be lost with the
-// log's end, and no leader may order other batches in their place.
+// log's end, and no leader may order other batches in their place. A log that was lost
+// whole took its history with it, and the snapshot has that too.
 func (n *Node) resumeFromSnapshot() {
 	if n.snapshot.Index <= n.hard.Commit || n.Holds(n.snapshot.Position) {
 		return
 	}
+	if h := n.snapshot.History.unpack(); EraOf(h.Began) > EraOf(n.history.Began) {
+		if !n.join(h, n.log.position(n.hard.Commit)) {
+			return
+		}
+		n.save(Write{History: &h})
+	}
 	_ = n.raft.Step(&raftpb.Message{ // neither this nor the next can fail
 		Type: raftpb.MsgSnap.Enum(), From: new(uint64(n.cfg.Self)),
-		Term: new(max(n.hard.Term, n.snapshot.Term, n.snapshot.Decided)), Snapshot: n.log.snapshotAt(n.snapshot.Position),
+		Term: new(max(n.hard.Term, n.snapshot.Term, n.snapshot.Decided, n.history.Began)), Snapshot: n.log.snapshotAt(n.snapshot.Position),
 	})
 	_ = n.raft.ForgetLeader()
 	n.drain()

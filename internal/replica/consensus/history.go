@@ -17,6 +17,7 @@ package consensus
 import (
 	"cmp"
 	"encoding/binary"
+	"encoding/hex"
 	"math/rand/v2"
 	"slices"
 
@@ -125,6 +126,26 @@ func ParseHistory(b []byte) (h History, rest []byte, ok bool) {
 		h.Kept = append(h.Kept, Span{number(), Position{number(), number()}})
 	}
 	return h, b, ok
+}
+
+// PackedHistory is a History as text, which can be compared. A new cluster's is empty.
+type PackedHistory string
+
+// Pack returns the history as text.
+func (h History) Pack() PackedHistory {
+	if h.Began == 0 {
+		return ""
+	}
+	return PackedHistory(hex.EncodeToString(h.Append(nil)))
+}
+
+// unpack takes malformed text for a new cluster's history, which claims nothing.
+func (p PackedHistory) unpack() History {
+	encoded, _ := hex.DecodeString(string(p))
+	if h, _, ok := ParseHistory(encoded); ok {
+		return h
+	}
+	return History{}
 }
 
 // lineage is a replica's place among the histories.

@@ -58,6 +58,7 @@ type Log interface {
 	Base() uint64
 	Commit() uint64
 	Holds(consensus.Position) bool
+	History() consensus.History
 	SetSnapshot(consensus.SnapshotMeta)
 	Trim(index uint64)
 }
