@@ -268,6 +268,12 @@ The ten about damage and recovery now have a package of their own. No script cha
 A simulated disk can now report a doubt, and stories have the verbs `lose-log`, `lose-end` and `vouch R accepting`. No existing story uses them, and no seed's draws changed.
 **Review:** pending.
 
+## A founder that lost its log learns the earlier histories from its snapshot
+
+`TestAFounderThatLostItsLogKeepsWhatEarlierHistoriesKept` gave the founder that list in another voter's packet. Snapshots now carry it, and no voter is asked.
+So the test puts the list in the snapshot, and its other voter has none. Its assertions are the same.
+**Review:** pending.
+
 ## Further changes that had not been recorded
 
 | Change | Review |

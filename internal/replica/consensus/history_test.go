@@ -116,14 +116,14 @@ func TestAFounderThatLostItsLogKeepsWhatEarlierHistoriesKept(t *testing.T) {
 			n.Saved()
 		}
 	}
-	n.SetSnapshot(SnapshotMeta{Position: Position{earlier.Began, 20}})
+	n.SetSnapshot(SnapshotMeta{Position: Position{earlier.Began, 20}, History: earlier.Pack()})
 	if err := n.Vouch(true); err != nil {
 		t.Fatal(err)
 	}
 	settle()
 	n.BeginHistory("a test")
 	settle()
-	n.Receive(Packet{From: 2, FromBoot: 2, To: 1, ToBoot: 1, Standing: Vouched, Term: n.Term(), History: earlier, Raft: &raftpb.Message{
+	n.Receive(Packet{From: 2, FromBoot: 2, To: 1, ToBoot: 1, Standing: Vouched, Term: n.Term(), Raft: &raftpb.Message{
 		Type: raftpb.MsgVoteResp.Enum(), From: new(uint64(2)), Term: new(n.Term()),
 	}})
 	if settle(); !n.Leads() {
