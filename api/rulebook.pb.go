@@ -2718,6 +2718,111 @@ func (x *SetQuotasReply) GetUnchecked() []string {
 	return nil
 }
 
+type RaiseLevelRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Level uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	// As in a Command.
+	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline      int64  `protobuf:"fixed64,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseLevelRequest) Reset() {
+	*x = RaiseLevelRequest{}
+	mi := &file_rulebook_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseLevelRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseLevelRequest) ProtoMessage() {}
+
+func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
+func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *RaiseLevelRequest) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *RaiseLevelRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *RaiseLevelRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+type RaiseLevelReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseLevelReply) Reset() {
+	*x = RaiseLevelReply{}
+	mi := &file_rulebook_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseLevelReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseLevelReply) ProtoMessage() {}
+
+func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseLevelReply.ProtoReflect.Descriptor instead.
+func (*RaiseLevelReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *RaiseLevelReply) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type DownloadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2728,7 +2833,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2845,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2858,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{36}
+	return file_rulebook_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -2789,7 +2894,7 @@ type Direction struct {
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2906,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2919,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{37}
+	return file_rulebook_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -2877,7 +2982,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2994,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3007,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{38}
+	return file_rulebook_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -2950,7 +3055,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3067,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3080,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{39}
+	return file_rulebook_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Plan) GetJson() string {
@@ -2994,7 +3099,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3111,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3124,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{40}
+	return file_rulebook_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -3037,7 +3142,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3154,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3167,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{41}
+	return file_rulebook_proto_rawDescGZIP(), []int{43}
 }
 
 type PostPlanReply struct {
@@ -3073,7 +3178,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3190,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3203,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{42}
+	return file_rulebook_proto_rawDescGZIP(), []int{44}
 }
 
 type BackupRequest struct {
@@ -3111,7 +3216,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3228,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3241,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{43}
+	return file_rulebook_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BackupRequest) GetAsItIs() bool {
@@ -3156,7 +3261,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3273,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3286,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{44}
+	return file_rulebook_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -3201,7 +3306,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3318,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3331,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{45}
+	return file_rulebook_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -3244,7 +3349,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3361,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3374,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{46}
+	return file_rulebook_proto_rawDescGZIP(), []int{48}
 }
 
 type ResolveRequest struct {
@@ -3280,7 +3385,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3397,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3410,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{47}
+	return file_rulebook_proto_rawDescGZIP(), []int{49}
 }
 
 type ResolveReply struct {
@@ -3316,7 +3421,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3433,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3446,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{48}
+	return file_rulebook_proto_rawDescGZIP(), []int{50}
 }
 
 // LogPosition names a batch, which is one Raft entry.
@@ -3355,7 +3460,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3472,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3485,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{49}
+	return file_rulebook_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -3409,7 +3514,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3526,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3539,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{50}
+	return file_rulebook_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -3466,7 +3571,7 @@ type LogPart struct {
 
 func (x *LogPart) Reset() {
 	*x = LogPart{}
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3583,7 @@ func (x *LogPart) String() string {
 func (*LogPart) ProtoMessage() {}
 
 func (x *LogPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3596,7 @@ func (x *LogPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
 func (*LogPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{51}
+	return file_rulebook_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LogPart) GetBase() uint64 {
@@ -3540,7 +3645,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3657,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3670,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{52}
+	return file_rulebook_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LogBatch) GetPosition() *LogPosition {
@@ -3590,7 +3695,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3707,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3720,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{53}
+	return file_rulebook_proto_rawDescGZIP(), []int{55}
 }
 
 type RejoinReply struct {
@@ -3628,7 +3733,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3745,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3758,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{54}
+	return file_rulebook_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -3867,7 +3972,13 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bdeadline\x18\x05 \x01(\x10R\bdeadline\"D\n" +
 	"\x0eSetQuotasReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
-	"\tunchecked\x18\x02 \x03(\tR\tunchecked\"C\n" +
+	"\tunchecked\x18\x02 \x03(\tR\tunchecked\"U\n" +
+	"\x11RaiseLevelRequest\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
+	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"'\n" +
+	"\x0fRaiseLevelReply\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"C\n" +
 	"\x0fDownloadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\"\x9d\x01\n" +
@@ -3933,7 +4044,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\xb4\v\n" +
+	"\rACTION_RESUME\x10\x032\x80\f\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
@@ -3947,7 +4058,9 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bActivate\x12\x17.rulebook.v1.Activation\x1a\x16.rulebook.v1.Activated\x12@\n" +
 	"\bRollback\x12\x1c.rulebook.v1.RollbackRequest\x1a\x16.rulebook.v1.Activated\x12;\n" +
 	"\x05Steer\x12\x19.rulebook.v1.SteerRequest\x1a\x17.rulebook.v1.SteerReply\x12G\n" +
-	"\tSetQuotas\x12\x1d.rulebook.v1.SetQuotasRequest\x1a\x1b.rulebook.v1.SetQuotasReply\x12<\n" +
+	"\tSetQuotas\x12\x1d.rulebook.v1.SetQuotasRequest\x1a\x1b.rulebook.v1.SetQuotasReply\x12J\n" +
+	"\n" +
+	"RaiseLevel\x12\x1e.rulebook.v1.RaiseLevelRequest\x1a\x1c.rulebook.v1.RaiseLevelReply\x12<\n" +
 	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12>\n" +
 	"\x06Revoke\x12\x1a.rulebook.v1.RevokeRequest\x1a\x18.rulebook.v1.RevokeReply\x12D\n" +
 	"\bRehearse\x12\x16.rulebook.v1.Direction\x1a\x1c.rulebook.v1.RehearsalReport(\x010\x01\x125\n" +
@@ -3972,73 +4085,75 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_rulebook_proto_goTypes = []any{
-	(Outcome)(0),             // 0: rulebook.v1.Outcome
-	(Action)(0),              // 1: rulebook.v1.Action
-	(*Command)(nil),          // 2: rulebook.v1.Command
-	(*Answer)(nil),           // 3: rulebook.v1.Answer
-	(*Refusal)(nil),          // 4: rulebook.v1.Refusal
-	(*Commands)(nil),         // 5: rulebook.v1.Commands
-	(*Answers)(nil),          // 6: rulebook.v1.Answers
-	(*Pulse)(nil),            // 7: rulebook.v1.Pulse
-	(*PositionRequest)(nil),  // 8: rulebook.v1.PositionRequest
-	(*PositionReply)(nil),    // 9: rulebook.v1.PositionReply
-	(*PingRequest)(nil),      // 10: rulebook.v1.PingRequest
-	(*PingReply)(nil),        // 11: rulebook.v1.PingReply
-	(*DescribeRequest)(nil),  // 12: rulebook.v1.DescribeRequest
-	(*Description)(nil),      // 13: rulebook.v1.Description
-	(*Method)(nil),           // 14: rulebook.v1.Method
-	(*VersionsRequest)(nil),  // 15: rulebook.v1.VersionsRequest
-	(*VersionList)(nil),      // 16: rulebook.v1.VersionList
-	(*Version)(nil),          // 17: rulebook.v1.Version
-	(*Probation)(nil),        // 18: rulebook.v1.Probation
-	(*StatusRequest)(nil),    // 19: rulebook.v1.StatusRequest
-	(*StatusReply)(nil),      // 20: rulebook.v1.StatusReply
-	(*Chunk)(nil),            // 21: rulebook.v1.Chunk
-	(*StageReply)(nil),       // 22: rulebook.v1.StageReply
-	(*ProgressRequest)(nil),  // 23: rulebook.v1.ProgressRequest
-	(*ProgressReply)(nil),    // 24: rulebook.v1.ProgressReply
-	(*Schedule)(nil),         // 25: rulebook.v1.Schedule
-	(*Staged)(nil),           // 26: rulebook.v1.Staged
-	(*Vote)(nil),             // 27: rulebook.v1.Vote
-	(*Migration)(nil),        // 28: rulebook.v1.Migration
-	(*Activation)(nil),       // 29: rulebook.v1.Activation
-	(*Activated)(nil),        // 30: rulebook.v1.Activated
-	(*RollbackRequest)(nil),  // 31: rulebook.v1.RollbackRequest
-	(*SteerRequest)(nil),     // 32: rulebook.v1.SteerRequest
-	(*SteerReply)(nil),       // 33: rulebook.v1.SteerReply
-	(*RevokeRequest)(nil),    // 34: rulebook.v1.RevokeRequest
-	(*RevokeReply)(nil),      // 35: rulebook.v1.RevokeReply
-	(*SetQuotasRequest)(nil), // 36: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),   // 37: rulebook.v1.SetQuotasReply
-	(*DownloadRequest)(nil),  // 38: rulebook.v1.DownloadRequest
-	(*Direction)(nil),        // 39: rulebook.v1.Direction
-	(*RehearsalReport)(nil),  // 40: rulebook.v1.RehearsalReport
-	(*Plan)(nil),             // 41: rulebook.v1.Plan
-	(*CueRequest)(nil),       // 42: rulebook.v1.CueRequest
-	(*CueReply)(nil),         // 43: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),    // 44: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),    // 45: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),       // 46: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),     // 47: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),       // 48: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),   // 49: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),     // 50: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),      // 51: rulebook.v1.LogPosition
-	(*LogRequest)(nil),       // 52: rulebook.v1.LogRequest
-	(*LogPart)(nil),          // 53: rulebook.v1.LogPart
-	(*LogBatch)(nil),         // 54: rulebook.v1.LogBatch
-	(*RejoinRequest)(nil),    // 55: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),      // 56: rulebook.v1.RejoinReply
-	nil,                      // 57: rulebook.v1.Answers.DescriptionsEntry
+	(Outcome)(0),              // 0: rulebook.v1.Outcome
+	(Action)(0),               // 1: rulebook.v1.Action
+	(*Command)(nil),           // 2: rulebook.v1.Command
+	(*Answer)(nil),            // 3: rulebook.v1.Answer
+	(*Refusal)(nil),           // 4: rulebook.v1.Refusal
+	(*Commands)(nil),          // 5: rulebook.v1.Commands
+	(*Answers)(nil),           // 6: rulebook.v1.Answers
+	(*Pulse)(nil),             // 7: rulebook.v1.Pulse
+	(*PositionRequest)(nil),   // 8: rulebook.v1.PositionRequest
+	(*PositionReply)(nil),     // 9: rulebook.v1.PositionReply
+	(*PingRequest)(nil),       // 10: rulebook.v1.PingRequest
+	(*PingReply)(nil),         // 11: rulebook.v1.PingReply
+	(*DescribeRequest)(nil),   // 12: rulebook.v1.DescribeRequest
+	(*Description)(nil),       // 13: rulebook.v1.Description
+	(*Method)(nil),            // 14: rulebook.v1.Method
+	(*VersionsRequest)(nil),   // 15: rulebook.v1.VersionsRequest
+	(*VersionList)(nil),       // 16: rulebook.v1.VersionList
+	(*Version)(nil),           // 17: rulebook.v1.Version
+	(*Probation)(nil),         // 18: rulebook.v1.Probation
+	(*StatusRequest)(nil),     // 19: rulebook.v1.StatusRequest
+	(*StatusReply)(nil),       // 20: rulebook.v1.StatusReply
+	(*Chunk)(nil),             // 21: rulebook.v1.Chunk
+	(*StageReply)(nil),        // 22: rulebook.v1.StageReply
+	(*ProgressRequest)(nil),   // 23: rulebook.v1.ProgressRequest
+	(*ProgressReply)(nil),     // 24: rulebook.v1.ProgressReply
+	(*Schedule)(nil),          // 25: rulebook.v1.Schedule
+	(*Staged)(nil),            // 26: rulebook.v1.Staged
+	(*Vote)(nil),              // 27: rulebook.v1.Vote
+	(*Migration)(nil),         // 28: rulebook.v1.Migration
+	(*Activation)(nil),        // 29: rulebook.v1.Activation
+	(*Activated)(nil),         // 30: rulebook.v1.Activated
+	(*RollbackRequest)(nil),   // 31: rulebook.v1.RollbackRequest
+	(*SteerRequest)(nil),      // 32: rulebook.v1.SteerRequest
+	(*SteerReply)(nil),        // 33: rulebook.v1.SteerReply
+	(*RevokeRequest)(nil),     // 34: rulebook.v1.RevokeRequest
+	(*RevokeReply)(nil),       // 35: rulebook.v1.RevokeReply
+	(*SetQuotasRequest)(nil),  // 36: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),    // 37: rulebook.v1.SetQuotasReply
+	(*RaiseLevelRequest)(nil), // 38: rulebook.v1.RaiseLevelRequest
+	(*RaiseLevelReply)(nil),   // 39: rulebook.v1.RaiseLevelReply
+	(*DownloadRequest)(nil),   // 40: rulebook.v1.DownloadRequest
+	(*Direction)(nil),         // 41: rulebook.v1.Direction
+	(*RehearsalReport)(nil),   // 42: rulebook.v1.RehearsalReport
+	(*Plan)(nil),              // 43: rulebook.v1.Plan
+	(*CueRequest)(nil),        // 44: rulebook.v1.CueRequest
+	(*CueReply)(nil),          // 45: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),     // 46: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),     // 47: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),        // 48: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),      // 49: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),        // 50: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),    // 51: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),      // 52: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),       // 53: rulebook.v1.LogPosition
+	(*LogRequest)(nil),        // 54: rulebook.v1.LogRequest
+	(*LogPart)(nil),           // 55: rulebook.v1.LogPart
+	(*LogBatch)(nil),          // 56: rulebook.v1.LogBatch
+	(*RejoinRequest)(nil),     // 57: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),       // 58: rulebook.v1.RejoinReply
+	nil,                       // 59: rulebook.v1.Answers.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	57, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	59, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	14, // 6: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
 	17, // 7: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
@@ -4051,11 +4166,11 @@ var file_rulebook_proto_depIdxs = []int32{
 	27, // 14: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
 	18, // 15: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 16: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	41, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	51, // 18: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	51, // 19: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	54, // 20: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	51, // 21: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	43, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	53, // 18: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	53, // 19: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	56, // 20: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	53, // 21: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
 	2,  // 22: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
 	5,  // 23: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
 	8,  // 24: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
@@ -4069,41 +4184,43 @@ var file_rulebook_proto_depIdxs = []int32{
 	31, // 32: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
 	32, // 33: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
 	36, // 34: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	38, // 35: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	34, // 36: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	39, // 37: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	42, // 38: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	41, // 39: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	45, // 40: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	47, // 41: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	49, // 42: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	52, // 43: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	55, // 44: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	3,  // 45: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 46: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 47: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 48: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 49: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	16, // 50: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	20, // 51: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	22, // 52: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	24, // 53: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	30, // 54: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	30, // 55: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	33, // 56: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	37, // 57: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	21, // 58: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	35, // 59: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	40, // 60: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	43, // 61: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	44, // 62: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	46, // 63: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	48, // 64: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	50, // 65: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	53, // 66: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	56, // 67: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	45, // [45:68] is the sub-list for method output_type
-	22, // [22:45] is the sub-list for method input_type
+	38, // 35: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	40, // 36: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	34, // 37: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	41, // 38: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	44, // 39: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	43, // 40: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	47, // 41: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	49, // 42: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	51, // 43: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	54, // 44: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	57, // 45: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	3,  // 46: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 47: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 48: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 49: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 50: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	16, // 51: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	20, // 52: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	22, // 53: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	24, // 54: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	30, // 55: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	30, // 56: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	33, // 57: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	37, // 58: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	39, // 59: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	21, // 60: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	35, // 61: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	42, // 62: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	45, // 63: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	46, // 64: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	48, // 65: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	50, // 66: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	52, // 67: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	55, // 68: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	58, // 69: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	46, // [46:70] is the sub-list for method output_type
+	22, // [22:46] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -4120,7 +4237,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

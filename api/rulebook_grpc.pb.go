@@ -22,29 +22,30 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Rulebook_Call_FullMethodName      = "/rulebook.v1.Rulebook/Call"
-	Rulebook_Stream_FullMethodName    = "/rulebook.v1.Rulebook/Stream"
-	Rulebook_Position_FullMethodName  = "/rulebook.v1.Rulebook/Position"
-	Rulebook_Ping_FullMethodName      = "/rulebook.v1.Rulebook/Ping"
-	Rulebook_Describe_FullMethodName  = "/rulebook.v1.Rulebook/Describe"
-	Rulebook_Versions_FullMethodName  = "/rulebook.v1.Rulebook/Versions"
-	Rulebook_Status_FullMethodName    = "/rulebook.v1.Rulebook/Status"
-	Rulebook_Stage_FullMethodName     = "/rulebook.v1.Rulebook/Stage"
-	Rulebook_Progress_FullMethodName  = "/rulebook.v1.Rulebook/Progress"
-	Rulebook_Activate_FullMethodName  = "/rulebook.v1.Rulebook/Activate"
-	Rulebook_Rollback_FullMethodName  = "/rulebook.v1.Rulebook/Rollback"
-	Rulebook_Steer_FullMethodName     = "/rulebook.v1.Rulebook/Steer"
-	Rulebook_SetQuotas_FullMethodName = "/rulebook.v1.Rulebook/SetQuotas"
-	Rulebook_Download_FullMethodName  = "/rulebook.v1.Rulebook/Download"
-	Rulebook_Revoke_FullMethodName    = "/rulebook.v1.Rulebook/Revoke"
-	Rulebook_Rehearse_FullMethodName  = "/rulebook.v1.Rulebook/Rehearse"
-	Rulebook_Cue_FullMethodName       = "/rulebook.v1.Rulebook/Cue"
-	Rulebook_PostPlan_FullMethodName  = "/rulebook.v1.Rulebook/PostPlan"
-	Rulebook_Backup_FullMethodName    = "/rulebook.v1.Rulebook/Backup"
-	Rulebook_Vouch_FullMethodName     = "/rulebook.v1.Rulebook/Vouch"
-	Rulebook_Resolve_FullMethodName   = "/rulebook.v1.Rulebook/Resolve"
-	Rulebook_ReadLog_FullMethodName   = "/rulebook.v1.Rulebook/ReadLog"
-	Rulebook_Rejoin_FullMethodName    = "/rulebook.v1.Rulebook/Rejoin"
+	Rulebook_Call_FullMethodName       = "/rulebook.v1.Rulebook/Call"
+	Rulebook_Stream_FullMethodName     = "/rulebook.v1.Rulebook/Stream"
+	Rulebook_Position_FullMethodName   = "/rulebook.v1.Rulebook/Position"
+	Rulebook_Ping_FullMethodName       = "/rulebook.v1.Rulebook/Ping"
+	Rulebook_Describe_FullMethodName   = "/rulebook.v1.Rulebook/Describe"
+	Rulebook_Versions_FullMethodName   = "/rulebook.v1.Rulebook/Versions"
+	Rulebook_Status_FullMethodName     = "/rulebook.v1.Rulebook/Status"
+	Rulebook_Stage_FullMethodName      = "/rulebook.v1.Rulebook/Stage"
+	Rulebook_Progress_FullMethodName   = "/rulebook.v1.Rulebook/Progress"
+	Rulebook_Activate_FullMethodName   = "/rulebook.v1.Rulebook/Activate"
+	Rulebook_Rollback_FullMethodName   = "/rulebook.v1.Rulebook/Rollback"
+	Rulebook_Steer_FullMethodName      = "/rulebook.v1.Rulebook/Steer"
+	Rulebook_SetQuotas_FullMethodName  = "/rulebook.v1.Rulebook/SetQuotas"
+	Rulebook_RaiseLevel_FullMethodName = "/rulebook.v1.Rulebook/RaiseLevel"
+	Rulebook_Download_FullMethodName   = "/rulebook.v1.Rulebook/Download"
+	Rulebook_Revoke_FullMethodName     = "/rulebook.v1.Rulebook/Revoke"
+	Rulebook_Rehearse_FullMethodName   = "/rulebook.v1.Rulebook/Rehearse"
+	Rulebook_Cue_FullMethodName        = "/rulebook.v1.Rulebook/Cue"
+	Rulebook_PostPlan_FullMethodName   = "/rulebook.v1.Rulebook/PostPlan"
+	Rulebook_Backup_FullMethodName     = "/rulebook.v1.Rulebook/Backup"
+	Rulebook_Vouch_FullMethodName      = "/rulebook.v1.Rulebook/Vouch"
+	Rulebook_Resolve_FullMethodName    = "/rulebook.v1.Rulebook/Resolve"
+	Rulebook_ReadLog_FullMethodName    = "/rulebook.v1.Rulebook/ReadLog"
+	Rulebook_Rejoin_FullMethodName     = "/rulebook.v1.Rulebook/Rejoin"
 )
 
 // RulebookClient is the client API for Rulebook service.
@@ -79,6 +80,8 @@ type RulebookClient interface {
 	Steer(ctx context.Context, in *SteerRequest, opts ...grpc.CallOption) (*SteerReply, error)
 	// SetQuotas changes how much the state may hold, unless a replica has too little memory for that. Operators only.
 	SetQuotas(ctx context.Context, in *SetQuotasRequest, opts ...grpc.CallOption) (*SetQuotasReply, error)
+	// RaiseLevel raises the format level, if every voter supports it. Operators only.
+	RaiseLevel(ctx context.Context, in *RaiseLevelRequest, opts ...grpc.CallOption) (*RaiseLevelReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error)
 	// Revoke ends the credentials with one name, for good. Operators only.
@@ -244,6 +247,16 @@ func (c *rulebookClient) SetQuotas(ctx context.Context, in *SetQuotasRequest, op
 	return out, nil
 }
 
+func (c *rulebookClient) RaiseLevel(ctx context.Context, in *RaiseLevelRequest, opts ...grpc.CallOption) (*RaiseLevelReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RaiseLevelReply)
+	err := c.cc.Invoke(ctx, Rulebook_RaiseLevel_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rulebookClient) Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Chunk)
@@ -397,6 +410,8 @@ type RulebookServer interface {
 	Steer(context.Context, *SteerRequest) (*SteerReply, error)
 	// SetQuotas changes how much the state may hold, unless a replica has too little memory for that. Operators only.
 	SetQuotas(context.Context, *SetQuotasRequest) (*SetQuotasReply, error)
+	// RaiseLevel raises the format level, if every voter supports it. Operators only.
+	RaiseLevel(context.Context, *RaiseLevelRequest) (*RaiseLevelReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(context.Context, *DownloadRequest) (*Chunk, error)
 	// Revoke ends the credentials with one name, for good. Operators only.
@@ -467,6 +482,9 @@ func (UnimplementedRulebookServer) Steer(context.Context, *SteerRequest) (*Steer
 }
 func (UnimplementedRulebookServer) SetQuotas(context.Context, *SetQuotasRequest) (*SetQuotasReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetQuotas not implemented")
+}
+func (UnimplementedRulebookServer) RaiseLevel(context.Context, *RaiseLevelRequest) (*RaiseLevelReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method RaiseLevel not implemented")
 }
 func (UnimplementedRulebookServer) Download(context.Context, *DownloadRequest) (*Chunk, error) {
 	return nil, status.Error(codes.Unimplemented, "method Download not implemented")
@@ -742,6 +760,24 @@ func _Rulebook_SetQuotas_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_RaiseLevel_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RaiseLevelRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).RaiseLevel(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_RaiseLevel_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).RaiseLevel(ctx, req.(*RaiseLevelRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Download_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DownloadRequest)
 	if err := dec(in); err != nil {
@@ -951,6 +987,10 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetQuotas",
 			Handler:    _Rulebook_SetQuotas_Handler,
+		},
+		{
+			MethodName: "RaiseLevel",
+			Handler:    _Rulebook_RaiseLevel_Handler,
 		},
 		{
 			MethodName: "Download",

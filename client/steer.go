@@ -132,6 +132,17 @@ func (c *Client) SetQuotas(ctx context.Context, q Quotas) (changed QuotasChanged
 	return changed, err
 }
 
+// RaiseLevel raises the cluster's format level for good, if every voter supports it. It applies after the index that it returns.
+func (c *Client) RaiseLevel(ctx context.Context, level int) (index uint64, err error) {
+	request := &api.RaiseLevelRequest{Level: uint32(level)}
+	err = c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
+		reply, err := rpc.RaiseLevel(ctx, request)
+		index = reply.GetIndex()
+		return err
+	})
+	return index, err
+}
+
 func (c *Client) steer(ctx context.Context, action api.Action) error {
 	request := &api.SteerRequest{Action: action}
 	return c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {

@@ -32,6 +32,9 @@ const (
 // BadQuota refuses a quota that no host could hold.
 const BadQuota = "bad_quota"
 
+// WrongLevel refuses a format level that is lower than the cluster's, or that a replica may not support.
+const WrongLevel = "wrong_level"
+
 // DeadlinePassed is the reason of every expired receipt.
 const DeadlinePassed = "deadline_passed"
 

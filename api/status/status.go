@@ -45,6 +45,12 @@ type Status struct {
 	Leader  string `json:"leader,omitempty"`
 	Term    uint64 `json:"term"`
 
+	// Release is its binary's version number, and Levels the format levels that it supports.
+	Release string `json:"release"`
+	Levels  Levels `json:"levels"`
+	// Level is the cluster's format level, as far as this replica knows.
+	Level int `json:"level"`
+
 	// History names the sequence of commands that Index counts in. It changes only with an override or a restore.
 	History string `json:"history"`
 	// Parted says that it has halted because the cluster's history contradicts its own.

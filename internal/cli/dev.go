@@ -15,6 +15,7 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/release"
 )
 
 const (
@@ -79,7 +80,7 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 		if c.Restore != "" {
 			err = node.RestoreDisks(draft, file, c.Restore)
 		} else {
-			err = createDisks(ctx, out, draft, file, c.Rules, machine.Limits{})
+			err = createDisks(ctx, out, draft, file, c.Rules, machine.Limits{}, release.Highest)
 		}
 		if err != nil {
 			return err

@@ -108,6 +108,7 @@ func (r roster) show(w io.Writer) {
 	r.showObservers(w)
 	notes := slices.Concat(
 		r.differences("History", func(s *client.Status) string { return s.History }),
+		r.differences("Release", func(s *client.Status) string { return s.Release }),
 		r.differences("Binary", func(s *client.Status) string { return s.Binary }),
 		r.differences("Trusting", func(s *client.Status) string { return strings.Join(s.Authorities, " and ") }),
 		r.notes())

@@ -13,6 +13,7 @@ type Catalog struct {
 	Schedule  *Schedule
 	Revoked   map[string]Revocation // by name
 	Limits    Limits
+	Level     int // the format level
 
 	modules []module // of the versions
 }

@@ -90,7 +90,7 @@ func TestRestoreRefusesWhatIsCutOrChanged(t *testing.T) {
 // Its inputs are large, so run it with -fuzzminimizetime=1x.
 func FuzzRestore(f *testing.F) {
 	saved, options := smallSnapshot(f)
-	d := decoder{rest: saved[len(magic):]}
+	d := decoder{rest: saved[bytes.IndexByte(saved, '\n')+1:]}
 	for d.bytes() != nil {
 	}
 	blobs := saved[:len(saved)-len(d.rest)]

@@ -33,6 +33,7 @@ type upgrades struct {
 	schedule    *Schedule
 	revoked     revocations
 	limits      Limits
+	level       int // see level.go
 
 	sum     table.Sum
 	catalog *Catalog
@@ -70,7 +71,7 @@ func (m *Machine) publish(u upgrades) {
 	e.sum(u.versionsSum.Plus(u.revoked.sum))
 	u.encodeWork(&e)
 	u.sum, m.buf = table.Hash(e, m.seed), e
-	u.catalog = &Catalog{Versions: u.versions, Schedule: u.schedule, Revoked: u.revoked.byName, Limits: u.limits, modules: u.modules}
+	u.catalog = &Catalog{Level: u.level, Versions: u.versions, Schedule: u.schedule, Revoked: u.revoked.byName, Limits: u.limits, modules: u.modules}
 	for i := range u.staged {
 		u.catalog.Staged = append(u.catalog.Staged, u.staged[i].Staged)
 	}

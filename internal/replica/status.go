@@ -8,6 +8,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/apply"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/state"
@@ -19,6 +20,7 @@ func (r *Replica) Status() status.Status {
 	own := status.Status{
 		Name: self.Name, Site: self.Site, Address: self.Client, State: r.state(), Term: consensus.Elections(r.ordered.Term()),
 		History: r.historyName(consensus.EraOf(max(r.applier.ShownBy(), r.ordered.History().Began))), Parted: r.ordered.Parted() != nil,
+		Release: release.Version, Levels: release.Levels(), Level: r.level,
 		Index: s.Command, Time: r.Now().UTC(),
 		Layouts: map[uint32]uint64{}, Bytes: s.Usage.Bytes, Receipts: s.Usage.Receipts, Busy: r.roster.Own().Busy,
 		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.keeper.Forks.Seen(),

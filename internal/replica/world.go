@@ -31,6 +31,10 @@ type Disk interface {
 	Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error)
 	state.Disk
 
+	// Level returns the format level that the disk was marked with when it was opened. RaiseLevel marks it, unless it has that mark.
+	Level() int
+	RaiseLevel(level int) error
+
 	// SaveDropped keeps the commands that gave way to a new history, and says where.
 	SaveDropped(at time.Time, commands []LostCommand) (path string, err error)
 }

@@ -23,5 +23,5 @@ func (d *Disk) Abandon(name string) error {
 			return err
 		}
 	}
-	return errors.Join(writeIdentity(kept, found.Identity), settleDoubt(d.root))
+	return errors.Join(writeLabel(kept, found), settleDoubt(d.root))
 }

@@ -1,6 +1,6 @@
 // Package storage owns a replica's disk: its log, and its latest snapshot.
 //
-//	identity     whose disk this is
+//	identity     whose disk this is, and its format level
 //	log/         batches and hard state, in Pebble, and the count of synced saves
 //	doubt        what the log may have lost, until the replica has caught up
 //	snapshots/   the latest snapshot, and at most one more on its way in or out
@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -52,6 +53,7 @@ var (
 type Disk struct {
 	root  folder
 	lock  io.Closer
+	label label
 	doubt *consensus.Doubt
 	log   *batchLog
 	saved consensus.Saved
@@ -76,7 +78,7 @@ func Create(fs vfs.FS, dir string, id Identity, meta consensus.SnapshotMeta, sta
 	if slices.ContainsFunc(names, func(name string) bool { return name != lockName && name != "lost+found" }) {
 		return fmt.Errorf("%s is not empty, and nothing in it was changed: choose a new folder", dir)
 	}
-	if err := writeIdentity(root, id); err != nil {
+	if err := writeLabel(root, label{id, max(meta.Level, release.Lowest)}); err != nil {
 		return err
 	}
 	quiet := slog.New(slog.DiscardHandler)
@@ -126,6 +128,9 @@ func open(fs vfs.FS, dir string, id Identity, log *slog.Logger, tableSize int) (
 
 func (d *Disk) load(root folder, id Identity, log *slog.Logger, tableSize int) (err error) {
 	if err := claim(root, id, log); err != nil {
+		return err
+	}
+	if d.label, err = readLabel(root); err != nil {
 		return err
 	}
 	if d.shelf, err = openShelf(root, log); err != nil {

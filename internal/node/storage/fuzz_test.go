@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -64,14 +65,14 @@ func FuzzLogRecords(f *testing.F) {
 
 // FuzzIdentity checks that a disk is taken as it is only if its label names us.
 func FuzzIdentity(f *testing.F) {
-	ours := label{testID, diskFormat}
+	ours := label{testID, release.Highest}
 	line, _ := json.Marshal(ours)
 	f.Add(line)
 	f.Fuzz(func(t *testing.T, line []byte) {
 		root := folder{fs: vfs.NewMem(), path: "/"}
 		check(t, root.write(identityName, sealLine(line)))
 		if claim(root, testID, slog.New(slog.DiscardHandler)) == nil {
-			if found, err := readLabel(root); err != nil || found != ours {
+			if found, err := readLabel(root); err != nil || found.Identity != testID || release.Check(found.Level) != nil {
 				t.Fatalf("it claimed the disk of %+v, %v", found, err)
 			}
 		}

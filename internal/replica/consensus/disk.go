@@ -64,6 +64,8 @@ type SnapshotMeta struct {
 	Command uint64 `json:"command"`
 	// Version is the version of the rules that comes next.
 	Version uint32 `json:"version"`
+	// Level is the state's format level.
+	Level int `json:"level,omitempty"`
 	// Unconverted counts the records that a migration has yet to convert. Its
 	// cursor is in the state itself.
 	Unconverted uint64 `json:"unconverted"`

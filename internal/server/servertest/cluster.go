@@ -18,6 +18,7 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/server"
 )
 
@@ -78,7 +79,7 @@ func Start(t testing.TB, secure bool, sites ...string) *Cluster {
 	c.File, err = cluster.New(entries)
 	must(t, err)
 	must(t, cluster.Init(c.Dir, c.File))
-	must(t, node.CreateDisks(c.Dir, c.File, Module(t, "v1"), machine.Limits{}))
+	must(t, node.CreateDisks(c.Dir, c.File, Module(t, "v1"), machine.Limits{}, release.Highest))
 
 	log := slog.New(slog.DiscardHandler)
 	for i, r := range c.Replicas {

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/release"
+)
+
+type versionCommand struct{}
+
+func (*versionCommand) Help() string {
+	return `It prints the release, the format levels that it supports, and the start of the binary's SHA-256. For those of a running cluster, see "rulebook level". For the versions of a cluster's rules, see "rulebook versions".`
+}
+
+func (*versionCommand) Run(out *output) error {
+	report := map[string]any{"version": release.Version, "levels": release.Levels(), "binary": node.Binary(), "go": runtime.Version()}
+	return out.result(report, func(w io.Writer) {
+		fmt.Fprintf(w, "rulebook %s, for format %v. Binary %s, built with %s\n", release.Version, release.Levels(), node.Binary(), runtime.Version())
+	})
+}
+
+type levelCommand struct {
+	Raise uint32 `placeholder:"LEVEL" help:"Raise the cluster to this level, for good."`
+	consent
+	target
+}
+
+func (*levelCommand) Help() string {
+	return `A format level fixes what replicas send, save and hash. Binaries of different releases run together while they all support the cluster's level, so replace them one at a time, and roll back if you need to. Once you trust the new release, raise the level to use what it brings. That takes effect at one index, while the cluster serves, and is refused unless every voter supports the level. Afterwards an older binary no longer starts.
+
+	rulebook level
+	rulebook level --raise 2`
+}
+
+type levelReport struct {
+	Level    int            `json:"level"`
+	Index    uint64         `json:"index,omitempty"` // of the raise
+	Replicas []levelSupport `json:"replicas"`
+}
+
+type levelSupport struct {
+	Name    string         `json:"name"`
+	Release string         `json:"release,omitempty"`
+	Levels  *status.Levels `json:"levels"` // nil if it does not answer
+}
+
+func (c *levelCommand) Run(ctx context.Context, out *output) error {
+	config, members, err := c.survey(ctx)
+	if err != nil {
+		return err
+	}
+	if members, err = c.withObservers(ctx, config, members); err != nil {
+		return err
+	}
+	var report levelReport
+	for _, m := range members {
+		support := levelSupport{Name: m.Name}
+		if s := m.Status; s != nil {
+			support.Release, support.Levels, report.Level = s.Release, &s.Levels, max(report.Level, s.Level)
+		}
+		report.Replicas = append(report.Replicas, support)
+	}
+	if c.Raise != 0 && int(c.Raise) != report.Level {
+		if report.Index, err = c.raise(ctx, report.Level); err != nil {
+			return err
+		}
+		report.Level = int(c.Raise)
+		out.say("Raised at index %s.", count(report.Index))
+	}
+	return out.result(report, report.show)
+}
+
+func (c *levelCommand) raise(ctx context.Context, from int) (index uint64, err error) {
+	if int(c.Raise) > from {
+		question := fmt.Sprintf("Raise the format level from %d to %d? It cannot be lowered, and a binary that lacks it will no longer start.", from, c.Raise)
+		if err := c.confirm(ctx, question); err != nil {
+			return 0, err
+		}
+	}
+	cluster, _, err := c.connect(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer cluster.Close()
+	return cluster.RaiseLevel(ctx, int(c.Raise))
+}
+
+func (r levelReport) show(w io.Writer) {
+	fmt.Fprintf(w, "The cluster is at format level %d.\n\nREPLICA\tRELEASE\tSUPPORTS\n", r.Level)
+	for _, s := range r.Replicas {
+		if s.Levels == nil {
+			fmt.Fprintf(w, "%s\t-\tunknown, since it does not answer\n", s.Name)
+		} else {
+			fmt.Fprintf(w, "%s\t%s\t%v\n", s.Name, s.Release, s.Levels)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package machine
+
+import (
+	"bufio"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/release"
+)
+
+// The format level is part of the state. So a log replays under the level of each index, as it does under its rules.
+
+// raiseLevel takes effect from the next index on. Whether the level exists is not for this binary to
+// say, since a newer one may know it. So one that it does not support is an error, which halts it.
+func (m *Machine) raiseLevel(level int) error {
+	u := *m.upgrades
+	switch {
+	case level < u.level:
+		m.refuse(protocol.WrongLevel, "the cluster is at format level %d, and a level is never lowered", u.level)
+	case level > u.level:
+		if err := release.Check(level); err != nil {
+			return fmt.Errorf("it raises the cluster to %w", err)
+		}
+		u.level = level
+		m.publish(u)
+	}
+	return nil
+}
+
+// A snapshot's first line names its level, so that any binary can tell whether it may read on.
+const levelLine = "rulebook level "
+
+func writeLevel(w *bufio.Writer, level int) { w.WriteString(levelLine + strconv.Itoa(level) + "\n") }
+
+func readLevel(r *bufio.Reader) (int, error) {
+	line, err := r.ReadSlice('\n')
+	if err != nil && err != bufio.ErrBufferFull {
+		return 0, err
+	}
+	number, found := strings.CutPrefix(strings.TrimSuffix(string(line), "\n"), levelLine)
+	level, err := strconv.Atoi(number)
+	if !found || err != nil {
+		return 0, fmt.Errorf("it begins with %.20q, and not with a format level", line)
+	}
+	if err := release.Check(level); err != nil {
+		return 0, fmt.Errorf("it is at %w", err)
+	}
+	return level, nil
+}

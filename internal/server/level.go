@@ -1,0 +1,42 @@
+package server
+
+import (
+	"context"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/server/console"
+)
+
+func (s *service) RaiseLevel(ctx context.Context, r *api.RaiseLevelRequest) (*api.RaiseLevelReply, error) {
+	if refusal := s.mayChange(); refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	_, catalog, refusal := s.ping(ctx)
+	if refusal == nil && int(r.Level) > catalog.Level {
+		refusal = checkSupport(int(r.Level), s.surveyor.Survey(ctx, &console.Vitals{Status: s.backend.Status()}, 0).Replicas)
+	}
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.RaiseLevel, Level: r.Level}, r.Id, r.Deadline)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	return &api.RaiseLevelReply{Index: receipt.Index}, nil
+}
+
+// checkSupport refuses a level at which a replica would halt. Every voter must answer. An observer that is away holds up nothing.
+func checkSupport(level int, replicas []console.Member) *api.Refusal {
+	for _, r := range replicas {
+		switch {
+		case r.Status == nil && r.Voter:
+			return refuse(protocol.WrongLevel, "voter %s does not answer, so it may not support format level %d. Nothing was changed: start it, and try again", r.Name, level)
+		case r.Status != nil && r.Status.Levels.Highest < level:
+			return refuse(protocol.WrongLevel, "replica %s runs rulebook %s, which supports only format %v. Nothing was changed: install a rulebook there that supports level %d",
+				r.Name, r.Status.Release, r.Status.Levels, level)
+		}
+	}
+	return nil
+}
