@@ -22,6 +22,8 @@ const (
 	// presentTicks is less than a lease, so that the voters lost with a leader
 	// are known to be gone by the time of the election.
 	presentTicks = 15
+	// siteTicks is the silence after which a whole site counts as lost. It spans two reports.
+	siteTicks = 10
 	// A round trip is the shortest seen in the last one or two of these spells,
 	// which leaves out the time spent in queues.
 	roundTripTicks = 200
@@ -130,7 +132,23 @@ func (r *Roster) Reachable(voter int) bool {
 
 // Present is like Reachable, but ends after a shorter silence.
 func (r *Roster) Present(voter int) bool {
-	return r.heardWithin(voter, presentTicks) && r.Reachable(voter)
+	return r.heardWithin(voter, presentTicks) && r.Reachable(voter) && !r.SiteSilent(voter)
+}
+
+// SiteSilent reports whether a voter at another site has fallen silent together with all its neighbours.
+// One machine often stalls and goes on, but several do not at once, so that is known to be a loss sooner.
+func (r *Roster) SiteSilent(voter int) bool {
+	site, fallen := r.file.Voter(voter).Site, 0
+	for neighbour, p := range r.Others() {
+		switch {
+		case r.file.Voter(neighbour).Site != site:
+		case r.heardWithin(neighbour, siteTicks+r.loop.Slack()):
+			return false
+		case p.heardAt != 0: // or it was lost long ago
+			fallen++
+		}
+	}
+	return fallen > 1 && site != r.file.Voter(r.self).Site
 }
 
 func (r *Roster) heardWithin(voter, ticks int) bool {
