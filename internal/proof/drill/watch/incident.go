@@ -138,7 +138,7 @@ func (w *Watch) explained(in *incident, faults []Fault, unspent *[]Fault) bool {
 	case halt:
 		return some(on(in.replica, workload.OldHost, workload.Diverge))
 	case restart:
-		return some(on(in.replica, workload.Kill, workload.Wipe, workload.Rewind, workload.OldHost, workload.Diverge))
+		return some(on(in.replica, workload.Kill, workload.Stop, workload.Wipe, workload.Rewind, workload.OldHost, workload.Diverge))
 	}
 	// The alarm of a fork stays up after the repair, so that an operator sees it.
 	if some(on(in.replica, workload.Diverge)) || w.deadlocked(faults, in.first) {
