@@ -2587,6 +2587,113 @@ func (x *RevokeReply) GetIndex() uint64 {
 	return 0
 }
 
+type SetRelaysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is CALLER or CALLER:METHOD, and either part may be "*". There must be at least one.
+	Calls []string `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// As in a Command.
+	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline      int64  `protobuf:"fixed64,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRelaysRequest) Reset() {
+	*x = SetRelaysRequest{}
+	mi := &file_rulebook_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRelaysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRelaysRequest) ProtoMessage() {}
+
+func (x *SetRelaysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRelaysRequest.ProtoReflect.Descriptor instead.
+func (*SetRelaysRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SetRelaysRequest) GetCalls() []string {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *SetRelaysRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *SetRelaysRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+type SetRelaysReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The list holds after this index.
+	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRelaysReply) Reset() {
+	*x = SetRelaysReply{}
+	mi := &file_rulebook_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRelaysReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRelaysReply) ProtoMessage() {}
+
+func (x *SetRelaysReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRelaysReply.ProtoReflect.Descriptor instead.
+func (*SetRelaysReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *SetRelaysReply) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // SetQuotasRequest leaves a quota that is 0 as it is. Status has the present ones.
 type SetQuotasRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2602,7 +2709,7 @@ type SetQuotasRequest struct {
 
 func (x *SetQuotasRequest) Reset() {
 	*x = SetQuotasRequest{}
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2721,7 @@ func (x *SetQuotasRequest) String() string {
 func (*SetQuotasRequest) ProtoMessage() {}
 
 func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2734,7 @@ func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotasRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{34}
+	return file_rulebook_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetQuotasRequest) GetRecordBytes() int64 {
@@ -2676,7 +2783,7 @@ type SetQuotasReply struct {
 
 func (x *SetQuotasReply) Reset() {
 	*x = SetQuotasReply{}
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2795,7 @@ func (x *SetQuotasReply) String() string {
 func (*SetQuotasReply) ProtoMessage() {}
 
 func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2808,7 @@ func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasReply.ProtoReflect.Descriptor instead.
 func (*SetQuotasReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{35}
+	return file_rulebook_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetQuotasReply) GetIndex() uint64 {
@@ -2730,7 +2837,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2849,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2862,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{36}
+	return file_rulebook_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RaiseLevelRequest) GetLevel() uint32 {
@@ -2788,7 +2895,7 @@ type RaiseLevelReply struct {
 
 func (x *RaiseLevelReply) Reset() {
 	*x = RaiseLevelReply{}
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2907,7 @@ func (x *RaiseLevelReply) String() string {
 func (*RaiseLevelReply) ProtoMessage() {}
 
 func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2920,7 @@ func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelReply.ProtoReflect.Descriptor instead.
 func (*RaiseLevelReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{37}
+	return file_rulebook_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RaiseLevelReply) GetIndex() uint64 {
@@ -2833,7 +2940,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2952,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2965,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{38}
+	return file_rulebook_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -2894,7 +3001,7 @@ type Direction struct {
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3013,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3026,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{39}
+	return file_rulebook_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -2982,7 +3089,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3101,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3114,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{40}
+	return file_rulebook_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -3055,7 +3162,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3174,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3187,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{41}
+	return file_rulebook_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Plan) GetJson() string {
@@ -3099,7 +3206,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3218,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3231,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{42}
+	return file_rulebook_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -3142,7 +3249,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3261,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3274,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{43}
+	return file_rulebook_proto_rawDescGZIP(), []int{45}
 }
 
 type PostPlanReply struct {
@@ -3178,7 +3285,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3297,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3310,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{44}
+	return file_rulebook_proto_rawDescGZIP(), []int{46}
 }
 
 type BackupRequest struct {
@@ -3216,7 +3323,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3335,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3348,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{45}
+	return file_rulebook_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BackupRequest) GetAsItIs() bool {
@@ -3261,7 +3368,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3380,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3393,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{46}
+	return file_rulebook_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -3306,7 +3413,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3425,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3438,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{47}
+	return file_rulebook_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -3349,7 +3456,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3468,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3481,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{48}
+	return file_rulebook_proto_rawDescGZIP(), []int{50}
 }
 
 type ResolveRequest struct {
@@ -3385,7 +3492,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3504,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3517,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{49}
+	return file_rulebook_proto_rawDescGZIP(), []int{51}
 }
 
 type ResolveReply struct {
@@ -3421,7 +3528,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3540,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3553,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{50}
+	return file_rulebook_proto_rawDescGZIP(), []int{52}
 }
 
 // LogPosition names a batch, which is one Raft entry.
@@ -3460,7 +3567,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3579,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3592,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{51}
+	return file_rulebook_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -3514,7 +3621,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3633,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3646,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{52}
+	return file_rulebook_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -3571,7 +3678,7 @@ type LogPart struct {
 
 func (x *LogPart) Reset() {
 	*x = LogPart{}
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3690,7 @@ func (x *LogPart) String() string {
 func (*LogPart) ProtoMessage() {}
 
 func (x *LogPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3703,7 @@ func (x *LogPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
 func (*LogPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{53}
+	return file_rulebook_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LogPart) GetBase() uint64 {
@@ -3645,7 +3752,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3764,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3777,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{54}
+	return file_rulebook_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LogBatch) GetPosition() *LogPosition {
@@ -3695,7 +3802,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3814,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3827,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{55}
+	return file_rulebook_proto_rawDescGZIP(), []int{57}
 }
 
 type RejoinReply struct {
@@ -3733,7 +3840,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3852,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3865,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{56}
+	return file_rulebook_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -3963,6 +4070,12 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"#\n" +
 	"\vRevokeReply\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"T\n" +
+	"\x10SetRelaysRequest\x12\x14\n" +
+	"\x05calls\x18\x01 \x03(\tR\x05calls\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
+	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"&\n" +
+	"\x0eSetRelaysReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\xb4\x01\n" +
 	"\x10SetQuotasRequest\x12!\n" +
 	"\frecord_bytes\x18\x01 \x01(\x03R\vrecordBytes\x12#\n" +
@@ -4044,7 +4157,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\x80\f\n" +
+	"\rACTION_RESUME\x10\x032\xc9\f\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
@@ -4062,7 +4175,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\n" +
 	"RaiseLevel\x12\x1e.rulebook.v1.RaiseLevelRequest\x1a\x1c.rulebook.v1.RaiseLevelReply\x12<\n" +
 	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12>\n" +
-	"\x06Revoke\x12\x1a.rulebook.v1.RevokeRequest\x1a\x18.rulebook.v1.RevokeReply\x12D\n" +
+	"\x06Revoke\x12\x1a.rulebook.v1.RevokeRequest\x1a\x18.rulebook.v1.RevokeReply\x12G\n" +
+	"\tSetRelays\x12\x1d.rulebook.v1.SetRelaysRequest\x1a\x1b.rulebook.v1.SetRelaysReply\x12D\n" +
 	"\bRehearse\x12\x16.rulebook.v1.Direction\x1a\x1c.rulebook.v1.RehearsalReport(\x010\x01\x125\n" +
 	"\x03Cue\x12\x17.rulebook.v1.CueRequest\x1a\x15.rulebook.v1.CueReply\x129\n" +
 	"\bPostPlan\x12\x11.rulebook.v1.Plan\x1a\x1a.rulebook.v1.PostPlanReply\x12?\n" +
@@ -4085,7 +4199,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),              // 0: rulebook.v1.Outcome
 	(Action)(0),               // 1: rulebook.v1.Action
@@ -4123,37 +4237,39 @@ var file_rulebook_proto_goTypes = []any{
 	(*SteerReply)(nil),        // 33: rulebook.v1.SteerReply
 	(*RevokeRequest)(nil),     // 34: rulebook.v1.RevokeRequest
 	(*RevokeReply)(nil),       // 35: rulebook.v1.RevokeReply
-	(*SetQuotasRequest)(nil),  // 36: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),    // 37: rulebook.v1.SetQuotasReply
-	(*RaiseLevelRequest)(nil), // 38: rulebook.v1.RaiseLevelRequest
-	(*RaiseLevelReply)(nil),   // 39: rulebook.v1.RaiseLevelReply
-	(*DownloadRequest)(nil),   // 40: rulebook.v1.DownloadRequest
-	(*Direction)(nil),         // 41: rulebook.v1.Direction
-	(*RehearsalReport)(nil),   // 42: rulebook.v1.RehearsalReport
-	(*Plan)(nil),              // 43: rulebook.v1.Plan
-	(*CueRequest)(nil),        // 44: rulebook.v1.CueRequest
-	(*CueReply)(nil),          // 45: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),     // 46: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),     // 47: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),        // 48: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),      // 49: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),        // 50: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),    // 51: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),      // 52: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),       // 53: rulebook.v1.LogPosition
-	(*LogRequest)(nil),        // 54: rulebook.v1.LogRequest
-	(*LogPart)(nil),           // 55: rulebook.v1.LogPart
-	(*LogBatch)(nil),          // 56: rulebook.v1.LogBatch
-	(*RejoinRequest)(nil),     // 57: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),       // 58: rulebook.v1.RejoinReply
-	nil,                       // 59: rulebook.v1.Answers.DescriptionsEntry
+	(*SetRelaysRequest)(nil),  // 36: rulebook.v1.SetRelaysRequest
+	(*SetRelaysReply)(nil),    // 37: rulebook.v1.SetRelaysReply
+	(*SetQuotasRequest)(nil),  // 38: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),    // 39: rulebook.v1.SetQuotasReply
+	(*RaiseLevelRequest)(nil), // 40: rulebook.v1.RaiseLevelRequest
+	(*RaiseLevelReply)(nil),   // 41: rulebook.v1.RaiseLevelReply
+	(*DownloadRequest)(nil),   // 42: rulebook.v1.DownloadRequest
+	(*Direction)(nil),         // 43: rulebook.v1.Direction
+	(*RehearsalReport)(nil),   // 44: rulebook.v1.RehearsalReport
+	(*Plan)(nil),              // 45: rulebook.v1.Plan
+	(*CueRequest)(nil),        // 46: rulebook.v1.CueRequest
+	(*CueReply)(nil),          // 47: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),     // 48: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),     // 49: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),        // 50: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),      // 51: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),        // 52: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),    // 53: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),      // 54: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),       // 55: rulebook.v1.LogPosition
+	(*LogRequest)(nil),        // 56: rulebook.v1.LogRequest
+	(*LogPart)(nil),           // 57: rulebook.v1.LogPart
+	(*LogBatch)(nil),          // 58: rulebook.v1.LogBatch
+	(*RejoinRequest)(nil),     // 59: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),       // 60: rulebook.v1.RejoinReply
+	nil,                       // 61: rulebook.v1.Answers.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	59, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	61, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	14, // 6: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
 	17, // 7: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
@@ -4166,11 +4282,11 @@ var file_rulebook_proto_depIdxs = []int32{
 	27, // 14: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
 	18, // 15: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 16: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	43, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	53, // 18: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	53, // 19: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	56, // 20: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	53, // 21: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	45, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	55, // 18: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	55, // 19: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	58, // 20: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	55, // 21: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
 	2,  // 22: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
 	5,  // 23: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
 	8,  // 24: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
@@ -4183,44 +4299,46 @@ var file_rulebook_proto_depIdxs = []int32{
 	29, // 31: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
 	31, // 32: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
 	32, // 33: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	36, // 34: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	38, // 35: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	40, // 36: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	38, // 34: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	40, // 35: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	42, // 36: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
 	34, // 37: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	41, // 38: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	44, // 39: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	43, // 40: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	47, // 41: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	49, // 42: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	51, // 43: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	54, // 44: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	57, // 45: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	3,  // 46: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 47: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 48: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 49: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 50: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	16, // 51: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	20, // 52: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	22, // 53: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	24, // 54: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	30, // 55: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	30, // 56: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	33, // 57: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	37, // 58: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	39, // 59: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	21, // 60: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	35, // 61: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	42, // 62: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	45, // 63: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	46, // 64: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	48, // 65: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	50, // 66: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	52, // 67: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	55, // 68: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	58, // 69: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	46, // [46:70] is the sub-list for method output_type
-	22, // [22:46] is the sub-list for method input_type
+	36, // 38: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	43, // 39: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	46, // 40: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	45, // 41: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	49, // 42: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	51, // 43: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	53, // 44: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	56, // 45: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	59, // 46: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	3,  // 47: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 48: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 49: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 50: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 51: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	16, // 52: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	20, // 53: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	22, // 54: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	24, // 55: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	30, // 56: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	30, // 57: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	33, // 58: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	39, // 59: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	41, // 60: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	21, // 61: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	35, // 62: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	37, // 63: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	44, // 64: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	47, // 65: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	48, // 66: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	50, // 67: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	52, // 68: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	54, // 69: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	57, // 70: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	60, // 71: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	47, // [47:72] is the sub-list for method output_type
+	22, // [22:47] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -4237,7 +4355,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,6 +38,7 @@ const (
 	Rulebook_RaiseLevel_FullMethodName = "/rulebook.v1.Rulebook/RaiseLevel"
 	Rulebook_Download_FullMethodName   = "/rulebook.v1.Rulebook/Download"
 	Rulebook_Revoke_FullMethodName     = "/rulebook.v1.Rulebook/Revoke"
+	Rulebook_SetRelays_FullMethodName  = "/rulebook.v1.Rulebook/SetRelays"
 	Rulebook_Rehearse_FullMethodName   = "/rulebook.v1.Rulebook/Rehearse"
 	Rulebook_Cue_FullMethodName        = "/rulebook.v1.Rulebook/Cue"
 	Rulebook_PostPlan_FullMethodName   = "/rulebook.v1.Rulebook/PostPlan"
@@ -86,6 +87,8 @@ type RulebookClient interface {
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error)
 	// Revoke ends the credentials with one name, for good. Operators only.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeReply, error)
+	// SetRelays replaces the list of the calls that observers may pass on. Operators only.
+	SetRelays(ctx context.Context, in *SetRelaysRequest, opts ...grpc.CallOption) (*SetRelaysReply, error)
 	// Rehearse has this replica try a staged module on the live state, changing
 	// nothing. docs/rehearsal.md gives the steps. These three are for operators only.
 	Rehearse(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Direction, RehearsalReport], error)
@@ -277,6 +280,16 @@ func (c *rulebookClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...
 	return out, nil
 }
 
+func (c *rulebookClient) SetRelays(ctx context.Context, in *SetRelaysRequest, opts ...grpc.CallOption) (*SetRelaysReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetRelaysReply)
+	err := c.cc.Invoke(ctx, Rulebook_SetRelays_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rulebookClient) Rehearse(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Direction, RehearsalReport], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[1], Rulebook_Rehearse_FullMethodName, cOpts...)
@@ -416,6 +429,8 @@ type RulebookServer interface {
 	Download(context.Context, *DownloadRequest) (*Chunk, error)
 	// Revoke ends the credentials with one name, for good. Operators only.
 	Revoke(context.Context, *RevokeRequest) (*RevokeReply, error)
+	// SetRelays replaces the list of the calls that observers may pass on. Operators only.
+	SetRelays(context.Context, *SetRelaysRequest) (*SetRelaysReply, error)
 	// Rehearse has this replica try a staged module on the live state, changing
 	// nothing. docs/rehearsal.md gives the steps. These three are for operators only.
 	Rehearse(grpc.BidiStreamingServer[Direction, RehearsalReport]) error
@@ -491,6 +506,9 @@ func (UnimplementedRulebookServer) Download(context.Context, *DownloadRequest) (
 }
 func (UnimplementedRulebookServer) Revoke(context.Context, *RevokeRequest) (*RevokeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
+}
+func (UnimplementedRulebookServer) SetRelays(context.Context, *SetRelaysRequest) (*SetRelaysReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRelays not implemented")
 }
 func (UnimplementedRulebookServer) Rehearse(grpc.BidiStreamingServer[Direction, RehearsalReport]) error {
 	return status.Error(codes.Unimplemented, "method Rehearse not implemented")
@@ -814,6 +832,24 @@ func _Rulebook_Revoke_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_SetRelays_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetRelaysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).SetRelays(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_SetRelays_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).SetRelays(ctx, req.(*SetRelaysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Rehearse_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(RulebookServer).Rehearse(&grpc.GenericServerStream[Direction, RehearsalReport]{ServerStream: stream})
 }
@@ -999,6 +1035,10 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Revoke",
 			Handler:    _Rulebook_Revoke_Handler,
+		},
+		{
+			MethodName: "SetRelays",
+			Handler:    _Rulebook_SetRelays_Handler,
 		},
 		{
 			MethodName: "Cue",

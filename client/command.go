@@ -195,7 +195,7 @@ func refused(r *api.Refusal) *Error {
 
 // unserved reports whether another replica might do better.
 func (e *Error) unserved() bool {
-	return e.Retryable && (e.Index == 0 || e.Code == protocol.RelayRevoked)
+	return e.Retryable && (e.Index == 0 || e.Code == protocol.RelayRevoked || e.Code == protocol.NotRelayed)
 }
 
 // Attempt is one sending of a command to one replica.

@@ -111,6 +111,18 @@ func (c *Client) Revoke(ctx context.Context, name string) (index uint64, err err
 	return index, err
 }
 
+// SetRelays replaces the list of the calls that observers may pass on, after the index that it returns.
+// Each entry is CALLER or CALLER:METHOD, and either part may be "*". A Status has the present list.
+func (c *Client) SetRelays(ctx context.Context, calls []string) (index uint64, err error) {
+	request := &api.SetRelaysRequest{Calls: calls}
+	err = c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
+		reply, err := rpc.SetRelays(ctx, request)
+		index = reply.GetIndex()
+		return err
+	})
+	return index, err
+}
+
 // Quotas say how many bytes the state may hold of each kind. A Status has the present ones.
 type Quotas struct{ Records, Receipts, LongReceipts int64 }
 

@@ -59,9 +59,25 @@ It gets a 403 that says why, takes no seat from anyone, and is closed within ten
 In five runs on real processes, a caller with 768 calls outstanding through two voters and an observer was revoked. None was answered with an index past the revocation, and each ended with `revoked`.
 Between 305 and 768 calls were left unknown, of which up to 151 had run. That is the cost of closing at once: letting them finish first would let a hostile caller hold its connection by not reading.
 
+A schedule used to outlive its operator's revocation, so a thief could leave an upgrade behind to activate later. The revocation now makes it lapse at the same index.
+It lapses rather than disappears, so that an operator who merely replaced a key gets an alarm, and can schedule it again.
+
+## What an observer's key can forge
+
+The voters take a caller's name from the observer that saw its certificate. A stolen observer's key could therefore top up any account in any name, and the feed would bill it to that name.
+
+| Option | Verdict |
+|---|---|
+| Callers sign each command | The only full cure. Rejected: a caller with `curl` cannot sign, and at roughly 60 µs a signature, 60,000 a second would take several cores on every voter |
+| The observer forwards the caller's certificate | Rejected. A certificate is public, so it proves nothing without the handshake |
+| Each observer's certificate lists the names that it may use | Rejected. A parent can alter what its children send, so a call would need the leave of every observer on its way. The tree arranges itself, so calls would be refused at random |
+| One list for all observers, in the replicated state | Chosen. Commands already bear a stamp that an observer cannot remove, so the machine knows which came through one, and the list takes effect at one index |
+
+This bounds the forgery and does not end it. The list is off until an operator sets one, because the cluster does not know which names exist.
+
 ## What we got wrong, and what is left
 
 - Revocations are in a backup, so restoring one in which `operator` was revoked would have made a cluster whose only operator was locked out. We saw that while reading `restore`.
   The first fix broke `dev --restore`, which has no authority, and an existing script caught it.
 - Nothing records which names were issued, so revoking a mistyped name succeeds. The command warns when the name had no connection.
-- An observer is trusted with its clients' names. Only signing each command would change that, and seven replicas would each have to verify every signature.
+- An observer is trusted with the names that [it may pass on](#what-an-observers-key-can-forge).

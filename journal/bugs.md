@@ -24,6 +24,9 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | After a power cut, a log that was zeroed from within the first seven bytes of a record passed for whole, if the mark had not yet counted that save | Review of a failed test | `TestHarmToTheLogsEndIsNeverSilent` |
 | A founder that was paused could accept its roll from an old copy that was vouched for later, and commit other batches at the same indexes under one history's name. Now only the boots that elected it count | Spin | `TestOnlyTheBootsThatElectedAFounderCanAcceptItsRoll` |
 | With every disk old or empty, [the voters began a new history with no operator](histories.md#a-history-that-began-with-no-operator) | The audit, `relay` | `old-disks-begin-no-history.txt` |
+| An upgrade that [a revoked operator had scheduled](access.md#revoking) still activated | Review | `revoked-schedule.txt` |
+| An observer's key [could call any method in any name](access.md#what-an-observers-key-can-forge) | Attacking it | Bounded by `rulebook relays`, and not ended |
+| Saves just before a power cut [can vanish with no trace](log-tail.md#can-the-marks-lag-lose-an-answer), so `vouch` may not warn of their loss | Review | Not mended. The guarantees state the limit |
 | **Stopped or slowed a replica, or the cluster** | | |
 | An observer's key [could halt every voter](attacks.md#what-got-through), or silence one | Attacking it | 7a75414 |
 | Strangers could use up a replica's connections and files, and empty commands its memory | Attacking it | 7044822 |
@@ -66,6 +69,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | An HTTP/2 client could gather responses behind a closed window, and then open it. They were all copied at once, under a lock that the replica's loop takes to answer | Review | `TestAWindowThatOpensWideIsFilledALittleAtATime` |
 | Old disks still halted as contradicted if [every voter had lost the list of earlier histories](histories.md#a-founder-that-had-forgotten-earlier-histories) | Review | `snapshots-remember-histories.txt` |
 | `vouch` could [rely on a replica that had halted](histories.md#review-of-the-vouch-that-can-be-run-again), and then never succeeded | Review | `TestVouchPassesOverADoubtedDiskThatHasParted` |
+| One caller [could fill the quota of long-lived receipts](kept-receipts.md#one-caller-could-take-the-whole-long-lived-quota) for thirty days, and deny it to the others | Review | `hoarding.txt` |
 | **Said something untrue or unclear** | | |
 | [A vouch for a damaged disk began no new history](histories.md#a-vouch-that-began-no-history), if every voter was present | The story `damaged-logs`, on a busy machine | e13f824 |
 | [Old disks halted as contradicted](histories.md#a-founder-that-had-forgotten-earlier-histories), after an override by a voter that had lost its log | The audit, `relay` | `TestAFounderThatLostItsLogKeepsWhatEarlierHistoriesKept` |

@@ -48,3 +48,19 @@ on average and doubles what a 32-bit reference can reach, so each of the two quo
 
 Of the 51 bytes beside the reply, the id takes 16, the index about 15, and the command's index and time 11. Storing those last two
 once for each batch would save about 7 bytes, or 120 MiB, at the price of a second structure to rewind and snapshot. We did not build that.
+
+## One caller could take the whole long-lived quota
+
+A sequence counts 4 KiB for thirty days, so 131,072 calls by any caller filled the default quota, and no other could begin a batch or keep a key for long. Revoking it freed nothing.
+
+| Option | Verdict |
+|---|---|
+| A permission for sequences | Rejected. Keys with a life of 25 hours fill the same quota |
+| A fixed share for each caller | Rejected. The cluster does not know how many callers there are, and most have one that needs nearly all of it |
+| A caller may hold only so many times what is free | Rejected. A lone caller could never reach the quota, so "full" would no longer say when calls are refused |
+| An overdraft, which shrinks as a caller's own share grows | Chosen. Below the quota nothing changes. Above it, a caller that holds a fraction *f* of the quota may go (1 − *f*) / 8 of it further |
+
+So with the default quota, a hog leaves the others about 57 MiB, which is 14,000 sequences, while the alarm calls for an operator. The check of a machine's memory allows for the overdraft.
+
+To count by caller without growing every receipt, the first four bytes of a private id are now a hash of the caller's name. That leaves 96 bits to tell one caller's ids apart.
+Ordinary receipts have no overdraft: they are gone six minutes after their caller is revoked, and counting them would cost a map update in every command.

@@ -26,6 +26,8 @@ const (
 const (
 	Revoked      = "revoked"       // the sender's credentials were revoked
 	RelayRevoked = "relay_revoked" // those of an observer that passed the command on were
+	NotRelayed   = "not_relayed"   // retryable at a voter: observers may not pass the command on
+	BadRelays    = "bad_relays"    // the list of what they may pass on is malformed
 	CannotRevoke = "cannot_revoke" // they are the sender's own, or a voter's
 )
 

@@ -88,6 +88,8 @@ type Status struct {
 	Authorities []string `json:"authorities,omitempty"`
 	// Revoked are the names that it turns away, and would after a restart.
 	Revoked []string `json:"revoked,omitempty"`
+	// Relays are the calls that observers may pass on. It is empty if they may pass on any.
+	Relays []string `json:"relays,omitempty"`
 	// Connections counts those of its clients and observers, by the name in their credentials.
 	Connections map[string]int `json:"connections,omitempty"`
 }
@@ -142,7 +144,7 @@ type Schedule struct {
 	Layout   uint32    `json:"layout"`
 	Replaces uint32    `json:"replaces"`
 	By       string    `json:"by"`
-	Lapsed   string    `json:"lapsed,omitempty"` // the code of its refusal, if it was refused when due
+	Lapsed   string    `json:"lapsed,omitempty"` // the code of its refusal, if it was refused when due, or "revoked"
 }
 
 // Snapshot describes the latest snapshot on a replica's disk.

@@ -17,7 +17,7 @@ type revokeCommand struct {
 }
 
 func (*revokeCommand) Help() string {
-	return `From one index on, the cluster refuses every command in that name, and each replica closes its connections. It is permanent, so give the holder new credentials under another name. An operator cannot revoke itself, so one is always left. A voter's key is replaced with ` + "`rulebook rotate`" + `.
+	return `From one index on, the cluster refuses every command in that name, and each replica closes its connections. It is permanent, so give the holder new credentials under another name. An upgrade that it had scheduled will not happen. An operator cannot revoke itself, so one is always left. A voter's key is replaced with ` + "`rulebook rotate`" + `.
 
 	rulebook revoke shop --credentials prod/operator`
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
 )
 
@@ -37,7 +38,9 @@ func showSchedule(w io.Writer, s *client.Schedule) {
 		return
 	}
 	fmt.Fprintf(w, "Scheduled for %s, by %s: %s %s, module %.12s, after version %d.", moment(s.At), s.By, s.Name, s.Label, s.Module, s.Replaces)
-	if s.Lapsed != "" {
+	if s.Lapsed == protocol.Revoked {
+		fmt.Fprintf(w, " It will not happen, since %s was revoked.", s.By)
+	} else if s.Lapsed != "" {
 		fmt.Fprintf(w, " It was refused when due: %s.", s.Lapsed)
 	}
 	fmt.Fprintln(w)

@@ -97,6 +97,9 @@ func (r roster) show(w io.Writer) {
 	}
 	showProbation(w, lead.Probation)
 	showSchedule(w, lead.Schedule)
+	if len(lead.Relays) > 0 {
+		fmt.Fprintf(w, "Observers may pass on only: %s\n", strings.Join(lead.Relays, ", "))
+	}
 	if len(lead.Revoked) > 0 {
 		fmt.Fprintf(w, "Revoked: %s\n", strings.Join(lead.Revoked, ", "))
 	}

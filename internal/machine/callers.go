@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/kept"
 	"example.com/rulebook/internal/machine/table"
 )
 
@@ -58,6 +59,7 @@ func decodeRevocations(d *decoder) revocations {
 
 // revoke cannot lock out every operator. Its sender is not revoked, or the command would
 // have been refused, and may not revoke itself. So the last one to revoke is always left.
+// An upgrade that was scheduled in the name lapses, since nothing may be done in it any more.
 func (m *Machine) revoke(c *Command) {
 	u := *m.upgrades
 	if c.Name == c.By || c.Name == "" {
@@ -66,6 +68,9 @@ func (m *Machine) revoke(c *Command) {
 		byName := map[string]Revocation{c.Name: {c.Name, m.receipt.Index, m.time, c.By}}
 		maps.Copy(byName, u.revoked.byName)
 		u.revoked = newRevocations(byName)
+		if u.schedule.Pending() && u.schedule.By == c.Name {
+			u.schedule = u.schedule.lapse(protocol.Revoked)
+		}
 		m.publish(u)
 	}
 }
@@ -82,10 +87,10 @@ func (m *Machine) refuseRevoked(by []byte) bool {
 
 // privateID returns the id under which a sender's receipt is kept. Two senders that choose the
 // same id get different ones, so neither can read the other's receipt, or take its id first.
+// All of one sender's begin alike, which is how the set of receipts tells their owner.
 func (w *worker) privateID(id ID, by []byte) ID {
-	if len(by) == 0 {
-		return id
-	}
 	w.buf = append(append(w.buf[:0], id[:]...), by...)
-	return bytesOf(table.Hash(w.buf, w.seed))
+	private, owner := bytesOf(table.Hash(w.buf, w.seed)), bytesOf(table.Hash(by, w.seed))
+	copy(private[:kept.OwnerBytes], owner[:])
+	return private
 }

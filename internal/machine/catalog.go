@@ -12,6 +12,7 @@ type Catalog struct {
 	Migration *Migration
 	Schedule  *Schedule
 	Revoked   map[string]Revocation // by name
+	Relays    []string              // the calls that observers may pass on; empty if they may pass on any
 	Limits    Limits
 	Level     int // the format level
 

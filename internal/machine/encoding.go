@@ -125,11 +125,12 @@ func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
 	return nil
 }
 
-// encodeWork encodes all but the versions: the limits, the staged modules, the migration and the schedule.
+// encodeWork encodes all but the versions: the limits, the relays, the staged modules, the migration and the schedule.
 func (u *upgrades) encodeWork(e *encoder) {
 	for _, f := range u.limits.each() {
 		e.int64(*f.value)
 	}
+	e.strings(u.relays.list)
 	e.count(len(u.staged))
 	for i := range u.staged {
 		u.staged[i].encode(e)
@@ -147,6 +148,9 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, voters int) {
 		*f.value = d.int64()
 	}
 	d.require(u.limits.complete() == nil)
+	var err error
+	u.relays, err = newRelays(d.strings())
+	d.require(err == nil)
 	for n := d.count(); n > 0 && !d.bad; n-- {
 		u.staged = append(u.staged, decodeStaged(d, b, voters))
 	}

@@ -233,6 +233,7 @@ var everyKind = []Command{
 	{Kind: Resume},
 	{Kind: Ping, ID: ID{1}, Deadline: 5e9, Life: 300e9},
 	{Kind: Call, ID: ID{1}, Deadline: 5e9, Sequence: 300, Method: "add"},
+	{Kind: SetRelays, Relays: []string{"web", "shop:topup"}},
 	{Kind: SetQuotas, Quotas: Quotas{Records: 1 << 34, LongReceipts: 5}},
 	{Kind: Sweep, Records: 500},
 	{Kind: Call, ID: ID{1}, By: "shop", Method: "add", Args: []byte{1, 2}},

@@ -21,12 +21,19 @@ type Schedule struct {
 	By, Rehearsal string
 	Probation     protocol.Terms
 
-	// Lapsed is the reason for which it was refused when due. It then stays only to be seen.
+	// Lapsed is the reason for which it was refused when due, or protocol.Revoked if its sender was. It then stays only to be seen.
 	Lapsed string
 }
 
 // Pending reports whether s is still to be judged. It may be nil.
 func (s *Schedule) Pending() bool { return s != nil && s.Lapsed == "" }
+
+// lapse returns a copy of s that will never be activated.
+func (s *Schedule) lapse(reason string) *Schedule {
+	lapsed := *s
+	lapsed.Lapsed = reason
+	return &lapsed
+}
 
 // Due reports whether the schedule is judged before a command that is logged at a time.
 // A change of layout waits its turn, as any other does.
@@ -88,7 +95,7 @@ func (m *Machine) applyOnSchedule(o *order, r *result) error {
 
 // keepSchedule judges the schedule again, and activates it or lets it lapse.
 func (m *Machine) keepSchedule() error {
-	s := *m.upgrades.schedule
+	s := m.upgrades.schedule
 	c := &Command{ID: s.Request, Module: s.Module, Replaces: s.Replaces, Repair: s.Repair, By: s.By, Rehearsal: s.Rehearsal, Probation: s.Probation}
 	d, err := m.judge(c)
 	switch {
@@ -96,7 +103,7 @@ func (m *Machine) keepSchedule() error {
 		m.addVersion(c, d, protocol.BySchedule, m.index)
 	case err == nil:
 		u := *m.upgrades
-		s.Lapsed, u.schedule = m.receipt.Reason, &s
+		u.schedule = s.lapse(m.receipt.Reason)
 		m.publish(u)
 	}
 	return err

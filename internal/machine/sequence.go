@@ -35,7 +35,7 @@ func (m *Machine) applyInSequence(o *order, r *result) error {
 		m.refuse(protocol.OutOfSequence, "this is call %d of its sequence, and the next to run is %d", o.Sequence, q.Ran+1)
 	case o.Deadline < m.time:
 		m.expire()
-	case q.Ran == 0 && m.receipts.Bytes(kept.Long) >= uint64(quota):
+	case q.Ran == 0 && !m.hasRoom(kept.Long, quota, q.ID):
 		m.refuseForNow(protocol.ReceiptsFull, "long-lived receipts fill their %d bytes, so no sequence can begin; have an operator raise the quota", quota)
 	default:
 		if err := m.execute(o, r); err != nil || m.receipt.Outcome == Refused {

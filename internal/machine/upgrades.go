@@ -32,6 +32,7 @@ type upgrades struct {
 	migration   *migration
 	schedule    *Schedule
 	revoked     revocations
+	relays      relays
 	limits      Limits
 	level       int // see level.go
 
@@ -71,7 +72,7 @@ func (m *Machine) publish(u upgrades) {
 	e.sum(u.versionsSum.Plus(u.revoked.sum))
 	u.encodeWork(&e)
 	u.sum, m.buf = table.Hash(e, m.seed), e
-	u.catalog = &Catalog{Level: u.level, Versions: u.versions, Schedule: u.schedule, Revoked: u.revoked.byName, Limits: u.limits, modules: u.modules}
+	u.catalog = &Catalog{Level: u.level, Versions: u.versions, Schedule: u.schedule, Revoked: u.revoked.byName, Relays: u.relays.list, Limits: u.limits, modules: u.modules}
 	for i := range u.staged {
 		u.catalog.Staged = append(u.catalog.Staged, u.staged[i].Staged)
 	}

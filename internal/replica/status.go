@@ -38,7 +38,7 @@ func (r *Replica) Status() status.Status {
 			}
 		}
 		own.Probation, own.Schedule = probationOf(s), scheduleOf(s)
-		own.Quotas = s.Usage.Quotas(&s.Catalog.Limits)
+		own.Quotas, own.Relays = s.Usage.Quotas(&s.Catalog.Limits), s.Catalog.Relays
 		for _, q := range own.Quotas {
 			if alarm := q.Alarm(); alarm != "" {
 				own.Alarms = append(own.Alarms, alarm)
@@ -145,6 +145,8 @@ func probationAlarm(c *machine.Catalog, now time.Time) string {
 func scheduleAlarm(c *machine.Catalog) string {
 	switch s := c.Schedule; {
 	case s == nil:
+	case s.Lapsed == protocol.Revoked:
+		return fmt.Sprintf("the scheduled upgrade to %s %s will not happen, since %s was revoked. Schedule it again, or clear it with `rulebook cancel`", s.Name, s.Label, s.By)
 	case !s.Pending():
 		return fmt.Sprintf("the scheduled upgrade to %s %s was refused when due (%s). Upgrade again, or clear it with `rulebook cancel`", s.Name, s.Label, s.Lapsed)
 	case s.Replaces != c.Active().Number:

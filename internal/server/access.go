@@ -147,3 +147,14 @@ func (s *service) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Revoke
 	}
 	return &api.RevokeReply{Index: receipt.Index}, nil
 }
+
+func (s *service) SetRelays(ctx context.Context, r *api.SetRelaysRequest) (*api.SetRelaysReply, error) {
+	if len(r.Calls) == 0 {
+		return nil, grpcError(refuse(api.CodeBadRequest, "the list is empty: name the calls that observers may pass on, or * for all"))
+	}
+	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.SetRelays, Relays: r.Calls}, r.Id, r.Deadline)
+	if refusal != nil {
+		return nil, grpcError(refusal)
+	}
+	return &api.SetRelaysReply{Index: receipt.Index}, nil
+}

@@ -45,7 +45,8 @@ func (q *Sequence) tally(seed uint64) tally {
 type sequences struct {
 	byID    map[[16]byte]Sequence // expired ones too, until they are cleared
 	live    tally
-	cleared int64 // the day on which that was last done
+	shares  shares // of the live ones
+	cleared int64  // the day on which that was last done
 }
 
 // Sequence returns the one with an id. One that has not begun, or has expired, has run nothing.
@@ -69,20 +70,26 @@ func (s *Set) KeepSequence(q Sequence, u *Undo) (until int64) {
 func (s *Set) putSequence(q Sequence) {
 	if old := s.sequences.byID[q.ID]; old.Until > s.now {
 		s.sequences.live.subtract(old.tally(s.seed))
+		s.sequences.shares.subtract(q.ID[:], sequenceBytes)
 	}
 	if s.sequences.byID[q.ID] = q; q.Until > s.now {
-		s.sequences.live.add(q.tally(s.seed))
+		s.countSequence(q)
 	} else if q.Until == 0 {
 		delete(s.sequences.byID, q.ID)
 	}
 }
 
+func (s *Set) countSequence(q Sequence) {
+	s.sequences.live.add(q.tally(s.seed))
+	s.sequences.shares.add(q.ID[:], sequenceBytes)
+}
+
 // recountSequences is needed whenever the time moves to another day, forward or back.
 func (s *Set) recountSequences() {
-	s.sequences.live = tally{}
+	s.sequences.live, s.sequences.shares = tally{}, shares{}
 	for _, q := range s.sequences.byID {
 		if q.Until > s.now {
-			s.sequences.live.add(q.tally(s.seed))
+			s.countSequence(q)
 		}
 	}
 }
