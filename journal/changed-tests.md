@@ -274,6 +274,11 @@ A simulated disk can now report a doubt, and stories have the verbs `lose-log`, 
 So the test puts the list in the snapshot, and its other voter has none. Its assertions are the same.
 **Review:** pending.
 
+## The machine's scenarios can set relays, and the model of receipts checks shares
+
+The scenarios have the verb `relays`, and a `ping` can come `via` observers. `kept.TestAgainstAModel` also checks what each caller holds. No existing scenario, draw or assertion changed.
+**Review:** pending.
+
 ## Further changes that had not been recorded
 
 | Change | Review |

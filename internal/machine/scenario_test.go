@@ -160,6 +160,10 @@ func (s *story) do(l line) {
 		c.Deadline, c.Life = s.now+s.duration(l.take("deadline", "1m")), s.duration(l.take("life", "0s"))
 		c.Sequence = uint64(l.number("sequence", 0))
 	}
+	var stamps []byte
+	for _, observer := range strings.FieldsFunc(l.take("via", ""), func(r rune) bool { return r == ',' }) {
+		stamps = AppendStamp(stamps, observer)
+	}
 	switch l.verb {
 	case "start": // start VARIANT [voters=3] [LIMIT=N ...]
 		g := Genesis{Seed: 1, Voters: int(l.number("voters", 3)), Module: s.module(l.subject)}
@@ -180,12 +184,8 @@ func (s *story) do(l line) {
 		s.apply([]byte(raw))
 	case "ping":
 		c.Kind = Ping
-		s.apply(c.Append(nil))
+		s.apply(c.Append(stamps))
 	case "call": // call METHOD [via=OBSERVER,...] [FIELD=VALUE ...], or raw=BYTES
-		var stamps []byte
-		for _, observer := range strings.FieldsFunc(l.take("via", ""), func(r rune) bool { return r == ',' }) {
-			stamps = AppendStamp(stamps, observer)
-		}
 		c.Kind, c.Method, c.Args = Call, l.subject, s.arguments(l)
 		s.apply(c.Append(stamps))
 	case "stage": // stage VARIANT [chunks=all|backwards|first|rest|none|spoiled] [size=N] [offset=N]
@@ -215,6 +215,9 @@ func (s *story) do(l line) {
 		s.apply(c.Append(nil))
 	case "revoke": // revoke NAME by=NAME
 		c.Kind, c.Name = Revoke, l.subject
+		s.apply(c.Append(nil))
+	case "relays": // relays ENTRY,...
+		c.Kind, c.Relays = SetRelays, strings.Split(l.subject, ",")
 		s.apply(c.Append(nil))
 	case "quotas": // quotas [records=N] [receipts=N] [longreceipts=N]
 		c.Kind = SetQuotas

@@ -56,6 +56,7 @@ func commit(s *Set) {
 const ids = 3000
 
 func (m *model) check(t *rapid.T, s *Set) {
+	var shared uint64
 	for n := range ids {
 		id := idOf(n)
 		lookup := Lookup{ID: id}
@@ -64,6 +65,12 @@ func (m *model) check(t *rapid.T, s *Set) {
 		if want, ok := m.receipts[id]; found != ok || found && !reflect.DeepEqual(got, want.Receipt) {
 			t.Fatalf("Find(%d) = %+v, %v; want %+v, %v", n, got, found, want, ok)
 		}
+		if shared += s.Share(id); !found && s.Share(id) != 0 { // each of these ids has an owner of its own
+			t.Fatalf("the owner of %d has no receipt, and a share of %d", n, s.Share(id))
+		}
+	}
+	if shared != s.Bytes(Long) {
+		t.Fatalf("the shares add up to %d of %d bytes", shared, s.Bytes(Long))
 	}
 	if s.Len() != uint64(len(m.receipts)) || s.Sum() != m.sum {
 		t.Fatalf("the set has %d receipts and sum %x; want %d and %x", s.Len(), s.Sum(), len(m.receipts), m.sum)
