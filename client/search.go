@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"example.com/rulebook/api"
 )
 
 const (
@@ -21,7 +24,7 @@ const (
 )
 
 // search is a race between replicas to order a ping. It begins when the current one
-// breaks, refuses or is late. That one starts first, and any answer from it ends the race too.
+// breaks, refuses or is late. That one starts first, and an answer from it ends the race too.
 type search struct {
 	context.Context
 	end           context.CancelFunc
@@ -29,6 +32,8 @@ type search struct {
 	// Commands still go to the current replica while hopeful lasts, which is until it breaks or refuses.
 	hopeful context.Context
 	despair context.CancelFunc
+	// Once the current replica has said that it does not serve, its answers to earlier commands prove nothing.
+	needsPing bool
 }
 
 func (c *Client) startSearch() {
@@ -59,6 +64,7 @@ func (c *Client) turnedAway(by *link, why *Error) {
 		c.trouble = why
 		c.startSearch()
 		c.search.despair()
+		c.search.needsPing = why.Code != api.CodeOverloaded
 	}
 }
 
@@ -112,8 +118,7 @@ func (c *Client) court(s *search, turns []Replica, failed chan<- struct{}) {
 		asked := time.Now()
 		l, err := c.ask(s, replica, c.justPing)
 		if err == nil && replica.Name != c.Current() {
-			// After an election all replicas answer at about the same time, and that is no reason to move.
-			sleep(s.hopeful, time.Since(asked)/4)
+			sleep(s.hopeful, c.grace(time.Since(asked)))
 		}
 		c.mu.Lock()
 		switch {
@@ -132,6 +137,14 @@ func (c *Client) court(s *search, turns []Replica, failed chan<- struct{}) {
 	}
 }
 
+// grace is how long the current replica still has, once another has ordered a ping in some time.
+// After an election they all answer within one usual wait of each other, and that is no reason to move.
+func (c *Client) grace(ping time.Duration) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return min(ping/4, cmp.Or(c.waits.usual, ping))
+}
+
 func (c *Client) connectedTo(replica Replica) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -145,7 +158,7 @@ func (c *Client) moveTo(l *link) {
 	}
 	left, troubled, now := c.current, c.search != nil, time.Now()
 	c.current, l.answeredAt, l.elsewhere = l, now, nil
-	if c.serves(l); left == nil || left == l {
+	if c.endSearch(); left == nil || left == l {
 		return
 	}
 	if c.followAt, c.compareAt = now, now.Add(jitter(moveEvery)); l.replica.Site == left.replica.Site {
@@ -161,7 +174,13 @@ func (c *Client) moveTo(l *link) {
 
 // serves notes that a link has brought an answer. If it is the current one, the search is over.
 func (c *Client) serves(l *link) {
-	if l == c.current && c.search != nil {
+	if l == c.current && c.search != nil && !c.search.needsPing {
+		c.endSearch()
+	}
+}
+
+func (c *Client) endSearch() {
+	if c.search != nil {
 		c.search.end()
 		c.search, c.trouble = nil, nil
 	}

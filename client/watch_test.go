@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 )
 
 // A link gets no answers. Its replica may be paused, cut off or slow, and no pulse may put off the search.
@@ -37,6 +38,18 @@ func TestAReplicaThatOnlyRefusesStartsASearch(t *testing.T) {
 	d.offer(1)
 	if d.round(0); d.search == nil || d.failed != nil {
 		t.Errorf("search %v; failures %v", d.search, d.failed)
+	}
+}
+
+// A replica that is stopping refuses new commands while it still answers earlier ones.
+func TestLateAnswersDoNotCallCommandsBackToAReplicaThatRefuses(t *testing.T) {
+	d := newDesk(t)
+	d.offer(2)
+	d.link.fill(new(api.Commands))
+	d.hear(d.link, &api.Answers{Answers: []*api.Answer{{Tag: 2, Refusal: &api.Refusal{Code: protocol.Stopping, Retryable: true}}}})
+	d.hear(d.link, &api.Answers{Answers: []*api.Answer{{Tag: 1}}, Time: 1})
+	if d.search == nil || len(d.held) != 1 {
+		t.Errorf("search %v, with %d commands held", d.search, len(d.held))
 	}
 }
 
