@@ -227,6 +227,8 @@ clocks 292 years apart passed for close, and a plan could print control characte
 
 After the fixes, all 33 targets ran for ten minutes each at 61e3fc0, and `FuzzTransfer` and `FuzzIntruder` again at 9a812c0. None found a failing input.
 `FuzzJSON` twice ended with "context deadline exceeded" just as its time ran out, which is [a race in Go's own fuzzer](https://github.com/golang/go/issues/75804). Told to stop after four million executions instead, it passed.
+`FuzzDecode` later failed once at its time limit too. Its output was not kept, so we cannot prove the cause, but that race fits: a target with an empty body failed that way in 4 of 400 runs of 0.3 s under Go 1.26.8.
+Both targets of that name then passed 300,000 executions. Give the fuzzer a count, as in `-fuzztime 300000x`, which sets no deadline.
 
 Someone else read the two tests that this round rewrote, `TestStrangersCannotFillARoom` and `TestEnginesThatDisagreeBlock`, beside the old ones. Each checks all that it did, and more.
 
@@ -236,6 +238,6 @@ Someone else read the two tests that this round rewrote, `TestStrangersCannotFil
   Five such bursts took them to 4.3–4.7 GiB, and then calls with ids were refused as `receipts_full`. A resend must get its reply, so a lower bound has to be replicated, and changes results.
   A quota of their own for large replies would be one. We have not built it.
 - **Clients that share credentials** share their seats, so one can still keep the others out. Strangers are told apart only by address, so behind one proxy a flood can still crowd out a slow handshake.
-- **An observer that lies** can still call any method, and read every record. By our reading it can also mislead the observers that it feeds, pass for another observer,
+- **An observer that lies** can still call any method that [it may pass on](access.md#what-an-observers-key-can-forge), and read every record. By our reading it can also mislead the observers that it feeds, pass for another observer,
   hold a snapshot open, fill a voter's log with warnings, and fail `rulebook status` by giving a malformed address. We did not try those, nor a voter that lies in well-formed packets.
 - **A module that misses the cache** still holds a replica for [30 to 35 ms](sandbox.md#fuel). A dearer load or a smaller memory would cost every honest rule.

@@ -115,3 +115,4 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | [Two guards of probation](probation.md#with-workers) had no test | Taking each out | d46ee78 |
 | The audit took any alarm for a fork's, and expected a halted replica to exit | Its own runs | f122aab |
 | The audit resent writes after their receipts had expired, which voided a run | Its own `replay` check | 78fd440 |
+| `FuzzDecode` failed once at its time limit, most likely by [a race in Go's fuzzer](attacks.md#a-second-round) | Fuzzing | Not ours. Fuzz for a count, and not for a time |

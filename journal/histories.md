@@ -98,7 +98,7 @@ In the ninth audit all seven disks ended up old or empty, and after a restart th
 The cause was the rule that keeps a name from being used twice. A disk can learn an override's term, from a vote request for instance, without getting any of its batches.
 That term then spreads to every voter. A candidate with no batch of the era may not lead in it, so it drew a new era, and it did so on *any* quorum, including all seven voters freshly restarted.
 The rule was meant to finish an override whose founder had crashed. But restarted voters cannot tell that from the loss of every disk that held the history.
-`old-disks-begin-no-history.txt` reproduces it: five answered payments vanished with no operator's word.
+`old-disks-begin-no-history.txt` reproduces it: five answered payments vanished with no operator's word. `missed-override.txtar` plays it on real processes.
 
 | Option | Verdict |
 |---|---|
@@ -125,3 +125,4 @@ Someone who had not written commit 4dd01d1 read it for ways to lose an answer or
 One weakness is left. A voter whose log failed while it ran also casts no vote, and `vouch` still counts it. Its status says to restart it, after which `vouch` can be run again.
 
 The simulator's disks can now be damaged, and three stories vouch for one: for a lost log with voters missing, for lost logs with all present, and for a torn end.
+The second fails if a doubted disk is counted towards a true quorum again.
