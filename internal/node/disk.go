@@ -18,6 +18,7 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/node/transport"
+	"example.com/rulebook/internal/node/witness"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/size"
@@ -37,6 +38,9 @@ type disk struct {
 	mesh *transport.Mesh
 	log  *slog.Logger
 
+	witness   *witness.File      // nil if it keeps none
+	witnessed *consensus.Witness // what that held at the start
+
 	metrics *metrics
 }
 
@@ -49,12 +53,38 @@ func openDisk(ctx context.Context, fs vfs.FS, cfg Config) (*disk, error) {
 	if size.Small() {
 		d.SetPace(smallPace)
 	}
-	return &disk{Disk: d, ctx: ctx, dir: cfg.Data, file: cfg.File, log: cfg.Log}, nil
+	opened := &disk{Disk: d, ctx: ctx, dir: cfg.Data, file: cfg.File, log: cfg.Log}
+	if cfg.Self != 0 {
+		opened.openWitness(witness.Path(id.Cluster, id.Replica))
+	}
+	return opened, nil
+}
+
+func (d *disk) openWitness(path string) {
+	file, found, err := witness.Open(path)
+	if err != nil {
+		d.log.Warn("keeping no witness in this machine's memory, so a restart of this replica will count as a power cut", "error", err)
+		return
+	}
+	d.witness, d.witnessed = file, &found
+}
+
+func (d *disk) closeWitness() {
+	if d.witness != nil {
+		d.witness.Close()
+	}
+}
+
+func (d *disk) Save(writes []consensus.Write) error {
+	if err := d.Disk.Save(writes); err != nil || d.witness == nil {
+		return err
+	}
+	return d.witness.Write(*writes[len(writes)-1].Witness)
 }
 
 func (d *disk) Saved() consensus.Saved {
 	saved := d.Disk.Saved()
-	saved.Doubt = d.Doubt()
+	saved.Doubt, saved.Witness = d.Doubt(), d.witnessed
 	return saved
 }
 

@@ -46,6 +46,7 @@ func (n *Node) Rejoin() (folder string, restart func(), err error) {
 func (n *Node) Rejoining() <-chan struct{} { return n.rejoining }
 
 func (n *Node) closeDisk() error {
+	n.disk.closeWitness()
 	select {
 	case <-n.rejoining:
 		n.log.Warn("setting its history aside, to rejoin the cluster", "kept", filepath.Join(n.disk.dir, n.abandonAs))

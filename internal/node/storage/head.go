@@ -87,7 +87,7 @@ func (h *head) value() []byte {
 	if h.Blank {
 		blank = 1
 	}
-	value := h.History.Append(make([]byte, sumSize, 64))
+	value := consensus.AppendRolls(h.History.Append(make([]byte, sumSize, 256)), h.Rolls)
 	for _, n := range []uint64{h.Term, h.Vote, h.Commit, blank, h.Base.Term, h.Base.Index} {
 		value = binary.AppendUvarint(value, n)
 	}
@@ -101,18 +101,20 @@ func (h *head) value() []byte {
 func parseHead(key, value []byte) (head, error) {
 	body, ok := unseal(key, value)
 	history, body, sound := consensus.ParseHistory(body)
+	rolls, body, whole := consensus.ParseRolls(body)
 	var n []uint64
 	for ok && len(body) > 0 {
 		number, size := binary.Uvarint(body)
 		n, body, ok = append(n, number), body[max(size, 0):], size > 0
 	}
-	if !ok || !sound || len(key) != headKeySize || len(n) < 6 || len(n)%2 != 0 {
+	if !ok || !sound || !whole || len(key) != headKeySize || len(n) < 6 || len(n)%2 != 0 {
 		return head{}, fmt.Errorf("the log's last record, %x, is not a sound head", key)
 	}
 	h := head{epoch: binary.BigEndian.Uint64(key), saves: binary.BigEndian.Uint64(key[batchKeySize:])}
 	h.Saved = consensus.Saved{
 		HardState: consensus.HardState{Term: n[0], Vote: n[1], Commit: n[2]},
 		History:   history,
+		Rolls:     rolls,
 		Blank:     n[3] != 0,
 		Base:      consensus.Position{Term: n[4], Index: n[5]},
 		Last:      binary.BigEndian.Uint64(key[8:]),

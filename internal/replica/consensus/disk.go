@@ -15,6 +15,11 @@ type Position struct {
 	Index uint64 `json:"index"`
 }
 
+// before compares terms first, as Raft does to tell which log is more up to date.
+func (p Position) before(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
 // HardState is what Raft must remember besides its log.
 type HardState struct{ Term, Vote, Commit uint64 }
 
@@ -27,6 +32,10 @@ type Saved struct {
 	Doubt *Doubt
 	// History is the one that the log belongs to.
 	History History
+	// Rolls are the last one that is known to be committed, and all after it.
+	Rolls []PackedRoll
+	// Witness is the one in the machine's memory, or nil if this machine keeps none.
+	Witness *Witness
 	// Base is the position just before the first batch kept.
 	Base Position
 	// Terms holds, for each term in the log, its first batch after Base.
@@ -45,10 +54,15 @@ type Write struct {
 	Hard *HardState
 	// History replaces the history.
 	History *History
+	// Rolls replace the rolls, unless they are nil.
+	Rolls []PackedRoll
 	// Proven clears the blank mark.
 	Proven bool
 	// Trim discards the log up to and including this position, the new base.
 	Trim *Position
+	// Witness replaces the one in the machine's memory, once the rest is synced.
+	// Of the writes that a voter saves together, the last has one.
+	Witness *Witness
 }
 
 // SnapshotMeta says which state a snapshot holds.
@@ -60,6 +74,8 @@ type SnapshotMeta struct {
 	Decided uint64 `json:"decided"`
 	// History is the one that its writer followed, for a disk that loses its log.
 	History PackedHistory `json:"history,omitempty"`
+	// Roll is the last one up to that batch.
+	Roll PackedRoll `json:"roll,omitempty"`
 	// Command is the index of the last command in the state.
 	Command uint64 `json:"command"`
 	// Version is the version of the rules that comes next.

@@ -29,7 +29,7 @@ import (
 const (
 	electionBits = 30
 	randomBits   = 21
-	// doubtBit marks an era that began on a disk that may have lost synced writes.
+	// doubtBit marks an era that began on a disk that may have lost synced writes, or by ending an excusal.
 	doubtBit = 1
 
 	// outcastTicks is how long a voter must hear a majority in a lower era before it parts.
@@ -233,7 +233,7 @@ func (n *Node) provenMajorityIn(era Era) bool {
 		if id == n.cfg.Self {
 			p.term, p.heardAt = n.hard.Term, n.ticks
 		}
-		if p.standing == Proven && EraOf(p.term) == era && n.ticks-p.heardAt <= leaseTicks+n.slack {
+		if p.Standing == Proven && EraOf(p.term) == era && n.ticks-p.heardAt <= leaseTicks+n.slack {
 			count++
 		}
 	}

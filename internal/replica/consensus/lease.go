@@ -61,11 +61,6 @@ func (n *Node) keepEarly(p Packet) {
 	}
 }
 
-// before reports whether a log that ends at p is less up to date than one that ends at q.
-func (p Position) before(q Position) bool {
-	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index)) < 0
-}
-
 // deserted reports whether this leader should step down.
 func (n *Node) deserted() bool {
 	silent, stopped := 0, 0

@@ -105,10 +105,7 @@ func (l *log) batches(lo, hi, maxBytes uint64) []Batch {
 	}
 	batches := make([]Batch, len(entries))
 	for i, e := range entries {
-		batches[i].Position = Position{e.GetTerm(), e.GetIndex()}
-		if !isRoll(e.GetData()) {
-			batches[i].Data = e.GetData()
-		}
+		batches[i] = Batch{Position{e.GetTerm(), e.GetIndex()}, e.GetData()}
 	}
 	return batches
 }

@@ -19,12 +19,9 @@ func TestQuorums(t *testing.T) {
 		"PP-": true, "Pu-": false, "Pub": true, "Pbb": false,
 		"u": true, "b": false,
 	} {
-		var list []Standing
-		for _, letter := range members {
-			list = append(list, standings[letter])
-		}
-		if IsQuorum(list) != want {
-			t.Errorf("IsQuorum(%s) is not %v", members, want)
+		q := Quorum{rolls: rolls{firstRoll(len(members))}}
+		if q.Met(func(voter int) Voice { return Voice{Standing: standings[rune(members[voter-1])]} }) != want {
+			t.Errorf("that %s are a quorum is not %v", members, want)
 		}
 	}
 }
@@ -123,8 +120,8 @@ func TestALatePacketFromAnEarlierBootCostsOneMoreRoll(t *testing.T) {
 
 // Otherwise an ordinary election would carry on from it, and begin no history.
 func TestADoubtedDiskMakesNoTrueQuorum(t *testing.T) {
-	members := []Standing{Doubted, Blank, Vouched}
-	if IsQuorum(members) || !IsVouchedQuorum(members) {
+	voices := func(voter int) Voice { return Voice{Standing: []Standing{Doubted, Blank, Vouched}[voter-1]} }
+	if q := (Quorum{rolls: rolls{firstRoll(3)}}); q.Met(voices) || !q.MetIfVouched(voices) {
 		t.Error("these must be a quorum on the operator's word alone")
 	}
 }

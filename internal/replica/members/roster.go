@@ -57,7 +57,7 @@ type Report struct {
 type Peer struct {
 	Report      *Report
 	ReportedAt  time.Duration
-	Standing    consensus.Standing
+	Voice       consensus.Voice
 	Base        uint64                // where its log starts
 	Checkpoints [2]machine.Checkpoint // its last two, in case it is just ahead of us
 
@@ -270,7 +270,7 @@ func (r *Roster) Take(envelope consensus.Packet, report *Report) {
 		report.Echo = 0
 	}
 	p, now := &r.peers[envelope.From], r.loop.Elapsed()
-	p.Standing, p.Base, p.Report, p.ReportedAt, p.reportedBy = envelope.Standing, envelope.Base, report, now, envelope.FromBoot
+	p.Voice, p.Base, p.Report, p.ReportedAt, p.reportedBy = envelope.Voice(), envelope.Base, report, now, envelope.FromBoot
 	if report.Checkpoint != p.Checkpoints[1] {
 		p.Checkpoints = [2]machine.Checkpoint{p.Checkpoints[1], report.Checkpoint}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"example.com/rulebook/internal/replica/attest"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // Batch is one entry of the log:
@@ -112,10 +113,10 @@ func Stamp(parcels, stamp []byte, limit int) (stamped []byte) {
 }
 
 // Parse reads a batch, reusing b's memory. The commands share memory with data,
-// or with the next batch that b reads.
+// or with the next batch that b reads. The entries that consensus adds hold no commands.
 func (b *Batch) Parse(data []byte) error {
 	*b = Batch{Commands: b.Commands[:0], Parcels: b.Parcels[:0], unpacked: b.unpacked}
-	if len(data) == 0 {
+	if len(data) == 0 || consensus.IsRoll(data) {
 		return nil
 	}
 	if data[0] == packedFormat {

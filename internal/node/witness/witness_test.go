@@ -1,0 +1,73 @@
+package witness
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+var sample = consensus.Witness{Term: 1, Vote: 2, Last: consensus.Position{Term: 3, Index: 4}, Commit: consensus.Position{Term: 5, Index: 6}}
+
+// visit opens a witness, leaves the sample in it, and returns what it found.
+func visit(t *testing.T, path, boot string) consensus.Witness {
+	t.Helper()
+	f, found, err := open(path, []byte(boot))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if err := f.Write(sample); err != nil {
+		t.Fatal(err)
+	}
+	return found
+}
+
+func TestAWitnessOutlivesTheProcessButNotTheBoot(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "memory", "r1")
+	for i, step := range []struct {
+		boot string
+		want consensus.Witness
+	}{{"one", consensus.Witness{}}, {"one", sample}, {"two", consensus.Witness{}}, {"two", sample}} {
+		if found := visit(t, path, step.boot); found != step.want {
+			t.Errorf("start %d found %+v", i+1, found)
+		}
+	}
+}
+
+func TestADamagedWitnessIsVoid(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "memory", "r1")
+	visit(t, path, "one")
+	sound, _ := os.ReadFile(path)
+	for at := range sound {
+		flipped := append([]byte(nil), sound...)
+		flipped[at] ^= 1
+		for _, damaged := range [][]byte{flipped, sound[:at]} {
+			if err := os.WriteFile(path, damaged, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if found := visit(t, path, "one"); found != (consensus.Witness{}) {
+				t.Fatalf("damage at byte %d left %+v", at, found)
+			}
+		}
+	}
+}
+
+func TestAWitnessIsRefusedWhereOthersCouldWriteIt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "memory", "r1")
+	f, _, err := open(path, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := open(path, nil); err == nil {
+		t.Error("two replicas share a witness")
+	}
+	f.Close()
+	if err := os.Chmod(filepath.Dir(path), 0o777); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := open(path, nil); err == nil {
+		t.Error("it took a witness from a folder that is open to all")
+	}
+}

@@ -1,0 +1,62 @@
+package consensus
+
+// Rules 12 and 13 are safe whoever is excused, and whenever. This file is the leader's policy.
+//
+// Excusing a voter lets the rest recover from a power cut without it. The price is that it
+// cannot help to form a quorum until it is readmitted. So it is excused only while it alone is away.
+
+const (
+	// awayTicks is the silence after which a voter is away. Most restarts are quicker.
+	awayTicks = 500
+	// leastToExcuse is the size of the smallest cluster that can still lose a voter after excusing one.
+	leastToExcuse = 5
+)
+
+// whomToExcuse returns the voters that the next roll should list as excused, given the quorum for the log's end.
+func (n *Node) whomToExcuse(q Quorum) Set {
+	if q.barred != q.waived {
+		return q.barred & q.rolls.latest().excused() // the last decision is not yet committed
+	}
+	voters, excused := q.rolls.latest().Voters(), q.waived
+	var silent, away Set
+	for voter := range voters.All() {
+		if n.lately(voter).Standing == Absent {
+			silent = silent.With(voter)
+		}
+		if silent.Has(voter) && n.ticks-n.peers[voter].heardAt > awayTicks {
+			away = away.With(voter)
+		}
+	}
+	switch {
+	case q.Spare(n.lately) < 0:
+		// Readmitting a silent voter could not be committed, and would only make the cluster wait for it.
+		return excused & silent
+	case excused == 0 && away.Len() == 1 && silent == away && voters.Len() >= leastToExcuse:
+		return away
+	case away&^excused != 0:
+		return 0
+	}
+	return excused & silent
+}
+
+// lately returns a voter's voice, if it has been heard within a lease.
+func (n *Node) lately(voter int) Voice {
+	if p := n.peers[voter]; voter == n.cfg.Self || n.ticks-p.heardAt <= leaseTicks+n.slack {
+		return p.Voice
+	}
+	return Voice{}
+}
+
+// logExcusals tells the operator what a roll changes.
+func (n *Node) logExcusals(before, after Set) {
+	for voter := range (after &^ before).All() {
+		n.cfg.Log.Warn("excusing a voter that is away, so that the rest can recover from a power cut without it", "voter", n.cfg.Name(voter))
+	}
+	for voter := range (before &^ after).All() {
+		n.cfg.Log.Info("readmitting a voter", "voter", n.cfg.Name(voter))
+	}
+}
+
+// pardons reports whether the era has ended a roll's excusals. An override does so if it accepts
+// a loss, since the others may have answered commands that an excused voter never saw.
+func (e Era) pardons(roll Roll) bool { return e&doubtBit != 0 && EraOf(roll.Term) < e }
