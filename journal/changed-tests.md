@@ -293,3 +293,11 @@ The scenarios have the verb `relays`, and a `ping` can come `via` observers. `ke
 
 Two reviewers who wrote none of the changes that they judged made these reviews, from the history. The first covers 6f13989 to b19b55d.
 The second covers the first's own edits, the entries that it left open, and every commit up to 1037f8e.
+
+## A power cut also destroys the witness
+
+A voter now keeps a witness in its machine's memory, which lets it count as soon as it restarts. Tests that kill a replica would have become easier without a word of them changing.
+So the simulator's `crash`, `restart`, `roll-back` and `wipe`, the drill's `kill`, `wipe` and `rewind`, and the scripts' `signal KILL` and `kill-replica` now delete the witness too.
+No story, script or workload changed. Six planted bugs plant the same bug where its code now is, and two tests of quorums ask the same questions of the new `Quorum` type.
+Packets and rolls are longer, and a roll's commit takes a sync of its own, so each seed draws a different run than before.
+**Review:** pending.

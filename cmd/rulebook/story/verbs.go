@@ -23,6 +23,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/node/witness"
 )
 
 // Patience bounds a wait for something that must happen. It is no measure of speed.
@@ -46,6 +47,7 @@ func running(ts *testscript.TestScript) processes { return ts.Value(processesKey
 
 func (p processes) killAll() {
 	for _, cmd := range p {
+		forgetWitness(cmd.Process.Pid)
 		cmd.Process.Kill()
 		cmd.Wait()
 	}
@@ -67,11 +69,26 @@ func start(ts *testscript.TestScript, _ bool, args []string) {
 var signals = map[string]syscall.Signal{"INT": syscall.SIGINT, "TERM": syscall.SIGTERM, "KILL": syscall.SIGKILL}
 
 // signal SIGNAL NAMES... ends programs. Unless they were killed, they must exit with 0.
+// KILL stands for a power cut, and so a replica's witness goes too.
 func signal(ts *testscript.TestScript, _ bool, args []string) {
 	for _, name := range args[1:] {
+		if args[0] == "KILL" {
+			ts.Check(forgetWitness(running(ts)[name].Process.Pid))
+		}
 		ts.Check(running(ts)[name].Process.Signal(signals[args[0]]))
 	}
 	finish(ts, args[0] == "KILL", args[1:])
+}
+
+// forgetWitness deletes what a process has open in the machine's memory.
+func forgetWitness(pid int) error {
+	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	for _, file := range files {
+		if path, _ := os.Readlink(file); strings.HasPrefix(path, witness.Folder()+"/") {
+			return os.Remove(path)
+		}
+	}
+	return nil
 }
 
 // [!] pause NAMES... freezes programs, or lets them go on.
@@ -158,6 +175,7 @@ func killReplica(ts *testscript.TestScript, _ bool, args []string) {
 	if err := json.Unmarshal([]byte(ts.ReadFile("stdout")), &status); err != nil || status.PID <= 0 {
 		ts.Fatalf("the status has no pid: %v", err)
 	}
+	ts.Check(forgetWitness(status.PID))
 	ts.Check(syscall.Kill(status.PID, syscall.SIGKILL))
 }
 

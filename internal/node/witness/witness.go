@@ -25,10 +25,11 @@ const (
 	bootID = "/proc/sys/kernel/random/boot_id"
 )
 
-// Path returns where this user's replica of a cluster keeps its witness.
-func Path(cluster, replica string) string {
-	return filepath.Join(memory, fmt.Sprint("rulebook-", os.Getuid()), cluster+"-"+replica)
-}
+// Folder returns where this user's replicas keep their witnesses.
+func Folder() string { return filepath.Join(memory, fmt.Sprint("rulebook-", os.Getuid())) }
+
+// Path returns that of one replica's witness.
+func Path(cluster, replica string) string { return filepath.Join(Folder(), cluster+"-"+replica) }
 
 // Forget does to a replica's witness what a power cut would.
 func Forget(cluster, replica string) error {
