@@ -20,6 +20,8 @@ const (
 	DefaultLife = time.Minute
 	// KeyLife is how long the receipt of a command is kept, if its caller chose the key or id and asks for nothing else.
 	KeyLife = 5 * time.Minute
+	// MarkEvery is how often a replica tells an idle reader of the feed how far it has got.
+	MarkEvery = 200 * time.Millisecond
 	// MaxMessageBytes bounds a gRPC message or an HTTP body that a replica accepts.
 	MaxMessageBytes = 1 << 20
 	// MaxMessageCommands bounds the commands in one message of a stream.
@@ -35,7 +37,9 @@ const (
 	CodeBadRequest     = "bad_request"
 	CodeCannot         = "cannot" // an operator asked for what the replica's state rules out
 	CodeForbidden      = "forbidden"
+	CodeGone           = "gone" // the replica no longer has that part of the feed
 	CodeNotFound       = "not_found"
+	CodeOtherHistory   = "other_history" // a reader's index counts in another history
 	CodeTooLarge       = protocol.TooLarge
 	CodeUnknownVersion = "unknown_version"
 

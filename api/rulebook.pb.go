@@ -884,6 +884,319 @@ func (x *PingReply) GetTime() int64 {
 	return 0
 }
 
+type FeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last index that the reader has dealt with. If it is absent, the feed begins now.
+	After *uint64 `protobuf:"varint,1,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	// The history in which that counts. Any other is refused. If it is empty, any will do.
+	History string `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	// The stream ends after this index. With 0 it goes on.
+	Until uint64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	// Only writes with one of these methods, that touched one of these keys. An empty list allows any.
+	Methods []string `protobuf:"bytes,4,rep,name=methods,proto3" json:"methods,omitempty"`
+	Keys    [][]byte `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Arguments and replies are JSON, and not wire bytes.
+	Json              bool `protobuf:"varint,6,opt,name=json,proto3" json:"json,omitempty"`
+	IntegersAsStrings bool `protobuf:"varint,7,opt,name=integers_as_strings,json=integersAsStrings,proto3" json:"integers_as_strings,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FeedRequest) Reset() {
+	*x = FeedRequest{}
+	mi := &file_rulebook_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRequest) ProtoMessage() {}
+
+func (x *FeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
+func (*FeedRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FeedRequest) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *FeedRequest) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetMethods() []string {
+	if x != nil {
+		return x.Methods
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetJson() bool {
+	if x != nil {
+		return x.Json
+	}
+	return false
+}
+
+func (x *FeedRequest) GetIntegersAsStrings() bool {
+	if x != nil {
+		return x.IntegersAsStrings
+	}
+	return false
+}
+
+// FeedPart comes at least once a second, even without writes.
+type FeedPart struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Writes []*Write               `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Every write up to this index has now been sent.
+	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	History string `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	// The cluster's time now.
+	Time int64 `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
+	// A version's encoded description, with its first write in wire bytes.
+	Descriptions  map[uint32][]byte `protobuf:"bytes,5,rep,name=descriptions,proto3" json:"descriptions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPart) Reset() {
+	*x = FeedPart{}
+	mi := &file_rulebook_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPart) ProtoMessage() {}
+
+func (x *FeedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPart.ProtoReflect.Descriptor instead.
+func (*FeedPart) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FeedPart) GetWrites() []*Write {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *FeedPart) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *FeedPart) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *FeedPart) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *FeedPart) GetDescriptions() map[uint32][]byte {
+	if x != nil {
+		return x.Descriptions
+	}
+	return nil
+}
+
+// Write is a call that ran, of a method that is not read-only.
+type Write struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Version uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Time    int64                  `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
+	// The name in its sender's credentials.
+	Caller string `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	Method string `protobuf:"bytes,5,opt,name=method,proto3" json:"method,omitempty"`
+	// Those of the records that it read or wrote, in order.
+	Keys    [][]byte `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	Outcome Outcome  `protobuf:"varint,7,opt,name=outcome,proto3,enum=rulebook.v1.Outcome" json:"outcome,omitempty"`
+	Reason  string   `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	// In one form or the other, as the request asked.
+	Arguments     []byte `protobuf:"bytes,9,opt,name=arguments,proto3" json:"arguments,omitempty"`
+	Reply         []byte `protobuf:"bytes,10,opt,name=reply,proto3" json:"reply,omitempty"`
+	ArgumentsJson string `protobuf:"bytes,11,opt,name=arguments_json,json=argumentsJson,proto3" json:"arguments_json,omitempty"`
+	ReplyJson     string `protobuf:"bytes,12,opt,name=reply_json,json=replyJson,proto3" json:"reply_json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Write) Reset() {
+	*x = Write{}
+	mi := &file_rulebook_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Write) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Write) ProtoMessage() {}
+
+func (x *Write) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Write.ProtoReflect.Descriptor instead.
+func (*Write) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Write) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Write) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Write) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Write) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *Write) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *Write) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Write) GetOutcome() Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *Write) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Write) GetArguments() []byte {
+	if x != nil {
+		return x.Arguments
+	}
+	return nil
+}
+
+func (x *Write) GetReply() []byte {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *Write) GetArgumentsJson() string {
+	if x != nil {
+		return x.ArgumentsJson
+	}
+	return ""
+}
+
+func (x *Write) GetReplyJson() string {
+	if x != nil {
+		return x.ReplyJson
+	}
+	return ""
+}
+
 // DescribeRequest names a version by its number, or by an index that it ruled.
 // With neither, it names the active one. The answer is linearizable, and a
 // number that the replica already knows costs no round of consensus.
@@ -897,7 +1210,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_rulebook_proto_msgTypes[10]
+	mi := &file_rulebook_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1222,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[10]
+	mi := &file_rulebook_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1235,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{10}
+	return file_rulebook_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DescribeRequest) GetVersion() uint32 {
@@ -954,7 +1267,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_rulebook_proto_msgTypes[11]
+	mi := &file_rulebook_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1279,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[11]
+	mi := &file_rulebook_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1292,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{11}
+	return file_rulebook_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Description) GetVersion() uint32 {
@@ -1038,7 +1351,7 @@ type Method struct {
 
 func (x *Method) Reset() {
 	*x = Method{}
-	mi := &file_rulebook_proto_msgTypes[12]
+	mi := &file_rulebook_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1363,7 @@ func (x *Method) String() string {
 func (*Method) ProtoMessage() {}
 
 func (x *Method) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[12]
+	mi := &file_rulebook_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1376,7 @@ func (x *Method) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Method.ProtoReflect.Descriptor instead.
 func (*Method) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{12}
+	return file_rulebook_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Method) GetName() string {
@@ -1109,7 +1422,7 @@ type VersionsRequest struct {
 
 func (x *VersionsRequest) Reset() {
 	*x = VersionsRequest{}
-	mi := &file_rulebook_proto_msgTypes[13]
+	mi := &file_rulebook_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1434,7 @@ func (x *VersionsRequest) String() string {
 func (*VersionsRequest) ProtoMessage() {}
 
 func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[13]
+	mi := &file_rulebook_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1447,7 @@ func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsRequest.ProtoReflect.Descriptor instead.
 func (*VersionsRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{13}
+	return file_rulebook_proto_rawDescGZIP(), []int{16}
 }
 
 type VersionList struct {
@@ -1149,7 +1462,7 @@ type VersionList struct {
 
 func (x *VersionList) Reset() {
 	*x = VersionList{}
-	mi := &file_rulebook_proto_msgTypes[14]
+	mi := &file_rulebook_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1474,7 @@ func (x *VersionList) String() string {
 func (*VersionList) ProtoMessage() {}
 
 func (x *VersionList) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[14]
+	mi := &file_rulebook_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1487,7 @@ func (x *VersionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionList.ProtoReflect.Descriptor instead.
 func (*VersionList) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{14}
+	return file_rulebook_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VersionList) GetIndex() uint64 {
@@ -1227,7 +1540,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_rulebook_proto_msgTypes[15]
+	mi := &file_rulebook_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1552,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[15]
+	mi := &file_rulebook_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1565,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{15}
+	return file_rulebook_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Version) GetNumber() uint32 {
@@ -1391,7 +1704,7 @@ type Probation struct {
 
 func (x *Probation) Reset() {
 	*x = Probation{}
-	mi := &file_rulebook_proto_msgTypes[16]
+	mi := &file_rulebook_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1716,7 @@ func (x *Probation) String() string {
 func (*Probation) ProtoMessage() {}
 
 func (x *Probation) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[16]
+	mi := &file_rulebook_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1729,7 @@ func (x *Probation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probation.ProtoReflect.Descriptor instead.
 func (*Probation) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{16}
+	return file_rulebook_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Probation) GetWindow() uint32 {
@@ -1462,7 +1775,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_rulebook_proto_msgTypes[17]
+	mi := &file_rulebook_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1787,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[17]
+	mi := &file_rulebook_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1800,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{17}
+	return file_rulebook_proto_rawDescGZIP(), []int{20}
 }
 
 type StatusReply struct {
@@ -1500,7 +1813,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_rulebook_proto_msgTypes[18]
+	mi := &file_rulebook_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1825,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[18]
+	mi := &file_rulebook_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1838,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{18}
+	return file_rulebook_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatusReply) GetJson() string {
@@ -1551,7 +1864,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_rulebook_proto_msgTypes[19]
+	mi := &file_rulebook_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1876,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[19]
+	mi := &file_rulebook_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1889,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{19}
+	return file_rulebook_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Chunk) GetModule() string {
@@ -1615,7 +1928,7 @@ type StageReply struct {
 
 func (x *StageReply) Reset() {
 	*x = StageReply{}
-	mi := &file_rulebook_proto_msgTypes[20]
+	mi := &file_rulebook_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1940,7 @@ func (x *StageReply) String() string {
 func (*StageReply) ProtoMessage() {}
 
 func (x *StageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[20]
+	mi := &file_rulebook_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1953,7 @@ func (x *StageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReply.ProtoReflect.Descriptor instead.
 func (*StageReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{20}
+	return file_rulebook_proto_rawDescGZIP(), []int{23}
 }
 
 type ProgressRequest struct {
@@ -1653,7 +1966,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_rulebook_proto_msgTypes[21]
+	mi := &file_rulebook_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1978,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[21]
+	mi := &file_rulebook_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1991,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{21}
+	return file_rulebook_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProgressRequest) GetModule() string {
@@ -1705,7 +2018,7 @@ type ProgressReply struct {
 
 func (x *ProgressReply) Reset() {
 	*x = ProgressReply{}
-	mi := &file_rulebook_proto_msgTypes[22]
+	mi := &file_rulebook_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +2030,7 @@ func (x *ProgressReply) String() string {
 func (*ProgressReply) ProtoMessage() {}
 
 func (x *ProgressReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[22]
+	mi := &file_rulebook_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +2043,7 @@ func (x *ProgressReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReply.ProtoReflect.Descriptor instead.
 func (*ProgressReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{22}
+	return file_rulebook_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProgressReply) GetActive() *Version {
@@ -1795,7 +2108,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_rulebook_proto_msgTypes[23]
+	mi := &file_rulebook_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +2120,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[23]
+	mi := &file_rulebook_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +2133,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{23}
+	return file_rulebook_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Schedule) GetAt() int64 {
@@ -1899,7 +2212,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_rulebook_proto_msgTypes[24]
+	mi := &file_rulebook_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2224,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[24]
+	mi := &file_rulebook_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2237,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{24}
+	return file_rulebook_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Staged) GetSize() uint32 {
@@ -1972,7 +2285,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_rulebook_proto_msgTypes[25]
+	mi := &file_rulebook_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2297,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[25]
+	mi := &file_rulebook_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2310,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{25}
+	return file_rulebook_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Vote) GetReplica() string {
@@ -2055,7 +2368,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_rulebook_proto_msgTypes[26]
+	mi := &file_rulebook_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2380,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[26]
+	mi := &file_rulebook_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2393,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{26}
+	return file_rulebook_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Migration) GetVersion() uint32 {
@@ -2168,7 +2481,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_rulebook_proto_msgTypes[27]
+	mi := &file_rulebook_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2493,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[27]
+	mi := &file_rulebook_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2506,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{27}
+	return file_rulebook_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Activation) GetModule() string {
@@ -2265,7 +2578,7 @@ type Activated struct {
 
 func (x *Activated) Reset() {
 	*x = Activated{}
-	mi := &file_rulebook_proto_msgTypes[28]
+	mi := &file_rulebook_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2590,7 @@ func (x *Activated) String() string {
 func (*Activated) ProtoMessage() {}
 
 func (x *Activated) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[28]
+	mi := &file_rulebook_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2603,7 @@ func (x *Activated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activated.ProtoReflect.Descriptor instead.
 func (*Activated) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{28}
+	return file_rulebook_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Activated) GetIndex() uint64 {
@@ -2327,7 +2640,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_rulebook_proto_msgTypes[29]
+	mi := &file_rulebook_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2652,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[29]
+	mi := &file_rulebook_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2665,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{29}
+	return file_rulebook_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RollbackRequest) GetReplaces() uint32 {
@@ -2388,7 +2701,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2713,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2726,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{30}
+	return file_rulebook_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SteerRequest) GetAction() Action {
@@ -2446,7 +2759,7 @@ type SteerReply struct {
 
 func (x *SteerReply) Reset() {
 	*x = SteerReply{}
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2771,7 @@ func (x *SteerReply) String() string {
 func (*SteerReply) ProtoMessage() {}
 
 func (x *SteerReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2784,7 @@ func (x *SteerReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerReply.ProtoReflect.Descriptor instead.
 func (*SteerReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{31}
+	return file_rulebook_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SteerReply) GetIndex() uint64 {
@@ -2493,7 +2806,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2818,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2831,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{32}
+	return file_rulebook_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RevokeRequest) GetName() string {
@@ -2552,7 +2865,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2877,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2890,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{33}
+	return file_rulebook_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RevokeReply) GetIndex() uint64 {
@@ -2600,7 +2913,7 @@ type SetRelaysRequest struct {
 
 func (x *SetRelaysRequest) Reset() {
 	*x = SetRelaysRequest{}
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2925,7 @@ func (x *SetRelaysRequest) String() string {
 func (*SetRelaysRequest) ProtoMessage() {}
 
 func (x *SetRelaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2938,7 @@ func (x *SetRelaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRelaysRequest.ProtoReflect.Descriptor instead.
 func (*SetRelaysRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{34}
+	return file_rulebook_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetRelaysRequest) GetCalls() []string {
@@ -2659,7 +2972,7 @@ type SetRelaysReply struct {
 
 func (x *SetRelaysReply) Reset() {
 	*x = SetRelaysReply{}
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2984,7 @@ func (x *SetRelaysReply) String() string {
 func (*SetRelaysReply) ProtoMessage() {}
 
 func (x *SetRelaysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2997,7 @@ func (x *SetRelaysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRelaysReply.ProtoReflect.Descriptor instead.
 func (*SetRelaysReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{35}
+	return file_rulebook_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetRelaysReply) GetIndex() uint64 {
@@ -2709,7 +3022,7 @@ type SetQuotasRequest struct {
 
 func (x *SetQuotasRequest) Reset() {
 	*x = SetQuotasRequest{}
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +3034,7 @@ func (x *SetQuotasRequest) String() string {
 func (*SetQuotasRequest) ProtoMessage() {}
 
 func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +3047,7 @@ func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotasRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{36}
+	return file_rulebook_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetQuotasRequest) GetRecordBytes() int64 {
@@ -2783,7 +3096,7 @@ type SetQuotasReply struct {
 
 func (x *SetQuotasReply) Reset() {
 	*x = SetQuotasReply{}
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +3108,7 @@ func (x *SetQuotasReply) String() string {
 func (*SetQuotasReply) ProtoMessage() {}
 
 func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +3121,7 @@ func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasReply.ProtoReflect.Descriptor instead.
 func (*SetQuotasReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{37}
+	return file_rulebook_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetQuotasReply) GetIndex() uint64 {
@@ -2837,7 +3150,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +3162,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +3175,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{38}
+	return file_rulebook_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RaiseLevelRequest) GetLevel() uint32 {
@@ -2895,7 +3208,7 @@ type RaiseLevelReply struct {
 
 func (x *RaiseLevelReply) Reset() {
 	*x = RaiseLevelReply{}
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3220,7 @@ func (x *RaiseLevelReply) String() string {
 func (*RaiseLevelReply) ProtoMessage() {}
 
 func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3233,7 @@ func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelReply.ProtoReflect.Descriptor instead.
 func (*RaiseLevelReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{39}
+	return file_rulebook_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RaiseLevelReply) GetIndex() uint64 {
@@ -2940,7 +3253,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3265,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3278,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{40}
+	return file_rulebook_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -3001,7 +3314,7 @@ type Direction struct {
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3326,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3339,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{41}
+	return file_rulebook_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -3089,7 +3402,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3414,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3427,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{42}
+	return file_rulebook_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -3162,7 +3475,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3487,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3500,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{43}
+	return file_rulebook_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Plan) GetJson() string {
@@ -3206,7 +3519,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3531,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3544,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{44}
+	return file_rulebook_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -3249,7 +3562,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3574,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3587,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{45}
+	return file_rulebook_proto_rawDescGZIP(), []int{48}
 }
 
 type PostPlanReply struct {
@@ -3285,7 +3598,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3610,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3623,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{46}
+	return file_rulebook_proto_rawDescGZIP(), []int{49}
 }
 
 type BackupRequest struct {
@@ -3323,7 +3636,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3648,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3661,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{47}
+	return file_rulebook_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BackupRequest) GetAsItIs() bool {
@@ -3368,7 +3681,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3693,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3706,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{48}
+	return file_rulebook_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -3413,7 +3726,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3738,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3751,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{49}
+	return file_rulebook_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -3456,7 +3769,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3781,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3794,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{50}
+	return file_rulebook_proto_rawDescGZIP(), []int{53}
 }
 
 type ResolveRequest struct {
@@ -3492,7 +3805,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3817,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3830,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{51}
+	return file_rulebook_proto_rawDescGZIP(), []int{54}
 }
 
 type ResolveReply struct {
@@ -3528,7 +3841,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3853,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3866,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{52}
+	return file_rulebook_proto_rawDescGZIP(), []int{55}
 }
 
 // LogPosition names a batch, which is one Raft entry.
@@ -3567,7 +3880,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3892,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3905,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{53}
+	return file_rulebook_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -3621,7 +3934,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3946,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3959,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{54}
+	return file_rulebook_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -3678,7 +3991,7 @@ type LogPart struct {
 
 func (x *LogPart) Reset() {
 	*x = LogPart{}
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +4003,7 @@ func (x *LogPart) String() string {
 func (*LogPart) ProtoMessage() {}
 
 func (x *LogPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +4016,7 @@ func (x *LogPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
 func (*LogPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{55}
+	return file_rulebook_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LogPart) GetBase() uint64 {
@@ -3752,7 +4065,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3764,7 +4077,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3777,7 +4090,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{56}
+	return file_rulebook_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LogBatch) GetPosition() *LogPosition {
@@ -3802,7 +4115,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +4127,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +4140,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{57}
+	return file_rulebook_proto_rawDescGZIP(), []int{60}
 }
 
 type RejoinReply struct {
@@ -3840,7 +4153,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +4165,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +4178,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{58}
+	return file_rulebook_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -3940,7 +4253,40 @@ const file_rulebook_proto_rawDesc = "" +
 	"\tPingReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x10R\x04time\"A\n" +
+	"\x04time\x18\x03 \x01(\x10R\x04time\"\xd4\x01\n" +
+	"\vFeedRequest\x12\x19\n" +
+	"\x05after\x18\x01 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x04R\x05until\x12\x18\n" +
+	"\amethods\x18\x04 \x03(\tR\amethods\x12\x12\n" +
+	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x12\n" +
+	"\x04json\x18\x06 \x01(\bR\x04json\x12.\n" +
+	"\x13integers_as_strings\x18\a \x01(\bR\x11integersAsStringsB\b\n" +
+	"\x06_after\"\x8c\x02\n" +
+	"\bFeedPart\x12*\n" +
+	"\x06writes\x18\x01 \x03(\v2\x12.rulebook.v1.WriteR\x06writes\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\tR\ahistory\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x10R\x04time\x12K\n" +
+	"\fdescriptions\x18\x05 \x03(\v2'.rulebook.v1.FeedPart.DescriptionsEntryR\fdescriptions\x1a?\n" +
+	"\x11DescriptionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd1\x02\n" +
+	"\x05Write\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x10R\x04time\x12\x16\n" +
+	"\x06caller\x18\x04 \x01(\tR\x06caller\x12\x16\n" +
+	"\x06method\x18\x05 \x01(\tR\x06method\x12\x12\n" +
+	"\x04keys\x18\x06 \x03(\fR\x04keys\x12.\n" +
+	"\aoutcome\x18\a \x01(\x0e2\x14.rulebook.v1.OutcomeR\aoutcome\x12\x16\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\x12\x1c\n" +
+	"\targuments\x18\t \x01(\fR\targuments\x12\x14\n" +
+	"\x05reply\x18\n" +
+	" \x01(\fR\x05reply\x12%\n" +
+	"\x0earguments_json\x18\v \x01(\tR\rargumentsJson\x12\x1d\n" +
+	"\n" +
+	"reply_json\x18\f \x01(\tR\treplyJson\"A\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\x01\n" +
@@ -4157,12 +4503,13 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\xc9\f\n" +
+	"\rACTION_RESUME\x10\x032\x84\r\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
 	"\bPosition\x12\x1c.rulebook.v1.PositionRequest\x1a\x1a.rulebook.v1.PositionReply\x128\n" +
-	"\x04Ping\x12\x18.rulebook.v1.PingRequest\x1a\x16.rulebook.v1.PingReply\x12B\n" +
+	"\x04Ping\x12\x18.rulebook.v1.PingRequest\x1a\x16.rulebook.v1.PingReply\x129\n" +
+	"\x04Feed\x12\x18.rulebook.v1.FeedRequest\x1a\x15.rulebook.v1.FeedPart0\x01\x12B\n" +
 	"\bDescribe\x12\x1c.rulebook.v1.DescribeRequest\x1a\x18.rulebook.v1.Description\x12B\n" +
 	"\bVersions\x12\x1c.rulebook.v1.VersionsRequest\x1a\x18.rulebook.v1.VersionList\x12>\n" +
 	"\x06Status\x12\x1a.rulebook.v1.StatusRequest\x1a\x18.rulebook.v1.StatusReply\x124\n" +
@@ -4199,7 +4546,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),              // 0: rulebook.v1.Outcome
 	(Action)(0),               // 1: rulebook.v1.Action
@@ -4213,135 +4560,144 @@ var file_rulebook_proto_goTypes = []any{
 	(*PositionReply)(nil),     // 9: rulebook.v1.PositionReply
 	(*PingRequest)(nil),       // 10: rulebook.v1.PingRequest
 	(*PingReply)(nil),         // 11: rulebook.v1.PingReply
-	(*DescribeRequest)(nil),   // 12: rulebook.v1.DescribeRequest
-	(*Description)(nil),       // 13: rulebook.v1.Description
-	(*Method)(nil),            // 14: rulebook.v1.Method
-	(*VersionsRequest)(nil),   // 15: rulebook.v1.VersionsRequest
-	(*VersionList)(nil),       // 16: rulebook.v1.VersionList
-	(*Version)(nil),           // 17: rulebook.v1.Version
-	(*Probation)(nil),         // 18: rulebook.v1.Probation
-	(*StatusRequest)(nil),     // 19: rulebook.v1.StatusRequest
-	(*StatusReply)(nil),       // 20: rulebook.v1.StatusReply
-	(*Chunk)(nil),             // 21: rulebook.v1.Chunk
-	(*StageReply)(nil),        // 22: rulebook.v1.StageReply
-	(*ProgressRequest)(nil),   // 23: rulebook.v1.ProgressRequest
-	(*ProgressReply)(nil),     // 24: rulebook.v1.ProgressReply
-	(*Schedule)(nil),          // 25: rulebook.v1.Schedule
-	(*Staged)(nil),            // 26: rulebook.v1.Staged
-	(*Vote)(nil),              // 27: rulebook.v1.Vote
-	(*Migration)(nil),         // 28: rulebook.v1.Migration
-	(*Activation)(nil),        // 29: rulebook.v1.Activation
-	(*Activated)(nil),         // 30: rulebook.v1.Activated
-	(*RollbackRequest)(nil),   // 31: rulebook.v1.RollbackRequest
-	(*SteerRequest)(nil),      // 32: rulebook.v1.SteerRequest
-	(*SteerReply)(nil),        // 33: rulebook.v1.SteerReply
-	(*RevokeRequest)(nil),     // 34: rulebook.v1.RevokeRequest
-	(*RevokeReply)(nil),       // 35: rulebook.v1.RevokeReply
-	(*SetRelaysRequest)(nil),  // 36: rulebook.v1.SetRelaysRequest
-	(*SetRelaysReply)(nil),    // 37: rulebook.v1.SetRelaysReply
-	(*SetQuotasRequest)(nil),  // 38: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),    // 39: rulebook.v1.SetQuotasReply
-	(*RaiseLevelRequest)(nil), // 40: rulebook.v1.RaiseLevelRequest
-	(*RaiseLevelReply)(nil),   // 41: rulebook.v1.RaiseLevelReply
-	(*DownloadRequest)(nil),   // 42: rulebook.v1.DownloadRequest
-	(*Direction)(nil),         // 43: rulebook.v1.Direction
-	(*RehearsalReport)(nil),   // 44: rulebook.v1.RehearsalReport
-	(*Plan)(nil),              // 45: rulebook.v1.Plan
-	(*CueRequest)(nil),        // 46: rulebook.v1.CueRequest
-	(*CueReply)(nil),          // 47: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),     // 48: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),     // 49: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),        // 50: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),      // 51: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),        // 52: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),    // 53: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),      // 54: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),       // 55: rulebook.v1.LogPosition
-	(*LogRequest)(nil),        // 56: rulebook.v1.LogRequest
-	(*LogPart)(nil),           // 57: rulebook.v1.LogPart
-	(*LogBatch)(nil),          // 58: rulebook.v1.LogBatch
-	(*RejoinRequest)(nil),     // 59: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),       // 60: rulebook.v1.RejoinReply
-	nil,                       // 61: rulebook.v1.Answers.DescriptionsEntry
+	(*FeedRequest)(nil),       // 12: rulebook.v1.FeedRequest
+	(*FeedPart)(nil),          // 13: rulebook.v1.FeedPart
+	(*Write)(nil),             // 14: rulebook.v1.Write
+	(*DescribeRequest)(nil),   // 15: rulebook.v1.DescribeRequest
+	(*Description)(nil),       // 16: rulebook.v1.Description
+	(*Method)(nil),            // 17: rulebook.v1.Method
+	(*VersionsRequest)(nil),   // 18: rulebook.v1.VersionsRequest
+	(*VersionList)(nil),       // 19: rulebook.v1.VersionList
+	(*Version)(nil),           // 20: rulebook.v1.Version
+	(*Probation)(nil),         // 21: rulebook.v1.Probation
+	(*StatusRequest)(nil),     // 22: rulebook.v1.StatusRequest
+	(*StatusReply)(nil),       // 23: rulebook.v1.StatusReply
+	(*Chunk)(nil),             // 24: rulebook.v1.Chunk
+	(*StageReply)(nil),        // 25: rulebook.v1.StageReply
+	(*ProgressRequest)(nil),   // 26: rulebook.v1.ProgressRequest
+	(*ProgressReply)(nil),     // 27: rulebook.v1.ProgressReply
+	(*Schedule)(nil),          // 28: rulebook.v1.Schedule
+	(*Staged)(nil),            // 29: rulebook.v1.Staged
+	(*Vote)(nil),              // 30: rulebook.v1.Vote
+	(*Migration)(nil),         // 31: rulebook.v1.Migration
+	(*Activation)(nil),        // 32: rulebook.v1.Activation
+	(*Activated)(nil),         // 33: rulebook.v1.Activated
+	(*RollbackRequest)(nil),   // 34: rulebook.v1.RollbackRequest
+	(*SteerRequest)(nil),      // 35: rulebook.v1.SteerRequest
+	(*SteerReply)(nil),        // 36: rulebook.v1.SteerReply
+	(*RevokeRequest)(nil),     // 37: rulebook.v1.RevokeRequest
+	(*RevokeReply)(nil),       // 38: rulebook.v1.RevokeReply
+	(*SetRelaysRequest)(nil),  // 39: rulebook.v1.SetRelaysRequest
+	(*SetRelaysReply)(nil),    // 40: rulebook.v1.SetRelaysReply
+	(*SetQuotasRequest)(nil),  // 41: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),    // 42: rulebook.v1.SetQuotasReply
+	(*RaiseLevelRequest)(nil), // 43: rulebook.v1.RaiseLevelRequest
+	(*RaiseLevelReply)(nil),   // 44: rulebook.v1.RaiseLevelReply
+	(*DownloadRequest)(nil),   // 45: rulebook.v1.DownloadRequest
+	(*Direction)(nil),         // 46: rulebook.v1.Direction
+	(*RehearsalReport)(nil),   // 47: rulebook.v1.RehearsalReport
+	(*Plan)(nil),              // 48: rulebook.v1.Plan
+	(*CueRequest)(nil),        // 49: rulebook.v1.CueRequest
+	(*CueReply)(nil),          // 50: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),     // 51: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),     // 52: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),        // 53: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),      // 54: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),        // 55: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),    // 56: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),      // 57: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),       // 58: rulebook.v1.LogPosition
+	(*LogRequest)(nil),        // 59: rulebook.v1.LogRequest
+	(*LogPart)(nil),           // 60: rulebook.v1.LogPart
+	(*LogBatch)(nil),          // 61: rulebook.v1.LogBatch
+	(*RejoinRequest)(nil),     // 62: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),       // 63: rulebook.v1.RejoinReply
+	nil,                       // 64: rulebook.v1.Answers.DescriptionsEntry
+	nil,                       // 65: rulebook.v1.FeedPart.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	61, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	64, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
-	14, // 6: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
-	17, // 7: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
-	18, // 8: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
-	17, // 9: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
-	26, // 10: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
-	28, // 11: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
-	25, // 12: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
-	17, // 13: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
-	27, // 14: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
-	18, // 15: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
-	1,  // 16: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	45, // 17: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	55, // 18: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	55, // 19: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	58, // 20: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	55, // 21: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	2,  // 22: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	5,  // 23: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	8,  // 24: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
-	10, // 25: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	12, // 26: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	15, // 27: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	19, // 28: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	21, // 29: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	23, // 30: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	29, // 31: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	31, // 32: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	32, // 33: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	38, // 34: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	40, // 35: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	42, // 36: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	34, // 37: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	36, // 38: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	43, // 39: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	46, // 40: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	45, // 41: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	49, // 42: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	51, // 43: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	53, // 44: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	56, // 45: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	59, // 46: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	3,  // 47: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 48: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 49: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 50: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 51: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	16, // 52: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	20, // 53: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	22, // 54: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	24, // 55: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	30, // 56: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	30, // 57: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	33, // 58: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	39, // 59: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	41, // 60: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	21, // 61: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	35, // 62: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	37, // 63: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	44, // 64: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	47, // 65: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	48, // 66: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	50, // 67: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	52, // 68: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	54, // 69: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	57, // 70: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	60, // 71: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	47, // [47:72] is the sub-list for method output_type
-	22, // [22:47] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 6: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
+	65, // 7: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	0,  // 8: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
+	17, // 9: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
+	20, // 10: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
+	21, // 11: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
+	20, // 12: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
+	29, // 13: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
+	31, // 14: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
+	28, // 15: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
+	20, // 16: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
+	30, // 17: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
+	21, // 18: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
+	1,  // 19: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
+	48, // 20: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	58, // 21: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	58, // 22: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	61, // 23: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	58, // 24: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	2,  // 25: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	5,  // 26: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	8,  // 27: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
+	10, // 28: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	12, // 29: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
+	15, // 30: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	18, // 31: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	22, // 32: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	24, // 33: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	26, // 34: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	32, // 35: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	34, // 36: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	35, // 37: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	41, // 38: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	43, // 39: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	45, // 40: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	37, // 41: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	39, // 42: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	46, // 43: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	49, // 44: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	48, // 45: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	52, // 46: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	54, // 47: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	56, // 48: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	59, // 49: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	62, // 50: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	3,  // 51: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 52: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 53: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 54: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 55: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	16, // 56: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	19, // 57: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	23, // 58: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	25, // 59: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	27, // 60: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	33, // 61: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	33, // 62: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	36, // 63: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	42, // 64: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	44, // 65: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	24, // 66: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	38, // 67: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	40, // 68: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	47, // 69: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	50, // 70: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	51, // 71: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	53, // 72: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	55, // 73: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	57, // 74: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	60, // 75: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	63, // 76: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	51, // [51:77] is the sub-list for method output_type
+	25, // [25:51] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }
@@ -4349,13 +4705,14 @@ func file_rulebook_proto_init() {
 	if File_rulebook_proto != nil {
 		return
 	}
+	file_rulebook_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   60,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

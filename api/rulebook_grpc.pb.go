@@ -26,6 +26,7 @@ const (
 	Rulebook_Stream_FullMethodName     = "/rulebook.v1.Rulebook/Stream"
 	Rulebook_Position_FullMethodName   = "/rulebook.v1.Rulebook/Position"
 	Rulebook_Ping_FullMethodName       = "/rulebook.v1.Rulebook/Ping"
+	Rulebook_Feed_FullMethodName       = "/rulebook.v1.Rulebook/Feed"
 	Rulebook_Describe_FullMethodName   = "/rulebook.v1.Rulebook/Describe"
 	Rulebook_Versions_FullMethodName   = "/rulebook.v1.Rulebook/Versions"
 	Rulebook_Status_FullMethodName     = "/rulebook.v1.Rulebook/Status"
@@ -63,6 +64,8 @@ type RulebookClient interface {
 	Position(ctx context.Context, in *PositionRequest, opts ...grpc.CallOption) (*PositionReply, error)
 	// Ping orders a command that does nothing. It succeeds only at a replica that serves.
 	Ping(ctx context.Context, in *PingRequest, opts ...grpc.CallOption) (*PingReply, error)
+	// Feed streams every write that ran, in order of index. docs/feed.md explains it.
+	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedPart], error)
 	// Describe tells the methods of one version.
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*Description, error)
 	// Versions lists every version. It is linearizable.
@@ -159,6 +162,25 @@ func (c *rulebookClient) Ping(ctx context.Context, in *PingRequest, opts ...grpc
 	}
 	return out, nil
 }
+
+func (c *rulebookClient) Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedPart], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[1], Rulebook_Feed_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[FeedRequest, FeedPart]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Rulebook_FeedClient = grpc.ServerStreamingClient[FeedPart]
 
 func (c *rulebookClient) Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*Description, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -292,7 +314,7 @@ func (c *rulebookClient) SetRelays(ctx context.Context, in *SetRelaysRequest, op
 
 func (c *rulebookClient) Rehearse(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Direction, RehearsalReport], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[1], Rulebook_Rehearse_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[2], Rulebook_Rehearse_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -325,7 +347,7 @@ func (c *rulebookClient) PostPlan(ctx context.Context, in *Plan, opts ...grpc.Ca
 
 func (c *rulebookClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[2], Rulebook_Backup_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[3], Rulebook_Backup_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -374,7 +396,7 @@ func (c *rulebookClient) ReadLog(ctx context.Context, in *LogRequest, opts ...gr
 
 func (c *rulebookClient) Rejoin(ctx context.Context, in *RejoinRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RejoinReply], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[3], Rulebook_Rejoin_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[4], Rulebook_Rejoin_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -405,6 +427,8 @@ type RulebookServer interface {
 	Position(context.Context, *PositionRequest) (*PositionReply, error)
 	// Ping orders a command that does nothing. It succeeds only at a replica that serves.
 	Ping(context.Context, *PingRequest) (*PingReply, error)
+	// Feed streams every write that ran, in order of index. docs/feed.md explains it.
+	Feed(*FeedRequest, grpc.ServerStreamingServer[FeedPart]) error
 	// Describe tells the methods of one version.
 	Describe(context.Context, *DescribeRequest) (*Description, error)
 	// Versions lists every version. It is linearizable.
@@ -470,6 +494,9 @@ func (UnimplementedRulebookServer) Position(context.Context, *PositionRequest) (
 }
 func (UnimplementedRulebookServer) Ping(context.Context, *PingRequest) (*PingReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
+}
+func (UnimplementedRulebookServer) Feed(*FeedRequest, grpc.ServerStreamingServer[FeedPart]) error {
+	return status.Error(codes.Unimplemented, "method Feed not implemented")
 }
 func (UnimplementedRulebookServer) Describe(context.Context, *DescribeRequest) (*Description, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
@@ -615,6 +642,17 @@ func _Rulebook_Ping_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Rulebook_Feed_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(FeedRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(RulebookServer).Feed(m, &grpc.GenericServerStream[FeedRequest, FeedPart]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Rulebook_FeedServer = grpc.ServerStreamingServer[FeedPart]
 
 func _Rulebook_Describe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DescribeRequest)
@@ -1067,6 +1105,11 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Rulebook_Stream_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "Feed",
+			Handler:       _Rulebook_Feed_Handler,
+			ServerStreams: true,
 		},
 		{
 			StreamName:    "Rehearse",

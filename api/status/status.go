@@ -76,6 +76,8 @@ type Status struct {
 	Probation *protocol.Probation `json:"probation"`
 	Schedule  *Schedule           `json:"schedule"`
 
+	Feed Feed `json:"feed"`
+
 	// FedBy is an observer's line, from the voter at the root to its parent.
 	FedBy []string `json:"fed_by,omitempty"`
 	Feeds []Child  `json:"feeds,omitempty"`
@@ -152,6 +154,19 @@ type Snapshot struct {
 	Index       uint64 `json:"index"`
 	Version     uint32 `json:"version"`
 	Unconverted uint64 `json:"unconverted"`
+}
+
+// Feed says how much of the feed a replica holds, and who is reading it there.
+type Feed struct {
+	Oldest  uint64   `json:"oldest"` // the lowest index that a reader can start after
+	Readers []Reader `json:"readers,omitempty"`
+}
+
+// Reader is one stream of the feed. What has been sent to it may still be on its way.
+type Reader struct {
+	Name       string  `json:"name"` // in its credentials
+	Through    uint64  `json:"through"`
+	LagSeconds float64 `json:"lag_seconds"`
 }
 
 // Agreement is the outcome of comparing two replicas' digests.

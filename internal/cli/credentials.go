@@ -16,7 +16,7 @@ type credentialsCommand struct {
 	Dir       string  `required:"" placeholder:"DIR" help:"The folder made by init, with cluster.json and authority/."`
 	Role      string  `default:"caller" enum:"caller,operator,observer" placeholder:"ROLE" help:"caller, the default, may call methods; operator may also change the rules; observer is a replica without a vote."`
 	Methods   *string `placeholder:"A,B" help:"The only methods that a caller may call, or * for all."`
-	Read      *string `placeholder:"WHAT" help:"What a caller may read: status, which covers the versions, the metrics and the console."`
+	Read      *string `placeholder:"WHAT" help:"What a caller may read, with commas between: status, which covers the versions, the metrics and the console; feed, which is every write."`
 	FrontDoor bool    `help:"List the observer in DIR/caller and DIR/operator, so that clients with those files send it commands."`
 	Output    string  `short:"o" placeholder:"DIR" help:"An empty or absent folder to write them to (default DIR/NAME)."`
 }
@@ -26,6 +26,7 @@ func (*credentialsCommand) Help() string {
 
 	rulebook credentials shop --methods topup,balance --dir prod
 	rulebook credentials grafana --read status --dir prod
+	rulebook credentials billing --read feed --dir prod
 	rulebook credentials maria --role operator --dir prod
 	rulebook credentials o1@A=10.0.1.9:7100:7200 --role observer --dir prod`
 }

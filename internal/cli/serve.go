@@ -29,6 +29,7 @@ type serveCommand struct {
 	Data    string `placeholder:"DIR" help:"Where its disk is, if not in DIR/data. An empty one is filled from the other replicas."`
 	Listen  string `placeholder:"HOST" help:"The host to listen on, such as 0.0.0.0, if not the one in the cluster file."`
 	Monitor string `placeholder:"HOST:PORT" help:"Also serve /metrics, /livez and /readyz here, without TLS or credentials."`
+	FeedMiB uint16 `name:"feed-mib" placeholder:"N" help:"Keep this many MiB of the latest writes, for readers of the feed. The default is 256, or 64 on one core."`
 	Pprof   uint16 `placeholder:"PORT" help:"Serve Go's profiles at /debug/pprof/ on this loopback port."`
 
 	// SnapshotEvery is for tests that must know which snapshot a replica holds. A long time lets the log fill the disk.
@@ -63,7 +64,7 @@ func (c *serveCommand) Run(ctx context.Context, out *output) error {
 	}
 	return serve(ctx, c.Listen, c.Monitor, node.Config{
 		File: credentials.File, Self: self, Credentials: credentials,
-		Data: cmp.Or(c.Data, filepath.Join(c.Dir, cluster.DataFolder)), Log: out.logger(), SnapshotEvery: c.SnapshotEvery,
+		Data: cmp.Or(c.Data, filepath.Join(c.Dir, cluster.DataFolder)), Log: out.logger(), SnapshotEvery: c.SnapshotEvery, FeedBytes: int(c.FeedMiB) << 20,
 	})
 }
 

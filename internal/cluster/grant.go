@@ -26,11 +26,17 @@ type Topic string
 // Status covers the status, the versions, the metrics and the console.
 const Status Topic = "status"
 
+// Feed covers every write, with its arguments and its reply. A caller has it only if it is named.
+const Feed Topic = "feed"
+
 // topics are all that there are.
-var topics = []Topic{Status}
+var topics = []Topic{Status, Feed}
 
 // FullGrant allows every method, and reading the status.
 func FullGrant() Grant { return Grant{[]string{AllMethods}, []Topic{Status}} }
+
+// OperatorGrant allows every method, and reading everything.
+func OperatorGrant() Grant { return Grant{[]string{AllMethods}, slices.Clone(topics)} }
 
 // MayCall reports whether the grant covers a method.
 func (g Grant) MayCall(method string) bool {
@@ -51,7 +57,7 @@ func (g Grant) String() string {
 	for _, topic := range topics {
 		if g.MayRead(topic) {
 			text += ", and may read the " + string(topic)
-		} else {
+		} else if topic == Status { // which a caller has by default
 			text += ", and may not read the " + string(topic)
 		}
 	}
@@ -98,7 +104,7 @@ func (g Grant) uris() (uris []*url.URL) {
 func GrantOf(role Role, cert *x509.Certificate) (g Grant) {
 	switch {
 	case role == Operator:
-		return FullGrant()
+		return OperatorGrant()
 	case role.IsReplica():
 		return Grant{Reads: []Topic{Status}} // for the console's survey
 	}

@@ -26,6 +26,7 @@ const (
 	needReplica         // or an operator
 	needEverything      // the status and every method, for what quotes the answers of any
 	needStatus
+	needFeed
 	needMember // what a client must have in order to call at all
 )
 
@@ -36,6 +37,8 @@ func rpcNeed(method string) need {
 		return needMember
 	case api.Rulebook_Status_FullMethodName, api.Rulebook_Versions_FullMethodName, api.Rulebook_Progress_FullMethodName:
 		return needStatus
+	case api.Rulebook_Feed_FullMethodName:
+		return needFeed
 	}
 	if strings.HasPrefix(method, "/grpc.health.") || strings.HasPrefix(method, "/grpc.reflection.") {
 		return needMember
@@ -50,6 +53,8 @@ func pathNeed(path string) need {
 	case path == "/v1/status", path == "/v1/versions", path == "/v1/vitals", path == "/v1/survey", path == "/metrics",
 		path == "/", strings.HasPrefix(path, "/console/"):
 		return needStatus
+	case path == "/v1/feed":
+		return needFeed
 	case path == "/v1/rehearsal/held":
 		return needReplica
 	}
@@ -98,6 +103,8 @@ func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
 		return refuse(api.CodeForbidden, "%s has the role %s: only replicas ask each other for %s", name, c.member.Role, request)
 	case n <= needStatus && !c.grant.MayRead(cluster.Status):
 		return refuse(api.CodeForbidden, "%s may not read the status: that needs credentials made with --read status", name)
+	case n == needFeed && !c.grant.MayRead(cluster.Feed):
+		return refuse(api.CodeForbidden, "%s may not read the feed: that needs credentials made with --read feed", name)
 	case n == needEverything && !c.grant.MayCall(cluster.AllMethods):
 		return refuse(api.CodeForbidden, "%s needs credentials that may call every method, and %s may %v", request, name, c.grant)
 	}

@@ -112,7 +112,7 @@ func (s *service) Versions(ctx context.Context, _ *api.VersionsRequest) (*api.Ve
 }
 
 func (s *service) Status(context.Context, *api.StatusRequest) (*api.StatusReply, error) {
-	status, err := json.Marshal(s.backend.Status())
+	status, err := json.Marshal(s.status())
 	return &api.StatusReply{Json: string(status)}, err
 }
 

@@ -36,7 +36,8 @@ func (s *Server) newHTTP() *http.Server {
 	mux.Handle("GET /v1/versions", endpoint(s.getVersions))
 	mux.Handle("GET /v1/rehearsal", endpoint(s.getRehearsal))
 	mux.Handle("GET /v1/rehearsal/held", endpoint(s.getHeldPlan))
-	mux.Handle("GET /v1/status", endpoint(func(*http.Request) (any, *api.Refusal) { return s.backend.Status(), nil }))
+	mux.Handle("GET /v1/status", endpoint(func(*http.Request) (any, *api.Refusal) { return s.status(), nil }))
+	mux.HandleFunc("GET /v1/feed", s.getFeed)
 	mux.Handle("GET /v1/vitals", endpoint(s.getVitals))
 	mux.Handle("GET /v1/survey", endpoint(s.getSurvey))
 	for _, path := range monitorPaths {

@@ -58,6 +58,8 @@ func statusOf(r *api.Refusal) (int, codes.Code) {
 		return http.StatusForbidden, codes.PermissionDenied
 	case api.CodeNotFound, api.CodeUnknownVersion, protocol.UnknownMethod:
 		return http.StatusNotFound, codes.NotFound
+	case api.CodeGone:
+		return http.StatusGone, codes.OutOfRange
 	case api.CodeTooLarge:
 		return http.StatusRequestEntityTooLarge, codes.InvalidArgument
 	}

@@ -4,7 +4,8 @@
 // running a command does. Here a connection has two goroutines. The reader gathers each request and
 // offers it to a function that must not wait. Its response is queued from any goroutine, and the writer
 // sends all that are ready in one write. Requests that the function leaves go to an ordinary http.Handler.
-// Frames and header compression are golang.org/x/net/http2's, as in gRPC. Nothing is streamed.
+// Frames and header compression are golang.org/x/net/http2's, as in gRPC. A handler that flushes
+// streams its response, and waits for each part to be sent.
 //
 // What a hostile client can make a connection hold or do is bounded:
 //
@@ -57,7 +58,7 @@ type Service struct {
 	// Take is offered each request on the connection's reader, so it must not wait.
 	// If it reports true, it must call Reply once.
 	Take func(*Request) bool
-	// Handler serves the others, each on a goroutine. A response is sent when it returns.
+	// Handler serves the others, each on a goroutine. A response is sent when it returns, or flushes.
 	Handler http.Handler
 	// Hold is told of memory as it is taken, and with a negative number as it is given back.
 	// What is held when Serve returns is not given back.
@@ -82,7 +83,10 @@ type Request struct {
 	held      int
 	cancel    context.CancelFunc // of its handler
 	responder Responder
-	unsent    []byte // of the response's body
+	unsent    []byte          // of the response's body
+	begun     bool            // the response's headers have been sent
+	part      int             // the bytes of the body in hand
+	sent      chan<- struct{} // that of the part in hand, unless it is the last
 }
 
 type stage uint8
@@ -103,11 +107,13 @@ func (r *Request) Header(name string) string {
 	return ""
 }
 
-// Response is a whole response.
+// Response is a whole response, or the next part of one.
 type Response struct {
 	Status int
 	Header []hpack.HeaderField // in lower case
 	Body   []byte
+
+	sent chan<- struct{} // if more will follow; it is closed once this part is sent or dropped
 }
 
 // A Responder makes a response, on the connection's writer. It may append the body to buffer, and must not use the body again.
@@ -210,10 +216,11 @@ func (c *connection) resetStream(id uint32, code http2.ErrCode) {
 
 // abandon gives up a request whose stream has been reset. One that is being served stays until it is: see rule 2.
 func (c *connection) abandon(r *Request) {
-	if r.reset = true; r.stage != serving {
-		c.forget(r)
-	} else if r.cancel != nil {
+	if r.reset = true; r.cancel != nil {
 		r.cancel()
+	}
+	if r.stage != serving {
+		c.forget(r)
 	}
 }
 
@@ -221,4 +228,13 @@ func (c *connection) forget(r *Request) {
 	delete(c.requests, r.id)
 	c.freed += r.held
 	r.held, r.unsent = 0, nil
+	r.endPart()
+}
+
+// endPart lets a handler that streams go on.
+func (r *Request) endPart() {
+	if r.sent != nil {
+		close(r.sent)
+		r.sent = nil
+	}
 }

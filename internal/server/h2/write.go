@@ -110,13 +110,27 @@ func (c *connection) enforceTimes(now time.Time) {
 
 // respond sends as much of a response as the windows allow, and keeps a copy of the rest.
 func (c *connection) respond(r *Request, response Response) {
-	if r.stage, r.since = sending, time.Now(); r.reset {
+	if r.stage, r.since, r.sent = sending, time.Now(), response.sent; r.reset {
 		c.forget(r)
 		return
 	}
 	if r.Method == http.MethodHead {
 		response.Body = nil
 	}
+	if empty := len(response.Body) == 0 && r.sent == nil; !r.begun {
+		c.sendHeaders(r, response, empty)
+	} else if empty {
+		c.frames.WriteData(r.id, true, nil)
+	}
+	r.part = len(response.Body)
+	r.hold(r.part)
+	if r.unsent = response.Body; !c.sendBody(r) {
+		r.unsent, c.stalled = bytes.Clone(r.unsent), append(c.stalled, r)
+	}
+}
+
+func (c *connection) sendHeaders(r *Request, response Response, last bool) {
+	r.begun = true
 	c.block.Reset()
 	c.headers.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(response.Status)})
 	c.headers.WriteField(hpack.HeaderField{Name: "date", Value: c.date(r.since)})
@@ -124,15 +138,11 @@ func (c *connection) respond(r *Request, response Response) {
 		c.headers.WriteField(field)
 	}
 	c.frames.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: r.id, BlockFragment: c.block.Next(frameBytes), EndHeaders: c.block.Len() == 0, EndStream: len(response.Body) == 0,
+		StreamID: r.id, BlockFragment: c.block.Next(frameBytes), EndHeaders: c.block.Len() == 0, EndStream: last,
 	})
 	for c.block.Len() > 0 {
 		fragment := c.block.Next(frameBytes)
 		c.frames.WriteContinuation(r.id, c.block.Len() == 0, fragment)
-	}
-	r.hold(len(response.Body))
-	if r.unsent = response.Body; !c.sendBody(r) {
-		r.unsent, c.stalled = bytes.Clone(r.unsent), append(c.stalled, r)
 	}
 }
 
@@ -153,8 +163,13 @@ func (c *connection) sendBody(r *Request) (finished bool) {
 		if n <= 0 || c.full() {
 			return false
 		}
-		c.frames.WriteData(r.id, n == int64(len(r.unsent)), r.unsent[:n])
+		c.frames.WriteData(r.id, n == int64(len(r.unsent)) && r.sent == nil, r.unsent[:n])
 		r.unsent, r.credit, c.window = r.unsent[n:], r.credit-n, c.window-n
+	}
+	if r.sent != nil {
+		r.stage, r.held, c.freed = serving, r.held-r.part, c.freed+r.part
+		r.endPart()
+		return true
 	}
 	if r.more {
 		c.frames.WriteRSTStream(r.id, http2.ErrCodeNo) // The rest of its body is not needed.

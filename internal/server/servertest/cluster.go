@@ -88,7 +88,7 @@ func Start(t testing.TB, secure bool, sites ...string) *Cluster {
 			credentials = c.Credentials(t, r.Name)
 		}
 		r.Node, err = node.Start(node.Config{
-			File: c.seenFrom(t, r), Self: i + 1, Credentials: credentials, Data: cluster.DataDir(c.Dir, r.Name), Peers: peers[i], Log: log,
+			File: c.seenFrom(t, r), Self: i + 1, Credentials: credentials, Data: cluster.DataDir(c.Dir, r.Name), Peers: peers[i], Log: log, FeedBytes: 1 << 20,
 		})
 		must(t, err)
 		r.Server = server.New(server.Config{Backend: r.Node, Advice: r.Node.Advice(), Rehearser: r.Node, Credentials: credentials, Revocations: r.Node.Revocations(), Log: log})

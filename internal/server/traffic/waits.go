@@ -23,6 +23,9 @@ func bucketOf(wait time.Duration) int {
 	return bucket
 }
 
+// Add counts one.
+func (w *Waits) Add(wait time.Duration) { w[bucketOf(wait)]++ }
+
 // Calls returns how many are counted.
 func (w *Waits) Calls() (sum uint64) {
 	for _, n := range w {

@@ -20,6 +20,7 @@ import (
 	"example.com/rulebook/internal/proof/drill/figures"
 	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/replica/recent"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/server"
 )
@@ -77,6 +78,7 @@ type instant struct {
 func (b *instant) Submit(_ []byte, done func(machine.Receipt, error)) {
 	done(machine.Receipt{Index: b.index.Add(1), Version: 1, Time: time.Now().UnixNano(), Reply: make([]byte, 12)}, nil)
 }
+func (b *instant) Recent() *recent.Window    { return nil }
 func (b *instant) History() string           { return "" }
 func (b *instant) Index() uint64             { return b.index.Load() }
 func (b *instant) Now() time.Time            { return time.Now() }

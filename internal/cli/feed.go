@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strconv"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/feed"
+	"example.com/rulebook/client"
+)
+
+// feedFlags are those of every command that follows the feed.
+type feedFlags struct {
+	target
+	Site    string        `help:"Prefer the replicas at this site."`
+	History string        `help:"The history in which --after counts. The feed of any other is refused."`
+	Method  []string      `help:"Only writes of these methods."`
+	Key     []string      `sep:"none" help:"Only writes that touched this key. It may be repeated."`
+	Stats   time.Duration `placeholder:"TIME" help:"This often, and at the end, write the rate and the lag to standard error as a line of JSON."`
+}
+
+// position is an index, or "now".
+type position struct {
+	index uint64
+	now   bool
+}
+
+func (p *position) UnmarshalText(text []byte) (err error) {
+	if p.now = string(text) == "now"; !p.now {
+		if p.index, err = strconv.ParseUint(string(text), 10, 64); err != nil {
+			return errors.New("give an index, or now")
+		}
+	}
+	return nil
+}
+
+func (f *feedFlags) query(after position) client.FeedQuery {
+	return client.FeedQuery{After: after.index, FromNow: after.now, History: f.History, Filter: feed.Filter{Methods: f.Method, Keys: f.Key}}
+}
+
+// reader returns a client that may use observers too, since a feed is best read where nobody votes.
+func (f *feedFlags) reader() (*client.Client, error) {
+	config, err := f.listed()
+	if err != nil {
+		return nil, err
+	}
+	config.Site = f.Site
+	return client.New(config)
+}
+
+type feedCommand struct {
+	feedFlags
+	After  position `default:"now" placeholder:"INDEX" help:"Begin after this index. The default is now."`
+	Until  position `default:"0" placeholder:"INDEX" help:"End after this index, or now, and not when interrupted."`
+	Marks  bool     `help:"Also print a progress mark several times a second."`
+	Quoted bool     `help:"Print 64-bit integers in arguments and replies as strings, which JavaScript does not round."`
+}
+
+func (*feedCommand) Help() string {
+	return `It prints a line of JSON for every write that ran, in order of index. If its replica fails it goes on at another, with no hole and no repeat. A replica has the last few million writes; docs/feed.md says where to find older ones. It needs an operator's credentials, or a caller's made with --read feed.
+
+	rulebook feed
+	rulebook feed --after 0 --until now --key 447700900001
+	rulebook feed --after 81000 --method charge,topup --marks`
+}
+
+func (c *feedCommand) Run(ctx context.Context, out *output) error {
+	reader, err := c.reader()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	query := c.query(c.After)
+	if query.Until = c.Until.index; c.Until.now {
+		if query.Until, err = reader.LatestIndex(ctx); err != nil {
+			return err
+		}
+	}
+	meter := startLagMeter(c.Stats)
+	defer meter.stop()
+	var text []byte
+	var markedAt time.Time
+	for part, err := range reader.Feed(ctx, query) {
+		if err != nil {
+			return unlessStopped(ctx, err)
+		}
+		got := time.Now()
+		for i := range part.Writes {
+			if text, err = part.Writes[i].AppendLine(text, c.Quoted); err != nil {
+				return err
+			}
+		}
+		if c.Marks && (len(text) == 0 || got.Sub(markedAt) >= api.MarkEvery || part.Through == query.Until) {
+			text, markedAt = part.Mark.AppendLine(text), got
+		}
+		if _, err := os.Stdout.Write(text); err != nil {
+			return err
+		}
+		meter.note(&part, time.Since(got))
+		text = text[:0]
+	}
+	return nil
+}
+
+// unlessStopped takes a signal for the usual end of a command that runs for ever.
+func unlessStopped(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}

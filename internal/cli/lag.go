@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"encoding/json"
+	"os"
+	"sync"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/server/traffic"
+)
+
+// lagMeter measures a follower of the feed, from each write's logged time until it is passed on.
+type lagMeter struct {
+	stop func()
+
+	mu            sync.Mutex
+	latest, whole lags
+	through       uint64
+	replica       string
+}
+
+type lags struct {
+	since   time.Time
+	waits   traffic.Waits
+	longest time.Duration
+}
+
+// startLagMeter reports at an interval, and on the whole run when it is stopped. With 0 it does nothing.
+func startLagMeter(every time.Duration) *lagMeter {
+	m := &lagMeter{stop: func() {}, latest: lags{since: time.Now()}, whole: lags{since: time.Now()}}
+	if every <= 0 {
+		return m
+	}
+	done := make(chan struct{})
+	var reporting sync.WaitGroup
+	reporting.Go(func() {
+		for tick := time.Tick(every); ; {
+			select {
+			case <-tick:
+				m.report("interval", &m.latest)
+			case <-done:
+				m.report("run", &m.whole)
+				return
+			}
+		}
+	})
+	m.stop = func() { close(done); reporting.Wait() }
+	return m
+}
+
+// note takes a part that was passed on so long after it came.
+func (m *lagMeter) note(part *client.FeedPart, took time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.through, m.replica = part.Through, part.Replica
+	for i := range part.Writes {
+		lag := part.Now.Sub(part.Writes[i].Time) + took
+		for _, l := range []*lags{&m.latest, &m.whole} {
+			l.waits.Add(lag)
+			l.longest = max(l.longest, lag)
+		}
+	}
+}
+
+func (m *lagMeter) report(over string, l *lags) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	ms := func(d time.Duration) int64 { return min(d, l.longest).Milliseconds() }
+	json.NewEncoder(os.Stderr).Encode(map[string]any{
+		"over": over, "through": m.through, "replica": m.replica, "writes": l.waits.Calls(), "per_s": int(float64(l.waits.Calls()) / time.Since(l.since).Seconds()),
+		"lag_p50_ms": ms(l.waits.Percentile(50)), "lag_p99_ms": ms(l.waits.Percentile(99)), "lag_max_ms": ms(l.longest),
+	})
+	*l = lags{since: time.Now()}
+}
