@@ -277,6 +277,11 @@ So the test puts the list in the snapshot, and its other voter has none. Its ass
 ## The machine's scenarios can set relays, and the model of receipts checks shares
 
 The scenarios have the verb `relays`, and a `ping` can come `via` observers. `kept.TestAgainstAModel` also checks what each caller holds. No existing scenario, draw or assertion changed.
+## On separate machines, final accounts are compared by a hash
+
+The load's machines now send each final account's money and a 128-bit hash of all its fields, where they sent the whole reply. The checker hashes the model's account in the same way.
+Every account is still read, and the checks of order, money and linearizability are the same. New tests show that every field changes the hash, and that a wrong one is caught.
+A drill on one machine still compares whole replies. No workload, limit or seed changed.
 **Review:** pending.
 
 ## Further changes that had not been recorded

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net"
 	"os"
 	"path/filepath"
@@ -62,9 +63,12 @@ func (c Checker) Run(ctx context.Context) (*report.Result, error) {
 		if err != nil {
 			return nil, err
 		}
-		hangUp, d.readElsewhere = receiver.Close, receiver.Read
+		hangUp = receiver.Close
+		d.readElsewhere = func(ctx context.Context, from, to uint32, sink stream.Sink) error {
+			return receiver.Read(ctx, from, to, shareWindow(c.Shares), sink)
+		}
 		return func(ctx context.Context) error {
-			late, err := receiver.Receive(ctx, d.start, d.history.Append)
+			late, err := receiver.Receive(ctx, d.start, d.record)
 			d.doubts = []time.Duration{0}
 			for _, roundTrip := range late {
 				d.doubts = append(d.doubts, roundTrip+c.Drift)
@@ -91,6 +95,9 @@ func (c Checker) modules(ctx context.Context) (modules map[string][]byte, err er
 	}
 	return modules, nil
 }
+
+// shareWindow is the most reads of final accounts that each of so many shares has unanswered.
+func shareWindow(shares int) int { return max(2*auditWindow/shares, 1) }
 
 // Share is a process that runs some of a workload's clients for a Checker.
 type Share struct {
@@ -127,8 +134,10 @@ func (s Share) Run(ctx context.Context) error {
 		return err
 	}
 	voters, _ := s.Caller.Split()
-	bulk := load.Bulk{Config: voters, People: s.File.Population(), Window: max(auditWindow/s.Of, 1), Start: sender.Start, Clock: uint32(1 + s.Number)}
-	sender.Read = func(from, to uint32, sink stream.Sink) error { return bulk.Read(ctx, from, to, sink) }
+	bulk := load.Bulk{Config: voters, People: s.File.Population(), Window: shareWindow(s.Of), Start: sender.Start, Clock: uint32(1 + s.Number)}
+	sender.Read = func(accounts iter.Seq[uint32], sink stream.Sink) error {
+		return bulk.Run(ctx, workload.Summaries(accounts), sink)
+	}
 	err = l.Run(ctx, sender.Start, bulk.Clock, sender.Send)
 	return errors.Join(err, sender.Close(err == nil))
 }

@@ -133,6 +133,6 @@ func (d *drill) ownLoad(ctx context.Context) (func(context.Context) error, error
 	return func(ctx context.Context) error {
 		defer l.Close()
 		defer local.ShareCores()()
-		return l.Run(ctx, d.start, 0, d.history.Append)
+		return l.Run(ctx, d.start, 0, d.record)
 	}, err
 }

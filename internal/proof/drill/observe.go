@@ -2,14 +2,19 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"example.com/rulebook/internal/proof/drill/clock"
+	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/report"
 )
+
+// record takes a block of the load's history.
+func (d *drill) record(b history.Block) error { return errors.Join(d.history.Append(b), d.live.Add(b)) }
 
 // observe shows progress and follows what the replicas use, once a second until ctx ends.
 func (d *drill) observe(ctx context.Context) {
@@ -37,9 +42,11 @@ func (d *drill) observe(ctx context.Context) {
 }
 
 func (d *drill) showProgress(seconds int) {
-	progress, view := d.history.TakeProgress(), d.watch.View()
-	line := fmt.Sprintf("%s answers/s, longest wait %v", report.Count(progress.Answered/seconds), report.Millis(progress.Longest))
-	if progress.Answered == 0 {
+	waits, view := d.live.Take(), d.watch.View()
+	all := waits.All()
+	line := fmt.Sprintf("%s answers/s, write p99 %v, longest wait %v",
+		report.Count(all.Count()/seconds), report.Millis(waits.Writes.Percentile(99)), report.Millis(all.Max()))
+	if all.Count() == 0 {
 		line = "no answers"
 	}
 	_, share := math.Modf(view.Migrated())

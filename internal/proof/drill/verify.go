@@ -16,8 +16,8 @@ import (
 	"example.com/rulebook/internal/proof/drill/watch"
 )
 
-// The final accounts are read in parts of about 700 MB. So many parts may wait on disk for the replay to reach them.
-const auditPart, partsAhead = 1 << 21, 12
+// The final accounts are read in parts, of 1 GB or of 170 MB as summaries. So many may wait on disk for the replay to reach them.
+const auditPart, partsAhead = 1 << 21, 15
 
 // verify works out the figures, and checks the history, the final accounts and the replicas.
 func (d *drill) verify(ctx context.Context) error {
@@ -35,7 +35,7 @@ func (d *drill) check(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	run := check.Run{People: d.File.Population(), Doubts: d.doubts}
+	run := check.Run{People: d.File.Population(), Doubts: d.doubts, Reread: func(args model.Args) string { return d.reread(ctx, args) }}
 	if run.Versions, err = d.describe(ctx, versions); err != nil {
 		return err
 	}
@@ -101,7 +101,9 @@ func (d *drill) replay(ctx context.Context, run check.Run) error {
 // readAccounts reads every account, a part at a time, while the history is replayed.
 func (d *drill) readAccounts(ctx context.Context, parts chan<- *history.Log) error {
 	people := d.File.Population()
-	here := load.Bulk{Config: d.direct, People: people, Window: auditWindow, Start: d.start}.Read
+	here := func(ctx context.Context, from, to uint32, sink func(history.Block) error) error {
+		return load.Bulk{Config: d.direct, People: people, Window: auditWindow, Start: d.start}.Run(ctx, people.Audit(from, to), sink)
+	}
 	for from := uint32(0); from < people.Accounts; {
 		part, err := history.Create(d.Dir)
 		if err != nil {
@@ -124,6 +126,21 @@ func (d *drill) readAccounts(ctx context.Context, parts chan<- *history.Log) err
 	}
 	d.eventf("the final accounts are read")
 	return nil
+}
+
+// reread returns the answer to a read as text.
+func (d *drill) reread(ctx context.Context, args model.Args) string {
+	c, err := client.New(d.direct)
+	if err != nil {
+		return err.Error()
+	}
+	defer c.Close()
+	var account model.AccountReply
+	answer, err := c.Call(ctx, args.Method(), args, &account)
+	if err != nil {
+		return err.Error()
+	}
+	return model.Answer{Outcome: string(answer.Outcome), Reason: answer.Reason, Reply: &account}.String()
 }
 
 // agreedVersions asks each replica for its list of versions, and checks that they are all the same.

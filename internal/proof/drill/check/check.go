@@ -12,6 +12,7 @@
 package check
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -20,6 +21,7 @@ import (
 
 	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/proof/drill/history"
+	"example.com/rulebook/internal/proof/drill/summary"
 	"example.com/rulebook/internal/proof/drill/workload"
 )
 
@@ -41,6 +43,8 @@ type Run struct {
 	Versions []Version // version 1 first
 	// Doubts says how far each clock may be from clock 0. It may be empty if there is only that one.
 	Doubts []time.Duration
+	// Reread asks the cluster again for an account whose summary differs, to show what it holds.
+	Reread func(model.Args) string
 }
 
 func (run *Run) doubt(clock uint32) time.Duration {
@@ -57,18 +61,39 @@ func (run *Run) latest(r *history.Record) time.Duration   { return r.Done + run.
 var outcomes = [...]string{history.OK: model.OK, history.Declined: model.Declined, history.Failed: model.Failed}
 
 // answer decodes what the cluster said to r.
-func (run *Run) answer(r *history.Receipt, method string) (model.Answer, error) {
-	answer := model.Answer{Outcome: outcomes[r.Fate], Reason: string(r.Reason)}
+func (run *Run) answer(op workload.Op, r *history.Receipt, method string) (answer model.Answer, err error) {
+	answer = model.Answer{Outcome: outcomes[r.Fate], Reason: string(r.Reason)}
 	if r.Version < 1 || int(r.Version) > len(run.Versions) {
 		return answer, fmt.Errorf("there is no version %d", r.Version)
 	}
 	if r.Fate == history.Failed {
 		return answer, nil
 	}
+	if op.Kind == workload.Summary {
+		answer.Reply, err = summary.Money(r.Reply)
+		return answer, err
+	}
 	version := &run.Versions[r.Version-1]
 	answer.Reply = model.NewReply(method, version.Rules)
 	return answer, version.Decode(method, r.Reply, answer.Reply)
 }
+
+// agrees reports whether an answer, which was decoded from r, is the model's.
+func agrees(op workload.Op, r *history.Receipt, got, want model.Answer) bool {
+	account, ok := want.Reply.(*model.AccountReply)
+	if op.Kind != workload.Summary || !ok {
+		return got.Equal(want)
+	}
+	return got.Outcome == want.Outcome && got.Reason == want.Reason && bytes.Equal(r.Reply, summary.Append(make([]byte, 0, 64), account))
+}
+
+// reread is an account as the cluster now has it. It is read only if it is printed.
+type reread struct {
+	run  *Run
+	args model.Args
+}
+
+func (r reread) String() string { return "a summary that differs, and now " + r.run.Reread(r.args) }
 
 // Checker checks one history. Give it every record with Survey, then the answered ones with Replay.
 type Checker struct {

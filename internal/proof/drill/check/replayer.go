@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -135,7 +136,7 @@ func (p *replayer) replay(l *lane, s *step) {
 	if final, ok := args.(*model.AccountArgs); ok {
 		p.ledger.Discard(final.Account) // which halves the collector's work over the audit
 	}
-	got, err := p.run.answer(&s.Receipt, args.Method())
+	got, err := p.run.answer(s.op, &s.Receipt, args.Method())
 	if err != nil {
 		p.violations.Addf("answer", "the reply to %s at index %d cannot be read: %v", describe(args), s.Index, err)
 		return
@@ -143,8 +144,12 @@ func (p *replayer) replay(l *lane, s *step) {
 	if l.money.add(args, got, p.violations); s.inDoubt {
 		return
 	}
-	if l.checked++; !got.Equal(want) {
-		p.violations.Addf("answer", "%s at index %d, version %d, got %v; the model says %v", describe(args), s.Index, s.Version, got, want)
+	if l.checked++; !agrees(s.op, &s.Receipt, got, want) {
+		var shown fmt.Stringer = got
+		if s.op.Kind == workload.Summary {
+			shown = reread{p.run, args}
+		}
+		p.violations.Addf("answer", "%s at index %d, version %d, got %v; the model says %v", describe(args), s.Index, s.Version, shown, want)
 	}
 }
 

@@ -171,6 +171,6 @@ func (o oneAccount) apply(ledger *model.Ledger, r *history.Record) bool {
 	if transfer, ok := args.(*model.TransferArgs); ok && op.To != op.Account {
 		transfer.To = outside
 	}
-	got, err := o.run.answer(&r.Receipt, args.Method())
-	return err == nil && got.Equal(ledger.Apply(at, args))
+	got, err := o.run.answer(op, &r.Receipt, args.Method())
+	return err == nil && agrees(op, &r.Receipt, got, ledger.Apply(at, args))
 }

@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -18,10 +17,9 @@ import (
 type Log struct {
 	file *os.File
 
-	mu       sync.Mutex
-	size     int64
-	blocks   []extent
-	progress Progress
+	mu     sync.Mutex
+	size   int64
+	blocks []extent
 }
 
 type extent struct {
@@ -29,12 +27,6 @@ type extent struct {
 	size     int
 	answered int
 	lowest   uint64
-}
-
-// Progress sums up some blocks.
-type Progress struct {
-	Answered int
-	Longest  time.Duration
 }
 
 // Create returns an empty log in the folder dir.
@@ -55,7 +47,6 @@ func (l *Log) Append(b Block) error {
 	offset := l.size
 	l.size += int64(len(b.Bytes))
 	l.blocks = append(l.blocks, extent{offset, len(b.Bytes), b.Answered, b.Lowest})
-	l.progress = Progress{l.progress.Answered + b.Answered, max(l.progress.Longest, b.Longest)}
 	l.mu.Unlock()
 	if _, err := l.file.WriteAt(b.Bytes, offset); err != nil {
 		return fmt.Errorf("saving the history: %w", err)
@@ -63,30 +54,13 @@ func (l *Log) Append(b Block) error {
 	return nil
 }
 
-// TakeProgress sums up what has been appended since it was last called.
-func (l *Log) TakeProgress() Progress {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	p := l.progress
-	l.progress = Progress{}
-	return p
-}
-
 // read visits the records of one block, with the bytes that each begins at.
 func (l *Log) read(e extent, visit func(r *Record, packed []byte)) error {
-	d := decoder{rest: make([]byte, e.size)}
-	if _, err := l.file.ReadAt(d.rest, e.offset); err != nil {
+	bytes := make([]byte, e.size)
+	if _, err := l.file.ReadAt(bytes, e.offset); err != nil {
 		return fmt.Errorf("reading the history: %w", err)
 	}
-	var r Record
-	for len(d.rest) > 0 {
-		packed := d.rest
-		if d.record(&r); d.err != nil {
-			return d.err
-		}
-		visit(&r, packed)
-	}
-	return nil
+	return unpack(bytes, visit)
 }
 
 // Scan visits every record, in no useful order. All appends must have returned.

@@ -108,6 +108,19 @@ func appendBytes(b, more []byte) []byte {
 
 var errDamaged = errors.New("a block of the history is damaged")
 
+// unpack visits the records in some bytes, with the bytes that each begins at.
+func unpack(bytes []byte, visit func(r *Record, packed []byte)) error {
+	var r Record
+	for d := (decoder{rest: bytes}); len(d.rest) > 0; {
+		packed := d.rest
+		if d.record(&r); d.err != nil {
+			return d.err
+		}
+		visit(&r, packed)
+	}
+	return nil
+}
+
 // decoder reads records that share memory with its bytes. After an error it reads zeros.
 type decoder struct {
 	rest []byte

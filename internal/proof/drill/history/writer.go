@@ -16,8 +16,12 @@ const (
 type Block struct {
 	Bytes    []byte
 	Answered int
-	Lowest   uint64        // index among the answered
-	Longest  time.Duration // wait among the answered
+	Lowest   uint64 // index among the answered
+}
+
+// Scan visits the block's records. The record is reused.
+func (b Block) Scan(visit func(*Record)) error {
+	return unpack(b.Bytes, func(r *Record, _ []byte) { visit(r) })
 }
 
 // Writer packs records into blocks, and hands them on from a goroutine of its
@@ -49,7 +53,6 @@ func (w *Writer) Add(r *Record) {
 			b.Lowest = r.Index
 		}
 		b.Answered++
-		b.Longest = max(b.Longest, r.Done-r.Due)
 	}
 	if len(b.Bytes) >= blockSize {
 		w.full, w.current = append(w.full, *b), Block{Bytes: make([]byte, 0, blockSize+blockSize/16)}

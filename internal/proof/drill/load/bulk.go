@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/proof/drill/history"
+	"example.com/rulebook/internal/proof/drill/summary"
 	"example.com/rulebook/internal/proof/drill/workload"
 )
 
@@ -21,11 +23,6 @@ type Bulk struct {
 	Start time.Time
 	// Clock says whose those times are: 0 for the checker, and otherwise one more than a share's number.
 	Clock uint32
-}
-
-// Read reads every field of the accounts in [from, to).
-func (b Bulk) Read(ctx context.Context, from, to uint32, sink func(history.Block) error) error {
-	return b.Run(ctx, b.People.Audit(from, to), sink)
 }
 
 // Run sends every operation, and stops at the first that gets no answer.
@@ -48,8 +45,11 @@ func (b Bulk) Run(ctx context.Context, ops iter.Seq[workload.Op], sink func(hist
 		if waiting <- struct{}{}; ctx.Err() != nil {
 			break
 		}
-		k := r.begin(op, r.now())
-		sendThrough(clients[sent%len(clients)], "", &k.Request, func(r Result) {
+		k, c := r.begin(op, r.now()), clients[sent%len(clients)]
+		sendThrough(c, "", &k.Request, func(r Result) {
+			if k.Op.Kind == workload.Summary && r.Fate < history.Failed {
+				r = summarize(ctx, c, k.Args.Method(), r)
+			}
 			if r.Failure != nil {
 				fail(r.Failure)
 			}
@@ -59,4 +59,18 @@ func (b Bulk) Run(ctx context.Context, ops iter.Seq[workload.Op], sink func(hist
 		sent++
 	}
 	return errors.Join(r.close(), context.Cause(ctx))
+}
+
+// summarize puts an account's summary in place of its reply.
+func summarize(ctx context.Context, c *client.Client, method string, r Result) Result {
+	var account model.AccountReply
+	description, _, err := c.Describe(ctx, r.Version) // which came with the answer
+	if err == nil {
+		err = description.Find(method).Reply.Unmarshal(r.Reply, &account)
+	}
+	if err != nil {
+		return Failed(badReply(err))
+	}
+	r.Reply = summary.Append(make([]byte, 0, 64), &account)
+	return r
 }

@@ -3,8 +3,8 @@
 // A load process says which share of which workload it runs, is told when to
 // start, and then sends blocks of history until it is done. That time is relative,
 // so no wall clock matters: a load's start is late by at most the round trip in which
-// it was told and answered. Afterwards the checker asks each share for stretches of the final
-// accounts. They come compressed, since one machine's link would take minutes to carry them all.
+// it was told and answered. Afterwards the shares read the final accounts. The checker
+// deals them out in short stretches as the answers come, so a faster machine reads more.
 package stream
 
 import (
@@ -14,10 +14,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"net"
+	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/rulebook/internal/proof/drill/clock"
@@ -28,6 +29,7 @@ import (
 const (
 	handshakeTimeout = 10 * time.Second
 	redialEvery      = 500 * time.Millisecond
+	stretchLength    = 2048
 )
 
 type hello struct {
@@ -46,16 +48,11 @@ type part struct {
 	End   bool
 }
 
-// A stretch of accounts is answered with parts, as the load was.
+// A stretch is some accounts to read. An empty one ends a round, which is answered with parts, as the load was.
 type stretch struct{ From, To uint32 }
 
 // Sink takes blocks of history.
 type Sink = func(history.Block) error
-
-var (
-	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
-	unpacker, _ = zstd.NewReader(nil)
-)
 
 // fingerprint covers all that decides the commands.
 func fingerprint(file workload.File) [sha256.Size]byte {
@@ -78,8 +75,8 @@ func wrap(conn net.Conn) *connection {
 type Sender struct {
 	// Start is when the load starts.
 	Start time.Time
-	// Read, if it is set, reads the accounts in [from, to) for the checker, once the load is complete.
-	Read func(from, to uint32, sink Sink) error
+	// Read, if it is set, reads accounts for the checker, once the load is complete.
+	Read func(accounts iter.Seq[uint32], sink Sink) error
 
 	conn  *connection
 	parts chan part
@@ -133,12 +130,21 @@ func (s *Sender) Close(complete bool) error {
 		return fmt.Errorf("sending the history: %w", err)
 	}
 	// This ends when the checker hangs up. If it ends sooner, the checker reads the rest itself.
-	for next := (stretch{}); complete && s.Read != nil && s.conn.in.Decode(&next) == nil; next = (stretch{}) {
-		err := s.Read(next.From, next.To, func(b history.Block) error {
-			b.Bytes = packer.EncodeAll(b.Bytes, nil)
-			return s.conn.out.Encode(part{Block: b})
-		})
-		if err != nil || s.conn.out.Encode(part{End: true}) != nil {
+	for hungUp := !complete || s.Read == nil; !hungUp; {
+		round := func(yield func(uint32) bool) {
+			for {
+				var next stretch
+				if hungUp = s.conn.in.Decode(&next) != nil; hungUp || next == (stretch{}) {
+					return
+				}
+				for account := next.From; account < next.To; account++ {
+					if !yield(account) {
+						return
+					}
+				}
+			}
+		}
+		if s.Read(round, func(b history.Block) error { return s.conn.out.Encode(part{Block: b}) }) != nil || s.conn.out.Encode(part{End: true}) != nil {
 			break
 		}
 	}
@@ -211,22 +217,33 @@ func (r *Receiver) Receive(ctx context.Context, start time.Time, sink Sink) ([]t
 	return late, group.Wait()
 }
 
-// Read has each share read an equal part of the accounts in [from, to), and hands on their blocks.
-func (r *Receiver) Read(ctx context.Context, from, to uint32, sink Sink) error {
+// Read has the shares read the accounts in [from, to), and hands on their blocks.
+// The window is the most reads that a share has unanswered.
+func (r *Receiver) Read(ctx context.Context, from, to uint32, window int, sink Sink) error {
 	defer context.AfterFunc(ctx, r.Close)()
-	edge := func(share int) uint32 { return from + uint32(uint64(to-from)*uint64(share)/uint64(len(r.shares))) }
-	unpack := func(b history.Block) (err error) {
-		if b.Bytes, err = unpacker.DecodeAll(b.Bytes, nil); err != nil {
-			return err
-		}
-		return sink(b)
-	}
+	var dealt atomic.Uint32
 	var group errgroup.Group
 	for share, c := range r.shares {
+		owed, more := 0, true
+		// A share is kept well ahead of its window, since its answers come in whole blocks.
+		deal := func() (err error) {
+			for ; err == nil && more && owed < 2*(window+stretchLength); owed += stretchLength {
+				start := from + dealt.Add(stretchLength) - stretchLength
+				next := stretch{start, min(start+stretchLength, to)}
+				if more = start < to; !more {
+					next = stretch{}
+				}
+				err = c.out.Encode(next)
+			}
+			return err
+		}
 		group.Go(func() error {
-			err := c.out.Encode(stretch{edge(share), edge(share + 1)})
+			err := deal()
 			if err == nil {
-				err = c.drain(unpack)
+				err = c.drain(func(b history.Block) error {
+					owed -= b.Answered
+					return errors.Join(deal(), sink(b))
+				})
 			}
 			if err != nil {
 				return fmt.Errorf("share %d did not read its part: %w", share, err)

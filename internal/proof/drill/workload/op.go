@@ -21,11 +21,12 @@ const (
 	Balance
 	Provision
 	Account
-	Credit // a Usage or a Charge, as it is sent in Diameter
+	Credit  // a Usage or a Charge, as it is sent in Diameter
+	Summary // an Account, of whose reply only a summary was kept
 )
 
 // ReadOnly reports whether the method stores nothing.
-func (k Kind) ReadOnly() bool { return k == Balance || k == Account }
+func (k Kind) ReadOnly() bool { return k == Balance || k == Account || k == Summary }
 
 // Op is a method and its arguments, small and free of pointers. Population.Args spells it out.
 type Op struct {
@@ -112,6 +113,13 @@ func (p Population) Audit(from, to uint32) iter.Seq[Op] {
 				return
 			}
 		}
+	}
+}
+
+// Summaries yields the operations that read some accounts, and keep only a summary of each.
+func Summaries(accounts iter.Seq[uint32]) iter.Seq[Op] {
+	return func(yield func(Op) bool) {
+		accounts(func(account uint32) bool { return yield(Op{Kind: Summary, Account: account}) })
 	}
 }
 
