@@ -155,8 +155,10 @@ type Command struct {
 	Sequence uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Goes with JSON. The reply's 64-bit integers are strings, which JavaScript does not round.
 	IntegersAsStrings bool `protobuf:"varint,9,opt,name=integers_as_strings,json=integersAsStrings,proto3" json:"integers_as_strings,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only a voter may set this, when it passes on the call of another.
+	Caller        string `protobuf:"bytes,10,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -250,6 +252,13 @@ func (x *Command) GetIntegersAsStrings() bool {
 		return x.IntegersAsStrings
 	}
 	return false
+}
+
+func (x *Command) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
 }
 
 // Answer is the result of a command that was ordered, saved and attested.
@@ -4192,7 +4201,7 @@ var File_rulebook_proto protoreflect.FileDescriptor
 
 const file_rulebook_proto_rawDesc = "" +
 	"\n" +
-	"\x0erulebook.proto\x12\vrulebook.v1\"\x88\x02\n" +
+	"\x0erulebook.proto\x12\vrulebook.v1\"\xa0\x02\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x1c\n" +
@@ -4202,7 +4211,9 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bdeadline\x18\x06 \x01(\x10R\bdeadline\x12)\n" +
 	"\x10lifetime_seconds\x18\a \x01(\rR\x0flifetimeSeconds\x12\x1a\n" +
 	"\bsequence\x18\b \x01(\x04R\bsequence\x12.\n" +
-	"\x13integers_as_strings\x18\t \x01(\bR\x11integersAsStrings\"\xb9\x02\n" +
+	"\x13integers_as_strings\x18\t \x01(\bR\x11integersAsStrings\x12\x16\n" +
+	"\x06caller\x18\n" +
+	" \x01(\tR\x06caller\"\xb9\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +

@@ -51,6 +51,8 @@ type Command struct {
 	Sequence uint64
 	// Replica names where the first attempt goes, in place of the current replica.
 	Replica string
+	// Caller names whose call this is. Only a voter may set it, when it passes on the call of another.
+	Caller string
 	// Once allows no second attempt.
 	Once bool
 	// Tag is handed to Config.OnAttempt.

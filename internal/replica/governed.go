@@ -68,6 +68,7 @@ func (r *voting) govern() {
 		elsewhere = append(elsewhere, r.roster.Name(voter))
 	}
 	r.advice.SetUnready(r.plan.Unready)
+	r.advice.SetLags(r.plan.Lags)
 	if r.advice.Set(r.plan.Limit, elsewhere); elsewhere != nil && last.Elsewhere == nil {
 		r.Log.Info("sending clients elsewhere", "to", elsewhere)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // Every request on the client port passes one of the two gates in this file, and every
-// call of a method then passes mayCall. A request that the tables do not list needs the
+// call of a method then passes callerOf. A request that the tables do not list needs the
 // most that its protocol has to offer, so a forgotten entry shuts people out, and lets none in.
 
 // A need is what a request asks of its sender's credentials.
@@ -111,7 +111,18 @@ func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
 	return nil
 }
 
-// mayCall comes before anything else is said about a call, such as whether its method exists.
+// callerOf returns the name that a call runs under. It comes before anything else is said about the call, such as whether its method exists.
+// A voter may pass on anyone's call, having checked it. That gives it no new power, since it names the callers in its own parcels too.
+func (s *Server) callerOf(from *conn, c *api.Command) (string, *api.Refusal) {
+	switch {
+	case c.Caller == "" || c.Caller == from.member.Name:
+		return from.member.Name, from.mayCall(c.Method)
+	case from.member.Role != cluster.Voter || !s.neighbours.Include(from.member.Name) || cluster.CheckName("caller", c.Caller) != nil:
+		return "", refuse(api.CodeForbidden, "%s may not call as %.64q: only a voter passes on the calls of others", from.member.Name, c.Caller)
+	}
+	return c.Caller, nil
+}
+
 func (c *conn) mayCall(method string) *api.Refusal {
 	if c.grant.MayCall(method) {
 		return nil

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/server/h2"
 )
 
@@ -35,13 +34,9 @@ func (s *Server) serveHTTP2(c *conn) {
 
 // quickCall is a call over HTTP/2 that has no goroutine of its own.
 type quickCall struct {
-	server  *Server
-	method  string
-	quoted  bool
-	arrived time.Time
-
-	receipt machine.Receipt
-	refusal *api.Refusal
+	single
+	server *Server
+	call   api.Command
 }
 
 // takeCall is the short way for a call about which nothing is unusual. It refuses one only for overload,
@@ -53,32 +48,29 @@ func (s *Server) takeCall(from *conn, r *h2.Request) bool {
 	if !isCall || r.Method != http.MethodPost || fromPage || s.permit(from, needMember, path) != nil || s.stopping.Err() != nil {
 		return false
 	}
-	k := &quickCall{server: s, method: method, quoted: quoted, arrived: time.Now()}
+	k := &quickCall{server: s, single: single{from: from, arrived: time.Now()}, call: api.Command{Method: method, IntegersAsStrings: quoted}}
 	if !from.caller.enter(s.advice) {
 		k.refusal = tooMany
 		r.Reply(k, 0)
 		return true
 	}
-	command := k.encode(from, r)
+	command := k.encode(r)
 	if command == nil {
 		from.caller.leave()
 		return false
 	}
-	s.backend.Submit(command, func(receipt machine.Receipt, err error) {
-		from.caller.leave()
-		k.receipt, k.refusal = receipt, refusalOf(&receipt, err)
-		r.Reply(k, len(receipt.Reply))
-	})
+	k.command, k.done = &k.call, func() { r.Reply(k, len(k.receipt.Reply)+len(k.answer.GetJson())) }
+	s.submit(&k.single, command)
 	return true
 }
 
 // encode returns nil unless the call is sound. A path with anything odd in it names no method.
-func (k *quickCall) encode(from *conn, r *h2.Request) []byte {
-	call := api.Command{Method: k.method, Json: cmp.Or(string(r.Body), "{}")}
-	if len(r.Body) > api.MaxMessageBytes || readKey(&call, r.Header("idempotency-key"), r.Header("idempotency-lifetime")) != nil {
+func (k *quickCall) encode(r *h2.Request) []byte {
+	k.call.Json = cmp.Or(string(r.Body), "{}")
+	if len(r.Body) > api.MaxMessageBytes || readKey(&k.call, r.Header("idempotency-key"), r.Header("idempotency-lifetime")) != nil {
 		return nil
 	}
-	command, _, _ := k.server.encode(from, &call, k.server.backend.Catalog())
+	command, _, _ := k.server.encode(k.from, &k.call, k.server.backend.Catalog())
 	return command
 }
 
@@ -91,17 +83,10 @@ var (
 
 // Respond implements h2.Responder.
 func (k *quickCall) Respond(buffer []byte) h2.Response {
-	s, refusal := k.server, k.refusal
-	var answer api.Answer
-	if refusal == nil {
-		answer.History = s.backend.History()
-		fillAnswer(&answer, &k.receipt)
-		refusal = s.replyAsJSON(s.stopped, &answer, k.method, k.quoted)
-	}
-	s.traffic.Count(s.backend.Now(), ending(&answer, refusal, time.Since(k.arrived)))
+	answer, refusal := k.server.outcome(k.server.stopped, &k.single, new(api.Answer))
 	switch {
 	case refusal == nil:
-		return h2.Response{Status: http.StatusOK, Header: plainHeader, Body: appendAnswer(buffer, &answer)}
+		return h2.Response{Status: http.StatusOK, Header: plainHeader, Body: appendAnswer(buffer, answer)}
 	case refusal == tooMany:
 		return h2.Response{Status: http.StatusServiceUnavailable, Header: retryHeader, Body: append(buffer, tooManyBody...)}
 	case refusal.Retryable:

@@ -44,6 +44,7 @@ func (c *Cluster) shelter(p *Plan, last Plan) {
 		}
 	}
 	slices.Sort(p.Elsewhere)
+	p.Lags = p.Elsewhere != nil && self.Serving && p.lagging >= lagTicks
 	// A balancer opens new connections and repeats calls. A lag is worth that only if it lasts, and the others have time to spare.
 	lasting := p.lagging >= settleTicks && c.usual((*Voter).busy) < halfBusy
 	p.Unready = p.Elsewhere != nil && (self.Ending != "" || c.stalling(self) || lasting)

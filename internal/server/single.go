@@ -1,0 +1,144 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+)
+
+// A single is a call that came by itself, and not on a stream.
+//
+// A stream's client leaves a replica that lags, but these callers cannot hear that advice. So the replica follows
+// it for them, and passes their calls to a neighbour. A new call goes only there. One that already waits here
+// goes there as well if a copy is harmless, because it has a key or only reads. The first answer ends it.
+type single struct {
+	from    *conn
+	command *api.Command
+	arrived time.Time
+	// done is called once, when receipt, answer or refusal has been set.
+	done    func()
+	receipt machine.Receipt
+	answer  *api.Answer // from a neighbour
+	refusal *api.Refusal
+
+	mu      sync.Mutex
+	tries   int  // under way
+	unknown bool // a try that was refused may have run
+	ended   bool
+}
+
+// reviewEvery is how often the waiting calls are looked at, while there are any.
+const reviewEvery = 20 * time.Millisecond
+
+// waiting holds the calls that a neighbour could take over. Those that have ended are dropped at the next review.
+type waiting struct {
+	mu    sync.Mutex
+	calls []*single
+	due   bool // a review will come
+}
+
+// submit starts a call that its caller has room for, and gives that room back when no try is under way any more.
+func (s *Server) submit(k *single, encoded []byte) {
+	k.tries = 1
+	passable := k.command.Json != "" && k.command.Sequence == 0
+	if passable && s.advice.Lags() {
+		s.pass(k)
+		return
+	}
+	if passable && (len(k.command.Id) > 0 || s.onlyReads(k.command.Method)) {
+		s.keepWaiting(k)
+	}
+	s.backend.Submit(encoded, func(receipt machine.Receipt, err error) {
+		k.settle(refusalOf(&receipt, err), func() { k.receipt = receipt })
+	})
+}
+
+func (s *Server) onlyReads(name string) bool {
+	catalog := s.backend.Catalog()
+	if catalog == nil {
+		return false
+	}
+	method := catalog.Active().Description.Find(name)
+	return method != nil && method.ReadOnly
+}
+
+func (s *Server) pass(k *single) {
+	s.passed.Add(1)
+	s.neighbours.Pass(k.from.member.Name, k.command, func(answer *api.Answer, refusal *api.Refusal) {
+		k.settle(refusal, func() { k.answer = answer })
+	})
+}
+
+// settle ends a try. An answer ends the call, and keep saves it. A refusal ends it only if no other try is under way.
+func (k *single) settle(refusal *api.Refusal, keep func()) {
+	k.mu.Lock()
+	k.tries--
+	last := k.tries == 0
+	ends := !k.ended && (refusal == nil || last)
+	k.ended, k.unknown = k.ended || ends, k.unknown || refusal.GetUnknown()
+	if k.mu.Unlock(); last {
+		k.from.caller.leave()
+	}
+	if !ends {
+		return
+	}
+	if k.refusal = refusal; refusal == nil {
+		keep()
+	} else if k.unknown && !refusal.Unknown {
+		k.refusal = proto.CloneOf(refusal)
+		k.refusal.Unknown = true
+	}
+	k.done()
+}
+
+func (s *Server) keepWaiting(calls ...*single) {
+	w := &s.waiting
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.calls = append(w.calls, calls...); !w.due && len(w.calls) > 0 {
+		w.due = true
+		time.AfterFunc(reviewEvery, s.reviewWaiting)
+	}
+}
+
+func (s *Server) reviewWaiting() {
+	w := &s.waiting
+	w.mu.Lock()
+	calls := w.calls
+	w.calls, w.due = nil, false
+	w.mu.Unlock()
+	lags := s.advice.Lags() && s.stopping.Err() == nil
+	s.keepWaiting(slices.DeleteFunc(calls, func(k *single) bool {
+		k.mu.Lock()
+		ended := k.ended
+		if lags && !ended {
+			k.tries++
+		}
+		if k.mu.Unlock(); lags && !ended {
+			s.pass(k)
+		}
+		return lags || ended
+	})...)
+}
+
+// outcome returns and counts what a call that has ended comes to. It may use room for the answer.
+func (s *Server) outcome(ctx context.Context, k *single, room *api.Answer) (*api.Answer, *api.Refusal) {
+	if k.answer != nil {
+		return k.answer, nil // which the neighbour has counted
+	}
+	refusal := k.refusal
+	if refusal == nil {
+		room.Tag, room.History = k.command.Tag, s.backend.History()
+		if fillAnswer(room, &k.receipt); k.command.Json != "" {
+			refusal = s.replyAsJSON(ctx, room, k.command.Method, k.command.IntegersAsStrings)
+		}
+	}
+	s.traffic.Count(s.backend.Now(), ending(room, refusal, time.Since(k.arrived)))
+	return room, refusal
+}
