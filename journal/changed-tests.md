@@ -284,6 +284,13 @@ Every account is still read, and the checks of order, money and linearizability 
 A drill on one machine still compares whole replies. No workload, limit or seed changed.
 **Review:** pending.
 
+## The drill's HTTP callers can limit their first try
+
+With the new flag `--first-try`, a caller gives up its first try after that long, and sends the call to the next replica under the same key, as docs/api.md advises.
+That shortens the waits that a frozen replica causes without any change to the system, so figures with the flag must say so, and stand beside those without it.
+Waits still count from when the command was due. The default is unchanged, and so is every existing test.
+**Review:** pending.
+
 ## Further changes that had not been recorded
 
 | Change | Review |

@@ -120,15 +120,16 @@ func writePage(path string, result *report.Result) error {
 
 // wayFlags say how the load is sent.
 type wayFlags struct {
-	Via     string `default:"go" enum:"go,http,gy" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), or with usage and charges in Diameter and the rest as JSON (gy)."`
-	NoRetry bool   `help:"With --via http, be callers that never slow down: drop a call that is refused as overloaded, and count only the waits of the others."`
-	Lean    bool   `help:"With --via http, use a minimal HTTP/2 client and not net/http, to offer more load from the same cores."`
+	Via      string        `default:"go" enum:"go,http,gy" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), or with usage and charges in Diameter and the rest as JSON (gy)."`
+	NoRetry  bool          `help:"With --via http, be callers that never slow down: drop a call that is refused as overloaded, and count only the waits of the others."`
+	Lean     bool          `help:"With --via http, use a minimal HTTP/2 client and not net/http, to offer more load from the same cores."`
+	FirstTry time.Duration `placeholder:"TIME" help:"With --via http, give up a call's first try after this long, such as 120ms, and send it to the next replica under its key."`
 }
 
 // Validate implements kong's check of a command line.
 func (f wayFlags) Validate() error {
-	if (f.NoRetry || f.Lean) && f.Via != "http" {
-		return errors.New("--no-retry and --lean go with --via http")
+	if (f.NoRetry || f.Lean || f.FirstTry > 0) && f.Via != "http" {
+		return errors.New("--no-retry, --lean and --first-try go with --via http")
 	}
 	return nil
 }
@@ -136,7 +137,7 @@ func (f wayFlags) Validate() error {
 func (f wayFlags) way(file *workload.File, gateways map[string][]string) load.Way {
 	switch f.Via {
 	case "http":
-		return &load.HTTP{NoRetry: f.NoRetry, Lean: f.Lean}
+		return &load.HTTP{NoRetry: f.NoRetry, Lean: f.Lean, FirstTry: f.FirstTry}
 	case "gy":
 		return &pgw.Way{People: file.Population(), Gateways: gateways}
 	}

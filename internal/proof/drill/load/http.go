@@ -24,6 +24,8 @@ type HTTP struct {
 	NoRetry bool
 	// Lean sends the same requests without net/http, for loads that it is too slow to offer.
 	Lean bool
+	// FirstTry, if it is above zero, is how long a caller waits before it gives up its first try and goes to the next replica.
+	FirstTry time.Duration
 
 	mu    sync.Mutex
 	sites map[string]*httpSite
@@ -43,7 +45,7 @@ func (w *HTTP) Connect(ctx context.Context, _ int, config client.Config) (Sender
 	if err != nil {
 		return nil, err
 	}
-	s := &httpSender{httpSite: site, life: ctx, routes: site.routes(ctx), noRetry: w.NoRetry}
+	s := &httpSender{httpSite: site, life: ctx, routes: site.routes(ctx), noRetry: w.NoRetry, firstTry: w.FirstTry}
 	_, err = s.routes[0].connect(ctx)
 	return s, err
 }
@@ -76,9 +78,10 @@ func (w *HTTP) site(ctx context.Context, config client.Config) (*httpSite, error
 
 type httpSender struct {
 	*httpSite
-	life    context.Context
-	routes  []*route
-	noRetry bool
+	life     context.Context
+	routes   []*route
+	noRetry  bool
+	firstTry time.Duration
 }
 
 func (s *httpSender) Send(r *Request, done func(Result)) {
@@ -119,7 +122,11 @@ func (s *httpSender) deliver(r *Request, routes []*route, via *route) Result {
 	}
 	giveUp, unknown := time.Now().Add(api.DefaultLife), false
 	for tries := 1; ; tries++ {
-		answer, failure := via.post(r.Args.Method(), key, body, giveUp)
+		until := giveUp
+		if tries == 1 && s.firstTry > 0 {
+			until = time.Now().Add(s.firstTry)
+		}
+		answer, failure := via.post(r.Args.Method(), key, body, until)
 		if failure == nil {
 			return s.resultOf(answer, r.Args.Method(), keyed)
 		}
