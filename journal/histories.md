@@ -86,7 +86,7 @@ A doubt now says whether its loss was accepted, and `vouch` counts as the replic
 
 In the audit's `relay`, two voters came back on copies from before three overrides. They held nothing that was lost, yet they halted.
 The last founder's whole log had been set aside, and the list of what earlier histories kept is stored with the log. So its own history began with its snapshot's era, and disowned all before.
-A founder in that state now takes the list from any voter of its snapshot's era. That is sound because only the candidate that drew an era may lead in it without a batch of it, so all the era's leaders share the founder's log.
+At first we had a founder in that state take the list from any voter of its snapshot's era. That was sound because only the candidate that drew an era may lead in it without a batch of it, so all the era's leaders share the founder's log.
 
 That cure left a gap: if no voter within reach still had the list, such copies halted as before. `snapshots-remember-histories.txt` shows it with four lost logs.
 Every snapshot's header now carries the list, and a voter that restarts its log from a snapshot takes the list with it. Asking the other voters became needless, and is gone.
@@ -109,6 +109,8 @@ The rule was meant to finish an override whose founder had crashed. But restarte
 The cost is that a `vouch` which is cut short by another restart, between raising the term and saving the first batch, must be run again even if all seven return.
 The first draft of `override-cut-short.txt` hit that window by accident, and expected the cluster to go on. The story now plays both sides of it.
 The status says why the cluster waits, and `vouch` no longer refuses on the ground that no voter is missing.
+
+Afterwards the author of the mend ran `go run ./audit -seed 5501 -only vouch,rewind,relay,bitflip,survivors,quotas,batch,spy -rate 500 -accounts 5000` once, at 7f50330. Its 182,512 commands passed.
 
 ## Review of the vouch that can be run again
 
