@@ -94,8 +94,8 @@ func (w *Write) AppendLine(dst []byte, quoted bool) (_ []byte, err error) {
 
 // Mark says that every write up to an index has been sent. A reader resumes from its last mark, or its last write.
 type Mark struct {
-	Through uint64
-	History string // in which the index counts
+	Through uint64 `json:"through"`
+	History string `json:"history"` // in which the index counts
 }
 
 // AppendLine appends the mark as one line of JSON.

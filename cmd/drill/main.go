@@ -28,9 +28,10 @@ import (
 )
 
 type commands struct {
-	Run   runCommand   `cmd:"" default:"withargs" help:"Start seven replicas here, run a workload and check it. This is the default."`
-	Check checkCommand `cmd:"" help:"Lead a drill against a new cluster on other machines, and check what its load processes see."`
-	Load  loadCommand  `cmd:"" help:"Run one share of a workload's clients, for a checker."`
+	Run    runCommand    `cmd:"" default:"withargs" help:"Start seven replicas here, run a workload and check it. This is the default."`
+	Check  checkCommand  `cmd:"" help:"Lead a drill against a new cluster on other machines, and check what its load processes see."`
+	Load   loadCommand   `cmd:"" help:"Run one share of a workload's clients, for a checker."`
+	Broker brokerCommand `cmd:"" help:"Run franz-go's Kafka broker for tests, as somewhere for rulebook kafka to deliver to."`
 }
 
 func main() {

@@ -19,6 +19,7 @@ type feedFlags struct {
 	History string        `help:"The history in which --after counts. The feed of any other is refused."`
 	Method  []string      `help:"Only writes of these methods."`
 	Key     []string      `sep:"none" help:"Only writes that touched this key. It may be repeated."`
+	Quoted  bool          `help:"Write 64-bit integers in arguments and replies as strings, which JavaScript does not round."`
 	Stats   time.Duration `placeholder:"TIME" help:"This often, and at the end, write the rate and the lag to standard error as a line of JSON."`
 }
 
@@ -53,10 +54,9 @@ func (f *feedFlags) reader() (*client.Client, error) {
 
 type feedCommand struct {
 	feedFlags
-	After  position `default:"now" placeholder:"INDEX" help:"Begin after this index. The default is now."`
-	Until  position `default:"0" placeholder:"INDEX" help:"End after this index, or now, and not when interrupted."`
-	Marks  bool     `help:"Also print a progress mark several times a second."`
-	Quoted bool     `help:"Print 64-bit integers in arguments and replies as strings, which JavaScript does not round."`
+	After position `default:"now" placeholder:"INDEX" help:"Begin after this index. The default is now."`
+	Until position `default:"0" placeholder:"INDEX" help:"End after this index, or now, and not when interrupted."`
+	Marks bool     `help:"Also print a progress mark several times a second."`
 }
 
 func (*feedCommand) Help() string {
@@ -84,8 +84,10 @@ func (c *feedCommand) Run(ctx context.Context, out *output) error {
 	var text []byte
 	var markedAt time.Time
 	for part, err := range reader.Feed(ctx, query) {
-		if err != nil {
-			return unlessStopped(ctx, err)
+		if ctx.Err() != nil && query.Until == 0 {
+			break // which is how it usually ends
+		} else if err != nil {
+			return err
 		}
 		got := time.Now()
 		for i := range part.Writes {
@@ -103,12 +105,4 @@ func (c *feedCommand) Run(ctx context.Context, out *output) error {
 		text = text[:0]
 	}
 	return nil
-}
-
-// unlessStopped takes a signal for the usual end of a command that runs for ever.
-func unlessStopped(ctx context.Context, err error) error {
-	if ctx.Err() != nil {
-		return nil
-	}
-	return err
 }

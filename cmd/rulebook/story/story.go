@@ -95,6 +95,7 @@ func setUp(env *testscript.Env) error {
 	env.Setenv("RULEBOOK_ADDR", address(first))
 
 	env.Values[loadsKey{}] = loads{}
+	env.Values[brokersKey{}] = brokers{}
 	env.Values[heldKey{}] = held{}
 	running := processes{}
 	env.Values[processesKey{}] = running

@@ -35,6 +35,7 @@ var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []stri
 	"traffic": traffic, "replace": replace, "await-url": awaitURL, "has-metrics": hasMetrics,
 	"remember":  remember,
 	"provision": provision, "load": load, "unload": unload, "roll": roll, "hold": hold, "hung-up": hungUp, "revoke-busy": revokeBusy,
+	"broker": broker, "delivered": delivered,
 	"shows": shows, "edit": edit, "pause": pause,
 }
 

@@ -1,0 +1,91 @@
+package story
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/rogpeppe/go-internal/testscript"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"example.com/rulebook/internal/cluster"
+)
+
+type brokersKey struct{}
+
+// brokers are those that a script has started, by address.
+type brokers map[string]*kfake.Cluster
+
+// [!] broker ADDRESS [CREDENTIALS] starts franz-go's Kafka broker for tests, or stops it. Its records outlast that.
+// With a replica's credentials, it wants mutual TLS under their authority, and the user ann with the password secret.
+func broker(ts *testscript.TestScript, negated bool, args []string) {
+	all := ts.Value(brokersKey{}).(brokers)
+	if negated {
+		all[args[0]].Close()
+		return
+	}
+	options := []kfake.Opt{
+		kfake.NumBrokers(1), kfake.DefaultNumPartitions(4), kfake.DataDir(ts.MkAbs("broker-" + args[0])),
+		kfake.ListenFn(func(network, _ string) (net.Listener, error) { return net.Listen(network, args[0]) }),
+	}
+	if len(args) > 1 {
+		own, err := cluster.LoadCredentials(ts.MkAbs(args[1]))
+		ts.Check(err)
+		options = append(options, kfake.TLS(own.ServerTLS()), kfake.EnableSASL(), kfake.Superuser("SCRAM-SHA-512", "ann", "secret"))
+	}
+	b, err := kfake.NewCluster(options...)
+	ts.Check(err)
+	all[args[0]] = b
+	ts.Defer(b.Close)
+}
+
+// delivered ADDRESS TOPIC FILE waits until a topic holds every line of a file of the feed, and checks that it holds
+// nothing else. It drops repeats as docs/feed.md tells consumers to, so each partition must be in order of index.
+func delivered(ts *testscript.TestScript, _ bool, args []string) {
+	consumer, err := kgo.NewClient(kgo.SeedBrokers(args[0]), kgo.ConsumeTopics(args[1]))
+	ts.Check(err)
+	defer consumer.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	want := slices.Collect(strings.Lines(ts.ReadFile(args[2])))
+	lines, highest, partitions, repeats := map[uint64]string{}, map[int32]uint64{}, map[string]int32{}, 0
+	for len(lines) < len(want) {
+		fetched := consumer.PollFetches(ctx)
+		if ctx.Err() != nil {
+			ts.Fatalf("only %d of %d writes were delivered", len(lines), len(want))
+		}
+		for _, r := range fetched.Records() {
+			var w struct {
+				Index uint64
+				Keys  []string
+			}
+			ts.Check(json.Unmarshal(r.Value, &w))
+			key, line := string(r.Key), string(r.Value)+"\n"
+			partition, known := partitions[key]
+			switch partitions[key] = r.Partition; {
+			case key != cmp.Or(w.Keys...) || !strings.HasSuffix(string(r.Headers[0].Value), fmt.Sprint(":", w.Index)):
+				ts.Fatalf("%s has the key %q and the id %s", line, key, r.Headers[0].Value)
+			case known && key != "" && partition != r.Partition:
+				ts.Fatalf("key %q is in two partitions", key)
+			case w.Index > highest[r.Partition]:
+				lines[w.Index], highest[r.Partition] = line, w.Index
+			case lines[w.Index] != line:
+				ts.Fatalf("%s comes late, and is no repeat", line)
+			default:
+				repeats++
+			}
+		}
+	}
+	for i, index := range slices.Sorted(maps.Keys(lines)) {
+		if i == len(want) || lines[index] != want[i] {
+			ts.Fatalf("the topic has %s, which is not line %d of %s", lines[index], i+1, args[2])
+		}
+	}
+	fmt.Fprintf(ts.Stdout(), "%d writes, %d repeats\n", len(lines), repeats)
+}

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/kafka"
+)
+
+const kafkaPasswordVariable = "KAFKA_PASSWORD"
+
+type kafkaCommand struct {
+	feedFlags
+	Brokers []string `required:"" placeholder:"HOST:PORT" help:"Some of Kafka's brokers."`
+	Topic   string   `default:"rulebook" help:"The topic for the writes (default ${default}). The exporter's cursor is in TOPIC.cursor. It creates either if it is missing."`
+	After   position `default:"0" placeholder:"INDEX" help:"Where to begin if there is no cursor yet: after this index, or now. The default is the cluster's first command."`
+	Reset   bool     `help:"Begin at --after even if there is a cursor."`
+
+	TLS  bool   `name:"tls" group:"Signing in to Kafka:" help:"Use TLS."`
+	CA   string `name:"tls-ca" group:"Signing in to Kafka:" placeholder:"FILE" help:"Use TLS, and trust these authorities instead of the system's."`
+	Cert string `name:"tls-cert" group:"Signing in to Kafka:" placeholder:"FILE" help:"Use TLS, and present the certificate and key in this PEM file."`
+	User string `group:"Signing in to Kafka:" help:"Sign in with SASL, and the password in the variable KAFKA_PASSWORD."`
+	SASL string `name:"sasl" group:"Signing in to Kafka:" default:"scram-sha-512" enum:"scram-sha-512,scram-sha-256,plain" placeholder:"MECHANISM" help:"One of ${enum}. The first is the default."`
+}
+
+func (*kafkaCommand) Help() string {
+	return `It sends every write to a topic, at least once, keyed by the first key that the write touched. It runs until it is stopped, on any machine, and keeps nothing there: started again, it goes on from its cursor in Kafka. It needs credentials made with --read feed. docs/feed.md tells consumers how to drop repeats.
+
+	rulebook kafka --brokers kafka1:9092,kafka2:9092 --topic charges --credentials prod/billing
+	rulebook kafka --brokers localhost:9092 --after now --stats 10s`
+}
+
+func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
+	options, err := c.options()
+	if err != nil {
+		return err
+	}
+	reader, err := c.reader()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	meter := startLagMeter(c.Stats)
+	defer meter.stop()
+	exporter := kafka.Exporter{
+		Options: options, Topic: c.Topic, Source: reader.Feed, Query: c.query(c.After), Reset: c.Reset, Quoted: c.Quoted,
+		OnDelivered: meter.note, Log: out.logger(),
+	}
+	err = exporter.Run(ctx)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Code == api.CodeGone || refusal.Code == api.CodeOtherHistory) {
+		return fmt.Errorf("%w\nNothing was skipped. To go on from another place, run this once with --reset and --after", err)
+	}
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (c *kafkaCommand) options() ([]kgo.Opt, error) {
+	options := []kgo.Opt{kgo.SeedBrokers(c.Brokers...)}
+	if c.TLS || c.CA != "" || c.Cert != "" {
+		config, err := c.tlsConfig()
+		if err != nil {
+			return nil, err
+		}
+		options = append(options, kgo.DialTLSConfig(config))
+	}
+	if c.User == "" {
+		return options, nil
+	}
+	password := os.Getenv(kafkaPasswordVariable)
+	if password == "" {
+		return nil, fmt.Errorf("--user needs a password in $%s", kafkaPasswordVariable)
+	}
+	return append(options, kgo.SASL(map[string]sasl.Mechanism{
+		"scram-sha-512": scram.Auth{User: c.User, Pass: password}.AsSha512Mechanism(),
+		"scram-sha-256": scram.Auth{User: c.User, Pass: password}.AsSha256Mechanism(),
+		"plain":         plain.Auth{User: c.User, Pass: password}.AsMechanism(),
+	}[c.SASL])), nil
+}
+
+func (c *kafkaCommand) tlsConfig() (*tls.Config, error) {
+	config := new(tls.Config)
+	if c.CA != "" {
+		text, err := os.ReadFile(c.CA)
+		if err != nil {
+			return nil, fmt.Errorf("--tls-ca: %w", err)
+		}
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(text) {
+			return nil, fmt.Errorf("--tls-ca: %s holds no certificate in PEM", c.CA)
+		}
+	}
+	if c.Cert != "" {
+		pair, err := tls.LoadX509KeyPair(c.Cert, c.Cert)
+		if err != nil {
+			return nil, fmt.Errorf("--tls-cert takes one file with a certificate and its key: %w", err)
+		}
+		config.Certificates = []tls.Certificate{pair}
+	}
+	return config, nil
+}
