@@ -42,7 +42,7 @@ func readLevel(r *bufio.Reader) (int, error) {
 	number, found := strings.CutPrefix(strings.TrimSuffix(string(line), "\n"), levelLine)
 	level, err := strconv.Atoi(number)
 	if !found || err != nil {
-		return 0, fmt.Errorf("it begins with %.20q, and not with a format level", line)
+		return 0, fmt.Errorf("it begins with %.20q, and this binary reads only format %v", line, release.Levels())
 	}
 	if err := release.Check(level); err != nil {
 		return 0, fmt.Errorf("it is at %w", err)
