@@ -107,10 +107,9 @@ func TestAnHTTP2ConnectionMayIdleBeforeItsFirstRequest(t *testing.T) {
 		r.WritePing(false, [8]byte{1})
 		await(http2.FramePing, http2.FlagPingAck)
 		r.openJSON("GET", "/livez", true)
-		if await(http2.FrameSettings, 0); !ackFirst {
+		if !ackFirst {
 			r.WriteSettingsAck()
 		}
-		r.WriteSettingsAck()
 		await(http2.FrameHeaders, 0)
 		r.openJSON("GET", "/livez", true)
 		await(http2.FrameHeaders, 0)

@@ -13,8 +13,11 @@ import (
 	"example.com/rulebook/internal/server/h2"
 )
 
-// maxHTTP2Requests is how many a connection carries at once. At 30 ms each, that is 34,000 a second.
-const maxHTTP2Requests = 1024
+var http2Limits = h2.Limits{
+	MaxRequests:    1024, // At 30 ms each, that is 34,000 a second on one connection.
+	MaxHeaderBytes: maxHeaderBytes, MaxBodyBytes: api.MaxMessageBytes,
+	RequestWithin: requestWithin, ResponseWithin: readWithin, IdleWithin: idleWithin,
+}
 
 // serveHTTP2 returns when the connection has ended.
 func (s *Server) serveHTTP2(c *conn) {
@@ -22,10 +25,7 @@ func (s *Server) serveHTTP2(c *conn) {
 	defer s.servingHTTP2.RUnlock()
 	defer context.AfterFunc(s.stopped, func() { c.raw.Close() })()
 	service := h2.Service{
-		Limits: h2.Limits{
-			MaxRequests: maxHTTP2Requests, MaxHeaderBytes: maxHeaderBytes, MaxBodyBytes: api.MaxMessageBytes,
-			RequestWithin: requestWithin, ResponseWithin: readWithin, IdleWithin: idleWithin,
-		},
+		Limits: http2Limits, Announced: true,
 		Take:    func(r *h2.Request) bool { return s.takeCall(c, r) },
 		Handler: s.http.Handler, Hold: c.account.Hold, Log: s.log,
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"strings"
 
@@ -13,28 +14,31 @@ import (
 
 const (
 	// maxOpening bounds what a client may send up to the end of its first request's headers.
-	maxOpening      = 2 * maxHeaderBytes
-	hpackTableBytes = 4096 // as HTTP/2 starts with
+	maxOpening = 2 * maxHeaderBytes
+	// What HTTP/2 starts with.
+	hpackTableBytes, firstWindow = 4096, 1<<16 - 1
 )
+
+var errNoPreface = errors.New("the connection does not begin as HTTP/2 does")
 
 // sortHTTP2 reads an HTTP/2 connection as far as its first request, which says whether it is for gRPC.
 // It returns the connection as if it had not been touched.
 //
-// A client may send no request until settings have been exchanged, so that is done from here. The server that
-// takes over then sends its own, ignores the extra acknowledgement, and has its second one to the client dropped.
+// A client may send no request until settings have been exchanged, so that is done from here, with those of package h2.
+// If gRPC takes over, it sends its own as a change. Either server reads the client's settings again, and its acknowledgement is dropped.
 func sortHTTP2(c net.Conn) (untouched net.Conn, isGRPC bool, err error) {
 	var opening bytes.Buffer
-	var acks int
+	acks, window := 0, int64(firstWindow)
 	read := io.TeeReader(io.LimitReader(c, maxOpening), &opening)
 	preface := make([]byte, len(http2.ClientPreface))
 	if _, err := io.ReadFull(read, preface); err != nil || string(preface) != http2.ClientPreface {
-		return nil, false, errors.Join(err, errors.New("the connection does not begin as HTTP/2 does"))
+		return nil, false, errors.Join(err, errNoPreface)
 	}
 	framer := http2.NewFramer(c, read)
 	framer.SetMaxReadFrameSize(maxOpening)
 	framer.ReadMetaHeaders = hpack.NewDecoder(hpackTableBytes, nil)
 	framer.MaxHeaderListSize = maxOpening
-	err = framer.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxCallsPerConnection})
+	err = framer.WriteSettings(http2Limits.Settings()...)
 	replay := func() net.Conn { return &ackDropper{Conn: &peeked{c, opening.Bytes()}, acks: acks} }
 	for err == nil {
 		start := opening.Len()
@@ -50,6 +54,14 @@ func sortHTTP2(c net.Conn) (untouched net.Conn, isGRPC bool, err error) {
 		switch frame := frame.(type) {
 		case *http2.DataFrame, *http2.RSTStreamFrame, *http2.PushPromiseFrame:
 			return replay(), false, nil
+		case *http2.WindowUpdateFrame:
+			if window += int64(frame.Increment); frame.StreamID != 0 || window > math.MaxInt32 {
+				return replay(), false, nil
+			}
+		case *http2.PriorityFrame:
+			if frame.StreamDep == frame.StreamID {
+				return replay(), false, nil
+			}
 		case *http2.SettingsFrame:
 			if frame.ForeachSetting(http2.Setting.Valid) != nil {
 				return replay(), false, nil

@@ -52,9 +52,20 @@ type Limits struct {
 	IdleWithin     time.Duration
 }
 
+// Settings returns those that a connection begins with. The windows let every body in at once, since Hold bounds the memory.
+func (l Limits) Settings() []http2.Setting {
+	return []http2.Setting{
+		{ID: http2.SettingMaxConcurrentStreams, Val: uint32(l.MaxRequests)},
+		{ID: http2.SettingMaxHeaderListSize, Val: uint32(l.MaxHeaderBytes)},
+		{ID: http2.SettingInitialWindowSize, Val: uint32(2 * l.MaxBodyBytes)},
+	}
+}
+
 // Service is what a connection's requests go to.
 type Service struct {
 	Limits
+	// Announced says that the client has been sent the Settings already.
+	Announced bool
 	// Take is offered each request on the connection's reader, so it must not wait.
 	// If it reports true, it must call Reply once.
 	Take func(*Request) bool
@@ -179,12 +190,9 @@ func (s *Service) Serve(ctx context.Context, conn net.Conn, leave <-chan struct{
 		usedAt: time.Now(), window: windowBytes, firstWindow: windowBytes,
 	}
 	c.written.L, c.frames, c.headers = &c.mu, http2.NewFramer(&c.out, nil), hpack.NewEncoder(&c.block)
-	// The windows let every body in at once. Memory is bounded by Hold.
-	c.frames.WriteSettings(
-		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(s.MaxRequests)},
-		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(s.MaxHeaderBytes)},
-		http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(2 * s.MaxBodyBytes)},
-	)
+	if !s.Announced {
+		c.frames.WriteSettings(s.Settings()...)
+	}
 	c.frames.WriteWindowUpdate(0, uint32(s.MaxBodyBytes))
 	c.wakeWriter()
 	go c.read()

@@ -109,6 +109,10 @@ func (c *connection) processFrame(frame http2.Frame) (*Request, error) {
 		if !f.IsAck() {
 			c.frames.WritePing(true, f.Data)
 		}
+	case *http2.PriorityFrame:
+		if f.StreamDep == id { // Priorities are ignored, but no stream can depend on itself.
+			return nil, errProtocol
+		}
 	case *http2.PushPromiseFrame:
 		return nil, errProtocol
 	}
@@ -126,7 +130,7 @@ func (c *connection) open(f *http2.MetaHeadersFrame) (*Request, error) {
 	switch {
 	case c.leaving || len(c.requests) >= c.MaxRequests:
 		return nil, http2.StreamError{StreamID: r.id, Code: http2.ErrCodeRefusedStream}
-	case !f.Truncated && (r.Method == "" || r.Path == "" || f.PseudoValue("scheme") == "" || slices.ContainsFunc(r.fields, forbidden)):
+	case f.Priority.StreamDep == r.id, !f.Truncated && (r.Method == "" || r.Path == "" || f.PseudoValue("scheme") == "" || slices.ContainsFunc(r.fields, forbidden)):
 		return nil, http2.StreamError{StreamID: r.id, Code: http2.ErrCodeProtocol}
 	}
 	c.requests[r.id], c.latest, c.usedAt = r, r.id, r.since
