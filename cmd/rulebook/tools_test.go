@@ -26,7 +26,7 @@ var screenshots = flag.String("screenshots", "", "a folder in which to keep pict
 
 // TestTools runs the stories that need more than Go. .ci/run installs what they need.
 func TestTools(t *testing.T) {
-	browsing := map[string]func(*testscript.TestScript, bool, []string){"browse": browse, "sees": sees, "click": click, "screenshot": screenshot}
+	browsing := map[string]func(*testscript.TestScript, bool, []string){"browse": browse, "sees": sees, "click": click, "type": typeIn, "screenshot": screenshot}
 	story.Run(t, testscript.Params{Dir: "testdata/tools", Cmds: browsing, Setup: func(env *testscript.Env) error {
 		env.Values[browserKey{}] = new(browser)
 		return nil
@@ -97,6 +97,14 @@ func sees(ts *testscript.TestScript, _ bool, args []string) {
 // click SELECTOR clicks.
 func click(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(chromedp.Do(browserOf(ts).tab, chromedp.Click(args[0])))
+}
+
+// type SELECTOR TEXT replaces what a field holds, and presses Enter.
+func typeIn(ts *testscript.TestScript, _ bool, args []string) {
+	tab := browserOf(ts).tab
+	_, err := chromedp.Run(tab, chromedp.Evaluate[string](fmt.Sprintf(`document.querySelector(%q).value = ""`, args[0])))
+	ts.Check(err)
+	ts.Check(chromedp.Do(tab, chromedp.SendKeys(args[0], args[1]+"\r")))
 }
 
 // screenshot NAME draws the page in light and in dark, and at a phone's width, where it must fit too.

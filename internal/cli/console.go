@@ -2,21 +2,25 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"path"
 	"sync/atomic"
 	"time"
 
+	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 )
 
 type consoleCommand struct {
 	target
-	Port uint16 `default:"7099" placeholder:"PORT" help:"The loopback port to serve it on (default ${default})."`
+	Port    uint16 `default:"7099" placeholder:"PORT" help:"The loopback port to serve it on (default ${default})."`
+	Records bool   `help:"Let the page look up records too, if the credentials may. Anyone on this machine can then read any record."`
 }
 
 func (*consoleCommand) Help() string {
@@ -34,7 +38,7 @@ func (c *consoleCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return fmt.Errorf("%w: choose another --port", err)
 	}
-	server := &http.Server{Handler: newRelay(config), ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: newRelay(config, c.Records), ReadHeaderTimeout: 10 * time.Second}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	url := "http://" + listener.Addr().String()
 	out.result(map[string]string{"url": url}, func(w io.Writer) { fmt.Fprintf(w, "The console is at %s. Ctrl-C stops it.\n", url) })
@@ -52,7 +56,7 @@ type relay struct {
 	current   atomic.Int64
 }
 
-func newRelay(config client.Config) http.Handler {
+func newRelay(config client.Config, records bool) http.Handler {
 	const within = 4 * time.Second
 	r := &relay{replicas: config.Replicas, scheme: "http", transport: &http.Transport{
 		DialContext: (&net.Dialer{Timeout: within}).DialContext, TLSHandshakeTimeout: within, ResponseHeaderTimeout: within,
@@ -70,6 +74,11 @@ func newRelay(config client.Config) http.Handler {
 		// Any other name for loopback may belong to a page from elsewhere.
 		if host, _, _ := net.SplitHostPort(request.Host); request.Method != http.MethodGet || host != loopback && host != "localhost" {
 			http.Error(w, "this only reads, and only for "+loopback, http.StatusForbidden)
+			return
+		}
+		if wanted := path.Clean(request.URL.Path); wanted == "/v1/feed" || wanted == "/v1/record" && !records {
+			w.WriteHeader(http.StatusForbidden)
+			json.NewEncoder(w).Encode(client.Error{Code: api.CodeForbidden, Message: "this console shows records only if it is started with `rulebook console --records`, and never the whole feed"})
 			return
 		}
 		proxy.ServeHTTP(w, request)

@@ -173,3 +173,31 @@ func TestAReaderThatStopsHoldsLittleAndIsToldWhatItMissed(t *testing.T) {
 		wantCode(t, err, api.CodeGone)
 	}
 }
+
+func TestALookUpShowsARecordAndItsLatestWrites(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, true, "a")
+	c.Admit(t, "billing", cluster.Grant{Reads: []cluster.Topic{cluster.Feed, cluster.Status}})
+	operator, own := curlAs(t, c, "operator"), clientAs(t, c, "operator")
+	operator.want(t, `200 {"key":"ann",...,"record":null,"writes":[],"writes_after":0}`, "GET /v1/record?key=ann", "")
+	var answers []client.Answer
+	for i := range 25 {
+		answer, err := own.Call(t.Context(), "add", servertest.Change{Account: "ann", Amount: int64(i)}, nil)
+		must(t, err)
+		answers = append(answers, answer)
+		// These spread the writes over several blocks.
+		_, err = own.Call(t.Context(), "crash", servertest.Change{Account: strings.Repeat("ann", 5000)}, nil)
+		must(t, err)
+	}
+	got := operator.want(t, fmt.Sprintf(`200 {"key":"ann",...,"layout":1,"record":{"balance":300},"writes":[{"index":%d,...{"index":%d,..."reply":{"balance":300}}],"writes_after":`,
+		answers[5].Index, answers[24].Index), "GET /v1/record?key=ann", "")
+	if n := strings.Count(got, `"method"`); n != 20 {
+		t.Errorf("it lists %d writes", n)
+	}
+	operator.want(t, `400 `, "GET /v1/record", "")
+	operator.want(t, `200 ..."record":null`, "GET /v1/record?key="+strings.Repeat("x", 1000), "")
+	for _, name := range []string{"caller", "billing"} {
+		curlAs(t, c, name).want(t, `403 `, "GET /v1/record?key=ann", "")
+	}
+	operator.want(t, `rulebook_failures_total{method="crash",reason="...} 25`, "GET /metrics", "")
+}

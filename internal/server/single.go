@@ -139,6 +139,6 @@ func (s *Server) outcome(ctx context.Context, k *single, room *api.Answer) (*api
 			refusal = s.replyAsJSON(ctx, room, k.command.Method, k.command.IntegersAsStrings)
 		}
 	}
-	s.traffic.Count(s.backend.Now(), ending(room, refusal, time.Since(k.arrived)))
+	s.traffic.Count(s.backend.Now(), ending(k.command.GetMethod(), room, refusal, time.Since(k.arrived)))
 	return room, refusal
 }

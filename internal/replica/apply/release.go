@@ -34,7 +34,8 @@ func (a *Applier) Release() iter.Seq[*Batch] {
 			a.batches[0], a.batches = Batch{}, a.batches[1:]
 			b := a.Base()
 			a.rehearsal.released(b)
-			if a.show(b); !yield(b) {
+			a.show(b)
+			if a.showPeeked(b); !yield(b) {
 				return
 			}
 		}

@@ -170,6 +170,24 @@ func (w *Window) oldest() uint64 {
 	return w.openAfter
 }
 
+// BlockBefore returns where the block that holds an index begins, for a search backwards.
+func (w *Window) BlockBefore(index uint64) uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if index > w.openAfter {
+		return w.openAfter
+	} else if next := w.firstFrom(index); next > 0 {
+		return w.sealed[next-1].after
+	}
+	return 0 // which is gone
+}
+
+// firstFrom finds the first sealed block that holds nothing up to an index.
+func (w *Window) firstFrom(index uint64) int {
+	at, _ := slices.BinarySearchFunc(w.sealed, index, func(b block, index uint64) int { return cmp.Compare(b.after, index) })
+	return at
+}
+
 // copyBlock appends the block that holds what follows an index, and returns the range that it covers.
 func (w *Window) copyBlock(dst []byte, index uint64) (_ []byte, after, through uint64, err error) {
 	w.mu.Lock()
@@ -182,7 +200,7 @@ func (w *Window) copyBlock(dst []byte, index uint64) (_ []byte, after, through u
 	case index >= w.openAfter:
 		return append(dst, w.published...), w.openAfter, w.head, nil
 	}
-	next, _ := slices.BinarySearchFunc(w.sealed, index+1, func(b block, index uint64) int { return cmp.Compare(b.after, index) })
+	next := w.firstFrom(index + 1)
 	if through = w.openAfter; next < len(w.sealed) {
 		through = w.sealed[next].after
 	}

@@ -54,6 +54,8 @@ type Second struct {
 	Refused  uint64  `json:"refused"`
 	P50      float64 `json:"p50_ms"`
 	P99      float64 `json:"p99_ms"`
+
+	Failures []traffic.Failures `json:"failures,omitempty"`
 }
 
 // Surveyor asks the other replicas on behalf of one.
@@ -173,7 +175,7 @@ func summarise(sums map[int64]*traffic.Second) []Second {
 	for _, at := range slices.Sorted(maps.Keys(sums)) {
 		s := sums[at]
 		ms := func(p float64) float64 { return float64(s.Waits.Percentile(p).Microseconds()) / 1000 }
-		seconds = append(seconds, Second{at, s.Waits.Calls(), s.Failed, s.Refused, ms(50), ms(99)})
+		seconds = append(seconds, Second{at, s.Waits.Calls(), s.Failed, s.Refused, ms(50), ms(99), s.Failures})
 	}
 	return seconds
 }

@@ -13,11 +13,15 @@ import (
 var (
 	commandsMetric = prometheus.NewDesc("rulebook_commands_total", "The calls that this replica answered.", []string{"outcome"}, nil)
 	refusalsMetric = prometheus.NewDesc("rulebook_refusals_total", "The calls that got no answer here.", []string{"code"}, nil)
+	failuresMetric = prometheus.NewDesc("rulebook_failures_total", "The calls answered here that trapped or met a limit.", []string{"method", "reason"}, nil)
 	waitMetric     = prometheus.NewDesc("rulebook_wait_seconds", "From a call's arrival here until its answer leaves.", nil, nil)
 )
 
 // Describe is part of prometheus.Collector.
-func (m *Meter) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(m, out) }
+func (m *Meter) Describe(out chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(m, out)
+	out <- failuresMetric
+}
 
 // Collect is part of prometheus.Collector.
 func (m *Meter) Collect(out chan<- prometheus.Metric) {
@@ -26,7 +30,7 @@ func (m *Meter) Collect(out chan<- prometheus.Metric) {
 		api.CodeOverloaded: 0, api.CodeNoMajority: 0, protocol.ReceiptsFull: 0, protocol.StateFull: 0, protocol.RecordStuck: 0,
 	}
 	m.mu.Lock()
-	waits, waited, outcomes := m.waits, m.waited, m.outcomes
+	waits, waited, outcomes, failures := m.waits, m.waited, m.outcomes, maps.Clone(m.failures)
 	maps.Copy(refusals, m.refusals)
 	m.mu.Unlock()
 
@@ -35,6 +39,9 @@ func (m *Meter) Collect(out chan<- prometheus.Metric) {
 	}
 	for code, n := range refusals {
 		out <- prometheus.MustNewConstMetric(refusalsMetric, prometheus.CounterValue, float64(n), code)
+	}
+	for cause, n := range failures {
+		out <- prometheus.MustNewConstMetric(failuresMetric, prometheus.CounterValue, float64(n), cause.Method, cause.Reason)
 	}
 	buckets, below := map[float64]uint64{}, uint64(0)
 	for i, bound := range bounds {

@@ -7,6 +7,7 @@
 package traffic
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -21,14 +22,31 @@ type Call struct {
 	Outcome machine.Outcome
 	Refusal string // its code, if the call got no answer
 	Wait    time.Duration
+	Cause   // if it failed
 }
+
+// Cause is where and why a call failed. The reason is one of a few fixed codes.
+type Cause struct {
+	Method string `json:"method"`
+	Reason string `json:"reason"`
+}
+
+// Failures counts the calls that failed for one cause.
+type Failures struct {
+	Cause
+	Calls uint64 `json:"calls"`
+}
+
+// mostCauses is how many one second lists. Its count of failures has the rest too.
+const mostCauses = 8
 
 // Second is the calls that ended in one second of the cluster's time.
 type Second struct {
-	At      int64  `json:"at"` // since 1970
-	Waits   Waits  `json:"waits"`
-	Failed  uint64 `json:"failed,omitempty"`
-	Refused uint64 `json:"refused,omitempty"`
+	At       int64      `json:"at"` // since 1970
+	Waits    Waits      `json:"waits"`
+	Failed   uint64     `json:"failed,omitempty"`
+	Refused  uint64     `json:"refused,omitempty"`
+	Failures []Failures `json:"failures,omitempty"`
 }
 
 // Add counts another replica's calls too.
@@ -37,6 +55,17 @@ func (s *Second) Add(other *Second) {
 		s.Waits[i] += n
 	}
 	s.Failed, s.Refused = s.Failed+other.Failed, s.Refused+other.Refused
+	for _, f := range other.Failures {
+		s.addFailures(f)
+	}
+}
+
+func (s *Second) addFailures(f Failures) {
+	if at := slices.IndexFunc(s.Failures, func(known Failures) bool { return known.Cause == f.Cause }); at >= 0 {
+		s.Failures[at].Calls += f.Calls
+	} else if len(s.Failures) < mostCauses {
+		s.Failures = append(s.Failures, f)
+	}
 }
 
 // Meter is safe from any goroutine. The zero value is ready.
@@ -47,6 +76,7 @@ type Meter struct {
 	waited   float64 // seconds
 	outcomes [machine.Failed + 1]uint64
 	refusals map[string]uint64
+	failures map[Cause]uint64
 
 	// At the last LatestWait.
 	callsBefore  uint64
@@ -77,7 +107,12 @@ func (m *Meter) Count(now time.Time, calls ...Call) {
 		second.Waits[bucket]++
 		waited += c.Wait
 		if m.outcomes[c.Outcome]++; c.Outcome == machine.Failed {
+			if m.failures == nil {
+				m.failures = map[Cause]uint64{}
+			}
+			m.failures[c.Cause]++
 			second.Failed++
+			second.addFailures(Failures{c.Cause, 1})
 		}
 	}
 	m.waited += waited.Seconds()
@@ -97,8 +132,9 @@ func (m *Meter) Since(at int64) (seconds []Second) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i := range m.seconds {
-		if m.seconds[i].At >= max(at, 1) {
-			seconds = append(seconds, m.seconds[i])
+		if s := m.seconds[i]; s.At >= max(at, 1) {
+			s.Failures = slices.Clone(s.Failures)
+			seconds = append(seconds, s)
 		}
 	}
 	return seconds

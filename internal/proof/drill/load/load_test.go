@@ -20,7 +20,6 @@ import (
 	"example.com/rulebook/internal/proof/drill/figures"
 	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/workload"
-	"example.com/rulebook/internal/replica/recent"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/server"
 )
@@ -71,14 +70,14 @@ var rate = flag.Float64("rate", 500_000, "commands a second that BenchmarkOffer 
 
 // instant stands where a replica would, and answers at once, so that only the drill and the sockets are measured.
 type instant struct {
-	index   atomic.Uint64
-	catalog *machine.Catalog
+	server.Backend // for what calls do not use
+	index          atomic.Uint64
+	catalog        *machine.Catalog
 }
 
 func (b *instant) Submit(_ []byte, done func(machine.Receipt, error)) {
 	done(machine.Receipt{Index: b.index.Add(1), Version: 1, Time: time.Now().UnixNano(), Reply: make([]byte, 12)}, nil)
 }
-func (b *instant) Recent() *recent.Window    { return nil }
 func (b *instant) History() string           { return "" }
 func (b *instant) Index() uint64             { return b.index.Load() }
 func (b *instant) Now() time.Time            { return time.Now() }

@@ -2,6 +2,7 @@
 
 import { drawCharts } from "./chart.js";
 import { bar, bytes, clock, count, h, pill, row, seconds, show, toned, wait } from "./dom.js";
+import { lookUp, showFailures, showReaders } from "./feed.js";
 import { leadOf, notice, showNotices, showSites, showVerdict } from "./replicas.js";
 import { showRehearsal, showUpgrade, showVersions } from "./upgrades.js";
 
@@ -100,6 +101,8 @@ async function refresh() {
   showUpgrade(lead, followMigration(lead, now));
   showRehearsal(plan);
   showSites(members, lead, last?.answered ?? 0);
+  showFailures(view);
+  showReaders(members);
   showVersions(history.versions);
   drawCharts(view);
   show("source", `Seen from ${members[0].name} at ${clock(now)} UTC`);
@@ -136,4 +139,8 @@ for (const button of spans) {
     redraw({ span: Number(button.value) });
   };
 }
+document.getElementById("look-up").onsubmit = (event) => {
+  event.preventDefault();
+  lookUp(document.getElementById("key").value);
+};
 keepRefreshing();

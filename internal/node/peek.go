@@ -1,0 +1,33 @@
+package node
+
+import (
+	"context"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/apply"
+)
+
+// Peek returns a record as it is stored, at an index that a majority has attested. That index
+// may be a little old. An error is ctx's, or a *replica.Unserved.
+func (n *Node) Peek(ctx context.Context, key []byte) (apply.Stored, error) {
+	shown, refused := make(chan apply.Stored, 1), make(chan error, 1)
+	peek := &apply.Peek{Key: key, Show: func(s apply.Stored) { shown <- s }}
+	if n.ask(func() { n.replica.Peek(peek) }) != nil {
+		return apply.Stored{}, errStopping
+	}
+	defer n.events.put(func() { n.replica.ForgetPeek(peek) })
+	// An idle cluster has no next batch.
+	n.Submit((&machine.Command{Kind: machine.Ping}).Append(nil), func(_ machine.Receipt, err error) {
+		if err != nil {
+			refused <- err
+		}
+	})
+	select {
+	case s := <-shown:
+		return s, nil
+	case err := <-refused:
+		return apply.Stored{}, err
+	case <-ctx.Done():
+		return apply.Stored{}, ctx.Err()
+	}
+}

@@ -1,0 +1,54 @@
+package apply
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/rulebook/internal/machine"
+)
+
+// Peek is a request to see a record as it is stored, without running any rules. The record is read
+// at the end of each turn, and shown with the first of those batches that a majority attests.
+type Peek struct {
+	Key []byte
+	// Show runs at most once, on the loop.
+	Show func(Stored)
+}
+
+// Stored is a record as it was after the command at Index.
+type Stored struct {
+	Index  uint64
+	Found  bool
+	Layout uint32
+	Value  []byte
+}
+
+type peeked struct {
+	*Peek
+	Stored
+}
+
+// Peek waits for the next batch, until Forget.
+func (a *Applier) Peek(p *Peek) { a.peeks = append(slices.Clip(a.peeks), p) }
+
+// Forget gives up a peek. The list is replaced and not changed, since a job may share it.
+func (a *Applier) Forget(p *Peek) {
+	a.peeks = slices.DeleteFunc(slices.Clone(a.peeks), func(other *Peek) bool { return other == p })
+}
+
+func peekAt(m *machine.Machine, peeks []*Peek) (all []peeked) {
+	for _, p := range peeks {
+		value, layout, found := m.Peek(p.Key)
+		all = append(all, peeked{p, Stored{m.Index(), found, layout, bytes.Clone(value)}})
+	}
+	return all
+}
+
+func (a *Applier) showPeeked(b *Batch) {
+	for _, p := range b.peeked {
+		if slices.Contains(a.peeks, p.Peek) {
+			a.Forget(p.Peek)
+			p.Show(p.Stored)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+// Shows the calls that failed, who follows the feed and how far behind, and one record with its latest writes.
+
+import { count, date, faint, h, heading, pill, prose, sentence, show, some, table, toned, wait } from "./dom.js";
+
+const mostRows = 12;
+const lateReader = 1; // seconds
+const lateArchive = 10;
+
+const rest = (list) => list.length > mostRows && h("p.faint.remark", `and ${count(list.length - mostRows)} more`);
+
+export function showFailures({ seconds, end, span }) {
+  const shown = [...seconds.values()].filter((s) => s.at > end - span);
+  const kinds = [...Map.groupBy(shown.flatMap((s) => s.failures ?? []), (f) => `${f.method} ${f.reason}`).values()]
+    .map((same) => ({ ...same[0], calls: same.reduce((sum, f) => sum + f.calls, 0) })).sort((a, b) => b.calls - a.calls);
+  const all = shown.reduce((sum, s) => sum + s.failed, 0);
+  const unlisted = all - kinds.slice(0, mostRows).reduce((sum, f) => sum + f.calls, 0);
+  show("failures",
+    heading("Failures", faint(`last ${span / 60} min`)),
+    all === 0 ? h("p.faint", "No call has trapped or met a limit.") : table(["Method", "Reason", "Calls"], [
+      ...kinds.slice(0, mostRows).map((f) => [h("code", f.method), f.reason, toned("bad", count(f.calls))]),
+      ...(unlisted > 0 ? [[faint("others"), "", toned("bad", count(unlisted))]] : []),
+    ]));
+}
+
+// Every replica hears from an archiver, so the one that has heard most lately speaks for it.
+function archivesOf(members) {
+  const all = members.flatMap((m) => m.status?.archives ?? []);
+  return [...Map.groupBy(all, (a) => a.name).values()].map((same) => same.toSorted((a, b) => a.lag_seconds - b.lag_seconds)[0]);
+}
+
+export function showReaders(members) {
+  const lag = (s, late) => toned(s > late ? "warn" : "good", wait(1000 * s));
+  const archives = archivesOf(members);
+  const readers = members.flatMap((m) => (m.status?.feed?.readers ?? []).map((r) => ({ ...r, at: m.name }))).sort((a, b) => b.lag_seconds - a.lag_seconds);
+  const rows = [
+    ...archives.map((a) => [h("span", { title: a.name }, a.name), "archive", count(a.index), lag(a.lag_seconds, lateArchive)]),
+    ...readers.map((r) => [r.name, `feed at ${r.at}`, count(r.through), lag(r.lag_seconds, lateReader)]),
+  ];
+  show("readers",
+    heading("Readers", archives.length === 0 && faint("no archive")),
+    rows.length ? table(["Name", "Reads", "Through", "Behind"], rows.slice(0, mostRows))
+      : h("p.faint", prose("Nobody follows the feed. `rulebook feed` prints it, and `rulebook kafka` delivers it.")),
+    rest(rows),
+    archives.filter((a) => a.trouble).map((a) => h("p.remark", toned("warn", `${a.name}: ${a.trouble}`))));
+}
+
+// exact keeps the digits of an integer that a JavaScript number would round.
+const exact = (_, value, context) => (Number.isInteger(value) && !Number.isSafeInteger(value) && context ? JSON.rawJSON(context.source) : value);
+const compact = (value) => h("code", { title: JSON.stringify(value) }, JSON.stringify(value));
+const outcomeTones = { ok: "good", declined: "warn", failed: "bad" };
+
+function found({ key, index, layout, record, writes, writes_after: after }) {
+  return [
+    h("p.remark", h("b", key), faint(record ? ` in layout ${layout}, as of index ${count(index)}` : ` has no record, as of index ${count(index)}`)),
+    record && h("dl.fields", Object.entries(record).map(([name, value]) => h("div", h("dt.faint", name), h("dd", compact(value))))),
+    writes.length > 0 && h("div.writes", table(["Index", "Time, UTC", "Caller", "Method", "Arguments", "Outcome", "Reply"], writes.toReversed().map((w) => [
+      count(w.index), date(w.time), w.caller, h("code", w.method), compact(w.args), pill(outcomeTones[w.outcome], w.reason || w.outcome), compact(w.reply),
+    ]))),
+    h("p.faint.remark", `${some(writes.length, "write")} touched it${after ? ` after index ${count(after)}` : ""}.`),
+  ];
+}
+
+let latestLookUp = 0;
+
+export async function lookUp(key) {
+  const own = ++latestLookUp;
+  let result;
+  try {
+    const response = await fetch(`v1/record?${new URLSearchParams({ key })}`, { cache: "no-store", signal: AbortSignal.timeout(20_000) });
+    const body = JSON.parse(await response.text(), exact);
+    result = response.ok ? found(body) : h("p.remark.toned.bad", sentence(body.message));
+  } catch (error) {
+    result = h("p.remark.toned.bad", `The replica does not answer: ${error.message}`);
+  }
+  if (own === latestLookUp) show("record", result);
+}

@@ -1,0 +1,60 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/schema"
+)
+
+// recentWrites is how many a look-up lists.
+const recentWrites = 20
+
+// lookUp is a record as it is stored, and the writes that led up to that.
+type lookUp struct {
+	Key    string          `json:"key"`
+	Index  uint64          `json:"index"`
+	Layout uint32          `json:"layout,omitempty"`
+	Record json.RawMessage `json:"record"` // null if there is none
+	// Writes are all that touched the key between WritesAfter and Index.
+	Writes      []json.RawMessage `json:"writes"`
+	WritesAfter uint64            `json:"writes_after"`
+}
+
+func (s *Server) getRecord(r *http.Request) (any, *api.Refusal) {
+	if refusal := s.permit(connOfRequest(r), needFeed, r.URL.Path); refusal != nil {
+		return nil, refusal
+	}
+	key := r.URL.Query().Get("key")
+	if key == "" {
+		return nil, refuse(api.CodeBadRequest, "name a key, as in /v1/record?key=447700900001")
+	}
+	// After a ping, whatever this replica shows holds every command that was answered before.
+	if _, _, refusal := s.ping(r.Context()); refusal != nil {
+		return nil, refusal
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
+	defer cancel()
+	stored, err := s.backend.Peek(ctx, []byte(key))
+	if err != nil {
+		return nil, &api.Refusal{Code: api.CodeTimeout, Message: "the record could not be read: " + err.Error(), Retryable: true}
+	}
+	found := lookUp{Key: key, Index: stored.Index, Layout: stored.Layout}
+	if stored.Found {
+		versions := s.backend.Catalog().Versions
+		at := slices.IndexFunc(versions, func(v machine.Version) bool { return v.Description.Layout == stored.Layout })
+		if at >= 0 {
+			found.Record, _ = schema.NewRecord(versions[at].Description.Record).AppendJSON(nil, stored.Value)
+		}
+		if found.Record == nil {
+			return nil, &api.Refusal{Code: api.CodeHalted, Message: "this replica's copy of the record is damaged: ask another", Retryable: true}
+		}
+	}
+	writes, after := s.readers.Latest(ctx, key, stored.Index, recentWrites)
+	found.Writes, found.WritesAfter = append([]json.RawMessage{}, writes...), after
+	return found, nil
+}
