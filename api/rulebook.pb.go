@@ -4116,6 +4116,274 @@ func (x *LogBatch) GetData() []byte {
 	return nil
 }
 
+type ReleasedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last batch that the caller has.
+	After         *LogPosition `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasedRequest) Reset() {
+	*x = ReleasedRequest{}
+	mi := &file_rulebook_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasedRequest) ProtoMessage() {}
+
+func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasedRequest.ProtoReflect.Descriptor instead.
+func (*ReleasedRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *ReleasedRequest) GetAfter() *LogPosition {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+type ReleasedLog struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	History string                 `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	// As in the status. A replica that does not serve sends no batches.
+	Role    string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
+	Serving bool   `protobuf:"varint,4,opt,name=serving,proto3" json:"serving,omitempty"`
+	Time    int64  `protobuf:"fixed64,5,opt,name=time,proto3" json:"time,omitempty"`
+	// The log holds the batches after base. The hash is that of all results through released.
+	Base     uint64 `protobuf:"varint,6,opt,name=base,proto3" json:"base,omitempty"`
+	Released uint64 `protobuf:"varint,7,opt,name=released,proto3" json:"released,omitempty"`
+	Hash     []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The last batch and the last command in this replica's snapshot.
+	Snapshot      *LogPosition `protobuf:"bytes,9,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	SnapshotIndex uint64       `protobuf:"varint,10,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	Batches       []*LogBatch  `protobuf:"bytes,11,rep,name=batches,proto3" json:"batches,omitempty"`
+	// The cluster's history lacks the caller's last batch.
+	Contradicts   bool `protobuf:"varint,12,opt,name=contradicts,proto3" json:"contradicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasedLog) Reset() {
+	*x = ReleasedLog{}
+	mi := &file_rulebook_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasedLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasedLog) ProtoMessage() {}
+
+func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasedLog.ProtoReflect.Descriptor instead.
+func (*ReleasedLog) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *ReleasedLog) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *ReleasedLog) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *ReleasedLog) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *ReleasedLog) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
+func (x *ReleasedLog) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *ReleasedLog) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *ReleasedLog) GetReleased() uint64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
+}
+
+func (x *ReleasedLog) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *ReleasedLog) GetSnapshot() *LogPosition {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *ReleasedLog) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
+func (x *ReleasedLog) GetBatches() []*LogBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *ReleasedLog) GetContradicts() bool {
+	if x != nil {
+		return x.Contradicts
+	}
+	return false
+}
+
+type ArchiveReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the archive is.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// It holds the log through this batch and this command, which was all that had been released by this time.
+	Batch uint64 `protobuf:"varint,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Time  int64  `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
+	// The replica raises an alarm at this lag, and for any trouble.
+	AlarmAfterMilliseconds uint64 `protobuf:"varint,5,opt,name=alarm_after_milliseconds,json=alarmAfterMilliseconds,proto3" json:"alarm_after_milliseconds,omitempty"`
+	Trouble                string `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *ArchiveReport) Reset() {
+	*x = ArchiveReport{}
+	mi := &file_rulebook_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveReport) ProtoMessage() {}
+
+func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
+func (*ArchiveReport) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *ArchiveReport) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ArchiveReport) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *ArchiveReport) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ArchiveReport) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *ArchiveReport) GetAlarmAfterMilliseconds() uint64 {
+	if x != nil {
+		return x.AlarmAfterMilliseconds
+	}
+	return 0
+}
+
+func (x *ArchiveReport) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
 type RejoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4124,7 +4392,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4404,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4417,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{60}
+	return file_rulebook_proto_rawDescGZIP(), []int{63}
 }
 
 type RejoinReply struct {
@@ -4162,7 +4430,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4174,7 +4442,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4187,7 +4455,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{61}
+	return file_rulebook_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -4500,7 +4768,30 @@ const file_rulebook_proto_rawDesc = "" +
 	"\abatches\x18\x05 \x03(\v2\x15.rulebook.v1.LogBatchR\abatches\"T\n" +
 	"\bLogBatch\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\bposition\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x0f\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"A\n" +
+	"\x0fReleasedRequest\x12.\n" +
+	"\x05after\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\x05after\"\xf7\x02\n" +
+	"\vReleasedLog\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x12\n" +
+	"\x04role\x18\x03 \x01(\tR\x04role\x12\x18\n" +
+	"\aserving\x18\x04 \x01(\bR\aserving\x12\x12\n" +
+	"\x04time\x18\x05 \x01(\x10R\x04time\x12\x12\n" +
+	"\x04base\x18\x06 \x01(\x04R\x04base\x12\x1a\n" +
+	"\breleased\x18\a \x01(\x04R\breleased\x12\x12\n" +
+	"\x04hash\x18\b \x01(\fR\x04hash\x124\n" +
+	"\bsnapshot\x18\t \x01(\v2\x18.rulebook.v1.LogPositionR\bsnapshot\x12%\n" +
+	"\x0esnapshot_index\x18\n" +
+	" \x01(\x04R\rsnapshotIndex\x12/\n" +
+	"\abatches\x18\v \x03(\v2\x15.rulebook.v1.LogBatchR\abatches\x12 \n" +
+	"\vcontradicts\x18\f \x01(\bR\vcontradicts\"\xb7\x01\n" +
+	"\rArchiveReport\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x10R\x04time\x128\n" +
+	"\x18alarm_after_milliseconds\x18\x05 \x01(\x04R\x16alarmAfterMilliseconds\x12\x18\n" +
+	"\atrouble\x18\x06 \x01(\tR\atrouble\"\x0f\n" +
 	"\rRejoinRequest\"%\n" +
 	"\vRejoinReply\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder*\\\n" +
@@ -4514,7 +4805,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\x84\r\n" +
+	"\rACTION_RESUME\x10\x032\x93\x0e\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
@@ -4537,7 +4828,9 @@ const file_rulebook_proto_rawDesc = "" +
 	"\tSetRelays\x12\x1d.rulebook.v1.SetRelaysRequest\x1a\x1b.rulebook.v1.SetRelaysReply\x12D\n" +
 	"\bRehearse\x12\x16.rulebook.v1.Direction\x1a\x1c.rulebook.v1.RehearsalReport(\x010\x01\x125\n" +
 	"\x03Cue\x12\x17.rulebook.v1.CueRequest\x1a\x15.rulebook.v1.CueReply\x129\n" +
-	"\bPostPlan\x12\x11.rulebook.v1.Plan\x1a\x1a.rulebook.v1.PostPlanReply\x12?\n" +
+	"\bPostPlan\x12\x11.rulebook.v1.Plan\x1a\x1a.rulebook.v1.PostPlanReply\x12F\n" +
+	"\fReadReleased\x12\x1c.rulebook.v1.ReleasedRequest\x1a\x18.rulebook.v1.ReleasedLog\x12E\n" +
+	"\rReportArchive\x12\x1a.rulebook.v1.ArchiveReport\x1a\x18.rulebook.v1.ReleasedLog\x12?\n" +
 	"\x06Backup\x12\x1a.rulebook.v1.BackupRequest\x1a\x17.rulebook.v1.BackupPart0\x01\x12;\n" +
 	"\x05Vouch\x12\x19.rulebook.v1.VouchRequest\x1a\x17.rulebook.v1.VouchReply\x12A\n" +
 	"\aResolve\x12\x1b.rulebook.v1.ResolveRequest\x1a\x19.rulebook.v1.ResolveReply\x128\n" +
@@ -4557,7 +4850,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),              // 0: rulebook.v1.Outcome
 	(Action)(0),               // 1: rulebook.v1.Action
@@ -4621,20 +4914,23 @@ var file_rulebook_proto_goTypes = []any{
 	(*LogRequest)(nil),        // 59: rulebook.v1.LogRequest
 	(*LogPart)(nil),           // 60: rulebook.v1.LogPart
 	(*LogBatch)(nil),          // 61: rulebook.v1.LogBatch
-	(*RejoinRequest)(nil),     // 62: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),       // 63: rulebook.v1.RejoinReply
-	nil,                       // 64: rulebook.v1.Answers.DescriptionsEntry
-	nil,                       // 65: rulebook.v1.FeedPart.DescriptionsEntry
+	(*ReleasedRequest)(nil),   // 62: rulebook.v1.ReleasedRequest
+	(*ReleasedLog)(nil),       // 63: rulebook.v1.ReleasedLog
+	(*ArchiveReport)(nil),     // 64: rulebook.v1.ArchiveReport
+	(*RejoinRequest)(nil),     // 65: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),       // 66: rulebook.v1.RejoinReply
+	nil,                       // 67: rulebook.v1.Answers.DescriptionsEntry
+	nil,                       // 68: rulebook.v1.FeedPart.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	64, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	67, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	14, // 6: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	65, // 7: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	68, // 7: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
 	0,  // 8: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
 	17, // 9: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
 	20, // 10: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
@@ -4652,63 +4948,70 @@ var file_rulebook_proto_depIdxs = []int32{
 	58, // 22: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
 	61, // 23: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
 	58, // 24: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	2,  // 25: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	5,  // 26: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	8,  // 27: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
-	10, // 28: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	12, // 29: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
-	15, // 30: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	18, // 31: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	22, // 32: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	24, // 33: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	26, // 34: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	32, // 35: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	34, // 36: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	35, // 37: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	41, // 38: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	43, // 39: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	45, // 40: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	37, // 41: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	39, // 42: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	46, // 43: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	49, // 44: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	48, // 45: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	52, // 46: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	54, // 47: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	56, // 48: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	59, // 49: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	62, // 50: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	3,  // 51: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 52: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 53: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 54: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 55: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	16, // 56: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	19, // 57: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	23, // 58: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	25, // 59: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	27, // 60: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	33, // 61: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	33, // 62: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	36, // 63: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	42, // 64: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	44, // 65: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	24, // 66: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	38, // 67: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	40, // 68: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	47, // 69: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	50, // 70: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	51, // 71: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	53, // 72: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	55, // 73: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	57, // 74: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	60, // 75: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	63, // 76: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	51, // [51:77] is the sub-list for method output_type
-	25, // [25:51] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	58, // 25: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	58, // 26: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	61, // 27: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	2,  // 28: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	5,  // 29: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	8,  // 30: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
+	10, // 31: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	12, // 32: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
+	15, // 33: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	18, // 34: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	22, // 35: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	24, // 36: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	26, // 37: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	32, // 38: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	34, // 39: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	35, // 40: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	41, // 41: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	43, // 42: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	45, // 43: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	37, // 44: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	39, // 45: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	46, // 46: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	49, // 47: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	48, // 48: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	62, // 49: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	64, // 50: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	52, // 51: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	54, // 52: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	56, // 53: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	59, // 54: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	65, // 55: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	3,  // 56: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 57: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 58: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 59: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 60: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	16, // 61: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	19, // 62: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	23, // 63: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	25, // 64: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	27, // 65: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	33, // 66: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	33, // 67: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	36, // 68: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	42, // 69: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	44, // 70: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	24, // 71: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	38, // 72: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	40, // 73: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	47, // 74: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	50, // 75: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	51, // 76: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	63, // 77: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	63, // 78: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	53, // 79: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	55, // 80: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	57, // 81: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	60, // 82: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	66, // 83: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	56, // [56:84] is the sub-list for method output_type
+	28, // [28:56] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }
@@ -4723,7 +5026,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   64,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,32 +22,34 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Rulebook_Call_FullMethodName       = "/rulebook.v1.Rulebook/Call"
-	Rulebook_Stream_FullMethodName     = "/rulebook.v1.Rulebook/Stream"
-	Rulebook_Position_FullMethodName   = "/rulebook.v1.Rulebook/Position"
-	Rulebook_Ping_FullMethodName       = "/rulebook.v1.Rulebook/Ping"
-	Rulebook_Feed_FullMethodName       = "/rulebook.v1.Rulebook/Feed"
-	Rulebook_Describe_FullMethodName   = "/rulebook.v1.Rulebook/Describe"
-	Rulebook_Versions_FullMethodName   = "/rulebook.v1.Rulebook/Versions"
-	Rulebook_Status_FullMethodName     = "/rulebook.v1.Rulebook/Status"
-	Rulebook_Stage_FullMethodName      = "/rulebook.v1.Rulebook/Stage"
-	Rulebook_Progress_FullMethodName   = "/rulebook.v1.Rulebook/Progress"
-	Rulebook_Activate_FullMethodName   = "/rulebook.v1.Rulebook/Activate"
-	Rulebook_Rollback_FullMethodName   = "/rulebook.v1.Rulebook/Rollback"
-	Rulebook_Steer_FullMethodName      = "/rulebook.v1.Rulebook/Steer"
-	Rulebook_SetQuotas_FullMethodName  = "/rulebook.v1.Rulebook/SetQuotas"
-	Rulebook_RaiseLevel_FullMethodName = "/rulebook.v1.Rulebook/RaiseLevel"
-	Rulebook_Download_FullMethodName   = "/rulebook.v1.Rulebook/Download"
-	Rulebook_Revoke_FullMethodName     = "/rulebook.v1.Rulebook/Revoke"
-	Rulebook_SetRelays_FullMethodName  = "/rulebook.v1.Rulebook/SetRelays"
-	Rulebook_Rehearse_FullMethodName   = "/rulebook.v1.Rulebook/Rehearse"
-	Rulebook_Cue_FullMethodName        = "/rulebook.v1.Rulebook/Cue"
-	Rulebook_PostPlan_FullMethodName   = "/rulebook.v1.Rulebook/PostPlan"
-	Rulebook_Backup_FullMethodName     = "/rulebook.v1.Rulebook/Backup"
-	Rulebook_Vouch_FullMethodName      = "/rulebook.v1.Rulebook/Vouch"
-	Rulebook_Resolve_FullMethodName    = "/rulebook.v1.Rulebook/Resolve"
-	Rulebook_ReadLog_FullMethodName    = "/rulebook.v1.Rulebook/ReadLog"
-	Rulebook_Rejoin_FullMethodName     = "/rulebook.v1.Rulebook/Rejoin"
+	Rulebook_Call_FullMethodName          = "/rulebook.v1.Rulebook/Call"
+	Rulebook_Stream_FullMethodName        = "/rulebook.v1.Rulebook/Stream"
+	Rulebook_Position_FullMethodName      = "/rulebook.v1.Rulebook/Position"
+	Rulebook_Ping_FullMethodName          = "/rulebook.v1.Rulebook/Ping"
+	Rulebook_Feed_FullMethodName          = "/rulebook.v1.Rulebook/Feed"
+	Rulebook_Describe_FullMethodName      = "/rulebook.v1.Rulebook/Describe"
+	Rulebook_Versions_FullMethodName      = "/rulebook.v1.Rulebook/Versions"
+	Rulebook_Status_FullMethodName        = "/rulebook.v1.Rulebook/Status"
+	Rulebook_Stage_FullMethodName         = "/rulebook.v1.Rulebook/Stage"
+	Rulebook_Progress_FullMethodName      = "/rulebook.v1.Rulebook/Progress"
+	Rulebook_Activate_FullMethodName      = "/rulebook.v1.Rulebook/Activate"
+	Rulebook_Rollback_FullMethodName      = "/rulebook.v1.Rulebook/Rollback"
+	Rulebook_Steer_FullMethodName         = "/rulebook.v1.Rulebook/Steer"
+	Rulebook_SetQuotas_FullMethodName     = "/rulebook.v1.Rulebook/SetQuotas"
+	Rulebook_RaiseLevel_FullMethodName    = "/rulebook.v1.Rulebook/RaiseLevel"
+	Rulebook_Download_FullMethodName      = "/rulebook.v1.Rulebook/Download"
+	Rulebook_Revoke_FullMethodName        = "/rulebook.v1.Rulebook/Revoke"
+	Rulebook_SetRelays_FullMethodName     = "/rulebook.v1.Rulebook/SetRelays"
+	Rulebook_Rehearse_FullMethodName      = "/rulebook.v1.Rulebook/Rehearse"
+	Rulebook_Cue_FullMethodName           = "/rulebook.v1.Rulebook/Cue"
+	Rulebook_PostPlan_FullMethodName      = "/rulebook.v1.Rulebook/PostPlan"
+	Rulebook_ReadReleased_FullMethodName  = "/rulebook.v1.Rulebook/ReadReleased"
+	Rulebook_ReportArchive_FullMethodName = "/rulebook.v1.Rulebook/ReportArchive"
+	Rulebook_Backup_FullMethodName        = "/rulebook.v1.Rulebook/Backup"
+	Rulebook_Vouch_FullMethodName         = "/rulebook.v1.Rulebook/Vouch"
+	Rulebook_Resolve_FullMethodName       = "/rulebook.v1.Rulebook/Resolve"
+	Rulebook_ReadLog_FullMethodName       = "/rulebook.v1.Rulebook/ReadLog"
+	Rulebook_Rejoin_FullMethodName        = "/rulebook.v1.Rulebook/Rejoin"
 )
 
 // RulebookClient is the client API for Rulebook service.
@@ -99,7 +101,11 @@ type RulebookClient interface {
 	Cue(ctx context.Context, in *CueRequest, opts ...grpc.CallOption) (*CueReply, error)
 	// PostPlan leaves a rehearsal's plan at this replica, for GET /v1/rehearsal.
 	PostPlan(ctx context.Context, in *Plan, opts ...grpc.CallOption) (*PostPlanReply, error)
-	// Backup streams a snapshot that holds every command answered so far. Operators only.
+	// ReadReleased returns the next batches that a majority has attested. These three need --read archive, or an operator.
+	ReadReleased(ctx context.Context, in *ReleasedRequest, opts ...grpc.CallOption) (*ReleasedLog, error)
+	// ReportArchive has this replica show an archive's lag, and keep the log that it lacks. The reply has no batches.
+	ReportArchive(ctx context.Context, in *ArchiveReport, opts ...grpc.CallOption) (*ReleasedLog, error)
+	// Backup streams a snapshot that holds every command answered so far.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error)
 	// Vouch gives an operator's word that this replica's disk is not an old copy.
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchReply, error)
@@ -345,6 +351,26 @@ func (c *rulebookClient) PostPlan(ctx context.Context, in *Plan, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *rulebookClient) ReadReleased(ctx context.Context, in *ReleasedRequest, opts ...grpc.CallOption) (*ReleasedLog, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReleasedLog)
+	err := c.cc.Invoke(ctx, Rulebook_ReadReleased_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) ReportArchive(ctx context.Context, in *ArchiveReport, opts ...grpc.CallOption) (*ReleasedLog, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReleasedLog)
+	err := c.cc.Invoke(ctx, Rulebook_ReportArchive_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rulebookClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[3], Rulebook_Backup_FullMethodName, cOpts...)
@@ -462,7 +488,11 @@ type RulebookServer interface {
 	Cue(context.Context, *CueRequest) (*CueReply, error)
 	// PostPlan leaves a rehearsal's plan at this replica, for GET /v1/rehearsal.
 	PostPlan(context.Context, *Plan) (*PostPlanReply, error)
-	// Backup streams a snapshot that holds every command answered so far. Operators only.
+	// ReadReleased returns the next batches that a majority has attested. These three need --read archive, or an operator.
+	ReadReleased(context.Context, *ReleasedRequest) (*ReleasedLog, error)
+	// ReportArchive has this replica show an archive's lag, and keep the log that it lacks. The reply has no batches.
+	ReportArchive(context.Context, *ArchiveReport) (*ReleasedLog, error)
+	// Backup streams a snapshot that holds every command answered so far.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error
 	// Vouch gives an operator's word that this replica's disk is not an old copy.
 	Vouch(context.Context, *VouchRequest) (*VouchReply, error)
@@ -545,6 +575,12 @@ func (UnimplementedRulebookServer) Cue(context.Context, *CueRequest) (*CueReply,
 }
 func (UnimplementedRulebookServer) PostPlan(context.Context, *Plan) (*PostPlanReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method PostPlan not implemented")
+}
+func (UnimplementedRulebookServer) ReadReleased(context.Context, *ReleasedRequest) (*ReleasedLog, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadReleased not implemented")
+}
+func (UnimplementedRulebookServer) ReportArchive(context.Context, *ArchiveReport) (*ReleasedLog, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportArchive not implemented")
 }
 func (UnimplementedRulebookServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -931,6 +967,42 @@ func _Rulebook_PostPlan_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_ReadReleased_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleasedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).ReadReleased(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_ReadReleased_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).ReadReleased(ctx, req.(*ReleasedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Rulebook_ReportArchive_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ArchiveReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).ReportArchive(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_ReportArchive_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).ReportArchive(ctx, req.(*ArchiveReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(BackupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -1085,6 +1157,14 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PostPlan",
 			Handler:    _Rulebook_PostPlan_Handler,
+		},
+		{
+			MethodName: "ReadReleased",
+			Handler:    _Rulebook_ReadReleased_Handler,
+		},
+		{
+			MethodName: "ReportArchive",
+			Handler:    _Rulebook_ReportArchive_Handler,
 		},
 		{
 			MethodName: "Vouch",

@@ -77,6 +77,8 @@ type Status struct {
 	Schedule  *Schedule           `json:"schedule"`
 
 	Feed Feed `json:"feed"`
+	// Archives are those that an archiver has reported on within the last hour.
+	Archives []Archive `json:"archives,omitempty"`
 
 	// FedBy is an observer's line, from the voter at the root to its parent.
 	FedBy []string `json:"fed_by,omitempty"`
@@ -167,6 +169,15 @@ type Reader struct {
 	Name       string  `json:"name"` // in its credentials
 	Through    uint64  `json:"through"`
 	LagSeconds float64 `json:"lag_seconds"`
+}
+
+// Archive is how far an archive has got.
+type Archive struct {
+	Name  string `json:"name"`  // its folder or bucket
+	Index uint64 `json:"index"` // of the last command that it holds
+	// LagSeconds is how long ago it was last known to hold every command that had been answered.
+	LagSeconds float64 `json:"lag_seconds"`
+	Trouble    string  `json:"trouble,omitempty"`
 }
 
 // Agreement is the outcome of comparing two replicas' digests.

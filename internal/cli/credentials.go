@@ -16,7 +16,7 @@ type credentialsCommand struct {
 	Dir       string  `required:"" placeholder:"DIR" help:"The folder made by init, with cluster.json and authority/."`
 	Role      string  `default:"caller" enum:"caller,operator,observer" placeholder:"ROLE" help:"caller, the default, may call methods; operator may also change the rules; observer is a replica without a vote."`
 	Methods   *string `placeholder:"A,B" help:"The only methods that a caller may call, or * for all."`
-	Read      *string `placeholder:"WHAT" help:"What a caller may read, with commas between: status, which covers the versions, the metrics and the console; feed, which is every write."`
+	Read      *string `placeholder:"WHAT" help:"What a caller may read, with commas between: status, which covers the versions, the metrics and the console; feed, which is every write; archive, which is the log and the snapshots."`
 	FrontDoor bool    `help:"List the observer in DIR/caller and DIR/operator, so that clients with those files send it commands."`
 	Output    string  `short:"o" placeholder:"DIR" help:"An empty or absent folder to write them to (default DIR/NAME)."`
 }

@@ -28,11 +28,12 @@ const (
 
 type devCommand struct {
 	Rules        string        `xor:"start" placeholder:"RULES" help:"Version 1 of a new cluster: a Go package folder or a .wasm file."`
-	Restore      string        `xor:"start" placeholder:"FILE" help:"Make the new cluster from a backup instead. It needs as many --replicas as the old one had."`
+	Restore      string        `xor:"start" placeholder:"PLACE" help:"Make the new cluster from a backup or an archive instead. It needs as many --replicas as the old one had."`
 	Dir          string        `default:".rulebook" placeholder:"DIR" help:"Where the cluster is kept (default ${default})."`
 	Replicas     int           `placeholder:"N" help:"How many replicas a new cluster has (default 3)."`
 	Port         int           `placeholder:"P" help:"The first client port (default 7100, or as before). All ports lie below P+100."`
 	RestartAfter time.Duration `default:"5s" placeholder:"TIME" help:"How long a replica that dies stays down (default ${default})."`
+	cutoff
 }
 
 func (*devCommand) Help() string {
@@ -42,10 +43,14 @@ Other commands find a cluster in .rulebook by themselves, when they are run besi
 
 	rulebook dev --rules examples/lanterna/v1
 	rulebook dev --rules ./rules --replicas 7 --dir /tmp/trial --port 8100
-	rulebook dev --restore monday.backup --replicas 7 --dir /tmp/copy`
+	rulebook dev --restore monday.backup --replicas 7 --dir /tmp/copy
+	rulebook dev --restore /mnt/archive --until-index 81000 --dir /tmp/then`
 }
 
 func (c *devCommand) Run(ctx context.Context, out *output) error {
+	if c.chosen() && c.Restore == "" {
+		return errors.New("an index, a time or a version to go back to needs an archive: name one with --restore")
+	}
 	dir, err := openFolder(c.Dir)
 	if err != nil {
 		return err
@@ -78,7 +83,7 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 	out.say("making a cluster in %s, from %s", c.Dir, cmp.Or(c.Restore, "the rules in "+c.Rules))
 	return file, dir.fill(ctx, func(draft string) (err error) {
 		if c.Restore != "" {
-			err = node.RestoreDisks(draft, file, c.Restore)
+			_, err = c.restore(ctx, out, c.Restore, draft, file, nil)
 		} else {
 			err = createDisks(ctx, out, draft, file, c.Rules, machine.Limits{}, release.Highest)
 		}

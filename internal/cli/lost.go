@@ -116,7 +116,7 @@ func (s commandSet) add(encoded []byte) bool {
 func (r *lostReport) listAfter(replay *node.Replay, log *remoteLog) error {
 	err := log.each(replay.Position().Index+1, log.Last.Index, func(b consensus.Batch) error {
 		index := replay.Index()
-		return replay.Apply(b, func(command []byte, receipt *machine.Receipt) {
+		_, err := replay.Run([]consensus.Batch{b}, node.End, func(command []byte, receipt *machine.Receipt) {
 			switch index++; {
 			case b.Index <= log.Kept:
 				r.First = index + 1
@@ -124,6 +124,7 @@ func (r *lostReport) listAfter(replay *node.Replay, log *remoteLog) error {
 				r.add(replay.Catalog(), command, replica.LostCommand{Index: index, Time: api.Time(receipt.Time), Final: b.Index <= log.Commit}, receipt)
 			}
 		})
+		return err
 	})
 	r.Last = replay.Index()
 	return err

@@ -29,8 +29,11 @@ const Status Topic = "status"
 // Feed covers every write, with its arguments and its reply. A caller has it only if it is named.
 const Feed Topic = "feed"
 
+// Archive covers the log and the snapshots, and so every command and every record.
+const Archive Topic = "archive"
+
 // topics are all that there are.
-var topics = []Topic{Status, Feed}
+var topics = []Topic{Status, Feed, Archive}
 
 // FullGrant allows every method, and reading the status.
 func FullGrant() Grant { return Grant{[]string{AllMethods}, []Topic{Status}} }

@@ -26,6 +26,18 @@ func (n *Node) ReadLog(from uint64, through consensus.Position) (part replica.Lo
 	return part, errors.Join(closed, err)
 }
 
+// ReadReleased returns the next batches for an archiver.
+func (n *Node) ReadReleased(after consensus.Position) (part replica.ReleasedLog, err error) {
+	closed := n.ask(func() { part, err = n.replica.ReadReleased(after) })
+	return part, errors.Join(closed, err)
+}
+
+// ReportArchive takes an archiver's word on how far it has got.
+func (n *Node) ReportArchive(report replica.ArchiveReport) (part replica.ReleasedLog, err error) {
+	err = n.ask(func() { part = n.replica.ReportArchive(report) })
+	return part, err
+}
+
 // Rejoin prepares to give up a history that the cluster's contradicts. restart closes Rejoining. Close
 // then moves the log and the snapshot to the returned folder, so that the next start is on a blank disk.
 func (n *Node) Rejoin() (folder string, restart func(), err error) {

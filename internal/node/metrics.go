@@ -35,6 +35,7 @@ var readings = []struct {
 	{"unconverted_records", gauge, "The records that a migration has yet to convert, the stuck ones included.",
 		func(s *status.Status) uint64 { return orZero(s.Migration).Total - orZero(s.Migration).Converted }},
 	{"stuck_records", gauge, "The records whose conversion failed.", func(s *status.Status) uint64 { return orZero(s.Migration).Stuck }},
+	{"archives", gauge, "The archives that an archiver has reported on within the last hour.", func(s *status.Status) uint64 { return uint64(len(s.Archives)) }},
 	{"snapshot_index", gauge, "The last command in its snapshot.", func(s *status.Status) uint64 { return orZero(s.Snapshot).Index }},
 }
 
@@ -70,6 +71,7 @@ func records(s *status.Status) (sum uint64) {
 var (
 	infoMetric       = prometheus.NewDesc("rulebook_info", "Always 1.", []string{"replica", "site", "binary"}, nil)
 	peerMetric       = prometheus.NewDesc("rulebook_peer_reachable", "1 if packets pass both ways between this voter and another.", []string{"peer"}, nil)
+	archiveMetric    = prometheus.NewDesc("rulebook_archive_lag_seconds", "How long ago an archive last held every answered command.", []string{"archive"}, nil)
 	quotaUsedMetric  = prometheus.NewDesc("rulebook_quota_used_bytes", "What the state holds against a quota.", []string{"quota"}, nil)
 	quotaLimitMetric = prometheus.NewDesc("rulebook_quota_limit_bytes", "What a quota allows.", []string{"quota"}, nil)
 )
@@ -134,7 +136,7 @@ func (m *metrics) noteSnapshot(err error, done, failed string) {
 func (n *Node) Metrics() prometheus.Gatherer { return n.metrics.registry }
 
 func (m *metrics) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range append(m.descs, infoMetric, peerMetric, quotaUsedMetric, quotaLimitMetric) {
+	for _, d := range append(m.descs, infoMetric, peerMetric, archiveMetric, quotaUsedMetric, quotaLimitMetric) {
 		out <- d
 	}
 }
@@ -148,6 +150,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for _, q := range s.Quotas {
 		out <- prometheus.MustNewConstMetric(quotaUsedMetric, gauge, float64(q.Used), q.Name)
 		out <- prometheus.MustNewConstMetric(quotaLimitMetric, gauge, float64(q.Limit), q.Name)
+	}
+	for _, a := range s.Archives {
+		out <- prometheus.MustNewConstMetric(archiveMetric, gauge, a.LagSeconds, a.Name)
 	}
 	if s.Role == status.Observer {
 		return

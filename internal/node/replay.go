@@ -1,36 +1,62 @@
 package node
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
 )
 
-// Replay runs a copy of a replica's log on a copy of its snapshot, outside any cluster.
+// The machine takes this much of the log at a time: enough for all its workers to share,
+// and little enough that what it replaces can stay in memory.
+const turnBatches, turnBytes = 64, 256 << 10
+
+// ErrDiffers means that a replay did not get the results that the cluster had attested.
+var ErrDiffers = errors.New("the results here differ from those of the cluster")
+
+// Replay is a copy of the state outside any cluster: a snapshot, and whatever log has been run on it since.
+// Backups are verified, and survivors salvaged, archives kept and new clusters restored, all with one of these.
 type Replay struct {
-	machine *machine.Machine
-	at      consensus.Position
-	chains  map[uint64][16]byte // the running hash after each batch that no seal has passed yet
-	sealed  uint64              // batch
+	machine  *machine.Machine
+	programs *programs
+	at       consensus.Position
+	chains   map[uint64][16]byte // the running hash after each batch that no seal has passed yet
+	sealed   uint64              // batch
+	parsed   [turnBatches]wire.Batch
 }
 
-// Replaying loads a snapshot's file, and gives it to f for as long as f runs.
-func Replaying(snapshot io.Reader, f func(*Replay) error) error {
-	var failure error
-	_, err := inspectBackup(snapshot, func(meta consensus.SnapshotMeta, m *machine.Machine) {
-		failure = f(&Replay{machine: m, at: meta.Position, chains: map[uint64][16]byte{}, sealed: meta.Index})
-	})
+// OpenReplay loads a snapshot's file as a replica would, and so checks its checksums and its digest.
+func OpenReplay(snapshot io.Reader) (*Replay, error) {
+	meta, state, err := storage.ReadSnapshotFile(snapshot)
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("this is not a sound backup: %w", err)
 	}
-	return failure
+	r := &Replay{programs: newPrograms(), at: meta.Position, sealed: meta.Index}
+	if r.machine, err = machine.Restore(state, machine.Options{Loader: r.programs, Workers: workers(), TraceSteps: 1}); err != nil {
+		r.programs.Keep(nil)
+		return nil, fmt.Errorf("the backup cannot be loaded: %w", err)
+	}
+	r.chains = map[uint64][16]byte{meta.Index: r.machine.Chain()}
+	return r, nil
 }
 
-// Position returns the last batch in the state.
+// Close frees the state.
+func (r *Replay) Close() {
+	r.machine.Close()
+	r.programs.Keep(nil)
+}
+
+// Machine returns the state, to be looked at.
+func (r *Replay) Machine() *machine.Machine { return r.machine }
+
+// Position returns the last batch that the state holds whole.
 func (r *Replay) Position() consensus.Position { return r.at }
 
 // Index returns that of the last command in the state.
@@ -39,35 +65,116 @@ func (r *Replay) Index() uint64 { return r.machine.Index() }
 // Catalog returns the state's versions.
 func (r *Replay) Catalog() *machine.Catalog { return r.machine.Catalog() }
 
-// Apply runs the next batch, and checks the results so far against its seal. emit may be nil.
-func (r *Replay) Apply(b consensus.Batch, emit func(command []byte, receipt *machine.Receipt)) error {
-	var contents wire.Batch
-	err := contents.Parse(b.Data)
-	if err != nil {
-		return err
-	}
-	if chain, ok := r.chains[contents.Seal.Index]; ok && chain != contents.Seal.Hash {
-		return fmt.Errorf("by index %d this machine's results differ from those of the cluster: use the binary that the replicas run", r.Index())
-	}
-	for ; r.sealed < contents.Seal.Index; r.sealed++ {
-		delete(r.chains, r.sealed)
-	}
-	err = r.machine.Apply(contents.Time, contents.Commands, func(i int, receipt *machine.Receipt) {
-		if emit != nil {
-			emit(contents.Commands[i], receipt)
-		}
-	})
-	r.machine.Settle(r.Index())
-	r.at, r.chains[b.Index] = b.Position, r.machine.Chain()
-	return err
+// Until bounds a replay: the state may hold no later index, logged time or version.
+type Until struct {
+	Index   uint64
+	Time    int64
+	Version uint32
 }
 
-// WriteBackup writes the state as a backup.
+// End is no bound at all.
+var End = Until{math.MaxUint64, math.MaxInt64, math.MaxUint32}
+
+// Emit hears of each command as it is run. What it is given is valid until it returns.
+type Emit func(command []byte, receipt *machine.Receipt)
+
+// Run runs the next batches, and checks the results against their seals. emit may be nil.
+// If it reports that it has reached the bound, the state may end within a batch, and no more can be run.
+func (r *Replay) Run(batches []consensus.Batch, until Until, emit Emit) (reached bool, err error) {
+	for len(batches) > 0 && !reached && err == nil {
+		n, bytes := 0, 0
+		for ; n < min(len(batches), turnBatches) && bytes < turnBytes; n++ {
+			bytes += len(batches[n].Data)
+		}
+		reached, err = r.turn(batches[:n], until, emit)
+		batches = batches[n:]
+	}
+	return reached || r.Index() == until.Index, err
+}
+
+func (r *Replay) turn(batches []consensus.Batch, until Until, emit Emit) (reached bool, err error) {
+	began, at := r.Index(), r.at
+	r.machine.Settle(began)
+	r.programs.Keep(modulesInUse(r.Catalog()))
+	if reached, err = r.apply(batches, until, emit); err != nil || r.Catalog().Active().Number <= until.Version {
+		return reached, err
+	}
+	// Only running the log shows where a version begins, so the turn is undone, and run again up to there.
+	next := r.Catalog().Versions[until.Version]
+	if until.Index = next.First - 1; next.Why != protocol.BySchedule {
+		until.Index-- // that command brought the version about, whereas a schedule takes no index
+	}
+	r.machine.Rewind(began)
+	r.at = at
+	_, err = r.apply(batches, until, nil)
+	return true, err
+}
+
+func (r *Replay) apply(batches []consensus.Batch, until Until, emit Emit) (reached bool, err error) {
+	var work []machine.Batch
+	var differs error
+	room := until.Index - r.Index()
+	for i := 0; i < len(batches) && !reached; i++ {
+		b := &r.parsed[i]
+		if err := b.Parse(batches[i].Data); err != nil {
+			return false, err
+		}
+		if b.Time > until.Time {
+			room = 0
+		}
+		next := machine.Batch{Time: b.Time, Commands: b.Commands[:min(uint64(len(b.Commands)), room)]}
+		if emit != nil {
+			next.Emit = func(i int, receipt *machine.Receipt) { emit(b.Commands[i], receipt) }
+		}
+		if reached = len(next.Commands) < len(b.Commands) || b.Time > until.Time; !reached {
+			next.Done = func() {
+				r.at, r.chains[batches[i].Index] = batches[i].Position, r.machine.Chain()
+				differs = cmp.Or(differs, r.Check(b.Seal))
+			}
+		}
+		work, room = append(work, next), room-uint64(len(next.Commands))
+	}
+	err = r.machine.ApplyAll(work)
+	return reached, cmp.Or(differs, err)
+}
+
+// Check compares the results with a seal, if that is for a recent batch which has been run.
+func (r *Replay) Check(seal wire.Seal) error {
+	if chain, ok := r.chains[seal.Index]; ok && chain != seal.Hash {
+		return fmt.Errorf("by index %d %w: use the binary that the replicas run", r.Index(), ErrDiffers)
+	}
+	for ; r.sealed < min(seal.Index, r.at.Index); r.sealed++ {
+		delete(r.chains, r.sealed)
+	}
+	return nil
+}
+
+func modulesInUse(c *machine.Catalog) []protocol.Hash {
+	modules := []protocol.Hash{c.Active().Module}
+	if c.Migration != nil {
+		modules = append(modules, c.Versions[c.Migration.Version-1].Module)
+	}
+	for _, staged := range c.Staged {
+		modules = append(modules, staged.Module)
+	}
+	return modules
+}
+
+// CancelSchedule cancels the scheduled upgrade, with a command that is in no log. No more can be run after it.
+func (r *Replay) CancelSchedule() error {
+	return r.machine.Apply(r.machine.Time(), [][]byte{(&machine.Command{Kind: machine.Cancel}).Append(nil)}, nil)
+}
+
+// WriteBackup writes the state as a snapshot's file.
 func (r *Replay) WriteBackup(w io.Writer) error {
 	state := r.machine.Snapshot()
 	defer state.Close()
-	return storage.WriteSnapshotFile(w, consensus.SnapshotMeta{
-		Position: r.at, Decided: r.at.Term, Command: r.Index(),
+	return storage.WriteSnapshotFile(w, r.meta(), state)
+}
+
+func (r *Replay) meta() consensus.SnapshotMeta {
+	return consensus.SnapshotMeta{
+		Position: r.at, Decided: r.at.Term, Command: r.Index(), Level: r.Catalog().Level,
 		Version: r.Catalog().Active().Number, Unconverted: r.machine.Usage().Unconverted,
-	}, state)
+	}
 }

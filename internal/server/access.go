@@ -27,6 +27,7 @@ const (
 	needEverything      // the status and every method, for what quotes the answers of any
 	needStatus
 	needFeed
+	needArchive
 	needMember // what a client must have in order to call at all
 )
 
@@ -39,6 +40,8 @@ func rpcNeed(method string) need {
 		return needStatus
 	case api.Rulebook_Feed_FullMethodName:
 		return needFeed
+	case api.Rulebook_ReadReleased_FullMethodName, api.Rulebook_ReportArchive_FullMethodName, api.Rulebook_Backup_FullMethodName:
+		return needArchive
 	}
 	if strings.HasPrefix(method, "/grpc.health.") || strings.HasPrefix(method, "/grpc.reflection.") {
 		return needMember
@@ -105,6 +108,8 @@ func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
 		return refuse(api.CodeForbidden, "%s may not read the status: that needs credentials made with --read status", name)
 	case n == needFeed && !c.grant.MayRead(cluster.Feed):
 		return refuse(api.CodeForbidden, "%s may not read the feed: that needs credentials made with --read feed", name)
+	case n == needArchive && !c.grant.MayRead(cluster.Archive):
+		return refuse(api.CodeForbidden, "%s may not copy the log or the state: that needs an operator's credentials, or some made with --read archive,status", name)
 	case n == needEverything && !c.grant.MayCall(cluster.AllMethods):
 		return refuse(api.CodeForbidden, "%s needs credentials that may call every method, and %s may %v", request, name, c.grant)
 	}

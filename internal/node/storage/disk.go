@@ -64,6 +64,7 @@ type Disk struct {
 
 // Create writes one of a cluster's first disks, with state as its snapshot and
 // an empty log that follows it. The folder must be empty or absent.
+// With a nil state the disk has only its log, and its replica copies the snapshot from another.
 func Create(fs vfs.FS, dir string, id Identity, meta consensus.SnapshotMeta, state io.WriterTo) error {
 	root := folder{fs, dir}
 	lock, err := root.lock()
@@ -87,8 +88,10 @@ func Create(fs vfs.FS, dir string, id Identity, meta consensus.SnapshotMeta, sta
 		return err
 	}
 	defer shelf.close()
-	if _, err := shelf.write(context.Background(), meta, state, new(pacer)); err != nil {
-		return err
+	if state != nil {
+		if _, err := shelf.write(context.Background(), meta, state, new(pacer)); err != nil {
+			return err
+		}
 	}
 	// The log comes last: until it is there, this is a blank disk.
 	return createLog(root, quiet, consensus.Saved{

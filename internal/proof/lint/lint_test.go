@@ -23,8 +23,9 @@ var layers = []string{
 	"internal/node/storage", "internal/node/transport", "internal/node",
 	"api", "internal/bypass", "client", "internal/kafka",
 	"internal/server/budget", "internal/server/traffic", "internal/server/console", "internal/server/openapi", "internal/server/h2", "internal/server/neighbour", "internal/server/readers", "internal/server",
+	"internal/archive/store", "internal/archive", "internal/export",
 	"internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
-	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "examples/lanterna/gy",
+	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "cmd/rulebook/archiving", "examples/lanterna/gy",
 	"internal/proof/replay", "internal/proof/sim", "internal/proof/drill", "internal/proof/trials", "cmd/drill", "audit", "compare", "spec",
 	"internal/proof/lint",
 }

@@ -53,8 +53,8 @@ func (t *Trimmer) Saving(writes []consensus.Write) {
 	}
 }
 
-// Tick drops the log that no replica is likely to ask for. It takes the first batch that a child needs.
-func (t *Trimmer) Tick(childrenWant func() uint64) {
+// Tick drops the log that no replica is likely to ask for. It takes the first batch that a child or an archive needs.
+func (t *Trimmer) Tick(readersWant func() uint64) {
 	if t.cfg.Loop.Ticks()%trimTicks != 0 {
 		return
 	}
@@ -65,7 +65,7 @@ func (t *Trimmer) Tick(childrenWant func() uint64) {
 	if t.unexecuted, t.trimAt = 0, 0; !t.keeper.Live() {
 		return
 	}
-	wanted, sizes := t.wantedFrom(childrenWant()), t.cfg.Sizes
+	wanted, sizes := t.wantedFrom(readersWant()), t.cfg.Sizes
 	for len(t.milestones) > 1 {
 		m, after := t.milestones[0], t.kept()
 		if m.index > t.keeper.Snapshots.onDisk.Index || after < sizes.LogKept || m.index > wanted && after < sizes.LogMost {

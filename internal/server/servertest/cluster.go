@@ -91,7 +91,7 @@ func Start(t testing.TB, secure bool, sites ...string) *Cluster {
 			File: c.seenFrom(t, r), Self: i + 1, Credentials: credentials, Data: cluster.DataDir(c.Dir, r.Name), Peers: peers[i], Log: log, FeedBytes: 1 << 20,
 		})
 		must(t, err)
-		r.Server = server.New(server.Config{Backend: r.Node, Advice: r.Node.Advice(), Rehearser: r.Node, Credentials: credentials, Revocations: r.Node.Revocations(), Log: log})
+		r.Server = server.New(server.Config{Backend: r.Node, Advice: r.Node.Advice(), Recovery: r.Node, Rehearser: r.Node, Credentials: credentials, Revocations: r.Node.Revocations(), Log: log})
 		go r.Server.Serve(clients[i])
 		t.Cleanup(r.Stop)
 	}

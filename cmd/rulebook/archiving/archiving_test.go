@@ -1,0 +1,16 @@
+// Package archiving holds the test of the stories about archives and exports.
+package archiving
+
+import (
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/cmd/rulebook/story"
+)
+
+func TestMain(m *testing.M) { story.Main(m) }
+
+func TestScripts(t *testing.T) {
+	story.Run(t, testscript.Params{Dir: "../testdata/scripts/archiving"})
+}

@@ -1,0 +1,199 @@
+// Package archive keeps a cluster's log, and snapshots of its state, outside the cluster.
+// Any state or stretch of the feed since the oldest snapshot can be computed from them.
+//
+//	archive.json                 the format, and which cluster this is
+//	log/000000001/234            segment 1,234: about half a second of released batches
+//	snapshots/SEGMENT_INDEX_...  an ordinary backup, and the segment from which the log carries it on
+//
+// Why it can be trusted:
+//
+//  1. A segment holds only batches that a majority has attested, so no election can take one back.
+//  2. Segments are numbered in order, and each is created only if its number is free. So any
+//     number of archivers build one chain, and a missing segment shows as a missing number.
+//  3. Each segment names its cluster and the hash of the one before, and ends with its own.
+//  4. Batches carry the cluster's seals, so every replay checks its own results.
+//  5. An archiver makes its snapshots by replaying what it reads back from the store. Each one
+//     therefore shows that the archive could be restored up to there.
+//
+// Nothing here passes over a Flaw in silence. journal/archive.md has the designs that were rejected.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/rulebook/internal/archive/store"
+)
+
+const (
+	manifestName = "archive.json"
+	format       = "rulebook archive 1"
+
+	logFolder, snapshotFolder = "log", "snapshots"
+)
+
+type manifest struct {
+	Format  string `json:"format"`
+	Cluster string `json:"cluster"`
+}
+
+// Archive is one cluster's archive.
+type Archive struct {
+	store   store.Store
+	cluster string
+}
+
+// Open finds the archive in a store.
+func Open(ctx context.Context, s store.Store) (*Archive, error) {
+	text, err := store.Read(ctx, s, manifestName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no archive, since it has no %s: name what `rulebook archive` was given as --to", s, manifestName)
+	} else if err != nil {
+		return nil, err
+	}
+	var m manifest
+	if err := json.Unmarshal(text, &m); err != nil || m.Format != format {
+		return nil, refusal{fmt.Errorf("%s/%s gives the format %q, and this binary reads %q: use the rulebook that wrote it", s, manifestName, m.Format, format)}
+	}
+	return &Archive{s, m.Cluster}, nil
+}
+
+// claim opens a cluster's archive, and begins one if there is none.
+func claim(ctx context.Context, s store.Store, cluster string) (*Archive, error) {
+	text, _ := json.Marshal(manifest{format, cluster}) // plain data cannot fail
+	err := s.Create(ctx, manifestName, text)
+	if err == nil {
+		if err = s.Create(ctx, manifestName, text); err == nil {
+			return nil, refusal{errors.Join(
+				fmt.Errorf("%s replaces an object that it is asked to create only if absent (If-None-Match), so no archive would be safe there", s),
+				s.Remove(ctx, manifestName))}
+		}
+	}
+	if !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	a, err := Open(ctx, s)
+	if err == nil && a.cluster != cluster {
+		err = refusal{fmt.Errorf("%s is the archive of cluster %s, and this is %s. A restored cluster is a new one: give it a new place", s, a.cluster, cluster)}
+	}
+	return a, err
+}
+
+// refusal is an error that trying again cannot cure.
+type refusal struct{ error }
+
+// A Flaw is a part of an archive that cannot be used.
+type Flaw struct {
+	Kind   FlawKind `json:"kind"`
+	Object string   `json:"object"` // its name in the store
+	Detail string   `json:"detail"`
+}
+
+// FlawKind says what is wrong.
+type FlawKind string
+
+// The kinds of flaw.
+const (
+	Missing FlawKind = "missing"
+	Damaged FlawKind = "damaged"
+	Foreign FlawKind = "foreign" // sound in itself, but not of this archive, or not in its place
+	Gap     FlawKind = "gap"     // the cluster had dropped some of its log before an archiver asked for it
+)
+
+func flaw(kind FlawKind, object, format string, args ...any) *Flaw {
+	return &Flaw{kind, object, fmt.Sprintf(format, args...)}
+}
+
+func (f *Flaw) Error() string {
+	if f.Kind == Gap {
+		return fmt.Sprintf("there is a gap before %s: %s", f.Object, f.Detail)
+	}
+	return fmt.Sprintf("%s is %s: %s", f.Object, f.Kind, f.Detail)
+}
+
+// Snapshot describes one by its name alone, so that listing the store is enough to choose among them.
+type Snapshot struct {
+	Segment uint64    `json:"segment"` // the first to read. The state may already hold some of its batches, or all
+	Index   uint64    `json:"index"`
+	Time    time.Time `json:"time"`
+	Version uint32    `json:"version"`
+	Digest  string    `json:"digest"`
+	// Copied says that it came from the cluster, so that no earlier snapshot may lead to it.
+	Copied bool `json:"copied"`
+
+	cluster string // see tag
+}
+
+const nameTime = "20060102T150405.000000000Z"
+
+var snapshotName = regexp.MustCompile(`^` + snapshotFolder + `/(\d{12})_(\d+)_([\dT.]+Z)_v(\d+)_([0-9a-f]{8})_([0-9a-f]{32})(_copied)?\.backup$`)
+
+// Name returns the snapshot's name in the store.
+func (s Snapshot) Name() string {
+	name := fmt.Sprintf("%s/%012d_%d_%s_v%d_%s_%s", snapshotFolder, s.Segment, s.Index, s.Time.Format(nameTime), s.Version, s.cluster, s.Digest)
+	if s.Copied {
+		name += "_copied"
+	}
+	return name + ".backup"
+}
+
+func parseSnapshotName(name string) (s Snapshot, ok bool) {
+	parts := snapshotName.FindStringSubmatch(name)
+	if parts == nil {
+		return s, false
+	}
+	number := func(text string) uint64 { n, _ := strconv.ParseUint(text, 10, 64); return n }
+	at, _ := time.Parse(nameTime, parts[3])
+	s = Snapshot{number(parts[1]), number(parts[2]), at, uint32(number(parts[4])), parts[6], parts[7] != "", parts[5]}
+	return s, s.Name() == name
+}
+
+// tag stands for the cluster in the names of its snapshots.
+func (a *Archive) tag() string {
+	sum := sha256.Sum256([]byte(a.cluster))
+	return fmt.Sprintf("%x", sum[:4])
+}
+
+// snapshots lists the archive's own, oldest first, and whatever else lies among them.
+func (a *Archive) snapshots(ctx context.Context) (own []Snapshot, strangers []*Flaw, err error) {
+	for name, err := range a.store.List(ctx, snapshotFolder, "") {
+		if err != nil {
+			return nil, nil, err
+		}
+		if s, ok := parseSnapshotName(name); ok && s.cluster == a.tag() {
+			own = append(own, s)
+		} else {
+			strangers = append(strangers, flaw(Foreign, name, "that is not the name of a snapshot of cluster %s", a.cluster))
+		}
+	}
+	slices.SortFunc(own, func(a, b Snapshot) int {
+		return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Segment, b.Segment))
+	})
+	return own, strangers, nil
+}
+
+// lastSegment returns the highest number that the log has reached, or 0. A snapshot
+// names a segment that was there before it, which spares listing the earlier ones.
+func (a *Archive) lastSegment(ctx context.Context, snapshots []Snapshot) (last uint64, err error) {
+	for _, s := range snapshots {
+		last = max(last, s.Segment)
+	}
+	for name, err := range a.store.List(ctx, logFolder, segmentName(last)) {
+		if err != nil {
+			return 0, err
+		}
+		if number, ok := parseSegmentName(name); ok {
+			last = number
+		}
+	}
+	return last, nil
+}

@@ -1,0 +1,390 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/archive/store"
+	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/replica/wire"
+	"example.com/rulebook/internal/schema"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// ledger is a real cluster, and the folder that it is archived to.
+type ledger struct {
+	*servertest.Cluster
+	client *client.Client
+	dir    string
+}
+
+func newLedger(t *testing.T, sites ...string) *ledger {
+	l := &ledger{Cluster: servertest.Start(t, true, sites...), dir: t.TempDir()}
+	config, err := client.Load(filepath.Join(l.Dir, "operator"))
+	must(t, err)
+	l.client, err = client.New(config)
+	must(t, err)
+	t.Cleanup(l.client.Close)
+	return l
+}
+
+func folder(t *testing.T, dir string) store.Store {
+	s, err := store.Open(dir)
+	must(t, err)
+	return s
+}
+
+// archive runs an archiver until stop is called, and returns once it is ready.
+func (l *ledger) archive(t *testing.T, s store.Store, snapshotEvery, keep time.Duration) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	ready, ended := make(chan uint64, 1), make(chan error, 1)
+	go func() {
+		ended <- Run(ctx, Config{
+			Cluster: l.client, Store: s, SnapshotEvery: snapshotEvery, Keep: keep, AlarmAfter: time.Hour,
+			Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Ready: func(index uint64) { ready <- index },
+		})
+	}()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(stop)
+	servertest.Eventually(t, "the archiver is ready", func() bool { return len(ready)+len(ended) > 0 })
+	return stop
+}
+
+// add adds 1 to the one account, from so many callers at once, and returns the answers.
+func (l *ledger) add(t *testing.T, callers int) []client.Answer {
+	answers, errs := make([]client.Answer, callers), make([]error, callers)
+	var all sync.WaitGroup
+	for i := range callers {
+		all.Go(func() {
+			answers[i], errs[i] = l.client.Call(t.Context(), "add", servertest.Change{Account: "ann", Amount: 1}, nil)
+		})
+	}
+	all.Wait()
+	must(t, errors.Join(errs...))
+	return answers
+}
+
+// addAndAwait makes at least one more segment.
+func (l *ledger) addAndAwait(t *testing.T) (index uint64) {
+	index = l.add(t, 1)[0].Index
+	servertest.Eventually(t, "the archive has caught up", func() bool {
+		archives := l.Replicas[0].Node.Status().Archives
+		return len(archives) == 1 && archives[0].Index >= index
+	})
+	return index
+}
+
+func (l *ledger) awaitAlarm(t *testing.T, text string, want bool) {
+	servertest.Eventually(t, fmt.Sprintf("the alarm %q is %v", text, want), func() bool {
+		return strings.Contains(strings.Join(l.Replicas[0].Node.Status().Alarms, "\n"), text) == want
+	})
+}
+
+func open(t *testing.T, dir string) *Archive {
+	a, err := Open(t.Context(), folder(t, dir))
+	must(t, err)
+	return a
+}
+
+func verify(t *testing.T, dir string) *Verdict {
+	v, err := open(t, dir).Verify(t.Context(), 1<<62)
+	must(t, err)
+	return v
+}
+
+func wantSound(t *testing.T, dir string, through uint64) *Verdict {
+	t.Helper()
+	v := verify(t, dir)
+	if len(v.Flaws) > 0 || len(v.Stretches) != 1 || v.Stretches[0].Last.Index < through {
+		t.Fatalf("got %+v with the flaws %v, want one stretch through index %d", v, v.Flaws, through)
+	}
+	return v
+}
+
+func stateAt(t *testing.T, dir string, until node.Until) (*State, error) {
+	state, err := open(t, dir).Load(t.Context(), until)
+	if err != nil {
+		return nil, err
+	}
+	t.Cleanup(state.Close)
+	_, err = state.Advance(t.Context(), until, nil)
+	return state, err
+}
+
+func balance(t *testing.T, s *State) string {
+	stored, _, _ := s.Machine().Peek([]byte("ann"))
+	text, err := schema.NewRecord(s.Catalog().Active().Description.Record).AppendJSON(nil, stored)
+	must(t, err)
+	return string(text)
+}
+
+func TestAnArchiveGivesTheStateAtAnyIndex(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	stop := l.archive(t, folder(t, l.dir), time.Hour, time.Hour)
+	answers := l.add(t, 200) // many of which share a batch
+	stop()
+	slices.SortFunc(answers, func(a, b client.Answer) int { return int(a.Index) - int(b.Index) })
+	for _, n := range []int{1, 77, 78, 200} {
+		until := node.End
+		until.Index = answers[n-1].Index
+		state, err := stateAt(t, l.dir, until)
+		must(t, err)
+		if got, want := balance(t, state), fmt.Sprintf(`{"balance":%d}`, n); got != want || state.Index() != until.Index {
+			t.Errorf("at index %d: got %s at index %d, want %s", until.Index, got, state.Index(), want)
+		}
+	}
+}
+
+func TestEveryFlawIsNamed(t *testing.T) {
+	t.Parallel()
+	l, stranger := newLedger(t, "a"), newLedger(t, "a")
+	for _, l := range []*ledger{l, stranger} {
+		stop := l.archive(t, folder(t, l.dir), 1000000*time.Hour, time.Hour)
+		for range 4 {
+			l.addAndAwait(t)
+		}
+		stop()
+	}
+	last := wantSound(t, l.dir, 4).Stretches[0].Last
+	snapshotOf := func(l *ledger) string {
+		snapshots, _, err := open(t, l.dir).snapshots(t.Context())
+		must(t, err)
+		return snapshots[0].Name()
+	}
+	own, foreign, second := snapshotOf(l), snapshotOf(stranger), segmentName(2)
+	read := func(l *ledger, name string) []byte {
+		data, err := os.ReadFile(filepath.Join(l.dir, name))
+		must(t, err)
+		return data
+	}
+	flipped := func(data []byte) []byte { data[len(data)/2] ^= 1; return data }
+	rival := decodeSegment(read(l, second)) // as another archive of the same cluster would have it
+	rival.Previous = strings.Repeat("0", 64)
+
+	for name, c := range map[string]struct {
+		object   string
+		content  []byte // nil to remove it
+		kind     FlawKind
+		harmless bool // to a restore
+	}{
+		"a missing segment":              {second, nil, Missing, false},
+		"a flipped bit":                  {second, flipped(read(l, second)), Damaged, false},
+		"an empty segment":               {second, []byte{}, Damaged, false},
+		"a segment cut short":            {second, read(l, second)[:100], Damaged, false},
+		"another cluster's segment":      {second, read(stranger, second), Foreign, false},
+		"another archive's segment":      {second, rival.encode(), Foreign, false},
+		"a segment out of place":         {second, read(l, segmentName(3)), Foreign, false},
+		"a damaged snapshot":             {own, flipped(read(l, own)), Damaged, false},
+		"another state in a snapshot":    {own, read(stranger, foreign), Foreign, false},
+		"another cluster's snapshot too": {foreign, read(stranger, foreign), Foreign, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			must(t, os.CopyFS(dir, os.DirFS(l.dir)))
+			if c.content == nil {
+				must(t, os.Remove(filepath.Join(dir, c.object)))
+			} else {
+				must(t, os.WriteFile(filepath.Join(dir, c.object), c.content, 0o600))
+			}
+			if flaws := verify(t, dir).Flaws; len(flaws) != 1 || flaws[0].Kind != c.kind || flaws[0].Object != c.object {
+				t.Errorf("verify found %v, want %s to be %s", flaws, c.object, c.kind)
+			}
+			state, err := stateAt(t, dir, node.End)
+			if f, _ := errors.AsType[*Flaw](err); c.harmless && (err != nil || PointOf(state.Replay) != last) || !c.harmless && (f == nil || f.Object != c.object) {
+				t.Errorf("a restore ended with %v", err)
+			}
+		})
+	}
+
+	t.Run("a forged command", func(t *testing.T) {
+		a := open(t, l.dir)
+		state, err := a.Load(t.Context(), node.End)
+		must(t, err)
+		defer state.Close()
+		forged := false
+		for next, err := range a.segments(t.Context(), 1, 4) {
+			must(t, err)
+			for i := range next.batches {
+				var b wire.Batch
+				if must(t, b.Parse(next.batches[i].Data)); len(b.Commands) > 0 && !forged && next.batches[i].Index > state.Position().Index {
+					commands := wire.AppendSized(nil, b.Commands[0])
+					next.batches[i].Data, forged = wire.AppendParcel(wire.AppendBatchHeader(nil, b.Time+1, b.Seal), 1, 1, commands), true
+				}
+			}
+			if _, err := state.run(next, node.End, nil); errors.Is(err, node.ErrDiffers) {
+				return
+			}
+		}
+		t.Error("a command that was logged a nanosecond later passed the seals")
+	})
+}
+
+// fickle is a store that can be down, or can lose the reply to a write that it has made.
+type fickle struct {
+	store.Store
+	down, mute atomic.Bool
+}
+
+var errDown = errors.New("the store is down")
+
+func (f *fickle) Create(ctx context.Context, name string, data []byte) error {
+	if f.down.Load() {
+		return errDown
+	}
+	err := f.Store.Create(ctx, name, data)
+	if f.mute.CompareAndSwap(true, false) {
+		return errDown
+	}
+	return err
+}
+
+func (f *fickle) Upload(ctx context.Context, name string, content io.Reader) error {
+	if f.down.Load() {
+		content = io.MultiReader(io.LimitReader(content, 1000), iotest.ErrReader(errDown))
+	}
+	return f.Store.Upload(ctx, name, content)
+}
+
+func TestAnArchiveOutlastsItsStoreAndItsSources(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a", "b", "c")
+	s := &fickle{Store: folder(t, l.dir)}
+	stops := []func(){l.archive(t, s, time.Nanosecond, time.Hour), l.archive(t, s, time.Nanosecond, time.Hour)}
+	s.mute.Store(true)
+	l.addAndAwait(t)
+
+	s.down.Store(true)
+	l.add(t, 100)
+	l.awaitAlarm(t, errDown.Error(), true)
+	l.add(t, 100)
+	s.down.Store(false)
+	l.addAndAwait(t)
+	l.awaitAlarm(t, "archive", false)
+
+	for _, cutOff := range l.Replicas[1:] { // one of which is the source
+		cutOff.Peers.Shut()
+		l.addAndAwait(t)
+		cutOff.Peers.Open()
+	}
+	for _, stop := range stops {
+		stop()
+	}
+	if v := wantSound(t, l.dir, 204); v.Compared == 0 {
+		t.Errorf("no snapshot was compared: %+v", v)
+	}
+	state, err := stateAt(t, l.dir, node.End)
+	if must(t, err); balance(t, state) != `{"balance":204}` {
+		t.Errorf("the account is %s", balance(t, state))
+	}
+}
+
+func TestAnArchiverGetsPastAFlaw(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	stop := l.archive(t, folder(t, l.dir), 1000000*time.Hour, time.Hour)
+	for range 3 {
+		l.addAndAwait(t)
+	}
+	stop()
+	must(t, os.Remove(filepath.Join(l.dir, segmentName(2))))
+
+	// It needs a later snapshot from the cluster, and those come only with more commands.
+	ctx, cancel := context.WithCancel(t.Context())
+	var traffic sync.WaitGroup
+	traffic.Go(func() {
+		for sleep(ctx, 100*time.Millisecond) == nil {
+			l.client.Call(ctx, "add", servertest.Change{Account: "bob", Amount: 1}, nil)
+			l.client.Backup(ctx, "a1", io.Discard)
+		}
+	})
+	stop = l.archive(t, folder(t, l.dir), time.Hour, time.Hour)
+	cancel()
+	traffic.Wait()
+	l.awaitAlarm(t, segmentName(2)+" is missing", true)
+	l.addAndAwait(t)
+	stop()
+	state, err := stateAt(t, l.dir, node.End)
+	if must(t, err); balance(t, state) != `{"balance":4}` {
+		t.Errorf("the account is %s", balance(t, state))
+	}
+	if v := verify(t, l.dir); len(v.Flaws) != 1 || len(v.Stretches) != 2 {
+		t.Errorf("got %+v", v)
+	}
+}
+
+func TestRetentionLeavesWhatARestoreNeeds(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	stop := l.archive(t, folder(t, l.dir), time.Nanosecond, 0)
+	var index uint64
+	servertest.Eventually(t, "the first segments are gone", func() bool {
+		index = l.addAndAwait(t)
+		_, err := os.Stat(filepath.Join(l.dir, segmentName(3)))
+		return index > 5 && err != nil
+	})
+	stop()
+	if v := wantSound(t, l.dir, index); v.Snapshots > 2 { // it may have stopped before removing the last but one
+		t.Errorf("got %+v", v)
+	}
+}
+
+func TestRetentionThinsOldSnapshots(t *testing.T) {
+	var snapshots []Snapshot
+	for minute := 0; minute <= 300; minute += 10 {
+		snapshots = append(snapshots, Snapshot{Index: uint64(minute), Time: time.Unix(int64(60*minute), 0), Copied: minute == 200})
+	}
+	for keep, want := range map[time.Duration]string{
+		0:                 "[300]",
+		time.Minute:       "[290 300]",
+		185 * time.Minute: "[110 170 200 260 290 300]",
+		1000 * time.Hour:  "[0 60 120 180 200 260 290 300]",
+	} {
+		stay, dropped := retain(snapshots, keep)
+		var minutes []uint64
+		for _, s := range stay {
+			minutes = append(minutes, s.Index)
+		}
+		if fmt.Sprint(minutes) != want || len(stay)+len(dropped) != len(snapshots) {
+			t.Errorf("keeping %v leaves %v and drops %d, want %s", keep, minutes, len(dropped), want)
+		}
+	}
+}
+
+// careless is a store that ignores the condition on a write.
+type careless struct{ store.Store }
+
+func (c careless) Create(ctx context.Context, name string, data []byte) error {
+	return c.Upload(ctx, name, strings.NewReader(string(data)))
+}
+
+func TestAStoreWithoutConditionalWritesIsRefused(t *testing.T) {
+	if _, err := claim(t.Context(), careless{folder(t, t.TempDir())}, "c"); !errors.As(err, new(refusal)) {
+		t.Errorf("got %v", err)
+	}
+}

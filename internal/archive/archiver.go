@@ -1,0 +1,141 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/archive/store"
+)
+
+const (
+	// stopWithin is how long an archiver that is told to stop goes on saving what is left.
+	stopWithin = 10 * time.Second
+	// retryAfter is the pause after a failure of the store or of the cluster.
+	retryAfter = 250 * time.Millisecond
+)
+
+// Config says what an archiver copies, and where to.
+type Config struct {
+	Cluster *client.Client // it must name every replica that may be read from
+	Store   store.Store
+	// SnapshotEvery and Keep are in logged time.
+	SnapshotEvery, Keep time.Duration
+	// SnapshotRate bounds the bytes a second of a snapshot, so that segments and commands get past it. 0 is no bound.
+	SnapshotRate int64
+	// AlarmAfter is the lag at which the replicas raise an alarm.
+	AlarmAfter time.Duration
+	Log        *slog.Logger
+	// Ready is called once, when the archive can be restored and has caught up with the cluster.
+	Ready func(index uint64)
+}
+
+// An archiver has three parts, which share only its progress. The shipper copies the log to the store,
+// the keeper replays it from there to make snapshots, and the sources tell every replica how far that has got.
+type archiver struct {
+	Config
+	sources *sources
+
+	mu       sync.Mutex
+	archive  *Archive // nil until it has been claimed
+	saved    progress
+	troubles [2]string // of the shipper, and of the keeper
+	flaw     string    // the latest that the keeper has met. It stays an alarm until a restart
+	based    bool      // a snapshot leads to the end of the log
+	caughtUp bool
+	grown    chan struct{} // holds a token once saved has changed
+}
+
+// progress says what the store holds.
+type progress struct {
+	segment, batch, index uint64
+	time                  int64 // by which nothing later had been released
+}
+
+// The places in archiver.troubles.
+const shipping, keeping = 0, 1
+
+// Run archives a cluster until ctx ends, and then saves what the cluster has released by then. It outlasts
+// any failure of the store or of the cluster, and gives up only if the store is no place for this cluster's log.
+func Run(ctx context.Context, cfg Config) error {
+	a := &archiver{Config: cfg, grown: make(chan struct{}, 1)}
+	a.sources = newSources(cfg.Cluster, a.report)
+	work, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	context.AfterFunc(ctx, func() { time.AfterFunc(stopWithin, stop) })
+
+	group, work := errgroup.WithContext(work)
+	group.Go(func() error { return a.sources.watch(work) })
+	group.Go(func() error { (&keeper{archiver: a}).run(work); return nil })
+	group.Go(func() error {
+		defer stop()
+		err := (&shipper{archiver: a}).run(work, ctx)
+		for err == nil && !a.isBased() && sleep(work, 10*time.Millisecond) == nil {
+			// Until its first snapshot is there, the log is of no use.
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+// report returns what the replicas are told.
+func (a *archiver) report() client.ArchiveReport {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return client.ArchiveReport{
+		Name: a.Store.String(), Batch: a.saved.batch, Index: a.saved.index, Time: a.saved.time,
+		AlarmAfter: a.AlarmAfter, Trouble: cmp.Or(a.troubles[shipping], a.troubles[keeping], a.flaw),
+	}
+}
+
+// update changes the archiver's progress, and acts on that.
+func (a *archiver) update(change func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if change(); a.based && a.caughtUp && a.Ready != nil {
+		a.Ready(a.saved.index)
+		a.Ready = nil
+	}
+	select {
+	case a.grown <- struct{}{}:
+	default:
+	}
+}
+
+// head returns the archive and its last segment, once it has any.
+func (a *archiver) head() (*Archive, uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.archive, a.saved.segment
+}
+
+func (a *archiver) isBased() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.based
+}
+
+// troubled notes how one part's latest attempt went, and logs only a change.
+func (a *archiver) troubled(part int, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var text string
+	if errors.Is(err, context.Canceled) {
+		return
+	} else if err != nil {
+		text = err.Error()
+	}
+	switch task := [...]string{"saving the log", "keeping snapshots"}[part]; {
+	case text == "" && a.troubles[part] != "":
+		a.Log.Info(task + " works again")
+	case text != "" && a.troubles[part] == "":
+		a.Log.Warn(task+" failed, and will be tried again", "error", text)
+	}
+	a.troubles[part] = text
+}

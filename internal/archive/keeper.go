@@ -1,0 +1,191 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/node"
+)
+
+// keeper follows the archive with a state of its own, and saves that as a snapshot now and then. It
+// stands still while it does, since the log can wait in the store, and so it holds the state only once.
+//
+// It copies a snapshot from the cluster only where the archive cannot lead to the log's end: at first, and after a flaw.
+type keeper struct {
+	*archiver
+	state  *State
+	copied bool      // the state came from the cluster, and is not yet in the store
+	newest time.Time // of the snapshots in the store
+	floor  uint64    // a snapshot is of use only if it starts from this segment or a later one
+}
+
+func (k *keeper) run(ctx context.Context) {
+	defer k.drop()
+	for pause := retryAfter; ctx.Err() == nil; {
+		archive, head := k.head()
+		if head < max(k.floor, 1) || k.state != nil && !k.copied && k.state.next > head {
+			select {
+			case <-k.grown:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		err := k.advance(ctx, archive, head)
+		f, flawed := errors.AsType[*Flaw](err)
+		_, halted := errors.AsType[*machine.Halt](err)
+		switch {
+		case flawed:
+			err = k.getPast(ctx, archive, f, head)
+		case halted || errors.Is(err, node.ErrDiffers):
+			// This host is at fault, so copying the cluster's state again is unlikely to help for long.
+			k.drop()
+			k.floor, pause = head+1, k.SnapshotEvery
+		}
+		if err == errWaiting {
+			sleep(ctx, retryAfter)
+		} else if k.troubled(keeping, err); err != nil {
+			sleep(ctx, pause)
+			pause = min(2*pause, time.Minute) // an attempt may move gigabytes
+		} else {
+			pause = retryAfter
+		}
+	}
+}
+
+func (k *keeper) drop() {
+	if k.state != nil {
+		k.state.Close()
+		k.state, k.copied = nil, false
+	}
+}
+
+// getPast gives up the state, so that the next one comes from beyond a flaw.
+func (k *keeper) getPast(ctx context.Context, archive *Archive, f *Flaw, head uint64) error {
+	snapshots, _, err := archive.snapshots(ctx)
+	if err != nil {
+		return err
+	}
+	k.drop()
+	number, inLog := parseSegmentName(f.Object)
+	if f.Kind == Missing && (!inLog || len(snapshots) > 0 && number < firstNeeded(snapshots)) {
+		return nil // another archiver has pruned it
+	}
+	if k.floor = max(head, number+1); f.Kind == Gap {
+		k.floor = number
+	} else if !inLog {
+		k.floor = head + 1 // or the same snapshot would be chosen again
+	}
+	k.Log.Error("the archive has a flaw, and will go on from a new snapshot", "flaw", f)
+	k.update(func() {
+		k.based, k.flaw = false, fmt.Sprintf("%v. Run `rulebook verify`, and restart the archiver to clear this", f)
+	})
+	return nil
+}
+
+// advance brings the state up to a segment, and saves the snapshots that fall due on the way.
+func (k *keeper) advance(ctx context.Context, archive *Archive, head uint64) (err error) {
+	if k.state == nil {
+		if err := k.obtain(ctx, archive); err != nil {
+			return err
+		}
+	}
+	if k.copied {
+		if err := k.save(ctx, archive, k.state.next); err != nil {
+			return err
+		}
+	}
+	for next, err := range archive.segments(ctx, k.state.next, head) {
+		if err == nil {
+			_, err = k.state.run(next, node.End, nil)
+		}
+		if err == nil && time.Unix(0, k.state.Machine().Time()).Sub(k.newest) >= k.SnapshotEvery {
+			err = k.save(ctx, archive, next.Number)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	k.update(func() { k.based = true })
+	return nil
+}
+
+// obtain loads the archive's newest snapshot if that is of use, and otherwise one of the cluster's.
+func (k *keeper) obtain(ctx context.Context, archive *Archive) error {
+	snapshots, _, err := archive.snapshots(ctx)
+	if err != nil {
+		return err
+	}
+	if n := len(snapshots); n > 0 && snapshots[n-1].Segment >= k.floor {
+		k.newest = snapshots[n-1].Time
+		k.state, err = archive.load(ctx, snapshots[n-1], k.SnapshotRate)
+		return err
+	}
+	first, err := archive.segment(ctx, max(k.floor, 1))
+	if err != nil {
+		return err
+	}
+	best, _, _ := k.sources.serving()
+	at := slices.IndexFunc(best, func(r source) bool { return r.Snapshot.Index >= first.After.Index })
+	if at < 0 {
+		return errWaiting // each replica writes one every few minutes
+	}
+	k.Log.Info("copying a snapshot from the cluster", "replica", best[at].name)
+	file := Pipe(func(w io.Writer) error { return k.Cluster.CopySnapshot(ctx, best[at].name, w) })
+	defer file.Close()
+	replay, err := node.OpenReplay(paced(ctx, file, k.SnapshotRate))
+	if err == nil {
+		k.state, k.copied = &State{Replay: replay, archive: archive, next: first.Number}, true
+	}
+	return err
+}
+
+// save writes the state as a snapshot that starts from a segment, reads it back, and only then removes what it replaces.
+func (k *keeper) save(ctx context.Context, archive *Archive, segment uint64) error {
+	began, at := time.Now(), PointOf(k.state.Replay)
+	s := Snapshot{segment, at.Index, at.Time, at.Version, at.Digest, k.copied, archive.tag()}
+	var writing error
+	file := Pipe(func(w io.Writer) error { writing = k.state.WriteBackup(w); return writing })
+	err := k.Store.Upload(ctx, s.Name(), paced(ctx, file, k.SnapshotRate))
+	if file.Close(); errors.As(writing, new(*machine.Damage)) {
+		k.drop() // its memory has gone wrong, so it starts again from the archive
+	}
+	if err != nil {
+		return fmt.Errorf("writing a snapshot: %w", err)
+	}
+	if err := archive.check(ctx, s, k.SnapshotRate); err != nil {
+		if _, flawed := errors.AsType[*Flaw](err); flawed {
+			k.Store.Remove(ctx, s.Name()) // if that fails too, a restore passes over it
+		}
+		return fmt.Errorf("reading a snapshot back: %v", err)
+	}
+	k.newest, k.copied = s.Time, false
+	k.Log.Info("snapshot saved", "index", s.Index, "version", s.Version, "took", time.Since(began))
+	return archive.prune(ctx, s, k.Keep)
+}
+
+// Pipe runs write on another goroutine, and returns what it writes. Closing that waits for write to return.
+func Pipe(write func(io.Writer) error) io.ReadCloser {
+	r, w := io.Pipe()
+	p := &pipe{r, make(chan struct{})}
+	go func() {
+		defer close(p.done)
+		w.CloseWithError(write(w))
+	}()
+	return p
+}
+
+type pipe struct {
+	*io.PipeReader
+	done chan struct{}
+}
+
+func (p *pipe) Close() error {
+	p.PipeReader.Close()
+	<-p.done
+	return nil
+}

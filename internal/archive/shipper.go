@@ -1,0 +1,235 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/wire"
+)
+
+const (
+	// A segment is saved after this long, or sooner at this size.
+	segmentEvery, segmentBytes = 500 * time.Millisecond, 8 << 20
+	// The log is read in small parts, since a large one would hold up the replica's other packets.
+	readEvery = 25 * time.Millisecond
+	// A replica has this long to reply at first, and twice as long after each failure in a row.
+	leastPatience, mostPatience = 500 * time.Millisecond, 16 * time.Second
+)
+
+// shipper copies the log from the cluster to the store. It holds one segment at a time: while
+// the store is down, the log waits on the replicas' disks, where it also outlives the archiver.
+type shipper struct {
+	*archiver
+	tail     *segment // the last in the store, or nil if that must be looked up
+	draft    *segment // the next, or nil
+	bytes    int      // of its batches
+	drained  bool     // it ends with the last batch that its source had released
+	patience time.Duration
+	parsed   wire.Batch
+}
+
+// run ends once it has caught up after the end of stopping.
+func (s *shipper) run(ctx, stopping context.Context) error {
+	for {
+		last := stopping.Err() != nil
+		err := s.ship(ctx)
+		if _, refused := errors.AsType[refusal](err); refused {
+			return err
+		}
+		if err != errWaiting {
+			s.troubled(shipping, err)
+		}
+		switch {
+		case last && err == nil && s.drained && s.tail != nil:
+			return nil
+		case ctx.Err() != nil || last && errors.Is(err, errNoSource):
+			s.Log.Warn("stopping with the archive perhaps behind", "index", s.report().Index)
+			return nil
+		case err == errWaiting:
+			sleep(ctx, readEvery)
+		case err != nil:
+			sleep(ctx, retryAfter)
+		}
+	}
+}
+
+// ship gathers a segment and saves it. What it had read before its source failed is saved all the same.
+func (s *shipper) ship(ctx context.Context) error {
+	if s.tail == nil {
+		if err := s.findTail(ctx); err != nil {
+			return err
+		}
+	}
+	if s.draft == nil {
+		s.draft, s.bytes = s.tail.next(), 0
+	}
+	gathering := s.gather(ctx)
+	if s.draft.end() == s.tail.end() {
+		s.publish(s.tail.Number, s.draft) // the cluster is idle, so the store is up to date as it is
+		return gathering
+	}
+	if err := s.save(ctx); err != nil {
+		return err
+	}
+	return gathering
+}
+
+// findTail claims the archive if need be, and looks up its last segment.
+func (s *shipper) findTail(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeWithin)
+	defer cancel()
+	archive, _ := s.head()
+	if archive == nil {
+		best, _, err := s.sources.serving()
+		if err != nil {
+			return err
+		}
+		if archive, err = claim(ctx, s.Store, best[0].Cluster); err != nil {
+			return err
+		}
+		s.update(func() { s.archive = archive })
+	}
+	snapshots, _, err := archive.snapshots(ctx)
+	if err != nil {
+		return err
+	}
+	last, err := archive.lastSegment(ctx, snapshots)
+	tail := &segment{header: header{Cluster: archive.cluster}}
+	if err == nil && last > 0 {
+		tail, err = archive.segment(ctx, last)
+	}
+	if f, flawed := errors.AsType[*Flaw](err); flawed && f.Kind != Missing {
+		return refusal{fmt.Errorf("the archive's last segment cannot be followed, since %w. Put back a sound copy, or move it away to have it written again", f)}
+	} else if flawed {
+		// Only a snapshot still names it. Its number stays empty, so that the loss is plain to see.
+		tail, err = &segment{header: header{Cluster: archive.cluster, Number: last}}, nil
+	}
+	if err == nil {
+		s.tail, s.draft, s.drained = tail, nil, false
+		s.publish(tail.Number, tail)
+	}
+	return err
+}
+
+// gather adds to the draft until it is due.
+func (s *shipper) gather(ctx context.Context) error {
+	for due := time.Now().Add(segmentEvery); s.bytes < segmentBytes && time.Now().Before(due); {
+		if err := s.read(ctx); err != nil {
+			return err
+		}
+		if s.drained {
+			sleep(ctx, readEvery)
+		}
+	}
+	return nil
+}
+
+var errNoSource = errors.New("the log cannot be read")
+
+// read adds the next batches to the draft.
+func (s *shipper) read(ctx context.Context) error {
+	s.drained = false
+	from, err := s.choose()
+	if err != nil {
+		return err
+	}
+	s.patience = min(max(s.patience, leastPatience), mostPatience)
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
+	defer cancel()
+	d := s.draft
+	log, err := s.Cluster.ReadReleased(ctx, from, client.LogPosition(d.end()))
+	switch {
+	case err != nil:
+		s.sources.failed(from, err)
+		s.patience *= 2
+		return errWaiting
+	case log.Cluster != d.Cluster:
+		return refusal{fmt.Errorf("replica %s is now of cluster %s, and the archive is of %s. A restored cluster is a new one: give it a new place", from, log.Cluster, d.Cluster)}
+	case log.Contradicts:
+		return refusal{fmt.Errorf("after an operator's override, the cluster's history %s lacks commands that the archive holds, which ends at index %d of history %s. "+
+			"The archive is sound, and has those commands. Keep it, and archive the cluster to a new place", log.History, s.tail.Index, s.tail.History)}
+	case log.Base > d.end().Index:
+		return s.skip(from, log)
+	}
+	s.patience, d.History = 0, log.History
+	for _, b := range log.Batches {
+		if err := s.parsed.Parse(b.Data); err != nil {
+			return refusal{fmt.Errorf("%w: archive with the rulebook that the replicas run", err)}
+		}
+		d.batches = append(d.batches, consensus.Batch{Position: consensus.Position(b.LogPosition), Data: b.Data})
+		d.Index, d.Time, s.bytes = d.Index+uint64(len(s.parsed.Commands)), max(d.Time, s.parsed.Time), s.bytes+len(b.Data)
+	}
+	if s.drained = log.Released == d.end().Index && log.Serving; s.drained {
+		d.Time, d.Seal = max(d.Time, log.Time), wire.Seal{Index: log.Released, Hash: log.Hash}
+	} else if len(log.Batches) == 0 {
+		s.sources.failed(from, errors.New("it is behind the archive"))
+	}
+	return nil
+}
+
+// choose returns the best replica that has the next batch, or the best of all if none has.
+func (s *shipper) choose() (name string, err error) {
+	best, all, err := s.sources.serving()
+	if err == errWaiting {
+		return "", err
+	} else if err != nil {
+		return "", fmt.Errorf("%w: %w", errNoSource, err)
+	}
+	after := s.draft.end().Index
+	if at := slices.IndexFunc(best, func(r source) bool { return r.Base <= after }); at >= 0 {
+		return best[at].name, nil
+	}
+	if !all && after > 0 {
+		return "", errWaiting
+	}
+	return best[0].name, nil
+}
+
+// skip makes the draft begin at a replica's snapshot, as the first segment does, and any that follows a gap.
+func (s *shipper) skip(from string, log client.ReleasedLog) error {
+	best, _, _ := s.sources.serving()
+	d := s.draft
+	others := slices.ContainsFunc(best, func(r source) bool { return r.name != from && r.Base <= d.end().Index })
+	if others || len(d.batches) > 0 || log.Snapshot.Index < log.Base {
+		s.sources.failed(from, errors.New("it has dropped the log that the archive needs"))
+		return errWaiting
+	}
+	d.After, d.AfterIndex, d.Index, d.History = consensus.Position(log.Snapshot), log.SnapshotIndex, log.SnapshotIndex, log.History
+	return nil
+}
+
+// save adds the draft to the store. If another archiver was first, this one carries on from that one's segments.
+func (s *shipper) save(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeWithin)
+	defer cancel()
+	err := s.Store.Create(ctx, s.draft.name(), s.draft.encode())
+	follows := err == nil
+	if follows && s.tail.sum != "" {
+		// A number is also free once it has been pruned. The one before has then gone too.
+		follows, err = s.Store.Has(ctx, s.tail.name())
+	}
+	if follows {
+		s.tail, s.draft = s.draft, nil
+		s.publish(s.tail.Number, s.tail)
+		return nil
+	}
+	// Even an error may have left the segment there, so only the store can say where the log ends.
+	if s.tail = nil; errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
+// publish says that the store holds so many segments, and with them all that the given one does.
+func (s *shipper) publish(segments uint64, like *segment) {
+	s.update(func() {
+		s.saved = progress{segments, like.end().Index, like.Index, max(like.Time, s.saved.time)}
+		s.caughtUp = s.caughtUp || s.drained
+	})
+}

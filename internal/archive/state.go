@@ -1,0 +1,213 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/node/storage"
+)
+
+// State is a copy of the cluster's state, on its way through the archive.
+type State struct {
+	*node.Replay
+	// Passed are the snapshots that would have been nearer, but could not be loaded.
+	Passed []*Flaw
+	// History is that of the segment which it is running, or ran last.
+	History string
+
+	archive *Archive
+	next    uint64 // the segment to run, of which it may hold some batches already
+	sum     string // of the one before, if it has run that
+}
+
+// Begins returns the lowest index that can be restored.
+func (a *Archive) Begins(ctx context.Context) (index uint64, err error) {
+	snapshots, _, err := a.snapshots(ctx)
+	if len(snapshots) > 0 {
+		index = snapshots[0].Index
+	}
+	return index, err
+}
+
+// Load returns the state in the newest sound snapshot that is within a bound. The caller must close it.
+func (a *Archive) Load(ctx context.Context, until node.Until) (*State, error) {
+	snapshots, _, err := a.snapshots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var passed []*Flaw
+	var failures error
+	for _, s := range slices.Backward(snapshots) {
+		if s.Index > until.Index || s.Time.UnixNano() > until.Time || s.Version > until.Version {
+			continue
+		}
+		state, err := a.load(ctx, s, 0)
+		if f, flawed := errors.AsType[*Flaw](err); flawed {
+			passed, failures = append(passed, f), errors.Join(failures, f)
+			continue
+		} else if err == nil {
+			state.Passed = passed
+		}
+		return state, err
+	}
+	switch {
+	case failures != nil:
+		return nil, fmt.Errorf("no snapshot that is early enough can be loaded:\n%w", failures)
+	case len(snapshots) == 0:
+		return nil, fmt.Errorf("%s has no snapshot yet: let `rulebook archive` run until it says that it is ready", a.store)
+	}
+	first := snapshots[0]
+	return nil, fmt.Errorf("the archive does not reach back that far. It begins at index %d, logged at %s, under version %d", first.Index, first.Time.Format(time.RFC3339Nano), first.Version)
+}
+
+// load reads a snapshot, at so many bytes a second unless that is 0.
+func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, error) {
+	var replay *node.Replay
+	err := a.readSnapshot(ctx, s, rate, func(file io.Reader) (digest string, err error) {
+		if replay, err = node.OpenReplay(file); err != nil {
+			return "", err
+		}
+		return replay.Machine().Digest().String(), nil
+	})
+	if err != nil {
+		if replay != nil {
+			replay.Close()
+		}
+		return nil, err
+	}
+	return &State{Replay: replay, archive: a, next: s.Segment}, nil
+}
+
+// check is load for a snapshot that is only to be verified. It keeps no record in memory.
+func (a *Archive) check(ctx context.Context, s Snapshot, rate int64) error {
+	return a.readSnapshot(ctx, s, rate, func(file io.Reader) (digest string, err error) {
+		_, state, err := storage.ReadSnapshotFile(file)
+		if err != nil {
+			return "", err
+		}
+		listing, err := machine.OpenListing(state)
+		if err != nil {
+			return "", err
+		}
+		defer listing.Close()
+		return listing.Digest.String(), listing.Read(func([]table.Record) error { return nil })
+	})
+}
+
+// readSnapshot tells a flaw in the snapshot from a failure of the store, or of this host.
+func (a *Archive) readSnapshot(ctx context.Context, s Snapshot, rate int64, read func(io.Reader) (digest string, err error)) error {
+	object, err := a.store.Open(ctx, s.Name())
+	if errors.Is(err, fs.ErrNotExist) {
+		return flaw(Missing, s.Name(), "it was removed a moment ago")
+	} else if err != nil {
+		return err
+	}
+	defer object.Close()
+	switch digest, err := read(paced(ctx, object, rate)); {
+	case errors.Is(err, storage.ErrDamaged):
+		return flaw(Damaged, s.Name(), "%v", err)
+	case err != nil:
+		return fmt.Errorf("%s: %w", s.Name(), err)
+	case digest != s.Digest:
+		return flaw(Foreign, s.Name(), "it holds a state with the digest %s", digest)
+	}
+	return nil
+}
+
+// Advance runs the log as far as a bound, or to its end, and reports whether it reached the bound. emit may be nil.
+// Unless the bound is node.End, the state cannot be advanced again.
+func (s *State) Advance(ctx context.Context, until node.Until, emit node.Emit) (reached bool, err error) {
+	if s.Index() == until.Index {
+		return true, nil
+	}
+	snapshots, _, err := s.archive.snapshots(ctx)
+	if err != nil {
+		return false, err
+	}
+	last, err := s.archive.lastSegment(ctx, snapshots)
+	if err != nil {
+		return false, err
+	}
+	for next, err := range s.archive.segments(ctx, s.next, last) {
+		if err == nil {
+			reached, err = s.run(next, until, emit)
+		}
+		if reached || err != nil {
+			return reached, err
+		}
+	}
+	return false, nil
+}
+
+// run runs the batches of the next segment that the state lacks. If the bound lies between two batches, it may be called again.
+func (s *State) run(next *segment, until node.Until, emit node.Emit) (reached bool, err error) {
+	at := s.Position()
+	switch s.History = next.History; {
+	case s.sum != "" && next.Previous != s.sum:
+		return false, flaw(Foreign, next.name(), "it does not follow from %s, so one of the two is of another archive", segmentName(next.Number-1))
+	case at.Index < next.After.Index:
+		return false, flaw(Gap, next.name(), "no archiver saved the commands after index %d through %d, and the cluster then dropped them", s.Index(), next.AfterIndex)
+	case at.Index > next.end().Index: // a snapshot that was copied from the cluster may be ahead
+	case next.position(at.Index) != at:
+		return false, flaw(Foreign, next.name(), "it holds another batch %d than the snapshot does", at.Index)
+	default:
+		if reached, err = s.Run(next.batches[at.Index-next.After.Index:], until, emit); err == nil {
+			err = s.Check(next.Seal)
+		}
+		if err != nil {
+			return false, fmt.Errorf("replaying %s: %w", next.name(), err)
+		}
+	}
+	if !reached {
+		s.next, s.sum = next.Number+1, next.sum
+	}
+	return reached, nil
+}
+
+// pacedReader ends with its context, and reads no faster than its rate.
+type pacedReader struct {
+	ctx  context.Context
+	from io.Reader
+	rate int64 // bytes a second, or 0 for any
+	due  time.Time
+}
+
+// pacedBytes is the most that passes at once.
+const pacedBytes = 256 << 10
+
+func paced(ctx context.Context, from io.Reader, rate int64) io.Reader {
+	return &pacedReader{ctx: ctx, from: from, rate: rate}
+}
+
+func (r *pacedReader) Read(p []byte) (int, error) {
+	if err := sleep(r.ctx, time.Until(r.due)); err != nil {
+		return 0, err
+	}
+	n, err := r.from.Read(p[:min(len(p), pacedBytes)])
+	if r.rate > 0 {
+		// It makes up for a tenth of a second, since a snapshot is written and sent in bursts.
+		if earliest := time.Now().Add(-100 * time.Millisecond); r.due.Before(earliest) {
+			r.due = earliest
+		}
+		r.due = r.due.Add(time.Duration(n) * time.Second / time.Duration(r.rate))
+	}
+	return n, err
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,142 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	s3Scheme = "s3://"
+	// An upload has at most 10,000 parts, so an object may have 160 GiB.
+	partBytes = 16 << 20
+	// stallLimit ends a download that has stopped without an error.
+	stallLimit = time.Minute
+)
+
+// bucket is a Store under a prefix of an S3 bucket.
+type bucket struct {
+	client       *minio.Client
+	name, prefix string
+}
+
+// openS3 takes the server and the credentials from where the AWS tools do.
+func openS3(place string) (Store, error) {
+	name, prefix, _ := strings.Cut(strings.TrimPrefix(place, s3Scheme), "/")
+	if name == "" {
+		return nil, fmt.Errorf("%s names no bucket: write %sBUCKET/PREFIX", place, s3Scheme)
+	}
+	if prefix = strings.Trim(prefix, "/"); prefix != "" {
+		prefix += "/"
+	}
+	server, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil || server.Scheme != "https" && server.Scheme != "http" {
+		return nil, fmt.Errorf("$AWS_ENDPOINT_URL must be a URL such as https://s3.example.com")
+	}
+	client, err := minio.New(server.Host, &minio.Options{
+		Secure: server.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Creds:      credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), new(credentials.IAM)}),
+		MaxRetries: 3, // an archiver goes on trying by itself, and says so meanwhile
+	})
+	return &bucket{client, name, prefix}, err
+}
+
+func (b *bucket) String() string { return strings.TrimSuffix(s3Scheme+b.name+"/"+b.prefix, "/") }
+
+// explain names the object in an error, and wraps the errors of package fs.
+func (b *bucket) explain(name string, err error) error {
+	switch response := minio.ToErrorResponse(err); {
+	case err == nil:
+		return nil
+	case response.Code == minio.NoSuchKey:
+		err = fs.ErrNotExist
+	case response.StatusCode == http.StatusPreconditionFailed:
+		err = fs.ErrExist
+	}
+	return fmt.Errorf("%s/%s: %w", b, name, err)
+}
+
+func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
+	// The library drops the condition from an upload in parts.
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	options.SetMatchETagExcept("*")
+	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	return b.explain(name, err)
+}
+
+func (b *bucket) Upload(ctx context.Context, name string, content io.Reader) error {
+	options := minio.PutObjectOptions{PartSize: partBytes, NumThreads: 3, ConcurrentStreamParts: true, DisableContentSha256: true}
+	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, content, -1, options)
+	return b.explain(name, err)
+}
+
+func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	if err != nil {
+		return nil, b.explain(name, err)
+	}
+	return download{body, b, name}, nil
+}
+
+// download is the body of an object. Its errors are the network's, and never pass for the object's end.
+type download struct {
+	io.ReadCloser
+	bucket *bucket
+	name   string
+}
+
+func (d download) Read(p []byte) (int, error) {
+	stalled := time.AfterFunc(stallLimit, func() { d.Close() })
+	defer stalled.Stop()
+	n, err := d.ReadCloser.Read(p)
+	if err != nil && err != io.EOF {
+		err = d.bucket.explain(d.name, err)
+	}
+	return n, err
+}
+
+func (b *bucket) Has(ctx context.Context, name string) (bool, error) {
+	_, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
+	return found(b.explain(name, err))
+}
+
+func (b *bucket) List(ctx context.Context, folder, after string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		options := minio.ListObjectsOptions{Prefix: b.prefix + folder + "/", Recursive: true}
+		if after != "" {
+			options.StartAfter = b.prefix + after
+		}
+		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+			if !yield(strings.TrimPrefix(object.Key, b.prefix), b.explain(folder, object.Err)) || object.Err != nil {
+				return
+			}
+		}
+		if ctx.Err() != nil { // the library may then end the list as if it were whole
+			yield("", context.Cause(ctx))
+		}
+	}
+}
+
+func (b *bucket) Remove(ctx context.Context, names ...string) (err error) {
+	objects := make(chan minio.ObjectInfo, len(names))
+	for _, name := range names {
+		objects <- minio.ObjectInfo{Key: b.prefix + name}
+	}
+	close(objects)
+	for failure := range b.client.RemoveObjects(ctx, b.name, objects, minio.RemoveObjectsOptions{}) {
+		err = cmp.Or(err, b.explain(strings.TrimPrefix(failure.ObjectName, b.prefix), failure.Err))
+	}
+	return err
+}

@@ -1,0 +1,156 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/rulebook/internal/node"
+)
+
+// Verdict is what Verify found.
+type Verdict struct {
+	Cluster   string `json:"cluster"`
+	Segments  uint64 `json:"segments"`
+	Snapshots int    `json:"snapshots"`
+	// Compared counts the snapshots whose digest was also reached by replaying the log from an earlier one.
+	Compared  int       `json:"compared"`
+	Stretches []Stretch `json:"stretches"`
+	Flaws     []*Flaw   `json:"flaws"`
+}
+
+// A Stretch is a range of indexes, to any of which the archive can be restored.
+type Stretch struct {
+	First Point `json:"first"`
+	Last  Point `json:"last"`
+}
+
+// Point names a state.
+type Point struct {
+	Index   uint64    `json:"index"`
+	Time    time.Time `json:"time"`
+	Version uint32    `json:"version"`
+	Digest  string    `json:"digest"`
+}
+
+// PointOf names a state as it is now.
+func PointOf(r *node.Replay) Point {
+	m := r.Machine()
+	return Point{m.Index(), time.Unix(0, m.Time()).UTC(), m.Catalog().Active().Number, m.Digest().String()}
+}
+
+// Verify replays the archive from its oldest snapshot, or from the newest of the given age, which is
+// counted back from the newest of all. It compares the results with every seal, and the state's digest
+// with every snapshot's. After a flaw it goes on from the next snapshot, so as to name them all.
+func (a *Archive) Verify(ctx context.Context, age time.Duration) (*Verdict, error) {
+	snapshots, strangers, err := a.snapshots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(snapshots) == 0 {
+		return nil, fmt.Errorf("%s has no snapshot, so nothing can be restored from it", a.store)
+	}
+	last, err := a.lastSegment(ctx, snapshots)
+	if err != nil {
+		return nil, err
+	}
+	snapshots = snapshots[reachingBack(snapshots, age):]
+	v := &verifier{archive: a, ahead: snapshots, Verdict: Verdict{
+		Cluster: a.cluster, Snapshots: len(snapshots), Stretches: []Stretch{}, Flaws: append([]*Flaw{}, strangers...),
+	}}
+	defer v.endStretch()
+	for next, err := range a.segments(ctx, firstNeeded(snapshots), last) {
+		if v.Segments++; err == nil {
+			err = v.follow(ctx, next)
+		} else {
+			v.endStretch()
+		}
+		if err = v.note(err); err != nil {
+			return nil, err
+		}
+	}
+	// These lie beyond the log's last sound segment.
+	for v.endStretch(); len(v.ahead) > 0; v.endStretch() {
+		if err := v.beginStretch(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return &v.Verdict, nil
+}
+
+type verifier struct {
+	Verdict
+	archive *Archive
+	ahead   []Snapshot // not yet reached
+	state   *State     // nil between a flaw and the next snapshot
+}
+
+// note keeps a flaw, and returns any other error.
+func (v *verifier) note(err error) error {
+	if f, flawed := errors.AsType[*Flaw](err); flawed {
+		v.Flaws, err = append(v.Flaws, f), nil
+	}
+	return err
+}
+
+// follow runs a segment, and stops on the way at each snapshot.
+func (v *verifier) follow(ctx context.Context, next *segment) (err error) {
+	for err == nil {
+		if v.state == nil {
+			if len(v.ahead) == 0 || v.ahead[0].Segment > next.Number {
+				return nil
+			}
+			if err = v.beginStretch(ctx); v.state != nil && v.state.next < next.Number {
+				v.endStretch() // the segment that should carry it on had a flaw
+			}
+			continue
+		}
+		until := node.End
+		if len(v.ahead) > 0 {
+			until.Index = v.ahead[0].Index
+		}
+		switch reached, failure := v.state.run(next, until, nil); {
+		case failure != nil:
+			v.endStretch()
+			err = v.note(failure)
+		case reached:
+			err = v.compare(ctx)
+		default:
+			return nil
+		}
+	}
+	return err
+}
+
+func (v *verifier) take() (s Snapshot) {
+	s, v.ahead = v.ahead[0], v.ahead[1:]
+	return s
+}
+
+func (v *verifier) compare(ctx context.Context) error {
+	s := v.take()
+	if digest := PointOf(v.state.Replay).Digest; digest != s.Digest {
+		return v.note(flaw(Foreign, s.Name(), "replaying the log gives the digest %s at that index", digest))
+	}
+	err := v.archive.check(ctx, s, 0)
+	if err == nil {
+		v.Compared++
+	}
+	return v.note(err)
+}
+
+func (v *verifier) beginStretch(ctx context.Context) (err error) {
+	if v.state, err = v.archive.load(ctx, v.take(), 0); err == nil {
+		v.Stretches = append(v.Stretches, Stretch{First: PointOf(v.state.Replay)})
+	}
+	return v.note(err)
+}
+
+func (v *verifier) endStretch() {
+	if v.state != nil {
+		v.Stretches[len(v.Stretches)-1].Last = PointOf(v.state.Replay)
+		v.state.Close()
+		v.state = nil
+	}
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/archive"
+	"example.com/rulebook/internal/archive/store"
+)
+
+type archiveCommand struct {
+	To            string        `required:"" placeholder:"PLACE" help:"A folder, or s3://BUCKET/PREFIX."`
+	SnapshotEvery time.Duration `default:"10m" placeholder:"TIME" help:"The time between snapshots, which bounds the log that a restore must replay (default ${default})."`
+	Keep          time.Duration `default:"168h" placeholder:"TIME" help:"How far back it must be possible to restore (default ${default}). With 0, only the newest snapshot and the log after it stay."`
+	AlarmAfter    time.Duration `default:"10s" placeholder:"TIME" help:"The lag at which the replicas raise an alarm (default ${default})."`
+	SnapshotRate  quota         `default:"64MB" placeholder:"BYTES" help:"How much of a snapshot may be moved each second (default ${default})."`
+	target
+}
+
+func (*archiveCommand) Help() string {
+	return `It runs until it is stopped, and saves the cluster's log twice a second. It copies one snapshot from the cluster, and makes the later ones itself, so it needs as much memory as a replica. Run it apart from the voters. A line that starts with "ready" says that the archive can be restored.
+
+Killing it is safe, and so is running two. While it or the store is down, the replicas keep up to 4 GiB of log for it, and raise an alarm. It needs an operator's credentials, or a caller's made with --read archive,status.
+
+For S3, it reads $AWS_ACCESS_KEY_ID, $AWS_SECRET_ACCESS_KEY and $AWS_REGION, and $AWS_ENDPOINT_URL for a server other than Amazon's. The archive holds every record and command, unencrypted.
+
+	rulebook archive --to /mnt/archive --credentials prod/archiver
+	rulebook archive --to s3://ledger/prod --keep 720h --credentials prod/archiver`
+}
+
+func (c *archiveCommand) Run(ctx context.Context, out *output) error {
+	if c.SnapshotEvery <= 0 || c.AlarmAfter <= 0 || c.Keep < 0 {
+		return errors.New("--snapshot-every and --alarm-after must be above zero, and --keep must not be below it")
+	}
+	s, err := store.Open(c.To)
+	if err != nil {
+		return err
+	}
+	config, err := c.everyone(ctx)
+	if err != nil {
+		return err
+	}
+	cluster, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return archive.Run(ctx, archive.Config{
+		Cluster: cluster, Store: s, SnapshotEvery: c.SnapshotEvery, Keep: c.Keep, SnapshotRate: int64(c.SnapshotRate),
+		AlarmAfter: c.AlarmAfter, Log: out.logger(),
+		Ready: func(index uint64) {
+			out.result(map[string]any{"ready": true, "archive": s.String(), "index": index}, func(w io.Writer) {
+				fmt.Fprintf(w, "ready: %s holds the cluster through index %s, and follows it\n", s, count(index))
+			})
+		},
+	})
+}
+
+type verifyCommand struct {
+	Archive string         `arg:"" help:"A folder, or s3://BUCKET/PREFIX."`
+	Last    *time.Duration `placeholder:"TIME" help:"Verify only this much before the newest snapshot, and all after it."`
+}
+
+func (*verifyCommand) Help() string {
+	return `It loads the oldest snapshot and replays the whole log, which takes as much memory as a replica. It compares the results with those that the voters attested, and the state's digest with each later snapshot's. It lists the ranges that can be restored, names everything that is missing, damaged or foreign, and fails if anything is. It changes nothing, and needs no cluster.
+
+	rulebook verify /mnt/archive
+	rulebook verify s3://ledger/prod --last 1h`
+}
+
+func (c *verifyCommand) Run(ctx context.Context, out *output) error {
+	a, err := openArchive(ctx, c.Archive)
+	if err != nil {
+		return err
+	}
+	age := time.Duration(math.MaxInt64)
+	if c.Last != nil {
+		age = *c.Last
+	}
+	v, err := a.Verify(ctx, age)
+	if err != nil {
+		return err
+	}
+	err = out.result(v, func(w io.Writer) {
+		fmt.Fprintf(w, "Read %s and %s of cluster %s. Replaying the log reproduced the digest of %s.\n",
+			counted(v.Segments, "segment"), counted(uint64(v.Snapshots), "snapshot"), v.Cluster, counted(uint64(v.Compared), "snapshot"))
+		for _, s := range v.Stretches {
+			fmt.Fprintf(w, "It can be restored from\t%s,\n\tto %s, with digest %s.\n", pointText(s.First), pointText(s.Last), s.Last.Digest)
+		}
+		for _, flaw := range v.Flaws {
+			fmt.Fprintf(w, "FLAW: %v.\n", flaw)
+		}
+	})
+	if err == nil && len(v.Flaws) > 0 {
+		err = fmt.Errorf("the archive has %s", counted(uint64(len(v.Flaws)), "flaw"))
+	}
+	return err
+}

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"example.com/rulebook/internal/archive"
+	"example.com/rulebook/internal/archive/store"
+	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/node/storage"
+)
+
+// cutoff holds the flags that choose one of an archive's states. With none it is the last.
+type cutoff struct {
+	UntilIndex    *uint64    `xor:"cutoff" placeholder:"I" help:"Take an archive's state as of this command."`
+	UntilTime     *time.Time `xor:"cutoff" placeholder:"TIME" help:"Take it as of this logged time, such as 2027-01-31T23:59:59Z."`
+	BeforeVersion *uint32    `xor:"cutoff" placeholder:"N" help:"Take it as it was just before this version was activated."`
+}
+
+func (c *cutoff) chosen() bool { return *c != cutoff{} }
+
+func (c *cutoff) until() (node.Until, error) {
+	until := node.End
+	switch {
+	case c.UntilIndex != nil:
+		until.Index = *c.UntilIndex
+	case c.UntilTime != nil:
+		if until.Time = c.UntilTime.UnixNano(); !time.Unix(0, until.Time).Equal(*c.UntilTime) {
+			return until, errors.New("--until-time is centuries away")
+		}
+	case c.BeforeVersion != nil && *c.BeforeVersion < 2:
+		return until, errors.New("--before-version must be 2 or more, since nothing comes before version 1")
+	case c.BeforeVersion != nil:
+		until.Version = *c.BeforeVersion - 1
+	}
+	return until, nil
+}
+
+// isArchive tells an archive from a backup's file.
+func isArchive(place string) bool {
+	info, err := os.Stat(place)
+	return store.IsS3(place) || err == nil && info.IsDir()
+}
+
+func openArchive(ctx context.Context, place string) (*archive.Archive, error) {
+	s, err := store.Open(place)
+	if err != nil {
+		return nil, err
+	}
+	return archive.Open(ctx, s)
+}
+
+// openBackup opens a file that holds one state, and so no choice of them.
+func (c *cutoff) openBackup(path string) (*os.File, error) {
+	file, err := os.Open(path)
+	if err == nil && c.chosen() {
+		file.Close()
+		return nil, fmt.Errorf("%s is a backup, which holds one state: only an archive can be taken to an index, a time or a version", path)
+	}
+	return file, err
+}
+
+// load returns the state in a backup, or the chosen one of an archive. The caller must close it.
+func (c *cutoff) load(ctx context.Context, out *output, place string) (*node.Replay, error) {
+	if isArchive(place) {
+		return c.replay(ctx, out, place)
+	}
+	file, err := c.openBackup(place)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	replay, err := node.OpenReplay(file)
+	if errors.Is(err, storage.ErrDamaged) {
+		err = fmt.Errorf("%w\nCopy the file again, or use another backup", err)
+	}
+	return replay, err
+}
+
+func (c *cutoff) replay(ctx context.Context, out *output, place string) (*node.Replay, error) {
+	until, err := c.until()
+	if err != nil {
+		return nil, err
+	}
+	a, err := openArchive(ctx, place)
+	if err != nil {
+		return nil, err
+	}
+	state, err := loadArchive(ctx, out, a, until)
+	if err != nil {
+		return nil, err
+	}
+	if err := advance(ctx, state, until, nil); err != nil {
+		state.Close()
+		return nil, err
+	}
+	return state.Replay, nil
+}
+
+// loadArchive loads the last snapshot that is within a bound.
+func loadArchive(ctx context.Context, out *output, a *archive.Archive, until node.Until) (*archive.State, error) {
+	out.say("loading a snapshot from the archive")
+	state, err := a.Load(ctx, until)
+	if err != nil {
+		return nil, err
+	}
+	for _, flaw := range state.Passed {
+		out.say("Warning: an earlier snapshot is used, since %v.", flaw)
+	}
+	out.say("replaying the log from index %s", count(state.Index()))
+	return state, nil
+}
+
+// advance fails unless the archive reaches the bound, and then says what can be had instead.
+func advance(ctx context.Context, state *archive.State, until node.Until, emit node.Emit) error {
+	reached, err := state.Advance(ctx, until, emit)
+	_, flawed := errors.AsType[*archive.Flaw](err)
+	switch {
+	case flawed:
+		return fmt.Errorf("%w\nThe archive is sound through %s. `rulebook verify` lists all that it can give, and --until-index %d accepts the loss of what follows",
+			err, pointText(archive.PointOf(state.Replay)), state.Index())
+	case err == nil && !reached && until != node.End:
+		return fmt.Errorf("the archive does not reach that far. It ends at %s", pointText(archive.PointOf(state.Replay)))
+	}
+	return err
+}
+
+func pointText(p archive.Point) string {
+	return fmt.Sprintf("index %s, logged at %s, under version %d", count(p.Index), p.Time.Format(time.RFC3339Nano), p.Version)
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/archive"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/node"
+)
+
+type restoreCommand struct {
+	From string `arg:"" name:"place" help:"A file written by rulebook backup or salvage, or an archive's folder or s3:// address."`
+	founding
+	cutoff
+	StateOn []string `placeholder:"NAME" help:"Put the state only on these replicas' disks. The others copy it from them when they start, so their folders are small."`
+}
+
+func (*restoreCommand) Help() string {
+	return `Like init, but the new cluster carries on from the backup's index, or from the end of the archive, with its records, its versions and any migration under way. That takes as much memory here as in a replica. Name as many replicas as the old cluster had.
+
+The new cluster has its own history, id and authority, so the old replicas cannot join it, callers need new credentials, and it needs a new archive. Commands after that index are not in it. Stop the old cluster first.
+
+If the state is large, run this on one replica's machine, and name that replica in --state-on.
+
+	rulebook restore monday.backup --dir prod2 \
+	  --replica a1@A=10.0.1.1:7100:7200 \
+	  --replica b1@B=10.0.2.1:7100:7200 \
+	  --replica c1@C=10.0.3.1:7100:7200
+	rulebook restore s3://ledger/prod --before-version 7 --state-on a1 --dir prod2 --replica ...`
+}
+
+func (c *restoreCommand) Run(ctx context.Context, out *output) error {
+	var report struct {
+		cluster.File
+		Restored archive.Point `json:"restored"`
+	}
+	var err error
+	report.File, err = c.found(ctx, func(dir string, f cluster.File) (err error) {
+		report.Restored, err = c.restore(ctx, out, c.From, dir, f, c.StateOn)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return out.result(report, func(w io.Writer) {
+		fmt.Fprintf(w, "Restored the state at %s.\n", pointText(report.Restored))
+		showFounded(w, c.Dir, report.File)
+	})
+}
+
+// restore writes a new cluster's first disks, and says which state they hold.
+func (c *cutoff) restore(ctx context.Context, out *output, place, dir string, f cluster.File, stateOn []string) (archive.Point, error) {
+	for _, name := range stateOn {
+		if _, ok := f.Number(name); !ok {
+			return archive.Point{}, fmt.Errorf("--state-on names %s, which no --replica does", name)
+		}
+	}
+	replay, err := c.load(ctx, out, place)
+	if err != nil {
+		return archive.Point{}, err
+	}
+	defer replay.Close()
+	point := archive.PointOf(replay)
+	out.say("writing the state at %s", pointText(point))
+	switch s := replay.Catalog().Schedule; {
+	case !s.Pending():
+	case c.BeforeVersion != nil:
+		out.say("The scheduled upgrade to %s %s is cancelled, or it could take effect at once. That takes the next index.", s.Name, s.Label)
+		if err := replay.CancelSchedule(); err != nil {
+			return point, err
+		}
+	default:
+		out.say("Warning: an upgrade to %s %s is scheduled for %s, and takes effect at once if that has passed.", s.Name, s.Label, api.Time(s.At).Format(time.RFC3339))
+	}
+	return point, node.RestoreDisks(dir, f, replay, stateOn)
+}

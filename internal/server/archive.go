@@ -1,0 +1,51 @@
+package server
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+// What an archiver says goes into the status, so it is bounded.
+const archiveNameBytes, archiveTroubleBytes = 200, 500
+
+func (s *service) ReadReleased(_ context.Context, request *api.ReleasedRequest) (*api.ReleasedLog, error) {
+	if s.recovery == nil {
+		return nil, notOffered("its log")
+	}
+	return releasedLog(s.recovery.ReadReleased(consensus.Position{Term: request.After.GetTerm(), Index: request.After.GetIndex()}))
+}
+
+func (s *service) ReportArchive(_ context.Context, r *api.ArchiveReport) (*api.ReleasedLog, error) {
+	if s.recovery == nil {
+		return nil, notOffered("its log")
+	}
+	clip := func(text string, bytes int) string { return strings.ToValidUTF8(text[:min(len(text), bytes)], "") }
+	return releasedLog(s.recovery.ReportArchive(replica.ArchiveReport{
+		Name: clip(r.Name, archiveNameBytes), Batch: r.Batch, Index: r.Index, Time: r.Time,
+		AlarmAfter: time.Duration(r.AlarmAfterMilliseconds) * time.Millisecond, Trouble: clip(r.Trouble, archiveTroubleBytes),
+	}))
+}
+
+func releasedLog(log replica.ReleasedLog, err error) (*api.ReleasedLog, error) {
+	return &api.ReleasedLog{
+		Cluster: log.Cluster, History: log.History, Role: string(log.Role), Serving: log.Serving, Time: log.Time,
+		Base: log.Base, Released: log.Released, Hash: log.Hash[:], Snapshot: logPosition(log.Snapshot.Position), SnapshotIndex: log.Snapshot.Command,
+		Batches: logBatches(log.Batches), Contradicts: log.Contradicts,
+	}, recoveryError(err)
+}
+
+func logPosition(p consensus.Position) *api.LogPosition {
+	return &api.LogPosition{Term: p.Term, Index: p.Index}
+}
+
+func logBatches(batches []consensus.Batch) (list []*api.LogBatch) {
+	for _, b := range batches {
+		list = append(list, &api.LogBatch{Position: logPosition(b.Position), Data: b.Data})
+	}
+	return list
+}
