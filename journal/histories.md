@@ -124,7 +124,9 @@ Someone who had not written commit 4dd01d1 read it for ways to lose an answer or
 | Was it tested? | Only the command line's half, with a status written by hand. `vouch-for-a-damaged-disk.txt` now cuts a vouch short on the real replica, and checks the flag |
 | Is every chosen disk able to vote? | **No,** and this is older than the commit. A doubted disk that had halted with a contradicting history could be chosen, and was preferred if it held the most. It casts no vote, so the vouch could never succeed. It is now passed over |
 
-One weakness is left. A voter whose log failed while it ran also casts no vote, and `vouch` still counts it. Its status says to restart it, after which `vouch` can be run again.
+A voter whose log failed while it ran also casts no vote, and `vouch` went on counting it as a sound disk. In `failed-log.txtar` it reported success, and the cluster stayed down.
+Worse, a voter that had found damage while reading its log reported no doubt until its next start, so `vouch` did not ask for `--accept-loss`. The status now says `withdrawn` for any voter
+that casts no vote, and reports such damage at once. The command does not count that voter, and the voter itself refuses to be vouched for (`log-rots-while-running.txt`).
 
 The simulator's disks can now be damaged, and three stories vouch for one: for a lost log with voters missing, for lost logs with all present, and for a torn end.
 The second fails if a doubted disk is counted towards a true quorum again.

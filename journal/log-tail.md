@@ -82,6 +82,17 @@ Saves of the last 100 ms before a power cut leave no trace if they vanish whole.
 We chose not to close that gap. A second sync before every answer would make the mark exact, and cost about 0.4 ms a save. But in the table above the gap needs harm that begins exactly between two records,
 and the likely cause of that is a disk that acknowledges syncs it has not done. Such a disk would drop the mark's write too. The guarantees and the help of `vouch` now state the limit.
 
+We looked again for a cheap way to close it, and found none:
+
+| Idea | Why not |
+|---|---|
+| Sync the mark before each answer | Measured this time, in three alternating runs of 3,000 saves of 40 KiB on a busy machine. The median save went from 0.54 and 0.49 ms to 0.73 and 1.01 ms. The third pair was swamped by other load, and went from 1.78 to 1.34. It doubles the syncs, so on a slow disk that the majority needs it doubles every wait |
+| Sync the mark side by side with the log | An ordinary power cut could then leave the mark one save ahead. That looks just like a lost save, so undamaged disks would need `--accept-loss` |
+| Have `vouch` compare the disks that are there | In the case that loses an answer, the other disks never had that save. They look exactly as they would after an earlier power cut |
+| Have each disk report that it was not stopped cleanly | After a power cut every disk would, and that is when `vouch` is used. It would tell the operator nothing about any one disk |
+
+So `vouch` itself now states this risk before it asks its question, where before only its help did.
+
 ## What is left
 
 - We now parse Pebble's write-ahead format. The tests above fail if it changes.

@@ -55,6 +55,8 @@ type Status struct {
 	History string `json:"history"`
 	// Parted says that it has halted because the cluster's history contradicts its own.
 	Parted bool `json:"parted,omitempty"`
+	// Withdrawn says that it casts no vote until it is started again: its log has failed, its binary is too old, or it has parted.
+	Withdrawn bool `json:"withdrawn,omitempty"`
 	// MissedOverride says that it has heard of an override, and holds nothing of the history that followed.
 	MissedOverride bool `json:"missed_override,omitempty"`
 

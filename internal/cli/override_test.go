@@ -55,3 +55,15 @@ func TestVouchPassesOverADoubtedDiskThatHasParted(t *testing.T) {
 		t.Errorf("got %v, %v", disks, err)
 	}
 }
+
+// Counting a1 would make the sound disks seem a majority, and leave out the disk that the election needs.
+func TestVouchPassesOverAVoterWhoseLogHasFailed(t *testing.T) {
+	disks, err := vouchable(roster{
+		{Name: "a1", Status: &client.Status{Withdrawn: true}},
+		{Name: "b1", Status: new(client.Status)},
+		{Name: "c1", Status: &client.Status{Doubt: &status.Doubt{From: 7}}},
+	})
+	if err != nil || disks.String() != "b1, c1" {
+		t.Errorf("got %v, %v", disks, err)
+	}
+}

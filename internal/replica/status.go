@@ -20,7 +20,7 @@ func (r *Replica) Status() status.Status {
 	own := status.Status{
 		Name: self.Name, Site: self.Site, Address: self.Client, State: r.state(), Term: consensus.Elections(r.ordered.Term()),
 		History: r.historyName(consensus.EraOf(max(r.applier.ShownBy(), r.ordered.History().Began))), Parted: r.ordered.Parted() != nil,
-		Release: release.Version, Levels: release.Levels(), Level: r.level,
+		Release: release.Version, Levels: release.Levels(), Level: r.level, Withdrawn: r.broken,
 		Index: s.Command, Time: r.Now().UTC(),
 		Layouts: map[uint32]uint64{}, Bytes: s.Usage.Bytes, Receipts: s.Usage.Receipts, Busy: r.roster.Own().Busy,
 		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.keeper.Forks.Seen(),
@@ -114,7 +114,7 @@ func (r *Replica) alarms() []string {
 	if r.refusal != nil && (r.refusal.Code == protocol.Halted || r.refusal.Code == protocol.NoMajority) {
 		alarms = append(alarms, r.refusal.Message)
 	}
-	if r.syncs.slow() {
+	if r.syncs.slow() && !r.broken { // a sync that failed never ends
 		alarms = append(alarms, "its disk is slow to sync, so it will not lead")
 	}
 	if c := r.Catalog(); c != nil && c.Migration != nil && c.Migration.Stuck > 0 {

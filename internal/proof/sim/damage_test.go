@@ -9,6 +9,7 @@ import (
 // loseLog restarts a host as storage would leave it after setting its whole log aside.
 func (s *story) loseLog(h *host, _ line) {
 	h.crash()
+	h.logRots = false
 	h.swapDisk(image{
 		blank: true, meta: h.disk.meta, state: h.disk.state,
 		doubt: &consensus.Doubt{Damaged: true, Cause: "its whole log was set aside"},
