@@ -21,11 +21,15 @@ type lease struct {
 	electedAt int    // tick
 }
 
-// Lost reports evidence that a voter is gone, in words that follow its name.
-// If it led, there is no need to sit out its lease.
-func (n *Node) Lost(voter int, how string) {
+// Lost reports that a voter's connection was closed. If it led, there is no need to wait at all.
+func (n *Node) Lost(voter int) { n.cutShort(voter, leaseTicks+n.slack, "closed its connection") }
+
+// LostSite reports that a voter's whole site has fallen silent. If it led, that ends its lease.
+func (n *Node) LostSite(voter int) { n.cutShort(voter, leaseTicks, "fell silent, with its whole site") }
+
+func (n *Node) cutShort(voter, quiet int, how string) {
 	if voter == n.leader && !n.Leads() {
-		n.quiet = max(n.quiet, leaseTicks+n.slack)
+		n.quiet = max(n.quiet, quiet)
 		n.endLease(how)
 		n.deliverLocal()
 	}
@@ -40,7 +44,6 @@ func (n *Node) endLease(how string) {
 	if p := n.early; p.Raft != nil {
 		n.early = Packet{}
 		n.filter(p)
-		n.postpone()
 	}
 }
 
@@ -54,9 +57,8 @@ func (n *Node) leaseForbids(m *raftpb.Message) bool {
 // Leases end at different times, and a candidate is slow to ask again. It keeps only the
 // first with the longest log, since answering several at once would split the vote.
 func (n *Node) keepEarly(p Packet) {
-	logOf := func(m *raftpb.Message) Position { return Position{m.GetLogTerm(), m.GetIndex()} }
-	theirs := logOf(p.Raft)
-	if !theirs.before(n.log.position(n.log.last)) && (n.early.Raft == nil || logOf(n.early.Raft).before(theirs)) {
+	theirs := logEnd(p.Raft)
+	if !theirs.before(n.log.position(n.log.last)) && (n.early.Raft == nil || logEnd(n.early.Raft).before(theirs)) {
 		n.early = p
 	}
 }

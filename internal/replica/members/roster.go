@@ -142,7 +142,7 @@ func (r *Roster) SiteSilent(voter int) bool {
 	for neighbour, p := range r.Others() {
 		switch {
 		case r.file.Voter(neighbour).Site != site:
-		case r.heardWithin(neighbour, siteTicks+r.loop.Slack()):
+		case r.heardWithin(neighbour, siteTicks):
 			return false
 		case p.heardAt != 0: // or it was lost long ago
 			fallen++
