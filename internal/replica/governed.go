@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/replica/consensus"
@@ -47,6 +48,7 @@ func (r *voting) vitals() govern.Vitals {
 func (r *voting) govern() {
 	own := r.roster.Own()
 	c := govern.Cluster{Size: r.roster.Voters(), Voters: r.voters[:0], Leader: r.raft.Leader(), Gap: r.scale.batchGap}
+	c.Saving = time.Duration(r.saving) * consensus.TickInterval
 	c.Committed = r.raft.Holds(consensus.Position{Term: r.raft.Term(), Index: r.raft.Commit()})
 	c.Voters = append(c.Voters, govern.Voter{Vitals: own.Vitals, Number: r.Self, Site: r.who.Site, RoundTrips: own.RoundTrips})
 	// Its neighbours may be no better off with a new module, and their next reports will tell.

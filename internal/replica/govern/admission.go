@@ -59,6 +59,8 @@ func (c *Cluster) admit(p *Plan, last Plan) {
 		slices.Sort(costs)
 		p.Quorum = min(c.majority()+1, len(costs))
 		cost = costs[p.Quorum-1]
+	} else {
+		farthest += c.Saving // commands that wait for a slow disk are on their way, and in no queue
 	}
 	lead := ahead + farthest
 	if p.Window = 1; cost > 0 {
