@@ -313,3 +313,10 @@ So the simulator's `crash`, `restart`, `roll-back` and `wipe`, the drill's `kill
 No story, script or workload changed. Six planted bugs plant the same bug where its code now is, and two tests of quorums ask the same questions of the new `Quorum` type.
 Packets and rolls are longer, and a roll's commit takes a sync of its own, so each seed draws a different run than before.
 **Review:** pending.
+
+## The drill's cut links no longer deliver connections that were given up
+
+A cut link is a proxy, so it accepted every attempt to connect, and passed them all on when it was mended. After a cut of 30 s, sites B and C met about 1,200 TLS handshakes at once,
+nearly all from diallers that had closed long before, and answered nothing for 300 ms. A real cut loses those requests. The link now drops a connection that waited for over a second and whose dialler has closed it.
+Attempts that are still alive, and all bytes of established connections, arrive as before. No workload, limit or seed changed, but figures for a site's return on one machine are not comparable across this change.
+**Review:** pending.

@@ -6,9 +6,12 @@
 package wan
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"log"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -96,14 +99,20 @@ func (l *Link) accept() {
 			complain.Do(func() { log.Printf("drill: a link cannot take connections, and will keep trying: %v", err) })
 			time.Sleep(10 * time.Millisecond)
 		default:
-			go l.connect(near)
+			go l.connect(near, time.Now())
 		}
 	}
 }
 
-func (l *Link) connect(near net.Conn) {
+func (l *Link) connect(near net.Conn, dialled time.Time) {
 	defer near.Close()
-	l.awaitWhole()
+	if l.awaitWhole(); time.Since(dialled) > firstRetry {
+		said, gone := givenUp(near)
+		if gone {
+			return
+		}
+		near = resumed{near.(*net.TCPConn), io.MultiReader(bytes.NewReader(said), near)}
+	}
 	time.Sleep(l.route.RoundTrip) // TCP's own handshake
 	far, err := net.Dial("tcp", l.route.To)
 	if err != nil {
@@ -115,6 +124,26 @@ func (l *Link) connect(near net.Conn) {
 	both.Go(func() { l.carry(far, near) })
 	both.Wait()
 }
+
+// firstRetry is when TCP repeats a request to connect that got no answer.
+const firstRetry = time.Second
+
+// givenUp returns what a dialler has sent, and whether it has since closed the connection. A real cut would have
+// lost its request, so the far end must not meet every abandoned attempt of a long cut when that is mended.
+func givenUp(near net.Conn) (said []byte, gone bool) {
+	near.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
+	defer near.SetReadDeadline(time.Time{})
+	said, err := io.ReadAll(near)
+	return said, !errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// resumed is a connection from which some bytes have been read ahead.
+type resumed struct {
+	*net.TCPConn
+	all io.Reader
+}
+
+func (r resumed) Read(p []byte) (int, error) { return r.all.Read(p) }
 
 // A parcel is the bytes of one read, or with none the end of the stream.
 type parcel struct {
@@ -129,7 +158,7 @@ var slabs = sync.Pool{New: func() any { return new(slab) }}
 
 // carry moves bytes in one direction, until the sender stops.
 func (l *Link) carry(from, to net.Conn) {
-	defer to.(*net.TCPConn).CloseWrite()
+	defer to.(interface{ CloseWrite() error }).CloseWrite()
 	sleeper, err := clock.NewSleeper()
 	if err != nil {
 		return
