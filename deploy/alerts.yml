@@ -10,11 +10,17 @@ groups:
         annotations: {summary: "No replica serves. `rulebook status` says what the cluster waits for."}
 
       - alert: RulebookNoVoterToSpare
-        # Each voter has a series for every other, so one more than half of those is a bare majority.
-        expr: max(sum by (instance) (rulebook_peer_reachable)) == floor((max(count by (instance) (rulebook_peer_reachable)) + 1) / 2)
+        # A cluster of one voter has no peers, and never had one to spare.
+        expr: max(rulebook_spare_voters) == 0 and max(rulebook_peer_reachable) == 1 and max(rulebook_serving) == 1
         for: 1m
         labels: {severity: page}
         annotations: {summary: "One more lost voter will stop the cluster. Restart none, and bring back the missing."}
+
+      - alert: RulebookPowerCutWouldStop
+        expr: max(rulebook_survives_power_cut) == 0 and max(rulebook_serving) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "After a wide power cut, the cluster would wait for the voters that are away. `rulebook status` says which restarts are safe."}
 
       - alert: RulebookReplicaHalted
         expr: rulebook_halted == 1

@@ -7,6 +7,7 @@ tests:
       - {series: 'rulebook_serving{instance="a1"}', values: 1x9 0x5}
       - {series: 'rulebook_peer_reachable{instance="a1", peer="b1"}', values: 1x9 0x5}
       - {series: 'rulebook_peer_reachable{instance="a1", peer="c1"}', values: 1x4 0x10}
+      - {series: 'rulebook_spare_voters{instance="a1"}', values: 1x4 0x10}
     promql_expr_test:
       - {eval_time: 4m, expr: 'ALERTS', exp_samples: []}
       - eval_time: 8m
@@ -15,6 +16,19 @@ tests:
       - eval_time: 13m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="RulebookNotServing"}', value: 1}]
+
+  - name: two voters are away, and then one
+    interval: 1m
+    input_series:
+      - {series: 'rulebook_serving{instance="a1"}', values: 1x15}
+      - {series: 'rulebook_peer_reachable{instance="a1", peer="b1"}', values: 1x15}
+      - {series: 'rulebook_spare_voters{instance="a1"}', values: 1x9 2x5}
+      - {series: 'rulebook_survives_power_cut{instance="a1"}', values: 0x9 1x5}
+    promql_expr_test:
+      - eval_time: 8m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="RulebookPowerCutWouldStop"}', value: 1}]
+      - {eval_time: 12m, expr: 'ALERTS', exp_samples: []}
 
   - name: new rules fail calls, and the cluster is overloaded
     interval: 15s

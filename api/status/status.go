@@ -51,6 +51,11 @@ type Status struct {
 	// Level is the cluster's format level, as far as this replica knows.
 	Level int `json:"level"`
 
+	// Margin is missing unless this is a voter that serves.
+	Margin *Margin `json:"margin,omitempty"`
+	// Excused are voters that the others do without. They count again once they have returned and been readmitted.
+	Excused []string `json:"excused,omitempty"`
+
 	// History names the sequence of commands that Index counts in. It changes only with an override or a restore.
 	History string `json:"history"`
 	// Parted says that it has halted because the cluster's history contradicts its own.

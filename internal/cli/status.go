@@ -17,11 +17,14 @@ import (
 
 type statusCommand struct {
 	target
-	Wait time.Duration `placeholder:"TIME" help:"Wait this long for every voter to serve, and fail if one does not. Use it between restarts."`
+	Wait       time.Duration `placeholder:"TIME" help:"Wait this long for every voter to serve, and fail if one does not. Use it between restarts."`
+	MayRestart string        `placeholder:"NAME" help:"Fail unless the cluster would go on serving while this replica restarts."`
 }
 
 func (*statusCommand) Help() string {
 	return `It asks every replica, and needs no majority. It prints what they say, and then fails unless one of them serves, which takes a majority. A script that needs them all to serve passes --wait.
+
+It says how many more voters can fail, and warns of any restart that would pause or stop the cluster. A script asks that with --may-restart.
 
 Replicas record a digest at every 10,000th command; the last column compares each replica's with the leader's. Observers follow, as the tree in which they are fed.
 
@@ -29,6 +32,7 @@ With --json it prints one replica's status object, the same as GET /v1/status. I
 
 	rulebook status
 	rulebook status --wait 10m
+	rulebook status --may-restart b1
 	rulebook status --addr 127.0.0.1:7101 --json`
 }
 
@@ -36,7 +40,7 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 	if err := c.await(ctx); err != nil {
 		return err
 	}
-	if out.json && (len(c.Addr) == 1 || len(c.Addr) == 0 && c.Credentials == "" && !c.besideDev()) {
+	if out.json && c.MayRestart == "" && (len(c.Addr) == 1 || len(c.Addr) == 0 && c.Credentials == "" && !c.besideDev()) {
 		cluster, own, err := c.connect(ctx)
 		if err != nil {
 			return err
@@ -51,7 +55,10 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 	if members, err = c.withObservers(ctx, config, members); err != nil {
 		return err
 	}
-	return cmp.Or(out.result(members.report(), members.show), members.outage())
+	if err := cmp.Or(out.result(members.report(), members.show), members.outage()); err != nil || c.MayRestart == "" {
+		return err
+	}
+	return members.checkRestart(c.MayRestart)
 }
 
 // outage is nil if a member serves, or hears from a voter that does. None can without a majority.
@@ -89,6 +96,7 @@ func (r roster) show(w io.Writer) {
 		fmt.Fprintf(w, " Version %d is active, at index %s.", lead.Version, count(lead.Index))
 	}
 	fmt.Fprintf(w, "\nHistory: %s\n", lead.History)
+	showMargin(w, lead)
 	for _, layout := range slices.Sorted(maps.Keys(lead.Layouts)) {
 		fmt.Fprintf(w, "Records in layout %d: %s\n", layout, count(lead.Layouts[layout]))
 	}

@@ -44,11 +44,19 @@ func (n *Node) quorumAt(index, term uint64) Quorum {
 	return q
 }
 
+// Voters returns all who may have a seat.
+func (q Quorum) Voters() (voters Set) {
+	for _, roll := range q.rolls {
+		voters |= roll.Voters()
+	}
+	return voters
+}
+
 // Barred returns the voters that are excused, or may be.
 func (q Quorum) Barred() Set { return q.barred }
 
-// pardoned returns the quorum with every excusal ended.
-func (q Quorum) pardoned() Quorum { return Quorum{rolls: q.rolls} }
+// Pardoned returns the quorum with every excusal ended.
+func (q Quorum) Pardoned() Quorum { return Quorum{rolls: q.rolls} }
 
 // remembers is rule 11: it reports whether a boot holds all that its voter has promised.
 func (q Quorum) remembers(voter int, v Voice) bool {

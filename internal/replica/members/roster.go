@@ -44,6 +44,7 @@ type Report struct {
 
 	Released, Last, Snapshot uint64 // batches
 	Withheld                 bool   `json:",omitempty"` // its snapshot is not to be copied
+	Witnessed                bool   `json:",omitempty"` // it would count as proven after a restart of its process
 	Vacancy                  int    `json:",omitempty"` // the least depth at which its observers have a free place
 
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.

@@ -116,6 +116,7 @@ async function keepRefreshing() {
   } catch (error) {
     document.body.classList.add("stale");
     show("verdict", pill("bad", "No connection"));
+    show("margin");
     show("notices", notice("bad", "This page is out of date", `its replica does not answer: ${error.message}`,
       "It keeps trying. The cluster may well be serving, so open another replica's console."));
   }

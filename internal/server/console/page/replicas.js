@@ -14,6 +14,28 @@ export function leadOf(members) {
   return members.filter((m) => m.status).sort((a, b) => rank(b) - rank(a) || b.status.index - a.status.index)[0].status;
 }
 
+// spare says how many more voters can fail.
+function spare({ margin }) {
+  if (!margin || Object.keys(margin.restart).length === 1) return null;
+  const title = `After a power cut, the cluster would ${margin.survives_power_cut ? "recover by itself" : "wait for the missing voters"}`;
+  return margin.spare_voters === 0 ? h("span.pill.bad", { title }, "No voter to spare")
+    : h(`span.pill.${margin.survives_power_cut ? "good" : "warn"}`, { title }, `${some(margin.spare_voters, "voter")} to spare, any may restart`);
+}
+
+// restartNotice names the voters whose restart would pause the cluster, or stop it.
+function restartNotice({ margin }) {
+  if (!margin || margin.spare_voters > 0 || Object.keys(margin.restart).length === 1) return null;
+  const warnings = [
+    [margin.restart, "pauses", (who) => `Restarting any of ${who} pauses it until that replica is back.`],
+    [margin.restart, "stops", (who) => `Do not restart ${who}.`],
+    [margin.reboot, "stops", (who) => `Do not reboot the machines of ${who}.`],
+  ].flatMap(([effects, effect, words]) => {
+    const names = Object.keys(effects).filter((name) => effects[name] === effect);
+    return names.length ? [words(names.join(", "))] : [];
+  });
+  return notice("bad", "No voter to spare", ["One more failure will stop the cluster.", ...warnings].join(" "), "bring back the missing voters");
+}
+
 export function showVerdict(members) {
   const serving = members.filter(serves).length;
   const [tone, words] =
@@ -22,6 +44,7 @@ export function showVerdict(members) {
     : members.some((m) => toneOf(m) !== "good") ? ["warn", "Serving, with alarms"]
     : ["good", serving === 1 ? "Serving" : `All ${serving} replicas serving`];
   show("verdict", h(`span.pill.dot.${tone}`, words));
+  show("margin", spare(leadOf(members)));
   document.title = tone === "good" ? "Rulebook" : `Rulebook: ${words}`;
 }
 
@@ -42,7 +65,7 @@ function troubles({ name, status, error }, lead) {
   if (!status) {
     return [lead.peers?.find((p) => p.name === name)?.reachable
       ? trouble("warn", "no answer on the client port", `the other voters still hear from it (${error})`, "check its firewall and its load")
-      : trouble("bad", "out of reach", "it does not answer", "start it, or mend the network. It will catch up by itself")];
+      : trouble("bad", "out of reach", lead.excused?.includes(name) ? "it does not answer, and the others have excused it" : "it does not answer", "start it, or mend the network. It will catch up by itself")];
   }
   const own = (text) => text.replace(`replica ${name} `, "it ").replace(/; try another( replica)?$/, "");
   const found = (status.alarms ?? []).filter((alarm) => alarm !== status.reason).map((alarm) => trouble("warn", "alarm", own(alarm)));
@@ -56,7 +79,7 @@ function troubles({ name, status, error }, lead) {
 export function showNotices(members, lead) {
   const all = members.toSorted(byName).flatMap((m) => troubles(m, lead).map((t) => ({ ...t, name: m.name })));
   const groups = [...Map.groupBy(all, (t) => t.what + t.cause).values()].sort(([a], [b]) => (b.tone === "bad") - (a.tone === "bad"));
-  show("notices", groups.slice(0, mostNotices).map((group) => {
+  show("notices", restartNotice(lead), groups.slice(0, mostNotices).map((group) => {
     const [{ tone, what, cause, next }] = group;
     const who = group.length > 7 ? some(group.length, "replica") : group.map((t) => t.name).join(", ");
     return notice(tone, group.length === members.length ? capital(what) : `${who}: ${what}`, cause, next);

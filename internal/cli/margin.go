@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/client"
+)
+
+// showMargin says how many more failures the cluster can take, and which restarts.
+func showMargin(w io.Writer, s *client.Status) {
+	if len(s.Excused) > 0 {
+		fmt.Fprintf(w, "Excused while away, and readmitted on return: %s\n", strings.Join(s.Excused, ", "))
+	}
+	m := s.Margin
+	if m == nil || len(m.Restart) == 1 {
+		return
+	}
+	if m.Spare > 0 {
+		fmt.Fprintf(w, "Voters to spare: %d. Any one may be restarted now.\n", m.Spare)
+	} else {
+		fmt.Fprintln(w, "Voters to spare: 0. One more failure will stop the cluster.")
+	}
+	for _, warning := range []struct {
+		effects map[string]status.Effect
+		effect  status.Effect
+		format  string
+	}{
+		{m.Restart, status.Pauses, "Restarting any of %s pauses the cluster until it is back.\n"},
+		{m.Restart, status.Stops, "Do not restart %s: the cluster would stop until the missing voters return.\n"},
+		{m.Reboot, status.Stops, "Do not reboot the machines of %s: the cluster would stop until the missing voters return.\n"},
+	} {
+		names := slices.DeleteFunc(slices.Sorted(maps.Keys(warning.effects)), func(name string) bool { return warning.effects[name] != warning.effect })
+		if len(names) > 0 {
+			fmt.Fprintf(w, warning.format, strings.Join(names, ", "))
+		}
+	}
+	if !m.PowerCut {
+		fmt.Fprintln(w, "After a power cut that left no majority running, the cluster would wait for the missing voters.")
+	}
+}
+
+// checkRestart is nil if the cluster would go on serving without a replica.
+func (r roster) checkRestart(name string) error {
+	if !slices.Contains(r.names(), name) {
+		return fmt.Errorf("there is no replica %s: choose one of %v", name, r)
+	}
+	// Each voter judges by whom it can reach, so the most cautious is believed.
+	var effects []status.Effect
+	for _, m := range r {
+		if m.Status != nil && m.Status.Margin != nil {
+			effects = append(effects, m.Status.Margin.Restart[name])
+		}
+	}
+	switch {
+	case effects == nil:
+		return errors.New("no voter that serves was asked, so it is not known what a restart would do")
+	case slices.Contains(effects, status.Stops):
+		return fmt.Errorf("do not restart %s now: the cluster would stop until the missing voters return", name)
+	case slices.Contains(effects, status.Pauses):
+		return fmt.Errorf("restarting %s now would pause the cluster until it is back. Bring back the missing voters first, if you can", name)
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+// margin tells the operator what would stop the cluster, by putting each question to the quorum rules themselves.
+func (r *voting) margin() *status.Margin {
+	if !r.serving() {
+		return nil
+	}
+	q := r.raft.Quorum()
+	// A voter that is halted or far behind still votes, but answers need its attestations.
+	serving := consensus.Voices(func(voter int) consensus.Voice {
+		if voter != r.Self && !(r.roster.Reachable(voter) && r.roster.Peer(voter).Report.State == status.Serving) {
+			return consensus.Voice{}
+		}
+		return r.voice(voter)
+	})
+	rebooted := func(voter int) consensus.Voice {
+		return consensus.Voice{Standing: min(r.voice(voter).Standing, consensus.Unproven)}
+	}
+	effect := func(voter int, returnsAs consensus.Voice) status.Effect {
+		switch {
+		case serving(voter).Standing == consensus.Absent || q.Spare(serving.With(voter, consensus.Voice{})) >= 0:
+			return status.Serves
+		case q.Met(consensus.Voices(r.voice).With(voter, returnsAs)):
+			return status.Pauses
+		}
+		return status.Stops
+	}
+	m := &status.Margin{Spare: max(q.Spare(serving), 0), PowerCut: q.Met(rebooted), Restart: map[string]status.Effect{}, Reboot: map[string]status.Effect{}}
+	for voter := range q.Voters().All() {
+		restarted := rebooted(voter)
+		if r.witnessed(voter) {
+			restarted.Standing = consensus.Proven
+		}
+		name := r.roster.Name(voter)
+		m.Restart[name], m.Reboot[name] = effect(voter, restarted), effect(voter, rebooted(voter))
+	}
+	return m
+}
+
+// witnessed reports whether a voter in reach would count as proven after a restart of its process.
+func (r *voting) witnessed(voter int) bool {
+	if voter == r.Self {
+		return r.raft.Witnessed()
+	}
+	return r.roster.Reachable(voter) && r.roster.Peer(voter).Report.Witnessed
+}
+
+// excused names the voters that cannot help to form a majority until they are readmitted.
+func (r *voting) excused() (names []string) {
+	for voter := range r.raft.Quorum().Barred().All() {
+		names = append(names, r.roster.Name(voter))
+	}
+	return names
+}
