@@ -29,7 +29,11 @@ func rules(t testing.TB) *Rules {
 	return r
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { search(t, Run) }
+
+func TestOutages(t *testing.T) { search(t, RunOutages) }
+
+func search(t *testing.T, run func(*Rules, uint64, io.Writer) (Stats, error)) {
 	r, count := rules(t), *seeds
 	if testing.Short() {
 		count = min(count, 16)
@@ -41,10 +45,10 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count && failures.Load() < *most; i = next.Add(1) - 1 {
-				stats, err := Run(r, *first+i, tracer())
+				stats, err := run(r, *first+i, tracer())
 				if err != nil {
 					failures.Add(1)
-					t.Errorf("seed %d: %v\nreplay: go test ./internal/proof/sim -run Seeds -seeds 1 -logs -first %d", *first+i, err, *first+i)
+					t.Errorf("seed %d: %v\nreplay: go test ./internal/proof/sim -run %s -seeds 1 -logs -first %d", *first+i, err, t.Name(), *first+i)
 				}
 				mu.Lock()
 				for what, n := range stats {

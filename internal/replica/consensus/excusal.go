@@ -5,9 +5,14 @@ package consensus
 // Excusing a voter lets the rest recover from a power cut without it. The price is that it
 // cannot help to form a quorum until it is readmitted. So it is excused only while it alone is away.
 
+import (
+	"cmp"
+	"time"
+)
+
 const (
-	// awayTicks is the silence after which a voter is away. Most restarts are quicker.
-	awayTicks = 500
+	// usualAway is the silence after which a voter is away. Most restarts are quicker.
+	usualAway = 5 * time.Second
 	// leastToExcuse is the size of the smallest cluster that can still lose a voter after excusing one.
 	leastToExcuse = 5
 )
@@ -23,7 +28,7 @@ func (n *Node) whomToExcuse(q Quorum) Set {
 		if n.lately(voter).Standing == Absent {
 			silent = silent.With(voter)
 		}
-		if silent.Has(voter) && n.ticks-n.peers[voter].heardAt > awayTicks {
+		if silent.Has(voter) && time.Duration(n.ticks-n.peers[voter].heardAt)*TickInterval > cmp.Or(n.cfg.Away, usualAway) {
 			away = away.With(voter)
 		}
 	}
