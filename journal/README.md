@@ -14,7 +14,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 
 - [Attested answers](attested-answers.md): no result leaves a replica until a majority has got the same.
 - [Trusting a disk](trusting-a-disk.md): any three may be old or empty, and what that costs.
-- [A majority that serves](a-majority-that-serves.md): witnesses, excusal and changes of voters, which are modelled and not yet built.
+- [A majority that serves](a-majority-that-serves.md): witnesses, excusal and changes of voters, from the model to the code.
 - [Histories](histories.md): what a mistaken override loses is named, kept and listed.
 - [One loop, four lanes](the-loop.md): a replica without I/O, its elections and its clock.
 - [Executing before commit](undo-log.md): an undo log, and not layers of changes.

@@ -63,5 +63,5 @@ func (n *Node) logExcusals(before, after Set) {
 }
 
 // pardons reports whether the era has ended a roll's excusals. An override does so if it accepts
-// a loss, since the others may have answered commands that an excused voter never saw.
+// a loss: the old history does not need the excused voter, and so could go on without learning of the new one.
 func (e Era) pardons(roll Roll) bool { return e&doubtBit != 0 && EraOf(roll.Term) < e }

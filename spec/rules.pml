@@ -1,6 +1,5 @@
 /*
- * Raft, with rules 2 to 7 of trust.go, an operator's vouch, and rules 10 to 18 of ../README.md.
- * Rules 10 to 18 are modelled and NOT yet built.
+ * Raft, with rules 2 to 7 of trust.go, an operator's vouch, and rules 10 to 18 of README.md.
  *
  * This file holds the state and the steps. safety.pml takes the steps in every order, and
  * events.pml takes them in the order of one outage. Defining NO_x removes rule x, or a part of it.

@@ -2,7 +2,6 @@
  * Any step of rules.pml, by any replica, at any time. A leader may name any boots, and may excuse,
  * readmit, add or remove any voter, itself included. So no timer and no policy for doing those
  * things can be unsafe. Any replicas may lose their disks, together or in turn, within rule 16.
- * Rules 10 to 18 are modelled and NOT yet built.
  *
  * A lost disk is empty, or is the one that a witness on another machine describes. With ANY_DISK it
  * may have any term, either vote, and any log that has existed, on any branch.

@@ -2,14 +2,13 @@
  * One outage, chosen by EVENT, followed by the steps that a cluster would take by itself. It
  * asserts that a new command is then answered. Spin tries every leader, every choice of voters
  * that fits the event, and every set of voters that an entry in flight has reached.
- * The witness and the excusal are modelled and NOT yet built.
  *
- * Sites A, B and C have three, two and two voters. ../README.md lists events 1 to 8. Event 8 needs -DN=3.
+ * Sites A, B and C have three, two and two voters. README.md lists events 1 to 8. Event 8 needs -DN=3.
  *    9: a voter is cut off and excused, then site A is lost, and the voter returns.
  *   10: a voter is lost at the very moment that site A loses power.
  *   11: a voter is cut off, excused, back and readmitted, and then site A is lost.
  *
- * NO_WITNESS leaves out rules 10 and 11, and NO_EXCUSAL rules 12 and 13. Defining both gives the rules that are built.
+ * NO_WITNESS leaves out rules 10 and 11, and NO_EXCUSAL rules 12 and 13. Defining both leaves rules 1 to 9.
  */
 
 #ifndef N

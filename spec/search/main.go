@@ -1,5 +1,5 @@
 // Search visits every state of the model in rules.go within the given bounds. It checks
-// the witness and the excusal, which are modelled and NOT yet built, for more voters than
+// the witness and the excusal, for more voters than
 // Spin can manage. It knows nothing of snapshots, vouching or changes of voters.
 //
 // It gets to seven voters in three ways. Voters are sorted, so that states which

@@ -5,7 +5,7 @@
  * comparison on real terms and logs, abandoned branches included.
  *
  * NO_10_x removes one part of the rule. EXACT demands a disk that equals its witness, and not one
- * that is at least as far on. Rule 10 is modelled and NOT yet built.
+ * that is at least as far on.
  */
 
 #ifndef SAVES
