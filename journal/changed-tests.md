@@ -319,4 +319,8 @@ Packets and rolls are longer, and a roll's commit takes a sync of its own, so ea
 A cut link is a proxy, so it accepted every attempt to connect, and passed them all on when it was mended. After a cut of 30 s, sites B and C met about 1,200 TLS handshakes at once,
 nearly all from diallers that had closed long before, and answered nothing for 300 ms. A real cut loses those requests. The link now drops a connection that waited for over a second and whose dialler has closed it.
 Attempts that are still alive, and all bytes of established connections, arrive as before. No workload, limit or seed changed, but figures for a site's return on one machine are not comparable across this change.
+## The simulator's storms are shared with `TestOutages`, and the alert for no voter to spare has a new source
+
+`calm` was split in two, and `kill` can spare a machine's memory or move a voter, by chances that are zero in `TestSeeds` and so draw nothing. `describe` says more of a status, and a story may ask for three voters.
+`RulebookNoVoterToSpare` now reads `rulebook_spare_voters`, so its test gains that series and expects the same alerts at the same times. `console.txtar` gains three checks.
 **Review:** pending.
