@@ -82,10 +82,11 @@ type resultFlags struct {
 	JSON   bool   `help:"Print the result as one JSON object."`
 	Report string `default:"drill-report.html" placeholder:"FILE" help:"Write the report here (default: ${default}). An empty name writes none."`
 	Dir    string `placeholder:"DIR" help:"Keep the replicas' disks and the history under this folder, and not the system's temporary one."`
+	Feed   bool   `help:"Follow the feed during the load, measure its lag, and check it against what the clients were told."`
 }
 
 func (f resultFlags) options(file *workload.File) drill.Options {
-	return drill.Options{File: file, Dir: f.Dir, Progress: os.Stderr}
+	return drill.Options{File: file, Dir: f.Dir, Feed: f.Feed, Progress: os.Stderr}
 }
 
 // present prints the result last, and exits with 1 if it holds a violation.

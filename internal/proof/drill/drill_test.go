@@ -92,14 +92,16 @@ func TestSharesOfTheLoadStreamToAChecker(t *testing.T) {
 	var result *report.Result
 	group.Go(func() (err error) {
 		result, err = Checker{
-			Options:  Options{File: file, Progress: t.Output(), SameHost: true},
+			Options:  Options{File: file, Progress: t.Output(), SameHost: true, Feed: true},
 			Operator: configOf(cluster.Operator, cluster.Operator.File, "A"),
 			Listener: listener, Shares: len(sites), Drift: time.Millisecond, Modules: shop.Dir,
 		}.Run(ctx)
 		return err
 	})
 	err := group.Wait()
-	drilltest.MustPass(t, file, result, err)
+	if drilltest.MustPass(t, file, result, err); result.Feed.Matched == 0 {
+		t.Error("the feed was not checked")
+	}
 }
 
 func TestObservers(t *testing.T) {

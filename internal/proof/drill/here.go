@@ -74,7 +74,7 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 }
 
 func isolatesOne(e workload.Event) bool {
-	return e.Fault == workload.Isolate && (e.Target == workload.Leader || e.Target == workload.Follower)
+	return e.Fault == workload.Isolate && (e.Target == workload.Leader || e.Target == workload.Follower || e.Target == workload.FeedSource)
 }
 
 // buildModules returns the modules that a workload needs, by label.

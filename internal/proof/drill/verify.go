@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/rulebook/client"
 	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/proof/drill/check"
@@ -24,9 +26,15 @@ func (d *drill) verify(ctx context.Context) error {
 	began := time.Now()
 	defer func() { d.result.Checking = report.Seconds(time.Since(began)) }()
 	d.sayf("Checking every answer and %s final accounts against the model.", report.Count(d.File.Accounts))
-	measured := make(chan error)
-	go func() { measured <- d.measure(ctx) }()
-	return errors.Join(d.check(ctx), <-measured)
+	var others errgroup.Group
+	others.Go(func() error { return d.measure(ctx) })
+	if d.feed != nil {
+		if err := d.endFeed(ctx); err != nil {
+			d.violations.Addf("feed", "%v", err)
+		}
+		others.Go(func() error { return d.checkFeed(ctx) })
+	}
+	return errors.Join(d.check(ctx), others.Wait())
 }
 
 func (d *drill) check(ctx context.Context) error {

@@ -36,3 +36,12 @@ func TestFailoverOverHTTP(t *testing.T) {
 	result, err := drill.Run(t.Context(), drill.Options{File: file, Way: new(load.HTTP), Progress: t.Output()})
 	drilltest.MustPass(t, file, result, err)
 }
+
+func TestTheFeedIsWhatTheClientsWereTold(t *testing.T) {
+	file := drilltest.Read(t, "testdata/feed.json")
+	result, err := drill.Run(t.Context(), drill.Options{File: file, Progress: t.Output()})
+	drilltest.MustPass(t, file, result, err)
+	if f := result.Feed; f.Matched != f.Writes || f.Writes < result.Commands*9/10 || len(f.Sources) < 2 {
+		t.Fatalf("the reader got %+v", f)
+	}
+}

@@ -52,6 +52,10 @@ func (r *Result) lines() []line {
 			add("not serving", "%s", Names(unserving))
 		}
 	}
+	if f := r.Feed; f != nil {
+		add("feed", "%s of %s writes are as their clients were told; behind by p50 %v, p99 %v, longest %v; read from %s",
+			Count(f.Matched), Count(f.Writes), f.LagP50, f.LagP99, f.LagMax, Names(f.Sources))
+	}
 	if r.ReplicaPeakRSS > 0 {
 		add("a replica", "at most %.2f cores, %d MiB of memory and %d MiB of disk", r.ReplicaCores, r.ReplicaPeakRSS>>20, r.ReplicaPeakDisk>>20)
 	}
