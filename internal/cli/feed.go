@@ -1,21 +1,15 @@
 package cli
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"iter"
 	"os"
 	"strconv"
 	"time"
 
-	"example.com/rulebook/api"
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/node"
-	"example.com/rulebook/internal/replica/recent"
 )
 
 // feedFlags are those of every command that follows the feed.
@@ -63,7 +57,7 @@ type feedCommand struct {
 	After   position `default:"now" placeholder:"INDEX" help:"Begin after this index. The default is now."`
 	Until   position `default:"0" placeholder:"INDEX" help:"End after this index, or now, and not when interrupted."`
 	Archive string   `placeholder:"PLACE" help:"Compute the feed from an archive, by default from its beginning to its end. That takes as much memory as a replica."`
-	Marks   bool     `help:"Also print a progress mark several times a second."`
+	Marks   bool     `help:"Also print progress marks, several times a second."`
 }
 
 func (*feedCommand) Help() string {
@@ -76,28 +70,35 @@ func (*feedCommand) Help() string {
 }
 
 func (c *feedCommand) Run(ctx context.Context, out *output) error {
+	query := c.query(c.After)
+	query.Until = c.Until.index
 	if c.Archive != "" {
-		return c.fromArchive(ctx, out)
+		archived := &archivedFeed{place: c.Archive, out: out}
+		defer archived.close()
+		return c.print(archived.parts(ctx, query))
 	}
 	reader, err := c.reader()
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	query := c.query(c.After)
-	if query.Until = c.Until.index; c.Until.now {
+	if c.Until.now {
 		if query.Until, err = reader.LatestIndex(ctx); err != nil {
 			return err
 		}
 	}
+	if err := c.print(reader.Feed(ctx, query)); ctx.Err() == nil || query.Until != 0 {
+		return err
+	}
+	return nil // A signal is how it usually ends.
+}
+
+func (c *feedCommand) print(parts iter.Seq2[client.FeedPart, error]) error {
 	meter := startLagMeter(c.Stats)
 	defer meter.stop()
 	var text []byte
-	var markedAt time.Time
-	for part, err := range reader.Feed(ctx, query) {
-		if ctx.Err() != nil && query.Until == 0 {
-			break // which is how it usually ends
-		} else if err != nil {
+	for part, err := range parts {
+		if err != nil {
 			return err
 		}
 		got := time.Now()
@@ -106,8 +107,8 @@ func (c *feedCommand) Run(ctx context.Context, out *output) error {
 				return err
 			}
 		}
-		if c.Marks && (len(text) == 0 || got.Sub(markedAt) >= api.MarkEvery || part.Through == query.Until) {
-			text, markedAt = part.Mark.AppendLine(text), got
+		if c.Marks {
+			text = part.Mark.AppendLine(text)
 		}
 		if _, err := os.Stdout.Write(text); err != nil {
 			return err
@@ -116,53 +117,4 @@ func (c *feedCommand) Run(ctx context.Context, out *output) error {
 		text = text[:0]
 	}
 	return nil
-}
-
-// fromArchive replays the archive from the last snapshot that is early enough.
-func (c *feedCommand) fromArchive(ctx context.Context, out *output) error {
-	a, err := openArchive(ctx, c.Archive)
-	from, until := node.End, node.End
-	if from.Index = c.After.index; err == nil && c.After.now {
-		from.Index, err = a.Begins(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if until.Index = cmp.Or(c.Until.index, until.Index); until.Index < from.Index {
-		return fmt.Errorf("--until %d lies before index %d, after which the feed would begin", until.Index, from.Index)
-	}
-	state, err := loadArchive(ctx, out, a, from)
-	if err != nil {
-		return err
-	}
-	defer state.Close()
-
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	lines, filter, history := bufio.NewWriterSize(os.Stdout, 1<<16), c.query(c.After).Filter, c.History
-	var w feed.Write
-	err = advance(ctx, state, until, func(_ []byte, r *machine.Receipt) {
-		if r.Index <= from.Index || ctx.Err() != nil {
-			return
-		}
-		var err error
-		if history != "" && history != state.History {
-			err = fmt.Errorf("after index %d the archive holds history %s, and not %s", from.Index, state.History, history)
-		} else if recent.WriteOf(state.Machine(), r, &w) && filter.Match(&w) {
-			var line []byte
-			if line, err = w.AppendLine(lines.AvailableBuffer(), c.Quoted); err == nil {
-				_, err = lines.Write(line)
-			}
-		}
-		if history = ""; err != nil { // Any later history in one archive has kept all before it.
-			fail(err)
-		}
-	})
-	if err = cmp.Or(context.Cause(ctx), err); err == nil && state.Index() < from.Index {
-		err = fmt.Errorf("the archive ends at index %d, before %d", state.Index(), from.Index)
-	}
-	if err == nil && c.Marks {
-		lines.Write(feed.Mark{Through: state.Index(), History: state.History}.AppendLine(nil))
-	}
-	return errors.Join(err, lines.Flush())
 }

@@ -25,6 +25,7 @@ type kafkaCommand struct {
 	Brokers []string `required:"" placeholder:"HOST:PORT" help:"Some of Kafka's brokers."`
 	Topic   string   `default:"rulebook" help:"The topic for the writes (default ${default}). The exporter's cursor is in TOPIC.cursor. It creates either if it is missing."`
 	After   position `default:"0" placeholder:"INDEX" help:"Where to begin if there is no cursor yet: after this index, or now. The default is the cluster's first command."`
+	Archive string   `placeholder:"PLACE" help:"Fill in from this archive whatever the replicas no longer have. That takes as much memory as a replica, while it lasts."`
 	Reset   bool     `help:"Begin at --after even if there is a cursor."`
 
 	TLS  bool   `name:"tls" group:"Signing in to Kafka:" help:"Use TLS."`
@@ -57,9 +58,14 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 		Options: options, Topic: c.Topic, Source: reader.Feed, Query: c.query(c.After), Reset: c.Reset, Quoted: c.Quoted,
 		OnDelivered: meter.note, Log: out.logger(),
 	}
+	if c.Archive != "" {
+		archived := &archivedFeed{place: c.Archive, out: out}
+		defer archived.close()
+		exporter.Source = archived.behind(reader)
+	}
 	err = exporter.Run(ctx)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Code == api.CodeGone || refusal.Code == api.CodeOtherHistory) {
-		return fmt.Errorf("%w\nNothing was skipped. To go on from another place, run this once with --reset and --after", err)
+		return fmt.Errorf("%w\nNothing was skipped. --archive fills in what the replicas no longer have. To go on from another place, run this once with --reset and --after", err)
 	}
 	if errors.Is(err, context.Canceled) {
 		return nil

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/feed"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/archive"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/replica/recent"
+)
+
+// partWrites is how many a part from an archive holds.
+const partWrites = 1024
+
+// archivedFeed computes the feed by replaying an archive. It keeps the replayed state until it is closed,
+// so that it can go on from there when the archive has grown.
+type archivedFeed struct {
+	place string
+	out   *output
+	state *archive.State
+}
+
+func (a *archivedFeed) close() {
+	if a.state != nil {
+		a.state.Close()
+		a.state = nil
+	}
+}
+
+// parts is like client.Client.Feed, but ends where the archive does. FromNow means from its beginning.
+func (a *archivedFeed) parts(ctx context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+	return func(yield func(client.FeedPart, error) bool) {
+		ctx, fail := context.WithCancelCause(ctx)
+		defer fail(nil)
+		enough := errors.New("the caller wants no more")
+		err := a.replay(ctx, fail, q, func(part client.FeedPart) {
+			if part.Replica, part.Now = "archive", time.Now(); !yield(part, nil) {
+				fail(enough)
+			}
+		})
+		if err = cmp.Or(context.Cause(ctx), err); err != nil {
+			a.close()
+		}
+		if err != nil && err != enough {
+			yield(client.FeedPart{}, err)
+		}
+	}
+}
+
+func (a *archivedFeed) replay(ctx context.Context, fail func(error), q client.FeedQuery, send func(client.FeedPart)) error {
+	until := node.End
+	if err := a.load(ctx, &q); err != nil {
+		return err
+	}
+	if until.Index = cmp.Or(q.Until, until.Index); until.Index < q.After {
+		return fmt.Errorf("--until %d lies before index %d, after which the feed would begin", until.Index, q.After)
+	}
+	var part client.FeedPart
+	var w feed.Write
+	err := advance(ctx, a.state, until, func(_ []byte, r *machine.Receipt) {
+		if r.Index <= q.After || ctx.Err() != nil {
+			return
+		}
+		if q.History != "" && q.History != a.state.History {
+			fail(fmt.Errorf("after index %d the archive holds history %s, and not %s", q.After, a.state.History, q.History))
+			return
+		}
+		q.History = "" // Any later history in one archive has kept all before it.
+		if !recent.WriteOf(a.state.Machine(), r, &w) || !q.Match(&w) {
+			return
+		}
+		if n := len(part.Writes); n == partWrites || n > 0 && part.History != a.state.History {
+			send(part)
+			part = client.FeedPart{}
+		}
+		part.Writes, part.Mark = append(part.Writes, cloneWrite(w)), feed.Mark{Through: w.Index, History: a.state.History}
+	})
+	if len(part.Writes) > 0 && ctx.Err() == nil && !errors.Is(err, node.ErrDiffers) {
+		send(part)
+	}
+	switch {
+	case err != nil || ctx.Err() != nil:
+	case a.state.Index() < q.After:
+		err = fmt.Errorf("the archive ends at index %d, before %d", a.state.Index(), q.After)
+	default:
+		send(client.FeedPart{Mark: feed.Mark{Through: a.state.Index(), History: a.state.History}})
+	}
+	return err
+}
+
+// load makes sure of a state at or before the query's index.
+func (a *archivedFeed) load(ctx context.Context, q *client.FeedQuery) error {
+	if a.state != nil {
+		return nil
+	}
+	opened, err := openArchive(ctx, a.place)
+	if err == nil && q.FromNow {
+		q.After, err = opened.Begins(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	from := node.End
+	from.Index = q.After
+	a.state, err = loadArchive(ctx, a.out, opened, from)
+	return err
+}
+
+func cloneWrite(w feed.Write) feed.Write {
+	keys := make([][]byte, len(w.Keys))
+	for i, key := range w.Keys {
+		keys[i] = bytes.Clone(key)
+	}
+	w.Keys, w.Args.Wire, w.Reply.Wire = keys, bytes.Clone(w.Args.Wire), bytes.Clone(w.Reply.Wire)
+	return w
+}
+
+// behind returns a cluster's feed, with the archive filling in whatever its replicas no longer have.
+func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+	return func(ctx context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+		return func(yield func(client.FeedPart, error) bool) {
+			pass := func(part client.FeedPart, err error) (more bool) {
+				q.After, q.FromNow, q.History = part.Through, false, part.History
+				return yield(part, err) && err == nil
+			}
+			for {
+				var gone error
+				for part, err := range live.Feed(ctx, q) {
+					if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == api.CodeGone {
+						gone = err
+					} else if a.close(); !pass(part, err) {
+						return
+					}
+				}
+				if gone == nil {
+					return
+				}
+				before := q.After
+				a.out.say("no replica has what follows index %s, so it comes from the archive", count(before))
+				for part, err := range a.parts(ctx, q) {
+					if !pass(part, err) {
+						return
+					}
+				}
+				if q.After == before {
+					yield(client.FeedPart{}, fmt.Errorf("the archive ends at index %d, and %w", before, gone))
+					return
+				}
+			}
+		}
+	}
+}
