@@ -640,7 +640,11 @@ func (x *Answers) GetGapMicroseconds() uint32 {
 type Pulse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last index that it has released.
-	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// A voter that serves sets in_majority while it hears a majority of the voters, with or without
+	// a leader, and any voter sets cut_off while it does not. An observer sets neither.
+	InMajority    bool `protobuf:"varint,2,opt,name=in_majority,json=inMajority,proto3" json:"in_majority,omitempty"`
+	CutOff        bool `protobuf:"varint,3,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +684,20 @@ func (x *Pulse) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *Pulse) GetInMajority() bool {
+	if x != nil {
+		return x.InMajority
+	}
+	return false
+}
+
+func (x *Pulse) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
 }
 
 type PositionRequest struct {
@@ -4517,9 +4535,12 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x10gap_microseconds\x18\t \x01(\rR\x0fgapMicroseconds\x1a?\n" +
 	"\x11DescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x1d\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"W\n" +
 	"\x05Pulse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"!\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1f\n" +
+	"\vin_majority\x18\x02 \x01(\bR\n" +
+	"inMajority\x12\x17\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"!\n" +
 	"\x0fPositionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"t\n" +
 	"\rPositionReply\x12\x10\n" +

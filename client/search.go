@@ -34,6 +34,7 @@ type search struct {
 	despair context.CancelFunc
 	// Once the current replica has said that it does not serve, its answers to earlier commands prove nothing.
 	needsPing bool
+	flight
 }
 
 func (c *Client) startSearch() {

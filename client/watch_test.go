@@ -53,6 +53,42 @@ func TestLateAnswersDoNotCallCommandsBackToAReplicaThatRefuses(t *testing.T) {
 	}
 }
 
+// No replica can order a ping, as during an election. The standby says that it is with the majority.
+func TestAClientFleesOnlyAReplicaThatIsOutOfAction(t *testing.T) {
+	for name, test := range map[string]struct {
+		own, standby *api.Pulse
+		flees        bool
+	}{
+		"cut off":         {&api.Pulse{CutOff: true}, &api.Pulse{InMajority: true}, true},
+		"dead":            {nil, &api.Pulse{InMajority: true}, true},
+		"only late":       {&api.Pulse{InMajority: true}, &api.Pulse{InMajority: true}, false},
+		"an observer":     {&api.Pulse{}, &api.Pulse{InMajority: true}, false},
+		"all are cut off": {&api.Pulse{CutOff: true}, &api.Pulse{CutOff: true}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d, standby := newDesk(t), &link{replica: Replica{Name: "b1", Site: "b"}}
+			d.links["b1"] = standby
+			d.offer(3)
+			d.startSearch()
+			for range 50 {
+				time.Sleep(10 * time.Millisecond)
+				if d.search != nil {
+					d.review(time.Now())
+				}
+				for l, pulse := range map[*link]*api.Pulse{d.link: test.own, standby: test.standby} {
+					if l.wantPulse && pulse != nil {
+						l.wantPulse = false
+						d.hear(l, &api.Answers{Pulse: pulse})
+					}
+				}
+			}
+			if fled := d.current == standby && standby.waiting == 3; fled != test.flees {
+				t.Errorf("%s: at %q, with %d commands at the standby", name, d.current.replica.Name, standby.waiting)
+			}
+		})
+	}
+}
+
 // A search goes on for a minute. A replica that sends pulses keeps its connection and the commands on it.
 func TestOnlyASilentConnectionIsGivenUp(t *testing.T) {
 	for _, pulses := range []bool{false, true} {

@@ -11,6 +11,25 @@ const (
 	lagTicks = 15
 )
 
+// Side says whether a voter hears a majority. It is zero for one that does, but does not serve.
+type Side int32
+
+// The sides.
+const (
+	InMajority Side = iota + 1
+	CutOff
+)
+
+func (c *Cluster) side() Side {
+	switch {
+	case len(c.Voters) < c.majority():
+		return CutOff
+	case c.self().Serving:
+		return InMajority
+	}
+	return 0
+}
+
 // shelter is rule 6. It finds the nearest site with voters that would serve this one's clients better.
 func (c *Cluster) shelter(p *Plan, last Plan) {
 	self := c.self()
