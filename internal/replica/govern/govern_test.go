@@ -19,6 +19,7 @@ import (
 //	lose a1 a2, cut a b              voters fall silent; two sites no longer hear each other
 //	leader b1, leader none
 //	sweep 30000000 of 300 bytes      so many records are being rewritten
+//	saving 300ms                     a quorum may need so long to save a batch
 //	wait 50                          ticks pass
 //	a1 plans Limit=12 Pacers=a1,a2   after one more tick, a voter's plan must hold these
 func TestScenarios(t *testing.T) {
@@ -97,6 +98,8 @@ func (s *scenario) do(words []string) (faults []string) {
 		}
 	case "leader":
 		s.Leader = slices.Index(names, words[1])
+	case "saving":
+		s.Saving = must(time.ParseDuration(words[1]))
 	case "sweep":
 		s.Records = uint64(must(strconv.Atoi(words[1])))
 		s.Bytes = s.Records * uint64(must(strconv.Atoi(words[3])))
