@@ -324,3 +324,9 @@ Attempts that are still alive, and all bytes of established connections, arrive 
 `calm` was split in two, and `kill` can spare a machine's memory or move a voter, by chances that are zero in `TestSeeds` and so draw nothing. `describe` says more of a status, and a story may ask for three voters.
 `RulebookNoVoterToSpare` now reads `rulebook_spare_voters`, so its test gains that series and expects the same alerts at the same times. `console.txtar` gains three checks.
 **Review:** pending.
+
+## `slow-disk-refuses-nobody.txt` now shows the fault that it was written for
+
+As first committed, it passed without its fix too: the sync took a whole number of report periods, so the news always came in the harmless order.
+The sync now takes 3,013 ms, and two voters hear of it late where one did. Without the fix 3,037 commands are refused, and with it none. Its limit, of none, is the same.
+**Review:** pending.
