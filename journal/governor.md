@@ -52,7 +52,7 @@ The first governor had passed the simulator and its scenarios. These were found 
   The one run on each side does not show that this gained anything, since the hosts' speed changed between them.
 - **One target for the sweep was a wrong guess.** On one machine it rewrote 5 million records in 15 s at 60,000 commands a second, at 1.53 times the control's p99. At 120,000 it sat at its floor.
   The old code's two regimes had been there for a reason, and we now have three.
-- **New leaders stepped down.** With a site lost and a host short of two cores, two in a row failed to hear all four voters within their first 200 ms, and the gap was 2.5 s. Giving a new leader 600 ms (bacb2d1) also slowed its heartbeats, which [hid two planted bugs](changed-tests.md) from their story. We took that back, so **this is not mended.**
+- **New leaders stepped down.** With a site lost and a host short of two cores, two in a row failed to hear all four voters within their first 200 ms, and the gap was 2.5 s. Giving a new leader 600 ms (bacb2d1) also slowed its heartbeats, which [hid two planted bugs](changed-tests.md) from their story. We took that back, and [mended it later](a-shorter-gap.md#leaders-that-stepped-down).
 - **Slow disks split the vote.** The library sends the answer to a pre-vote only after earlier writes are saved, so all four voters got theirs at once. A pre-vote promises nothing, so it is now answered at once.
 - **A slow election was followed by another,** since its winner had stopped serving while it waited, and so handed over. Replicas now hold their commands through it, and a leader is judged only after its first commit.
 - **A starved process blamed its disk.** A save waits for a processor several times, so the threshold now grows with how late the ticks are.
