@@ -78,9 +78,10 @@ type Meter struct {
 	refusals map[string]uint64
 	failures map[Cause]uint64
 
-	// At the last LatestWait.
+	// At the last Queueing, and since.
 	callsBefore  uint64
 	waitedBefore float64
+	shortest     time.Duration
 }
 
 // Count notes calls that have just ended.
@@ -106,6 +107,9 @@ func (m *Meter) Count(now time.Time, calls ...Call) {
 		m.waits[bucket]++
 		second.Waits[bucket]++
 		waited += c.Wait
+		if m.shortest == 0 || c.Wait < m.shortest {
+			m.shortest = c.Wait
+		}
 		if m.outcomes[c.Outcome]++; c.Outcome == machine.Failed {
 			if m.failures == nil {
 				m.failures = map[Cause]uint64{}
@@ -118,13 +122,14 @@ func (m *Meter) Count(now time.Time, calls ...Call) {
 	m.waited += waited.Seconds()
 }
 
-// LatestWait returns the mean wait of the answers since it was last called, or 0 if there were none.
-func (m *Meter) LatestWait() time.Duration {
+// Queueing returns how much longer the average answer took than the quickest, of those since
+// it was last called. That leaves out the distances, which are the same for all of them.
+func (m *Meter) Queueing() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	calls, waited := m.waits.Calls()-m.callsBefore, m.waited-m.waitedBefore
-	m.callsBefore, m.waitedBefore = m.waits.Calls(), m.waited
-	return time.Duration(waited / float64(max(calls, 1)) * float64(time.Second))
+	calls, waited, shortest := m.waits.Calls()-m.callsBefore, m.waited-m.waitedBefore, m.shortest
+	m.callsBefore, m.waitedBefore, m.shortest = m.waits.Calls(), m.waited, 0
+	return max(time.Duration(waited/float64(max(calls, 1))*float64(time.Second))-shortest, 0)
 }
 
 // Since returns the seconds from the given one on in which calls ended, in no order.
