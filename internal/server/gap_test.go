@@ -8,7 +8,7 @@ import (
 
 func TestTheGapSettlesWhereMessagesAreAsManyAsWanted(t *testing.T) {
 	const clients = 150
-	g, now, queueing := gap{wanted: wantedMessages(8)}, time.Duration(0), longestGap
+	g, now, wait := gap{wanted: wantedMessages(8)}, time.Duration(0), shortWait/2
 	// offer returns the messages a second, after three seconds of commands that come at random.
 	offer := func(commands float64) (messages float64) {
 		for range 3 * time.Second / healthEvery {
@@ -16,7 +16,7 @@ func TestTheGapSettlesWhereMessagesAreAsManyAsWanted(t *testing.T) {
 			messages = clients / (length + between*math.Exp(-length/between))
 			g.messages.Add(int64(messages * healthEvery.Seconds()))
 			now += healthEvery
-			g.review(now, queueing)
+			g.review(now, wait)
 		}
 		return messages
 	}
@@ -28,10 +28,11 @@ func TestTheGapSettlesWhereMessagesAreAsManyAsWanted(t *testing.T) {
 			t.Errorf("at %v times the wanted rate, a gap of %v leaves %.0f messages a second", times, g.get(), messages)
 		}
 	}
-	queueing = 2 * time.Millisecond
-	if offer(g.wanted * 2); g.get() != queueing {
-		t.Errorf("where commands queue for %v, the gap is %v", queueing, g.get())
+	wait = 2 * shortWait
+	if messages := offer(g.wanted * 2); math.Abs(messages/g.wanted-0.5) > 0.05 {
+		t.Errorf("with long waits, a gap of %v leaves %.0f messages a second", g.get(), messages)
 	}
+	wait = shortWait
 	if offer(g.wanted / 2); g.get() != 0 {
 		t.Errorf("after the rush, the gap is still %v", g.get())
 	}
@@ -41,7 +42,7 @@ func TestClientsThatIgnoreTheGapCannotMakeItLong(t *testing.T) {
 	g := gap{wanted: wantedMessages(1)}
 	for second := range time.Duration(100) {
 		g.messages.Add(1_000_000)
-		g.review((second+1)*time.Second, time.Minute)
+		g.review((second+1)*time.Second, 0)
 	}
 	if g.get() != longestGap {
 		t.Errorf("the gap is %v", g.get())

@@ -78,10 +78,9 @@ type Meter struct {
 	refusals map[string]uint64
 	failures map[Cause]uint64
 
-	// At the last Queueing, and since.
+	// At the last LatestWait.
 	callsBefore  uint64
 	waitedBefore float64
-	shortest     time.Duration
 }
 
 // Count notes calls that have just ended.
@@ -107,9 +106,6 @@ func (m *Meter) Count(now time.Time, calls ...Call) {
 		m.waits[bucket]++
 		second.Waits[bucket]++
 		waited += c.Wait
-		if m.shortest == 0 || c.Wait < m.shortest {
-			m.shortest = c.Wait
-		}
 		if m.outcomes[c.Outcome]++; c.Outcome == machine.Failed {
 			if m.failures == nil {
 				m.failures = map[Cause]uint64{}
@@ -122,14 +118,13 @@ func (m *Meter) Count(now time.Time, calls ...Call) {
 	m.waited += waited.Seconds()
 }
 
-// Queueing returns how much longer the average answer took than the quickest, of those since
-// it was last called. That leaves out the distances, which are the same for all of them.
-func (m *Meter) Queueing() time.Duration {
+// LatestWait returns the mean wait of the answers since it was last called, or 0 if there were none.
+func (m *Meter) LatestWait() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	calls, waited, shortest := m.waits.Calls()-m.callsBefore, m.waited-m.waitedBefore, m.shortest
-	m.callsBefore, m.waitedBefore, m.shortest = m.waits.Calls(), m.waited, 0
-	return max(time.Duration(waited/float64(max(calls, 1))*float64(time.Second))-shortest, 0)
+	calls, waited := m.waits.Calls()-m.callsBefore, m.waited-m.waitedBefore
+	m.callsBefore, m.waitedBefore = m.waits.Calls(), m.waited
+	return time.Duration(waited / float64(max(calls, 1)) * float64(time.Second))
 }
 
 // Since returns the seconds from the given one on in which calls ended, in no order.
