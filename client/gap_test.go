@@ -21,6 +21,27 @@ func TestTheGapIsWhatTheReplicaAsksUpToHalfAWait(t *testing.T) {
 	}
 }
 
+func TestTheGapShrinksWhenWaitsAreLongOnlyByDistance(t *testing.T) {
+	const ms = time.Millisecond
+	d := newDesk(t)
+	d.hear(d.link, &api.Answers{GapMicroseconds: 15_000})
+	after := func(answers int, wait time.Duration) time.Duration {
+		for i := range answers {
+			d.waits.note(time.Now(), wait+time.Duration(i%3)*ms)
+		}
+		return d.gapAfter(d.link)
+	}
+	if gap := after(100, 20*ms); gap > 3*ms {
+		t.Errorf("with steady waits, the gap is %v", gap)
+	}
+	if gap := after(30, 40*ms); gap != 15*ms {
+		t.Errorf("as waits grow, the gap is %v", gap)
+	}
+	if gap := after(1000, 40*ms); gap > 3*ms {
+		t.Errorf("once they are steady again, the gap is %v", gap)
+	}
+}
+
 func TestOverlappingCallsShareTheStemOfTheirIDs(t *testing.T) {
 	const calls = 1000
 	d := newDesk(t)

@@ -32,6 +32,24 @@ A client with 240 commands a second has one every 4 ms, so nothing gathers unles
 A replica wants at most 2,500 messages a second for each core. Four times a second it scales the gap by how far it is over or under that, up to 25 ms.
 When answers take over 30 ms anyway it wants fewer still. A client never waits more than half of its usual wait, since otherwise a caller that waits for each answer would be slowed for no gain.
 
+### A gap that cost more than it saved
+
+With a site lost at 120,000 commands a second, site A's clients crowd onto site B, and every answer takes over 30 ms by distance alone. The replicas took that for load, and asked for gaps of 17 to 22 ms.
+That saved a third of a core on machines that had four to spare. To compare rules on the same machines, a trial build changed its rule every 8 s.
+Each figure is the median p99 of 12 to 20 seconds, in ms, on seven separate machines with 3 million accounts.
+
+| The gap is at most | Site A lost, 120,000/s | 120,000/s | 240,000/s | 360,000/s |
+|---|--:|--:|--:|--:|
+| What the replica asks (three runs) | 70, 69, 71 | 34, 38, 37 | 42, 40, 49 | 61, 50, 61 |
+| Nothing (first run) | 58 | 31 | 41, with a collapse | collapsed |
+| The time that commands queue, as the replica sees it (second run) | 56 | 37 | 52, with a collapse | 117 |
+| Twice that | 61 | 35 | 41 | 65 |
+| The time that they queue, as the client sees it (third run) | 62 | 37 | 55 | 59 |
+| **Twice that** | 64 | 37 | 52 | 57 |
+
+Our first guess was to let the replica judge (commit "Ask for no longer a gap between messages than commands spend in queues"). But we think that the queue which collapses is on the client's own machine, whose network carries 80,000 messages a second each way.
+Only the client sees that one. Its bound gains about 7 ms with a site lost, and costs about 3 ms at 240,000 a second.
+
 ## Fewer bytes
 
 A command of Lanterna's takes 62 bytes before compression. These figures are for batches of 1,000, with the nanoseconds to pack and unpack a command:
