@@ -188,10 +188,11 @@ type checkCommand struct {
 	workloadFlags
 	resultFlags
 	clusterFlags
-	Listen  string        `required:"" placeholder:"HOST:PORT" help:"Take the load processes' histories here. They are not encrypted, so keep to a private network."`
-	Modules string        `placeholder:"DIR" help:"Take v2.wasm, v3-bad.wasm and so on from this folder, and do not build them."`
-	Faults  string        `placeholder:"FILE" help:"Follow this file, to which you add a line such as 'isolate A' before you inject a fault, and 'undo isolate A' after you end it."`
-	Drift   time.Duration `default:"100ms" help:"How far another machine's clock may gain or lose on this one's during the load."`
+	Listen   string        `required:"" placeholder:"HOST:PORT" help:"Take the load processes' histories here. They are not encrypted, so keep to a private network."`
+	Modules  string        `placeholder:"DIR" help:"Take v2.wasm, v3-bad.wasm and so on from this folder, and do not build them."`
+	Faults   string        `placeholder:"FILE" help:"Follow this file, to which you add a line such as 'isolate A' before you inject a fault, and 'undo isolate A' after you end it."`
+	Restored string        `placeholder:"DIR" help:"You will destroy the cluster during the load, and restore it. Wait for DIR/restored.json and DIR/operator, and check that cluster's accounts."`
+	Drift    time.Duration `default:"100ms" help:"How far another machine's clock may gain or lose on this one's during the load."`
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
@@ -206,7 +207,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	checker := drill.Checker{Options: c.options(file), Operator: config, Listener: listener, Shares: c.Shares, Drift: c.Drift, Modules: c.Modules, Faults: c.Faults}
+	checker := drill.Checker{Options: c.options(file), Operator: config, Listener: listener, Shares: c.Shares, Drift: c.Drift, Modules: c.Modules, Faults: c.Faults, Restored: c.Restored}
 	return c.present(checker.Run(ctx))
 }
 

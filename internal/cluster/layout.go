@@ -16,6 +16,8 @@ const (
 	KeyFile         = "key.pem"
 	AuthorityFolder = "authority"
 	DataFolder      = "data"
+	// RestoredFile says which state a restored cluster began with.
+	RestoredFile = "restored.json"
 )
 
 // Init lays out a new cluster in dir, which must be empty or absent:

@@ -33,6 +33,8 @@ type Checker struct {
 	Modules string
 	// Faults is the file in which the operator declares each fault, as it is injected. It may be empty.
 	Faults string
+	// Restored, if it is set, is the folder in which `rulebook restore` will make a new cluster, after the operator has destroyed this one.
+	Restored string
 }
 
 // Run opens the accounts, starts the load once every share has joined, submits
@@ -41,7 +43,7 @@ func (c Checker) Run(ctx context.Context) (*report.Result, error) {
 	defer c.Listener.Close()
 	d := newDrill(c.Options)
 	d.direct, d.observers = c.Operator.Split()
-	d.operator = d.direct
+	d.operator, d.restoredIn = d.direct, c.Restored
 	if c.File.HasFaults() {
 		d.notef("the workload's faults are left to whoever runs the machines, who declares them with --faults")
 	}

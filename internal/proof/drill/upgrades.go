@@ -35,7 +35,7 @@ func (d *drill) runUpgrades(ctx context.Context) {
 			if err == nil {
 				err = d.upgrade(ctx, operator, u, uint32(i+1), &results[i])
 			}
-			if err != nil {
+			if err != nil && context.Cause(ctx) != errDestroyed {
 				d.violations.Addf("upgrade", "%s did not finish: %v", u.Label, err)
 				fail(errors.New("an earlier upgrade failed"))
 			}

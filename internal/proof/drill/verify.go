@@ -38,22 +38,29 @@ func (d *drill) verify(ctx context.Context) error {
 }
 
 func (d *drill) check(ctx context.Context) error {
+	if d.restored != nil {
+		return d.checkRestored(ctx)
+	}
 	// The lists are compared while no command runs, since even a read can end a version's probation.
 	versions, err := d.agreedVersions(ctx)
 	if err != nil {
 		return err
 	}
-	run := check.Run{People: d.File.Population(), Doubts: d.doubts, Reread: func(args model.Args) string { return d.reread(ctx, args) }}
-	if run.Versions, err = d.describe(ctx, versions); err != nil {
-		return err
-	}
-	if err := d.replay(ctx, run); err != nil {
+	if err := d.checkUnder(ctx, versions); err != nil {
 		return err
 	}
 	d.awaitLastDigest(ctx)
 	d.watch.CheckVersions(versions)
 	d.result.DigestsCompared = d.watch.DigestsCompared()
 	return nil
+}
+
+func (d *drill) checkUnder(ctx context.Context, versions []client.Version) (err error) {
+	run := check.Run{People: d.File.Population(), Doubts: d.doubts, Reread: func(args model.Args) string { return d.reread(ctx, args) }}
+	if run.Versions, err = d.describe(ctx, versions); err != nil {
+		return err
+	}
+	return d.replay(ctx, run)
 }
 
 // replay checks the history and the final accounts. Reading those takes longest, so it goes on meanwhile.
@@ -72,7 +79,7 @@ func (d *drill) replay(ctx context.Context, run check.Run) error {
 	}()
 
 	checker, census := check.New(run, &d.violations), make(check.Census, d.File.Accounts)
-	if err := d.history.ScanOnEveryCore(ctx, func(r *history.Record) { checker.Survey(r); census.Add(r) }); err != nil {
+	if err := d.history.ScanOnEveryCore(ctx, d.restored.only(func(r *history.Record) { checker.Survey(r); census.Add(r) })); err != nil {
 		return err
 	}
 	sample := check.NewSample(run, census)
@@ -87,7 +94,7 @@ func (d *drill) replay(ctx context.Context, run check.Run) error {
 		return checked
 	}
 	count()
-	if err := d.history.Replay(ctx, visit); err != nil {
+	if err := d.history.Replay(ctx, d.restored.only(visit)); err != nil {
 		return err
 	}
 	d.result.Checked = count()

@@ -43,6 +43,12 @@ func (r *Result) lines() []line {
 			f.Target, Names(f.Replicas), f.At, f.Returned, f.CaughtUp, f.Gap, 100*f.ServedWithin2s)
 	}
 	add("elections", "%d", r.Elections)
+	if a := r.Archive; a != nil {
+		add("archive", "%v behind at the median, %v at p99, and %v at worst", a.LagP50, a.LagP99, a.LagMax)
+	}
+	if s := r.Restore; s != nil {
+		add("restore", "serving after %v, without the last %s answers, which span %v", s.Outage, Count(s.Commands), s.Missing)
+	}
 	if o := r.Observers; o != nil {
 		add("clients", "%.1f%% never waited more than 2 s", 100*r.ServedWithin2s)
 		add("observers", "%d of %d agree on every activation and the last digest; the tree began %d deep, and crossed sites %d times",
