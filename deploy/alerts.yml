@@ -45,6 +45,20 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The quota of {{ $labels.quota }} is {{ $value | humanizePercentage }} full. Raise it with `rulebook quotas`, before calls are refused."}
 
+      - alert: RulebookArchiveBehind
+        # One replica that has not heard from the archiver is no reason to wake anyone.
+        expr: min(rulebook_archive_lag_seconds and rulebook_archives > 0) > 10
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The archive is {{ $value | humanizeDuration }} behind. `rulebook status` says why."}
+
+      - alert: RulebookArchiveGone
+        # Replicas forget an archive when they restart, and after an hour of silence.
+        expr: max(rulebook_archives) == 0 and max(max_over_time(rulebook_archives[7d])) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No archiver reports to any replica, although one did. Start `rulebook archive`."}
+
       - alert: RulebookRulesFailing
         expr: sum(rate(rulebook_commands_total{outcome="failed"}[1m])) / sum(rate(rulebook_commands_total[1m])) > 0.01
         for: 2m

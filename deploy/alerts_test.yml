@@ -57,3 +57,18 @@ tests:
         expr: count by (alertname, quota) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="RulebookQuotaNearlyFull", quota="receipts"}', value: 1}]
       - {eval_time: 11m, expr: 'ALERTS', exp_samples: []}
+
+  - name: the archiver stops, and then the replica restarts
+    interval: 1m
+    input_series:
+      - {series: 'rulebook_serving{instance="a1"}', values: 1x12}
+      - {series: 'rulebook_archives{instance="a1"}', values: 1x7 0x4}
+      - {series: 'rulebook_archive_lag_seconds{instance="a1"}', values: 1x3 60+60x3 0x4}
+    promql_expr_test:
+      - {eval_time: 3m, expr: 'ALERTS', exp_samples: []}
+      - eval_time: 7m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="RulebookArchiveBehind"}', value: 1}]
+      - eval_time: 11m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="RulebookArchiveGone"}', value: 1}]

@@ -77,7 +77,7 @@ func records(s *status.Status) (sum uint64) {
 var (
 	infoMetric       = prometheus.NewDesc("rulebook_info", "Always 1.", []string{"replica", "site", "binary"}, nil)
 	peerMetric       = prometheus.NewDesc("rulebook_peer_reachable", "1 if packets pass both ways between this voter and another.", []string{"peer"}, nil)
-	archiveMetric    = prometheus.NewDesc("rulebook_archive_lag_seconds", "How long ago an archive last held every answered command.", []string{"archive"}, nil)
+	archiveMetric    = prometheus.NewDesc("rulebook_archive_lag_seconds", "How long ago every archive last held all answered commands, or 0 if there is none.", nil, nil)
 	quotaUsedMetric  = prometheus.NewDesc("rulebook_quota_used_bytes", "What the state holds against a quota.", []string{"quota"}, nil)
 	quotaLimitMetric = prometheus.NewDesc("rulebook_quota_limit_bytes", "What a quota allows.", []string{"quota"}, nil)
 )
@@ -157,9 +157,11 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(quotaUsedMetric, gauge, float64(q.Used), q.Name)
 		out <- prometheus.MustNewConstMetric(quotaLimitMetric, gauge, float64(q.Limit), q.Name)
 	}
+	var archiveLag float64
 	for _, a := range s.Archives {
-		out <- prometheus.MustNewConstMetric(archiveMetric, gauge, a.LagSeconds, a.Name)
+		archiveLag = max(archiveLag, a.LagSeconds)
 	}
+	out <- prometheus.MustNewConstMetric(archiveMetric, gauge, archiveLag)
 	if s.Role == status.Observer {
 		return
 	}
