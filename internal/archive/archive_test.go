@@ -34,6 +34,7 @@ func must(t *testing.T, err error) {
 // ledger is a real cluster, and the folder that it is archived to.
 type ledger struct {
 	*servertest.Cluster
+	config client.Config
 	client *client.Client
 	dir    string
 }
@@ -42,6 +43,7 @@ func newLedger(t *testing.T, sites ...string) *ledger {
 	l := &ledger{Cluster: servertest.Start(t, true, sites...), dir: t.TempDir()}
 	config, err := client.Load(filepath.Join(l.Dir, "operator"))
 	must(t, err)
+	l.config = config
 	l.client, err = client.New(config)
 	must(t, err)
 	t.Cleanup(l.client.Close)
@@ -60,7 +62,7 @@ func (l *ledger) archive(t *testing.T, s store.Store, snapshotEvery, keep time.D
 	ready, ended := make(chan uint64, 1), make(chan error, 1)
 	go func() {
 		ended <- Run(ctx, Config{
-			Cluster: l.client, Store: s, SnapshotEvery: snapshotEvery, Keep: keep, AlarmAfter: time.Hour,
+			Cluster: l.config, Store: s, SnapshotEvery: snapshotEvery, Keep: keep, AlarmAfter: time.Hour,
 			Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Ready: func(index uint64) { ready <- index },
 		})
 	}()
@@ -387,4 +389,16 @@ func TestAStoreWithoutConditionalWritesIsRefused(t *testing.T) {
 	if _, err := claim(t.Context(), careless{folder(t, t.TempDir())}, "c"); !errors.As(err, new(refusal)) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAnArchiverLearnsOfOtherVoters(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a", "b", "c")
+	l.config.Replicas = l.config.Replicas[2:]
+	stop := l.archive(t, folder(t, l.dir), time.Hour, time.Hour)
+	l.addAndAwait(t) // which asks another than the one that it was given
+	l.Replicas[2].Stop()
+	index := l.addAndAwait(t)
+	stop()
+	wantSound(t, l.dir, index)
 }

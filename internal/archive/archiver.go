@@ -23,7 +23,7 @@ const (
 
 // Config says what an archiver copies, and where to.
 type Config struct {
-	Cluster *client.Client // it must name every replica that may be read from
+	Cluster client.Config // its replicas must have their own names
 	Store   store.Store
 	// SnapshotEvery and Keep are in logged time.
 	SnapshotEvery, Keep time.Duration
@@ -65,7 +65,7 @@ const shipping, keeping = 0, 1
 // any failure of the store or of the cluster, and gives up only if the store is no place for this cluster's log.
 func Run(ctx context.Context, cfg Config) error {
 	a := &archiver{Config: cfg, grown: make(chan struct{}, 1)}
-	a.sources = newSources(cfg.Cluster, a.report)
+	a.sources = &sources{config: cfg.Cluster, report: a.report, byName: map[string]*source{}}
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	context.AfterFunc(ctx, func() { time.AfterFunc(stopWithin, stop) })

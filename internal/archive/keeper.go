@@ -134,8 +134,8 @@ func (k *keeper) obtain(ctx context.Context, archive *Archive) error {
 	if at < 0 {
 		return errWaiting // each replica writes one every few minutes
 	}
-	k.Log.Info("copying a snapshot from the cluster", "replica", best[at].name)
-	file := Pipe(func(w io.Writer) error { return k.Cluster.CopySnapshot(ctx, best[at].name, w) })
+	k.Log.Info("copying a snapshot from the cluster", "replica", best[at].Name)
+	file := Pipe(func(w io.Writer) error { return best[at].client.CopySnapshot(ctx, best[at].Name, w) })
 	defer file.Close()
 	replay, err := node.OpenReplay(paced(ctx, file, k.SnapshotRate))
 	if err == nil {

@@ -135,15 +135,15 @@ var errNoSource = errors.New("the log cannot be read")
 // read adds the next batches to the draft.
 func (s *shipper) read(ctx context.Context) error {
 	s.drained = false
-	from, err := s.choose()
+	source, err := s.choose()
 	if err != nil {
 		return err
 	}
 	s.patience = min(max(s.patience, leastPatience), mostPatience)
 	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
-	d := s.draft
-	log, err := s.Cluster.ReadReleased(ctx, from, client.LogPosition(d.end()))
+	d, from := s.draft, source.Name
+	log, err := source.client.ReadReleased(ctx, from, client.LogPosition(d.end()))
 	switch {
 	case err != nil:
 		s.sources.failed(from, err)
@@ -174,28 +174,28 @@ func (s *shipper) read(ctx context.Context) error {
 }
 
 // choose returns the best replica that has the next batch, or the best of all if none has.
-func (s *shipper) choose() (name string, err error) {
+func (s *shipper) choose() (from source, err error) {
 	best, all, err := s.sources.serving()
 	if err == errWaiting {
-		return "", err
+		return from, err
 	} else if err != nil {
-		return "", fmt.Errorf("%w: %w", errNoSource, err)
+		return from, fmt.Errorf("%w: %w", errNoSource, err)
 	}
 	after := s.draft.end().Index
 	if at := slices.IndexFunc(best, func(r source) bool { return r.Base <= after }); at >= 0 {
-		return best[at].name, nil
+		return best[at], nil
 	}
 	if !all && after > 0 {
-		return "", errWaiting
+		return from, errWaiting
 	}
-	return best[0].name, nil
+	return best[0], nil
 }
 
 // skip makes the draft begin at a replica's snapshot, as the first segment does, and any that follows a gap.
 func (s *shipper) skip(from string, log client.ReleasedLog) error {
 	best, _, _ := s.sources.serving()
 	d := s.draft
-	others := slices.ContainsFunc(best, func(r source) bool { return r.name != from && r.Base <= d.end().Index })
+	others := slices.ContainsFunc(best, func(r source) bool { return r.Name != from && r.Base <= d.end().Index })
 	if others || len(d.batches) > 0 || log.Snapshot.Index < log.Base {
 		s.sources.failed(from, errors.New("it has dropped the log that the archive needs"))
 		return errWaiting

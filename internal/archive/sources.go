@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	reportEvery = 250 * time.Millisecond
+	reportEvery, listEvery = 250 * time.Millisecond, 2 * time.Second
 	// trailingBatches is about half a second of a busy cluster's log. A replica that is further behind another is not read from.
 	trailingBatches = 250
 	// Round trips within this of each other count as the same.
@@ -28,57 +28,99 @@ const (
 // sources keeps every replica told of the archive's progress, so that each holds on to the log that
 // the archive lacks and shows its lag. Their replies say which is best to read from.
 type sources struct {
-	cluster *client.Client
-	report  func() client.ArchiveReport
+	config client.Config
+	report func() client.ArchiveReport
 
-	mu    sync.Mutex
-	heard map[string]source // of those that have replied or failed
+	mu     sync.Mutex
+	byName map[string]*source
 }
 
-// source is a replica's latest reply, or else why there was none.
+// source is a replica, with its latest reply or else why there was none.
 type source struct {
-	name string
+	client.Replica
+	client *client.Client // for this replica alone
+	forget context.CancelFunc
+
 	client.ReleasedLog
-	err       error
+	err       error         // errWaiting, until it has first replied or failed
 	roundTrip time.Duration // the least so far
 }
 
-func newSources(cluster *client.Client, report func() client.ArchiveReport) *sources {
-	return &sources{cluster: cluster, report: report, heard: map[string]source{}}
-}
-
-// watch runs until ctx ends, or the credentials are refused.
+// watch runs until ctx ends, or the credentials are refused. It follows the changes of voters.
 func (s *sources) watch(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, r := range s.cluster.Replicas() {
-		group.Go(func() error {
-			for {
-				began := time.Now()
-				log, err := s.cluster.ReportArchive(ctx, r.Name, s.report())
-				if e, ok := errors.AsType[*client.Error](err); ok && (e.Code == api.CodeForbidden || e.Code == protocol.Revoked) {
-					return err
-				}
-				s.note(source{r.Name, log, err, time.Since(began)})
-				if sleep(ctx, reportEvery) != nil {
-					return nil
-				}
+	for listed := s.config.Replicas; ; listed = s.voters(ctx) {
+		s.mu.Lock()
+		for _, r := range listed {
+			if s.byName[r.Name] == nil {
+				ctx, forget := context.WithCancel(ctx)
+				from := &source{Replica: r, forget: forget, err: errWaiting}
+				s.byName[r.Name] = from
+				group.Go(func() error { return s.keepTold(ctx, from) })
 			}
-		})
+		}
+		for name, known := range s.byName {
+			if len(listed) > 0 && !known.Observer && !slices.ContainsFunc(listed, func(r client.Replica) bool { return r.Name == name }) {
+				known.forget()
+				delete(s.byName, name)
+			}
+		}
+		if s.mu.Unlock(); sleep(ctx, listEvery) != nil {
+			return group.Wait()
+		}
 	}
-	return group.Wait()
 }
 
-func (s *sources) note(latest source) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if before := s.heard[latest.name].roundTrip; latest.err != nil || before != 0 && before < latest.roundTrip {
-		latest.roundTrip = before
+// voters returns those that a serving voter knows of, or nil if none says.
+func (s *sources) voters(ctx context.Context) (listed []client.Replica) {
+	best, _, _ := s.serving()
+	at := slices.IndexFunc(best, func(r source) bool { return r.Role != status.Observer })
+	if at < 0 {
+		return nil
 	}
-	s.heard[latest.name] = latest
+	own, err := best[at].client.Status(ctx, best[at].Name)
+	if err != nil {
+		return nil
+	}
+	for _, p := range own.Peers {
+		listed = append(listed, client.Replica{Name: p.Name, Site: p.Site, Address: p.Address})
+	}
+	return append(listed, best[at].Replica)
+}
+
+func (s *sources) keepTold(ctx context.Context, to *source) error {
+	config := s.config
+	config.Replicas = []client.Replica{to.Replica}
+	c, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for {
+		began := time.Now()
+		log, err := c.ReportArchive(ctx, to.Name, s.report())
+		if e, ok := errors.AsType[*client.Error](err); ok && (e.Code == api.CodeForbidden || e.Code == protocol.Revoked) {
+			return err
+		}
+		s.mu.Lock()
+		if took := time.Since(began); err == nil {
+			to.roundTrip = min(cmp.Or(to.roundTrip, took), took)
+		}
+		to.client, to.ReleasedLog, to.err = c, log, err
+		if s.mu.Unlock(); sleep(ctx, reportEvery) != nil {
+			return nil
+		}
+	}
 }
 
 // failed keeps a replica from being chosen until it replies again.
-func (s *sources) failed(name string, err error) { s.note(source{name: name, err: err}) }
+func (s *sources) failed(name string, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if from := s.byName[name]; from != nil {
+		from.err = err
+	}
+}
 
 // serving returns the replicas that serve and keep up, best first: observers spare the voters, followers spare
 // the leader, and near ones spare the links between sites. It also reports whether every replica has been heard of.
@@ -87,9 +129,11 @@ func (s *sources) serving() (best []source, all bool, err error) {
 	defer s.mu.Unlock()
 	var furthest uint64
 	var failure error
-	for _, r := range s.heard {
+	all = len(s.byName) > 0
+	for _, r := range s.byName {
+		all = all && r.err != errWaiting
 		if failure = cmp.Or(failure, r.err); r.err == nil && r.Serving {
-			best, furthest = append(best, r), max(furthest, r.Released)
+			best, furthest = append(best, *r), max(furthest, r.Released)
 		}
 	}
 	best = slices.DeleteFunc(best, func(r source) bool { return r.Released+trailingBatches < furthest })
@@ -97,9 +141,8 @@ func (s *sources) serving() (best []source, all bool, err error) {
 		return slices.Index([]status.Role{status.Observer, status.Follower, status.Leader}, r.Role)
 	}
 	slices.SortFunc(best, func(a, b source) int {
-		return cmp.Or(cmp.Compare(burden(a), burden(b)), cmp.Compare(a.roundTrip/sameSite, b.roundTrip/sameSite), cmp.Compare(a.name, b.name))
+		return cmp.Or(cmp.Compare(burden(a), burden(b)), cmp.Compare(a.roundTrip/sameSite, b.roundTrip/sameSite), cmp.Compare(a.Name, b.Name))
 	})
-	all = len(s.heard) == len(s.cluster.Replicas())
 	switch {
 	case len(best) > 0:
 	case !all:

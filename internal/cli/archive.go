@@ -8,7 +8,6 @@ import (
 	"math"
 	"time"
 
-	"example.com/rulebook/client"
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/archive/store"
 )
@@ -45,13 +44,8 @@ func (c *archiveCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := client.New(config)
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
 	return archive.Run(ctx, archive.Config{
-		Cluster: cluster, Store: s, SnapshotEvery: c.SnapshotEvery, Keep: c.Keep, SnapshotRate: int64(c.SnapshotRate),
+		Cluster: config, Store: s, SnapshotEvery: c.SnapshotEvery, Keep: c.Keep, SnapshotRate: int64(c.SnapshotRate),
 		AlarmAfter: c.AlarmAfter, Log: out.logger(),
 		Ready: func(index uint64) {
 			out.result(map[string]any{"ready": true, "archive": s.String(), "index": index}, func(w io.Writer) {

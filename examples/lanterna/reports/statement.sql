@@ -1,7 +1,7 @@
 -- One subscriber's statement, in millionths, by SQLite 3.38 or later, from the feed writes.jsonl in the current folder:
 --
 --     rulebook feed --archive /mnt/archive --key 447700900001 > writes.jsonl
---     sqlite3 '' -cmd "CREATE TABLE subscriber AS SELECT '447700900001' AS account" < statement.sql
+--     sqlite3 -cmd "CREATE TABLE subscriber AS SELECT '447700900001' AS account" < statement.sql
 .bail on
 CREATE TABLE writes (line TEXT);
 .mode ascii

@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/rulebook/api/status"
+)
+
+func TestAnArchiveHoldsTheLogUntilItIsForgotten(t *testing.T) {
+	const second = int64(time.Second)
+	var as archives
+	alarms := func(at int64) string {
+		s := status.Status{Time: time.Unix(0, at)}
+		as.describe(&s)
+		return strings.Join(s.Alarms, "\n")
+	}
+	as.note(ArchiveReport{Name: "vault", Batch: 90, Time: 9 * second, AlarmAfter: 10 * time.Second}, 0)
+	as.note(ArchiveReport{Name: "vault", Batch: 70, Time: 7 * second, AlarmAfter: 10 * time.Second}, 0) // from a second archiver
+	as.note(ArchiveReport{Name: "other", Batch: 95, Time: 9 * second, AlarmAfter: time.Hour}, time.Minute)
+	for base, want := range map[uint64]uint64{90: 90, 91: 95, 96: math.MaxUint64} {
+		if got := as.wanted(base); got != want {
+			t.Errorf("of a log after batch %d, the archives want %d, and not %d", base, got, want)
+		}
+	}
+	if early, late := alarms(19*second), alarms(20*second); early != "" || !strings.HasPrefix(late, "the archive vault is over 10s behind") {
+		t.Errorf("the alarms are %q, and then %q", early, late)
+	}
+	if got := as.current(forgetArchiveAfter + 1).wanted(0); got != 95 {
+		t.Errorf("after an hour the archives want batch %d", got)
+	}
+}
