@@ -4402,6 +4402,106 @@ func (x *ArchiveReport) GetTrouble() string {
 	return ""
 }
 
+// The first part has the volume and the nonce, and the later ones have the data.
+type BootstrapPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The voter refuses unless its status names this volume.
+	Volume string `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	// A random number, the same for every voter, from which the history gets its name.
+	Nonce uint64 `protobuf:"varint,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The next bytes of a snapshot's file.
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BootstrapPart) Reset() {
+	*x = BootstrapPart{}
+	mi := &file_rulebook_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootstrapPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootstrapPart) ProtoMessage() {}
+
+func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootstrapPart.ProtoReflect.Descriptor instead.
+func (*BootstrapPart) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *BootstrapPart) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *BootstrapPart) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *BootstrapPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type BootstrapReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BootstrapReply) Reset() {
+	*x = BootstrapReply{}
+	mi := &file_rulebook_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootstrapReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootstrapReply) ProtoMessage() {}
+
+func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootstrapReply.ProtoReflect.Descriptor instead.
+func (*BootstrapReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{64}
+}
+
 type RejoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4410,7 +4510,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +4522,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +4535,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{63}
+	return file_rulebook_proto_rawDescGZIP(), []int{65}
 }
 
 type RejoinReply struct {
@@ -4448,7 +4548,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4460,7 +4560,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4473,7 +4573,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{64}
+	return file_rulebook_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -4812,7 +4912,12 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x10R\x04time\x128\n" +
 	"\x18alarm_after_milliseconds\x18\x05 \x01(\x04R\x16alarmAfterMilliseconds\x12\x18\n" +
-	"\atrouble\x18\x06 \x01(\tR\atrouble\"\x0f\n" +
+	"\atrouble\x18\x06 \x01(\tR\atrouble\"Q\n" +
+	"\rBootstrapPart\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x10\n" +
+	"\x0eBootstrapReply\"\x0f\n" +
 	"\rRejoinRequest\"%\n" +
 	"\vRejoinReply\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder*\\\n" +
@@ -4826,7 +4931,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\x93\x0e\n" +
+	"\rACTION_RESUME\x10\x032\xdd\x0e\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
@@ -4856,7 +4961,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05Vouch\x12\x19.rulebook.v1.VouchRequest\x1a\x17.rulebook.v1.VouchReply\x12A\n" +
 	"\aResolve\x12\x1b.rulebook.v1.ResolveRequest\x1a\x19.rulebook.v1.ResolveReply\x128\n" +
 	"\aReadLog\x12\x17.rulebook.v1.LogRequest\x1a\x14.rulebook.v1.LogPart\x12@\n" +
-	"\x06Rejoin\x12\x1a.rulebook.v1.RejoinRequest\x1a\x18.rulebook.v1.RejoinReply0\x01B\x1aZ\x18example.com/rulebook/apib\x06proto3"
+	"\x06Rejoin\x12\x1a.rulebook.v1.RejoinRequest\x1a\x18.rulebook.v1.RejoinReply0\x01\x12H\n" +
+	"\tBootstrap\x12\x1a.rulebook.v1.BootstrapPart\x1a\x1b.rulebook.v1.BootstrapReply(\x010\x01b\x06proto3"
 
 var (
 	file_rulebook_proto_rawDescOnce sync.Once
@@ -4871,7 +4977,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),              // 0: rulebook.v1.Outcome
 	(Action)(0),               // 1: rulebook.v1.Action
@@ -4938,20 +5044,22 @@ var file_rulebook_proto_goTypes = []any{
 	(*ReleasedRequest)(nil),   // 62: rulebook.v1.ReleasedRequest
 	(*ReleasedLog)(nil),       // 63: rulebook.v1.ReleasedLog
 	(*ArchiveReport)(nil),     // 64: rulebook.v1.ArchiveReport
-	(*RejoinRequest)(nil),     // 65: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),       // 66: rulebook.v1.RejoinReply
-	nil,                       // 67: rulebook.v1.Answers.DescriptionsEntry
-	nil,                       // 68: rulebook.v1.FeedPart.DescriptionsEntry
+	(*BootstrapPart)(nil),     // 65: rulebook.v1.BootstrapPart
+	(*BootstrapReply)(nil),    // 66: rulebook.v1.BootstrapReply
+	(*RejoinRequest)(nil),     // 67: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),       // 68: rulebook.v1.RejoinReply
+	nil,                       // 69: rulebook.v1.Answers.DescriptionsEntry
+	nil,                       // 70: rulebook.v1.FeedPart.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	67, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	69, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	14, // 6: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	68, // 7: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	70, // 7: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
 	0,  // 8: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
 	17, // 9: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
 	20, // 10: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
@@ -4999,37 +5107,39 @@ var file_rulebook_proto_depIdxs = []int32{
 	54, // 52: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
 	56, // 53: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
 	59, // 54: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	65, // 55: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	3,  // 56: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 57: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 58: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 59: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 60: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	16, // 61: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	19, // 62: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	23, // 63: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	25, // 64: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	27, // 65: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	33, // 66: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	33, // 67: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	36, // 68: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	42, // 69: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	44, // 70: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	24, // 71: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	38, // 72: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	40, // 73: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	47, // 74: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	50, // 75: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	51, // 76: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	63, // 77: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	63, // 78: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	53, // 79: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	55, // 80: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	57, // 81: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	60, // 82: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	66, // 83: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	56, // [56:84] is the sub-list for method output_type
-	28, // [28:56] is the sub-list for method input_type
+	67, // 55: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	65, // 56: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	3,  // 57: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 58: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 59: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 60: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 61: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	16, // 62: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	19, // 63: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	23, // 64: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	25, // 65: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	27, // 66: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	33, // 67: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	33, // 68: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	36, // 69: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	42, // 70: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	44, // 71: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	24, // 72: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	38, // 73: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	40, // 74: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	47, // 75: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	50, // 76: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	51, // 77: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	63, // 78: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	63, // 79: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	53, // 80: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	55, // 81: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	57, // 82: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	60, // 83: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	68, // 84: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	66, // 85: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	57, // [57:86] is the sub-list for method output_type
+	28, // [28:57] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -5047,7 +5157,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   67,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

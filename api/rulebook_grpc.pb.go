@@ -50,6 +50,7 @@ const (
 	Rulebook_Resolve_FullMethodName       = "/rulebook.v1.Rulebook/Resolve"
 	Rulebook_ReadLog_FullMethodName       = "/rulebook.v1.Rulebook/ReadLog"
 	Rulebook_Rejoin_FullMethodName        = "/rulebook.v1.Rulebook/Rejoin"
+	Rulebook_Bootstrap_FullMethodName     = "/rulebook.v1.Rulebook/Bootstrap"
 )
 
 // RulebookClient is the client API for Rulebook service.
@@ -116,6 +117,9 @@ type RulebookClient interface {
 	// Rejoin has a replica set aside a history that the cluster's contradicts, and copy the cluster's. Operators only.
 	// It sends one reply, and restarts once the caller ends the stream, so that the restart cannot lose the reply.
 	Rejoin(ctx context.Context, in *RejoinRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RejoinReply], error)
+	// Bootstrap gives a voter on an empty volume the cluster's first state. Operators only.
+	// It replies once it has the whole state, and then restarts as Rejoin does.
+	Bootstrap(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BootstrapPart, BootstrapReply], error)
 }
 
 type rulebookClient struct {
@@ -439,6 +443,19 @@ func (c *rulebookClient) Rejoin(ctx context.Context, in *RejoinRequest, opts ...
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Rulebook_RejoinClient = grpc.ServerStreamingClient[RejoinReply]
 
+func (c *rulebookClient) Bootstrap(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BootstrapPart, BootstrapReply], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[5], Rulebook_Bootstrap_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BootstrapPart, BootstrapReply]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Rulebook_BootstrapClient = grpc.BidiStreamingClient[BootstrapPart, BootstrapReply]
+
 // RulebookServer is the server API for Rulebook service.
 // All implementations must embed UnimplementedRulebookServer
 // for forward compatibility.
@@ -503,6 +520,9 @@ type RulebookServer interface {
 	// Rejoin has a replica set aside a history that the cluster's contradicts, and copy the cluster's. Operators only.
 	// It sends one reply, and restarts once the caller ends the stream, so that the restart cannot lose the reply.
 	Rejoin(*RejoinRequest, grpc.ServerStreamingServer[RejoinReply]) error
+	// Bootstrap gives a voter on an empty volume the cluster's first state. Operators only.
+	// It replies once it has the whole state, and then restarts as Rejoin does.
+	Bootstrap(grpc.BidiStreamingServer[BootstrapPart, BootstrapReply]) error
 	mustEmbedUnimplementedRulebookServer()
 }
 
@@ -596,6 +616,9 @@ func (UnimplementedRulebookServer) ReadLog(context.Context, *LogRequest) (*LogPa
 }
 func (UnimplementedRulebookServer) Rejoin(*RejoinRequest, grpc.ServerStreamingServer[RejoinReply]) error {
 	return status.Error(codes.Unimplemented, "method Rejoin not implemented")
+}
+func (UnimplementedRulebookServer) Bootstrap(grpc.BidiStreamingServer[BootstrapPart, BootstrapReply]) error {
+	return status.Error(codes.Unimplemented, "method Bootstrap not implemented")
 }
 func (UnimplementedRulebookServer) mustEmbedUnimplementedRulebookServer() {}
 func (UnimplementedRulebookServer) testEmbeddedByValue()                  {}
@@ -1079,6 +1102,13 @@ func _Rulebook_Rejoin_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Rulebook_RejoinServer = grpc.ServerStreamingServer[RejoinReply]
 
+func _Rulebook_Bootstrap_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(RulebookServer).Bootstrap(&grpc.GenericServerStream[BootstrapPart, BootstrapReply]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Rulebook_BootstrapServer = grpc.BidiStreamingServer[BootstrapPart, BootstrapReply]
+
 // Rulebook_ServiceDesc is the grpc.ServiceDesc for Rulebook service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1206,6 +1236,12 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Rejoin",
 			Handler:       _Rulebook_Rejoin_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "Bootstrap",
+			Handler:       _Rulebook_Bootstrap_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "rulebook.proto",

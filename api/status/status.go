@@ -58,6 +58,8 @@ type Status struct {
 
 	// History names the sequence of commands that Index counts in. It changes only with an override or a restore.
 	History string `json:"history"`
+	// Volume names a voter's disk for `rulebook bootstrap`, while its log is empty. An emptied disk has a new name.
+	Volume string `json:"volume,omitempty"`
 	// Parted says that it has halted because the cluster's history contradicts its own.
 	Parted bool `json:"parted,omitempty"`
 	// Withdrawn says that it casts no vote until it is started again: its log has failed, its binary is too old, or it has parted.

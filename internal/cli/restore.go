@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -57,6 +58,9 @@ func (c *restoreCommand) Run(ctx context.Context, out *output) error {
 
 // restore writes a new cluster's first disks, and says which state they hold.
 func (c *cutoff) restore(ctx context.Context, out *output, place, dir string, f cluster.File, stateOn []string) (archive.Point, error) {
+	if f.EmptyVolumes && len(stateOn) > 0 {
+		return archive.Point{}, errors.New("--state-on chooses among first disks, and --empty-volumes makes none: leave one out")
+	}
 	for _, name := range stateOn {
 		if _, ok := f.Number(name); !ok {
 			return archive.Point{}, fmt.Errorf("--state-on names %s, which no --replica does", name)

@@ -87,13 +87,13 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 	}
 	config.Log = config.Log.With("replica", config.Who().Name)
 	for {
-		if err := serveOnce(ctx, host, monitor, config); err != errRejoin {
+		if err := serveOnce(ctx, host, monitor, config); err != errRestart {
 			return err
 		}
 	}
 }
 
-var errRejoin = errors.New("the replica starts again on a blank disk")
+var errRestart = errors.New("the replica starts again, on a disk that an operator has changed")
 
 func serveOnce(ctx context.Context, host, monitor string, config node.Config) error {
 	self := config.Who()
@@ -126,8 +126,8 @@ func serveOnce(ctx context.Context, host, monitor string, config node.Config) er
 
 	select {
 	case err = <-failed:
-	case <-n.Rejoining():
-		err = errRejoin
+	case <-n.Restarting():
+		err = errRestart
 	case <-ctx.Done():
 	}
 	config.Log.Info("stopping")

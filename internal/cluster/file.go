@@ -37,6 +37,8 @@ type File struct {
 	// Observers are those that the holder of this copy knows of: an observer's
 	// own entry, or a client's front doors. Voters need know of none.
 	Observers []Replica `json:"observers,omitempty"`
+	// EmptyVolumes says that the voters were given no first disks, and get the first state from an operator.
+	EmptyVolumes bool `json:"empty_volumes,omitempty"`
 }
 
 // Replica is one voter or observer, and where to reach it.

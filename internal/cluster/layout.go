@@ -18,6 +18,8 @@ const (
 	DataFolder      = "data"
 	// RestoredFile says which state a restored cluster began with.
 	RestoredFile = "restored.json"
+	// FirstStateFile stands in for the first disks of a cluster that starts on empty volumes.
+	FirstStateFile = "first-state"
 )
 
 // Init lays out a new cluster in dir, which must be empty or absent:
@@ -27,7 +29,7 @@ const (
 //	operator/, caller/   a credentials folder for each role
 //	NAME/                a credentials folder for each replica
 //
-// The caller then creates each replica's first disk in DataDir.
+// The caller then creates each replica's first disk in DataDir, or else one FirstStateFile for them all.
 func Init(dir string, f File) error {
 	if err := f.Validate(); err != nil {
 		return err

@@ -54,6 +54,11 @@ func openDisk(ctx context.Context, fs vfs.FS, cfg Config) (*disk, error) {
 		d.SetPace(smallPace)
 	}
 	opened := &disk{Disk: d, ctx: ctx, dir: cfg.Data, file: cfg.File, log: cfg.Log}
+	if cfg.Self != 0 && cfg.File.EmptyVolumes {
+		if err := d.NameVolume(); err != nil {
+			return nil, errors.Join(err, d.Close())
+		}
+	}
 	if cfg.Self != 0 {
 		opened.openWitness(witness.Path(id.Cluster, id.Replica))
 	}

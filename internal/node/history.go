@@ -38,32 +38,40 @@ func (n *Node) ReportArchive(report replica.ArchiveReport) (part replica.Release
 	return part, err
 }
 
-// Rejoin prepares to give up a history that the cluster's contradicts. restart closes Rejoining. Close
-// then moves the log and the snapshot to the returned folder, so that the next start is on a blank disk.
+// Rejoin prepares to give up a history that the cluster's contradicts. After restart, Close moves
+// the log and the snapshot to the returned folder, so that the next start is on a blank disk.
 func (n *Node) Rejoin() (folder string, restart func(), err error) {
 	s := n.Status()
 	if !s.Parted {
 		return "", nil, fmt.Errorf("replica %s holds nothing that the cluster's history contradicts, and nothing was changed", n.name)
 	}
 	name := fmt.Sprintf("history-%s-%s", s.History, time.Now().UTC().Format(fileTime))
-	return filepath.Join(n.disk.dir, name), func() {
-		n.rejoin.Do(func() {
-			n.abandonAs = name
-			close(n.rejoining)
-		})
-	}, nil
+	folder = filepath.Join(n.disk.dir, name)
+	return folder, n.restartAfter(func() error {
+		n.log.Warn("setting its history aside, to rejoin the cluster", "kept", folder)
+		return n.disk.Abandon(name)
+	}), nil
 }
 
-// Rejoining is closed once the node should be closed and started again.
-func (n *Node) Rejoining() <-chan struct{} { return n.rejoining }
+// restartAfter returns a function that closes Restarting. Close then makes a change to the disk, once the replica has stopped using it.
+func (n *Node) restartAfter(change func() error) func() {
+	return func() {
+		n.restart.Do(func() {
+			n.changeDisk = change
+			close(n.restarting)
+		})
+	}
+}
 
-func (n *Node) closeDisk() error {
+// Restarting is closed once the node should be closed and started again.
+func (n *Node) Restarting() <-chan struct{} { return n.restarting }
+
+func (n *Node) closeDisk() (err error) {
 	n.disk.closeWitness()
 	select {
-	case <-n.rejoining:
-		n.log.Warn("setting its history aside, to rejoin the cluster", "kept", filepath.Join(n.disk.dir, n.abandonAs))
-		return n.disk.Abandon(n.abandonAs)
+	case <-n.restarting:
+		err = n.changeDisk()
 	default:
-		return n.disk.Close()
 	}
+	return errors.Join(err, n.disk.Close())
 }

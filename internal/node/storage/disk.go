@@ -11,7 +11,7 @@
 // Everything read is checked against a checksum. A log appears only by the rename
 // of a complete one, and it holds the blank mark itself, so whatever is missing,
 // and wherever a crash fell, a disk that has lost its log comes back blank. Only
-// Create makes a log that is not. A log that has lost only its end keeps the rest,
+// Create and Bootstrap make a log that is not. A log that has lost only its end keeps the rest,
 // and the disk reports a [Disk.Doubt].
 package storage
 
@@ -22,6 +22,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,6 +59,8 @@ type Disk struct {
 	log   *batchLog
 	saved consensus.Saved
 	shelf *shelf
+
+	volume atomic.Pointer[string] // nil once the log has had a batch
 
 	writePace, transferPace pacer
 }
@@ -190,6 +193,7 @@ func (d *Disk) Saved() consensus.Saved {
 // Save applies the writes in order, atomically, with one sync. Once the disk has
 // failed a write or a sync, this and every later Save returns that failure.
 func (d *Disk) Save(writes []consensus.Write) error {
+	d.noteUse(writes)
 	err := d.log.save(writes)
 	if err != nil || !slices.ContainsFunc(writes, func(w consensus.Write) bool { return w.Proven }) {
 		return err

@@ -36,7 +36,7 @@ const (
 	outcastTicks = 100
 )
 
-// Era is the part of a term that names its history. A new cluster's is 0.
+// Era is the part of a term that names its history. A new cluster's is 0, unless it is Bootstrapped.
 type Era uint64
 
 // EraOf returns the era of a term.
@@ -47,9 +47,19 @@ func Elections(term uint64) uint64 { return term & (1<<electionBits - 1) }
 
 func (e Era) firstTerm() uint64 { return uint64(e) << electionBits }
 
+// Bootstrapped places a cluster's first state in an era that follows from a nonce. So a cluster
+// that is given its first state twice has two histories, whose disks do not mix.
+func (m SnapshotMeta) Bootstrapped(nonce uint64) (SnapshotMeta, History) {
+	h := History{Began: Era(0).above(nonce, false).firstTerm() + 1}
+	m.Position, m.Decided, m.History = Position{h.Began, 1}, h.Began, h.Pack()
+	return m, h
+}
+
 // next draws an era above e.
-func (e Era) next(random *rand.Rand, doubted bool) Era {
-	next := ((e>>(randomBits+1)+1)<<randomBits | Era(random.Uint64N(1<<randomBits))) << 1
+func (e Era) next(random *rand.Rand, doubted bool) Era { return e.above(random.Uint64(), doubted) }
+
+func (e Era) above(random uint64, doubted bool) Era {
+	next := ((e>>(randomBits+1)+1)<<randomBits | Era(random%(1<<randomBits))) << 1
 	if doubted {
 		next |= doubtBit
 	}
