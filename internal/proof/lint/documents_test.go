@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"example.com/rulebook/internal/release"
 )
 
 var (
@@ -97,5 +99,13 @@ func TestTheArchitectureNamesEveryPackage(t *testing.T) {
 		if strings.HasPrefix(layer, "internal/") && !strings.Contains(architecture, "  "+path.Base(layer)+"/ ") {
 			t.Errorf("give %s its place in ARCHITECTURE.md", layer)
 		}
+	}
+}
+
+func TestTheChangelogBeginsWithThisRelease(t *testing.T) {
+	sections := strings.Split(text(t, "CHANGELOG.md"), "\n## ")
+	levels := "format " + release.Levels().String()
+	if len(sections) < 2 || !strings.HasPrefix(sections[1], release.Version+"\n") || !strings.Contains(sections[1], levels) {
+		t.Errorf("the first section of CHANGELOG.md must be for %s, and say that it supports %s", release.Version, levels)
 	}
 }

@@ -1,0 +1,33 @@
+# packaging/build runs this. Nothing here depends on the time, the folder, the user or the git history.
+version: 2
+project_name: rulebook
+dist: dist/work
+
+snapshot:
+  version_template: "{{ .Env.VERSION }}"
+
+builds:
+  - &program
+    id: rulebook
+    binary: rulebook
+    main: ./cmd/rulebook
+    goos: [linux, darwin]
+    goarch: [amd64, arm64]
+    env: [CGO_ENABLED=0]
+    flags: [-trimpath, -buildvcs=false]
+    ldflags: [-w] # profiles and stack traces need no DWARF
+  - <<: *program
+    id: gy
+    binary: gy
+    main: ./examples/lanterna/gy
+
+archives:
+  - name_template: "rulebook_{{ .Version }}_{{ .Os }}_{{ .Arch }}"
+    wrap_in_directory: true
+    builds_info: {owner: root, group: root, mode: 0755, mtime: "2000-01-01T00:00:00Z"}
+    files:
+      - src: "{CHANGELOG.md,LICENSE*,deploy/alerts.yml,deploy/rulebook.service}"
+        info: {owner: root, group: root, mode: 0644, mtime: "2000-01-01T00:00:00Z"}
+
+checksum:
+  name_template: SHA256SUMS
