@@ -16,6 +16,7 @@ builds:
     env: [CGO_ENABLED=0]
     flags: [-trimpath, -buildvcs=false]
     ldflags: [-w] # profiles and stack traces need no DWARF
+    mod_timestamp: "946684800" # the start of 2000
   - <<: *program
     id: gy
     binary: gy
@@ -24,7 +25,7 @@ builds:
 archives:
   - name_template: "rulebook_{{ .Version }}_{{ .Os }}_{{ .Arch }}"
     wrap_in_directory: true
-    builds_info: {owner: root, group: root, mode: 0755, mtime: "2000-01-01T00:00:00Z"}
+    builds_info: {owner: root, group: root, mode: 0755}
     files:
       - src: "{CHANGELOG.md,LICENSE*,deploy/alerts.yml,deploy/rulebook.service}"
         info: {owner: root, group: root, mode: 0644, mtime: "2000-01-01T00:00:00Z"}
