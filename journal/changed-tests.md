@@ -329,4 +329,8 @@ Attempts that are still alive, and all bytes of established connections, arrive 
 
 As first committed, it passed without its fix too: the sync took a whole number of report periods, so the news always came in the harmless order.
 The sync now takes 3,013 ms, and two voters hear of it late where one did. Without the fix 3,037 commands are refused, and with it none. Its limit, of none, is the same.
+## The simulator reads the feed
+
+Whenever the simulator looks at a replica's status it now reads that replica's feed too, and its audit requires all feeds and all answers to agree at every index. Three planted bugs were added for this check.
+It draws no random number, so every story and seed runs as before. The drill's test of separate machines now also follows the feed.
 **Review:** pending.

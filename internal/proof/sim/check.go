@@ -46,6 +46,7 @@ func (w *world) audit() {
 	slices.SortFunc(w.requests, func(a, b *request) int { return cmp.Compare(a.receipt.Index, b.receipt.Index) })
 	w.checkOrder()
 	w.checkAnswers()
+	w.checkFeeds()
 }
 
 func (w *world) checkGamble(g *gamble) {
