@@ -43,13 +43,27 @@ func (f *feedFlags) query(after position) client.FeedQuery {
 }
 
 // reader returns a client that may use observers too, since a feed is best read where nobody votes.
-func (f *feedFlags) reader() (*client.Client, error) {
+func (f *feedFlags) reader(ctx context.Context, out *output) (*client.Client, error) {
 	config, err := f.listed()
 	if err != nil {
 		return nil, err
 	}
 	config.Site = f.Site
-	return client.New(config)
+	c, err := client.New(config)
+	if err == nil && len(f.Method) > 0 {
+		f.checkMethods(ctx, c, out)
+	}
+	return c, err
+}
+
+// checkMethods only warns, since an earlier or a later version may have such a method.
+func (f *feedFlags) checkMethods(ctx context.Context, c *client.Client, out *output) {
+	rules, version, err := c.Describe(ctx, 0)
+	for _, name := range f.Method {
+		if method := rules.Find(name); err == nil && (method == nil || method.ReadOnly) {
+			out.say("Warning: version %d has no method %q that writes, so none of its calls will match.", version, name)
+		}
+	}
 }
 
 type feedCommand struct {
@@ -77,7 +91,7 @@ func (c *feedCommand) Run(ctx context.Context, out *output) error {
 		defer archived.close()
 		return c.print(archived.parts(ctx, query))
 	}
-	reader, err := c.reader()
+	reader, err := c.reader(ctx, out)
 	if err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	reader, err := c.reader()
+	reader, err := c.reader(ctx, out)
 	if err != nil {
 		return err
 	}

@@ -66,10 +66,17 @@ func (m *lagMeter) note(part *client.FeedPart, took time.Duration) {
 func (m *lagMeter) report(over string, l *lags) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	ms := func(d time.Duration) int64 { return min(d, l.longest).Milliseconds() }
 	json.NewEncoder(os.Stderr).Encode(map[string]any{
 		"over": over, "through": m.through, "replica": m.replica, "writes": l.waits.Calls(), "per_s": int(float64(l.waits.Calls()) / time.Since(l.since).Seconds()),
-		"lag_p50_ms": ms(l.waits.Percentile(50)), "lag_p99_ms": ms(l.waits.Percentile(99)), "lag_max_ms": ms(l.longest),
+		"lag_p50_ms": l.millis(50), "lag_p99_ms": l.millis(99), "lag_max_ms": l.longest.Milliseconds(),
 	})
 	*l = lags{since: time.Now()}
+}
+
+// millis returns a percentile. Beyond the last bucket, the longest lag stands in for it.
+func (l *lags) millis(percent float64) int64 {
+	if lag := l.waits.Percentile(percent); lag < min(l.longest, traffic.LongestBound) {
+		return lag.Milliseconds()
+	}
+	return l.longest.Milliseconds()
 }

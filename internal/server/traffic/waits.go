@@ -8,6 +8,9 @@ import (
 // Waits counts answered calls, in a bucket for each bound and one beyond the last.
 type Waits [51 + 1]uint64
 
+// LongestBound is the most that Percentile can return.
+const LongestBound = 10 * time.Second
+
 // bounds run from 0.1 ms to 10 s, ten to each power of ten.
 var bounds = func() (list []time.Duration) {
 	for unit := time.Microsecond; unit < 100*time.Millisecond; unit *= 10 {
@@ -15,7 +18,7 @@ var bounds = func() (list []time.Duration) {
 			list = append(list, n*unit)
 		}
 	}
-	return append(list, 10*time.Second)
+	return append(list, LongestBound)
 }()
 
 func bucketOf(wait time.Duration) int {
