@@ -334,3 +334,9 @@ The sync now takes 3,013 ms, and two voters hear of it late where one did. Witho
 Whenever the simulator looks at a replica's status it now reads that replica's feed too, and its audit requires all feeds and all answers to agree at every index. Three planted bugs were added for this check.
 It draws no random number, so every story and seed runs as before. The drill's test of separate machines now also follows the feed.
 **Review:** pending.
+
+## Three tests follow the new format level
+
+`FuzzIdentity` now wants a claimed disk to have our name and a level that this binary supports, where it wanted our name and the one format. `FuzzRestore` skips a snapshot's first line by its end, and not by its length.
+`mistakes.txtar` expects the release's number from `rulebook version`. The simulator's disk keeps a level, which draws nothing.
+**Review:** pending.

@@ -26,7 +26,7 @@ var layers = []string{
 	"internal/archive/store", "internal/archive", "internal/export",
 	"internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
 	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "cmd/rulebook/archiving", "examples/lanterna/gy",
-	"internal/proof/replay", "internal/proof/sim", "internal/proof/drill", "internal/proof/trials", "cmd/drill", "audit", "compare", "spec", "packaging",
+	"internal/proof/levels", "internal/proof/replay", "internal/proof/sim", "internal/proof/drill", "internal/proof/trials", "cmd/drill", "audit", "compare", "spec", "packaging",
 	"internal/proof/lint",
 }
 

@@ -1,0 +1,14 @@
+// Package levels holds every released format level to what it was when it was released.
+//
+// For each level, testdata has a folder that the first release of that level wrote:
+//
+//	disk/         a voter's disk, with a snapshot and the log that follows it
+//	last.backup   a snapshot of the state at the end of that log, or near it
+//	digests.txt   what each batch of the log led to
+//	packets.txt   one of each message between replicas
+//
+// The tests fail if this binary reads, runs, hashes or writes any of it in another way. The cure is never to
+// record a released level again. Make the change part of a new level, as docs/levels.md says, and record that one:
+//
+//	go test ./internal/proof/levels -record N
+package levels
