@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -114,29 +116,56 @@ type opening struct {
 	err   error
 }
 
-func (d *opening) failed() bool {
+func (d *opening) over() bool {
 	select {
 	case <-d.ended:
-		return d.err != nil || d.conn.Err() != nil
+		return true
 	default:
 		return false
 	}
 }
 
-func (r *route) connect(ctx context.Context) (connection, error) {
+func (d *opening) failed() bool { return d.over() && (d.err != nil || d.conn.Err() != nil) }
+
+// attempt returns the latest attempt to connect, or a new one if that has failed.
+func (r *route) attempt() *opening {
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.latest == nil || r.latest.failed() {
 		r.latest = &opening{ended: make(chan struct{})}
 		go r.open(r.latest)
 	}
-	d := r.latest
-	r.mu.Unlock()
+	return r.latest
+}
+
+func (r *route) connect(ctx context.Context) (connection, error) {
+	d := r.attempt()
 	select {
 	case <-d.ended:
 		return d.conn, d.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// errUnsent marks the failure of an exchange that never had a connection.
+var errUnsent = errors.New("there is no connection")
+
+// start never blocks. It takes a goroutine only to wait for a connection.
+func (r *route) start(x *exchange) {
+	if d := r.attempt(); d.over() && d.err == nil {
+		d.conn.start(x)
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithDeadline(x.ctx, x.deadline)
+		defer cancel()
+		if conn, err := r.connect(ctx); err == nil {
+			conn.start(x)
+		} else {
+			x.done(response{}, fmt.Errorf("%w: %w", errUnsent, err))
+		}
+	}()
 }
 
 func (r *route) open(d *opening) {
@@ -150,15 +179,14 @@ func (r *route) open(d *opening) {
 
 // probe asks /readyz. A replica that only sends callers elsewhere still answers the calls that it has.
 func (r *route) probe(ctx context.Context) (ready, answering bool) {
-	ctx, cancel := context.WithTimeout(ctx, probeWithin)
-	defer cancel()
-	conn, err := r.connect(ctx)
-	if err != nil {
-		return false, false
-	}
-	got, err := conn.exchange(ctx, "/readyz", "", nil)
-	var refusal client.Error
-	json.Unmarshal(got.body, &refusal)
-	ready = err == nil && got.status == http.StatusOK
-	return ready, ready || refusal.Code == api.CodeOverloaded
+	ended := make(chan struct{})
+	r.start(&exchange{ctx: ctx, deadline: time.Now().Add(probeWithin), path: "/readyz", done: func(got response, err error) {
+		var refusal client.Error
+		json.Unmarshal(got.body, &refusal)
+		ready = err == nil && got.status == http.StatusOK
+		answering = ready || refusal.Code == api.CodeOverloaded
+		close(ended)
+	}})
+	<-ended
+	return ready, answering
 }

@@ -6,9 +6,41 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/rulebook/internal/server/servertest"
 )
+
+func await(ctx context.Context, conn connection, path, key string, body []byte) (got response, err error) {
+	ended := make(chan struct{})
+	conn.start(&exchange{ctx, time.Now().Add(time.Hour), path, key, body, func(r response, failure error) {
+		got, err = r, failure
+		close(ended)
+	}})
+	<-ended
+	return got, err
+}
+
+func TestALeanConnectionEndsEveryExchange(t *testing.T) {
+	cluster := servertest.Start(t, true, "a")
+	conn, err := dialLean(t.Context(), cluster.Replicas[0].Client, cluster.Credentials(t, "caller").ClientTLS(""))
+	must(t, err)
+	for _, closes := range []bool{false, true} {
+		var all sync.WaitGroup
+		for i := range 3 * leanRequests {
+			if all.Add(1); closes && i == 2*leanRequests {
+				conn.Close()
+			}
+			conn.start(&exchange{ctx: t.Context(), deadline: time.Now().Add(time.Hour), path: "/livez", done: func(_ response, err error) {
+				defer all.Done()
+				if err != nil && !closes {
+					t.Error(err)
+				}
+			}})
+		}
+		all.Wait()
+	}
+}
 
 func TestBothConnectionsGetTheSameAnswers(t *testing.T) {
 	cluster := servertest.Start(t, true, "a")
@@ -26,11 +58,11 @@ func TestBothConnectionsGetTheSameAnswers(t *testing.T) {
 		all.Go(func() {
 			var answers []string
 			for _, conn := range conns {
-				conn.exchange(gone, "/livez", "", nil)
+				await(gone, conn, "/livez", "", nil)
 				var got response
 				var err error
 				for again := true; again; again = err == nil && got.retryAfter != "" {
-					got, err = conn.exchange(t.Context(), "/v1/call/add", fmt.Sprint("key", i), []byte(`{"account": "ann", "amount": 1}`))
+					got, err = await(t.Context(), conn, "/v1/call/add", fmt.Sprint("key", i), []byte(`{"account": "ann", "amount": 1}`))
 				}
 				answers = append(answers, fmt.Sprint(got.status, err, string(got.body)))
 			}

@@ -3,10 +3,12 @@ package load
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/rulebook/api"
@@ -37,6 +39,7 @@ type httpSite struct {
 	copies []*route // so that every caller keeps to its one connection
 	// describer gives each version's types, with which replies are put in the history's form.
 	describer *client.Client
+	described atomic.Uint32 // the latest version that it knows
 }
 
 // Connect implements Way.
@@ -85,7 +88,7 @@ type httpSender struct {
 }
 
 func (s *httpSender) Send(r *Request, done func(Result)) {
-	go func() { done(s.deliver(r, s.routes, choose(s.routes, nil))) }()
+	s.deliver(r, s.routes, choose(s.routes, nil), done)
 }
 
 func (s *httpSender) SendCopy(r *Request, done func(Result)) {
@@ -93,7 +96,7 @@ func (s *httpSender) SendCopy(r *Request, done func(Result)) {
 	if s.copies[first].target == choose(s.routes, nil).target {
 		first = (first + 1) % len(s.copies)
 	}
-	go func() { done(s.deliver(r, s.copies, s.copies[first])) }()
+	s.deliver(r, s.copies, s.copies[first], done)
 }
 
 // choose returns the best route whose replica is ready, other than one that has just failed.
@@ -110,49 +113,87 @@ func choose(routes []*route, failed *route) *route {
 	return routes[rand.N(len(routes))]
 }
 
-// deliver sends a request until it is answered, is refused for good, or has had its minute.
-func (s *httpSender) deliver(r *Request, routes []*route, via *route) Result {
-	body, _ := json.Marshal(r.Args)
-	key, keyed := "", !r.Op.Kind.ReadOnly()
-	if id := r.ID; keyed {
+// A delivery sends a request until it is answered, is refused for good, or has had its minute.
+type delivery struct {
+	*httpSender
+	exchange
+	request *Request
+	routes  []*route
+	via     *route
+	end     func(Result)
+
+	giveUp  time.Time
+	tries   int
+	unknown bool // some try may have run
+}
+
+func (s *httpSender) deliver(r *Request, routes []*route, via *route, done func(Result)) {
+	d := &delivery{httpSender: s, request: r, routes: routes, via: via, end: done, giveUp: time.Now().Add(api.DefaultLife)}
+	d.path, d.done = "/v1/call/"+r.Args.Method(), d.tried
+	d.body, _ = json.Marshal(r.Args)
+	if id := r.ID; !r.Op.Kind.ReadOnly() {
 		if id == (client.ID{}) {
 			id = client.NewID()
 		}
-		key = id.String()
+		d.key = id.String()
 	}
-	giveUp, unknown := time.Now().Add(api.DefaultLife), false
-	for tries := 1; ; tries++ {
-		until := giveUp
-		if tries == 1 && s.firstTry > 0 {
-			until = time.Now().Add(s.firstTry)
-		}
-		answer, failure := via.post(r.Args.Method(), key, body, until)
-		if failure == nil {
-			return s.resultOf(answer, r.Args.Method(), keyed)
-		}
-		if isRefusal(failure) {
-			r.Refused(failure.Code)
-		}
-		unknown = unknown || keyed && failure.Unknown
-		if s.noRetry && failure.Code == api.CodeOverloaded && !unknown {
-			shed := Failed(failure)
-			shed.Fate = history.Shed
-			return shed
-		}
-		var pause time.Duration
-		stay := failure.Code == api.CodeOverloaded || failure.Code == protocol.ReceiptsFull
-		if stay || tries > 1 {
-			pause = backoff(tries)
-		}
-		if !failure.Retryable || time.Until(giveUp) <= pause || s.life.Err() != nil {
-			failure.Unknown = unknown
-			return Failed(failure)
-		}
-		if time.Sleep(pause); stay {
-			via = nil
-		}
-		via = choose(routes, via)
+	d.try()
+}
+
+func (d *delivery) try() {
+	d.tries++
+	if d.ctx, d.deadline = d.via.spell.Load(), d.giveUp; d.tries == 1 && d.firstTry > 0 {
+		d.deadline = time.Now().Add(d.firstTry)
 	}
+	d.via.start(&d.exchange)
+}
+
+func (d *delivery) tried(got response, err error) {
+	keyed := d.key != ""
+	answer, failure := read(got, err)
+	if failure == nil {
+		d.finish(answer, keyed)
+		return
+	}
+	if isRefusal(failure) {
+		d.request.Refused(failure.Code)
+	}
+	d.unknown = d.unknown || keyed && failure.Unknown
+	if d.noRetry && failure.Code == api.CodeOverloaded && !d.unknown {
+		shed := Failed(failure)
+		shed.Fate = history.Shed
+		d.end(shed)
+		return
+	}
+	var pause time.Duration
+	stay := failure.Code == api.CodeOverloaded || failure.Code == protocol.ReceiptsFull
+	if stay || d.tries > 1 {
+		pause = backoff(d.tries)
+	}
+	if !failure.Retryable || time.Until(d.giveUp) <= pause || d.life.Err() != nil {
+		failure.Unknown = d.unknown
+		d.end(Failed(failure))
+		return
+	}
+	time.AfterFunc(pause, func() {
+		if stay {
+			d.via = nil
+		}
+		d.via = choose(d.routes, d.via)
+		d.try()
+	})
+}
+
+// finish may be on a connection's reader, so it leaves the answer of a version that it has yet to learn to a goroutine.
+func (d *delivery) finish(a *httpAnswer, keyed bool) {
+	if a.Version <= d.described.Load() {
+		d.end(d.resultOf(a, d.request.Args.Method(), keyed))
+		return
+	}
+	go func() {
+		d.end(d.resultOf(a, d.request.Args.Method(), keyed))
+		d.described.Store(a.Version)
+	}()
 }
 
 // backoff is about 40 ms after the first try, and doubles up to 1.3 s.
@@ -174,17 +215,10 @@ type httpAnswer struct {
 	at time.Time
 }
 
-// post makes one attempt.
-func (r *route) post(method, key string, body []byte, giveUp time.Time) (*httpAnswer, *client.Error) {
-	ctx, cancel := context.WithDeadline(r.spell.Load(), giveUp)
-	defer cancel()
-	conn, err := r.connect(ctx)
+// read returns what one try came to.
+func read(got response, err error) (*httpAnswer, *client.Error) {
 	if err != nil {
-		return nil, &client.Error{Code: client.CodeUnreachable, Message: err.Error(), Retryable: true}
-	}
-	got, err := conn.exchange(ctx, "/v1/call/"+method, key, body)
-	if err != nil {
-		return nil, &client.Error{Code: client.CodeUnreachable, Message: err.Error(), Retryable: true, Unknown: true}
+		return nil, &client.Error{Code: client.CodeUnreachable, Message: err.Error(), Retryable: true, Unknown: !errors.Is(err, errUnsent)}
 	}
 	if got.status == http.StatusOK {
 		answer := &httpAnswer{at: time.Now()}
