@@ -124,14 +124,14 @@ func writePage(path string, result *report.Result) error {
 type wayFlags struct {
 	Via      string        `default:"go" enum:"go,http,gy" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), or with usage and charges in Diameter and the rest as JSON (gy)."`
 	NoRetry  bool          `help:"With --via http, be callers that never slow down: drop a call that is refused as overloaded, and count only the waits of the others."`
-	Lean     bool          `help:"With --via http, use a minimal HTTP/2 client and not net/http, to offer more load from the same cores."`
-	FirstTry time.Duration `placeholder:"TIME" help:"With --via http, give up a call's first try after this long, such as 120ms, and send it to the next replica under its key."`
+	Lean     bool          `help:"With --via http or gy, use a minimal HTTP/2 client and not net/http, to offer more load from the same cores."`
+	FirstTry time.Duration `placeholder:"TIME" help:"With --via http or gy, give up an HTTP call's first try after this long, such as 120ms, and send it to the next replica under its key."`
 }
 
 // Validate implements kong's check of a command line.
 func (f wayFlags) Validate() error {
-	if (f.NoRetry || f.Lean || f.FirstTry > 0) && f.Via != "http" {
-		return errors.New("--no-retry, --lean and --first-try go with --via http")
+	if f.NoRetry && f.Via != "http" || (f.Lean || f.FirstTry > 0) && f.Via == "go" {
+		return errors.New("--no-retry goes with --via http, and --lean and --first-try with --via http or gy")
 	}
 	return nil
 }
@@ -141,7 +141,7 @@ func (f wayFlags) way(file *workload.File, gateways map[string][]string) load.Wa
 	case "http":
 		return &load.HTTP{NoRetry: f.NoRetry, Lean: f.Lean, FirstTry: f.FirstTry}
 	case "gy":
-		return &pgw.Way{People: file.Population(), Gateways: gateways}
+		return &pgw.Way{People: file.Population(), Gateways: gateways, Rest: load.HTTP{Lean: f.Lean, FirstTry: f.FirstTry}}
 	}
 	return new(load.GoClient)
 }

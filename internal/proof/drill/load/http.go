@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	fastjson "github.com/go-json-experiment/json"
+
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
@@ -24,7 +26,7 @@ type HTTP struct {
 	// NoRetry makes callers that never slow down: they drop a call that is refused as overloaded.
 	// One that may have run is still sent again, so that every answer can be checked.
 	NoRetry bool
-	// Lean sends the same requests without net/http, for loads that it is too slow to offer.
+	// Lean sends the same requests without net/http, and reads the answers without encoding/json, for loads that those are too slow to offer.
 	Lean bool
 	// FirstTry, if it is above zero, is how long a caller waits before it gives up its first try and goes to the next replica.
 	FirstTry time.Duration
@@ -40,6 +42,7 @@ type httpSite struct {
 	// describer gives each version's types, with which replies are put in the history's form.
 	describer *client.Client
 	described atomic.Uint32 // the latest version that it knows
+	unmarshal func(text []byte, into any) error
 }
 
 // Connect implements Way.
@@ -70,12 +73,12 @@ func (w *HTTP) site(ctx context.Context, config client.Config) (*httpSite, error
 	if w.sites == nil {
 		w.sites = map[string]*httpSite{}
 	}
-	dial := dialStandard
+	dial, unmarshal := dialStandard, json.Unmarshal
 	if w.Lean {
-		dial = dialLean
+		dial, unmarshal = dialLean, func(text []byte, into any) error { return fastjson.Unmarshal(text, into) }
 	}
 	b := newBalancer(ctx, config, dial)
-	w.sites[config.Site] = &httpSite{balancer: b, copies: b.routes(ctx), describer: describer}
+	w.sites[config.Site] = &httpSite{balancer: b, copies: b.routes(ctx), describer: describer, unmarshal: unmarshal}
 	return w.sites[config.Site], nil
 }
 
@@ -150,7 +153,7 @@ func (d *delivery) try() {
 
 func (d *delivery) tried(got response, err error) {
 	keyed := d.key != ""
-	answer, failure := read(got, err)
+	answer, failure := d.read(got, err)
 	if failure == nil {
 		d.finish(answer, keyed)
 		return
@@ -204,25 +207,25 @@ func backoff(tries int) time.Duration {
 
 // httpAnswer is the body of a 200.
 type httpAnswer struct {
-	Index     uint64
-	Version   uint32
-	Time      time.Time
-	KeptUntil time.Time `json:"kept_until"`
-	Outcome   client.Outcome
-	Reason    string
-	Reply     json.RawMessage
+	Index     uint64          `json:"index"`
+	Version   uint32          `json:"version"`
+	Time      time.Time       `json:"time"`
+	KeptUntil time.Time       `json:"kept_until"`
+	Outcome   client.Outcome  `json:"outcome"`
+	Reason    string          `json:"reason"`
+	Reply     json.RawMessage `json:"reply"`
 
 	at time.Time
 }
 
 // read returns what one try came to.
-func read(got response, err error) (*httpAnswer, *client.Error) {
+func (s *httpSite) read(got response, err error) (*httpAnswer, *client.Error) {
 	if err != nil {
 		return nil, &client.Error{Code: client.CodeUnreachable, Message: err.Error(), Retryable: true, Unknown: !errors.Is(err, errUnsent)}
 	}
 	if got.status == http.StatusOK {
 		answer := &httpAnswer{at: time.Now()}
-		if err := json.Unmarshal(got.body, answer); err != nil {
+		if err := s.unmarshal(got.body, answer); err != nil {
 			return nil, badReply(err)
 		}
 		return answer, nil
@@ -258,7 +261,7 @@ func (s *httpSender) resultOf(a *httpAnswer, method string, keyed bool) Result {
 	}}
 }
 
-// wireForm reads a reply with the standard library, into the model's own type, so that the checks cover the replica's JSON.
+// wireForm reads a reply with a stock library, into the model's own type, so that the checks cover the replica's JSON.
 func (s *httpSender) wireForm(a *httpAnswer, method string) ([]byte, error) {
 	if a.Outcome == client.Failed {
 		return nil, nil
@@ -271,7 +274,7 @@ func (s *httpSender) wireForm(a *httpAnswer, method string) ([]byte, error) {
 	if described == nil {
 		return nil, fmt.Errorf("version %d has no method %s", a.Version, method)
 	}
-	if err := json.Unmarshal(a.Reply, reply); err != nil {
+	if err := s.unmarshal(a.Reply, reply); err != nil {
 		return nil, err
 	}
 	return described.Reply.Marshal(nil, reply)

@@ -25,15 +25,16 @@ type Way struct {
 	People workload.Population
 	// Gateways lists, for each site, the addresses that its clients use, in order of preference.
 	Gateways map[string][]string
+	// Rest is the way of the other commands.
+	Rest load.HTTP
 
-	rest  load.HTTP
 	mu    sync.Mutex
 	sites map[string][]*link
 }
 
 // Connect implements load.Way.
 func (w *Way) Connect(ctx context.Context, number int, config client.Config) (load.Sender, error) {
-	rest, err := w.rest.Connect(ctx, number, config)
+	rest, err := w.Rest.Connect(ctx, number, config)
 	if err != nil {
 		return nil, err
 	}
