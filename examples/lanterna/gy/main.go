@@ -42,6 +42,7 @@ type options struct {
 	Timeout     time.Duration `group:"Cluster" default:"10s" placeholder:"TIME" help:"Answer 3004 to a request that has certainly not run after this long (default ${default})."`
 	MaxPending  int           `group:"Cluster" default:"100000" placeholder:"N" help:"Answer 3004 at once while this many requests are waiting (default ${default})."`
 	MaxWait     time.Duration `group:"Cluster" default:"2s" placeholder:"TIME" help:"Answer 3004 at once while any request has waited this long (default ${default})."`
+	KeepEvents  time.Duration `group:"Cluster" default:"5m" placeholder:"TIME" help:"For this long, a copy of an event gets the first answer and is not charged again (default ${default}, at most 25h)."`
 
 	HomeMCC []string `name:"home-mcc" default:"001,999" placeholder:"CODE" help:"The mobile country codes of the home zone, the same at every gateway (default ${default})."`
 	Monitor string   `placeholder:"HOST:PORT" help:"Serve /metrics, /readyz and /livez here."`
@@ -65,6 +66,9 @@ func (o *options) Validate() error {
 	}
 	if o.Timeout <= 0 || o.Timeout > time.Minute {
 		return errors.New("--timeout must be above zero, and at most a minute")
+	}
+	if o.KeepEvents < 5*time.Minute || o.KeepEvents > 25*time.Hour {
+		return errors.New("--keep-events must be from 5m to 25h")
 	}
 	for _, peer := range o.Peer {
 		if o.TLSCert == "" && !peer.Network.IsValid() && !isLoopback(o.Listen) {
@@ -94,7 +98,7 @@ func (o *options) run(ctx context.Context) error {
 		return err
 	}
 	node := o.node(listener.Addr().(*net.TCPAddr).Port)
-	g := gateway.New(cluster, gateway.Config{Node: node, Home: o.HomeMCC, Limits: gateway.Limits{Pending: o.MaxPending, Wait: o.MaxWait}, Log: log})
+	g := gateway.New(cluster, gateway.Config{Node: node, Home: o.HomeMCC, Limits: gateway.Limits{Pending: o.MaxPending, Wait: o.MaxWait}, KeepEvents: o.KeepEvents, Log: log})
 	server := &diameter.Server{Node: node, Peers: o.Peer, Watchdog: o.Watchdog, Handle: g.Handle, Log: log}
 	if o.Monitor != "" {
 		if err := monitor(ctx, o.Monitor, g, server); err != nil {
