@@ -55,6 +55,15 @@ One gateway with `GOMAXPROCS=8` before one replica, with 4,000 requests in fligh
 
 What limits one connection now is its one reading goroutine, which has half of the work. We keep it single, so that a connection's requests start in the order in which they came.
 
+We later tried a decoder and an encoder of our own for regular messages, which built the library's values out of a few large allocations. That took a request from 100 allocations to 61,
+but a gateway's processor time only from 16.6 µs to 15.7 (two alternate runs of the drill's requests at 60,000 commands a second). That did not pay for a second codec, and we dropped it.
+
+## Events that come again late
+
+An event has no session, so after five minutes nothing knows its copy. RFC 8506 lets a network store events during an outage and send them much later.
+Remembering events in the account would grow the records of busy subscribers without bound. Refusing a copy by its Event-Timestamp would lose every event whose first sending never arrived.
+So `--keep-events` keeps their receipts for longer. It is not the default, because at 11,000 events a second the quota of long receipts would fill in about ten minutes.
+
 ## In the drill
 
 The drill's commands never wait for answers, and its reports belong to no numbered session. Sharing sessions among load processes would need every process to generate every command,

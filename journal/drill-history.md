@@ -65,4 +65,16 @@ Reading early caused one bug. Reads count towards a version's probation, so it c
 
 On separate machines the check still took 132 to 175 s. The answers were done in 40 to 60 s, and the rest was reading 30 million accounts back:
 about 12 GB through the one checker's link of 120 MB/s. So the load processes, which were idle by then, now read a third each, and send the replies compressed.
-The checker still compares every field itself. Sending only a hash of each reply would have been smaller, but could not have shown what differed.
+That still took 114 to 191 s.
+
+## Summaries in place of accounts
+
+A profile with 6 million accounts showed no single culprit. Each account cost the replica 7 µs, its reader 8 µs and the checker 11 µs.
+By arithmetic, three limits then lay close together at full size. The compressed accounts needed about a minute of the checker's link. Decoding and comparing them took its cores about 40 s,
+and could start only after the 40 to 60 s of the replay. And the cluster needs a minute to answer 30 million reads.
+
+We had rejected sending a hash, because it could not show what differed. But the checker can read that one account again. So a reader now decodes each account and sends its money
+with a 128-bit hash of every field, about 90 bytes with the record around it, and the checker hashes the model's account in the same way. That removes the first limit and about half of the second.
+The readers also had equal parts, so the slowest machine set the pace. They now take short stretches as their answers come, and keep twice as many reads under way.
+
+What remains is the cluster's own rate. A method that reads many accounts at once would raise it, but would add to Lanterna's rules something that only the drill needs.

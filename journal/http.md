@@ -34,9 +34,10 @@ A call's short way decides nothing by itself: whatever is unusual falls through 
 
 Arguments that are one flat object are now read without building a map. A fuzz test holds that to the general reader's bytes.
 
-Owning a protocol means owning its attacks, so the package's header lists four bounds, each with a test. Through the port, h2spec 2.2.1 passes 138 of its 145 cases.
-Of the others, two are about stream priorities, which RFC 9113 has retired, and one sends a bad preface, which we answer as HTTP/1. Two expect an error for a bad window update
-before the first request, and get it only with that request. Two are confused by the second settings frame.
+Owning a protocol means owning its attacks, so the package's header lists its bounds, each with a test. Through the port, h2spec 2.2.1 at first failed 7 cases, and four of those were the port's.
+It ignored bad window updates until the first request, and it sent provisional settings that the chosen server then replaced. It now sends the JSON server's settings at once, and only gRPC changes them.
+Two cases wanted an error for a stream that depends on itself, although we ignore priorities. The last sends a bad preface, which is now refused if TLS has agreed on HTTP/2.
+All 146 cases of its strict mode pass under TLS, and CI runs them. Without TLS that last case cannot apply: its bytes might be a bad HTTP/1 request, so they get a 400.
 
 ## On separate machines
 
@@ -57,6 +58,54 @@ So the cluster's own highest rate over HTTP is above 230,000, and we have not fo
 
 The run with net/http collapsed, and was stopped. Open requests filled the budget, and one replica closed 1,594 connections, each of which came back with a handshake and its calls.
 That can still happen, once 64,000 requests are open at one replica. The drill made it worse, as the next section tells.
+
+## A cheaper generator, and fewer reads
+
+The lean client still had a goroutine, a context and a timer for each call, and the goroutine's stack had to grow for the JSON decoder. It now ends calls on the connection's reader,
+gives them up in one patrol for each connection, and decodes with a library that takes 2.3 µs for an answer where encoding/json takes 4. The Diameter runs can use it for their other commands.
+
+On the replica, **more than half of the door's time was for each packet, and not for each call:** reading, writing and waking goroutines. JSON in both directions was 4%.
+The Go client leaves [a gap between messages](front-door.md#fewer-messages) when it is asked to. HTTP callers cannot be asked, so the replica now leaves that gap between its reads of their sockets.
+With one replica at 60,000 calls a second on 140 connections, that took a call from 27 µs to 22 (two alternate runs on a busy machine). We then limited the gap to a quarter of the recent wait, since these callers cannot decline it.
+
+Seven replicas and the generator shared a quiet machine of 32 cores, with 1,000 clients offering 130,000 calls a second for 12 s. Old and new ran alternately, three times each.
+
+| | Before | With both changes, and no limit on the gap |
+|---|--:|--:|
+| HTTP: p99 | 11.3 to 12.4 s | 65 to 73 ms |
+| HTTP: the generator's lag, p99 | 10.2 to 11.2 s | 8 to 10 ms |
+| Diameter: p99 | 1.5 to 2.2 s | 97 to 282 ms |
+| Diameter: the generator's lag, p99 | 1.4 to 2.1 s | 38 to 218 ms |
+
+The lag shows that nearly all of this was the generator's. It is a better instrument, and not a faster system.
+
+## Callers of a replica that lags
+
+At full size, one run's slowest HTTP call took 2.2 s. The drill's balancer leaves a replica that is silent for half a second, so we infer that this one was alive and answering `/readyz` while it executed late.
+A lagging replica fails `/readyz` only if the others have time to spare, and calls that are already there wait in any case.
+
+| Option | |
+|---|---|
+| Refuse early, with a pointer to a neighbour | It turns a delay into an error, which every caller must then handle. The target allows no refusals |
+| Redirect with a 307 | Many clients do not follow one for a POST, and behind a balancer they cannot reach the address |
+| Pass the call over the replicas' own connection | It needs new packets, timeouts and failover, and would queue behind the log that the replica is late with |
+| **Pass it through the Go client** | That already resends safely, fails over and prefers its site. It needed one field, the caller's name, which only a voter may set |
+
+The replica passes calls on when the governor would send Go clients away for lag. Calls that already wait go too, if they have a key or only read, and the first answer wins.
+**Our first draft let the copy choose its own deadline.** With a key that is kept for one second, a copy sent two seconds later would have run again. It now carries the first try's deadline, until which the receipt is always kept.
+A refusal ends a call only when both tries have ended, and is unknown if either may have run.
+
+A frozen machine passes nothing on, so [the API's page](../docs/api.md#a-slow-or-frozen-replica-over-http) advises a limit on the first try, and the drill can follow that with `--first-try`.
+These are single runs on one busy machine:
+
+| Slowest call | Without | With |
+|---|--:|--:|
+| Passing calls on: one voter gets a fifth of one core for 4 s, at 20,000 calls a second | 383 ms | 306 ms |
+| The write p99 of its first 2 s | 289 ms | 169 ms |
+| `--first-try 120ms`: one voter is frozen for 3 s, at 6,000 calls a second | 633 ms | 178 ms |
+
+The first two rows gain little, because that voter's front door starved with the rest of it, and its balancer left it after half a second either way.
+With one voter stopped for 30 ms in every 200, the slowest call took 73 ms, against 69 ms before the fault.
 
 ## Callers who never slow down
 

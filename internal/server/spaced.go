@@ -20,7 +20,7 @@ func (s *spaced) Read(b []byte) (int, error) {
 	if s.gap == nil {
 		return s.Conn.Read(b)
 	}
-	if length := s.gap.get(); length > 0 {
+	if length := s.gap.imposed(); length > 0 {
 		time.Sleep(time.Until(s.emptiedAt.Add(length)))
 	}
 	n, err := s.Conn.Read(b)

@@ -1,0 +1,39 @@
+package server
+
+import (
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// eager is a socket on which so many bytes always wait.
+type eager struct {
+	net.Conn
+	waiting int
+}
+
+func (e *eager) Read(b []byte) (int, error) { return min(e.waiting, len(b)), nil }
+
+func TestASocketIsReadOnceInEachGapUnlessItIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		socket, g := &eager{waiting: 1}, new(gap)
+		g.length.Store(int64(10 * time.Millisecond))
+		s := &spaced{Conn: socket, gap: g}
+		read := func(what string, want time.Duration) {
+			began := time.Now()
+			if s.Read(make([]byte, 100)); time.Since(began) != want {
+				t.Errorf("%s took %v, and not %v", what, time.Since(began), want)
+			}
+		}
+		g.wait.Store(int64(time.Second))
+		read("the first read", 0)
+		read("the next", 10*time.Millisecond)
+		time.Sleep(time.Second)
+		read("one after a pause", 0)
+		g.wait.Store(int64(8 * time.Millisecond))
+		socket.waiting = 1000
+		read("one while answers are quick", 2*time.Millisecond)
+		read("one after a full buffer", 0)
+	})
+}
