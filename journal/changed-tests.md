@@ -291,6 +291,13 @@ That shortens the waits that a frozen replica causes without any change to the s
 Waits still count from when the command was due. The default is unchanged, and so is every existing test.
 **Review:** pending.
 
+## The drill's HTTP calls end in callbacks
+
+`TestFailoverOverHTTP`, `TestFailoverThroughDiameter` and `drill --via http` send through code that was reshaped to need no goroutine for each call. The rules for retrying, backing off and choosing a replica are meant to be the same.
+With `--lean`, a call is now given up as much as 20 ms late, and its answer is decoded by another JSON library. No workload, limit or seed changed.
+Also, `TestAnHTTP2ConnectionMayIdleBeforeItsFirstRequest` now forbids the second settings frame that it used to expect.
+**Review:** pending.
+
 ## Further changes that had not been recorded
 
 | Change | Review |
