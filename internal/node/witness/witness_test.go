@@ -71,3 +71,15 @@ func TestAWitnessIsRefusedWhereOthersCouldWriteIt(t *testing.T) {
 		t.Error("it took a witness from a folder that is open to all")
 	}
 }
+
+func BenchmarkWrite(b *testing.B) {
+	f, _, err := Open(Path("benchmark", "r1"))
+	if err != nil {
+		b.Skip(err)
+	}
+	defer Forget("benchmark", "r1")
+	defer f.Close()
+	for b.Loop() {
+		f.Write(sample)
+	}
+}
