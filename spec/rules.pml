@@ -306,6 +306,19 @@ inline tally() {
 #define Binds(early, late) true
 #endif
 
+/*
+ * A replica that counts attestations may know, from a snapshot, that a later term committed the last change.
+ * It then needs only the new membership, and must say that the entry was final by that later term.
+ */
+#ifdef NO_14_DECIDED
+#define KnowsChange(t) (known[TERMS] & Bit(last))
+#else
+#define KnowsChange(t) (known[t] & Bit(last))
+#endif
+inline countLate() {
+	for (j : termOf[item] .. TERMS) { known[j] = known[j] | (KnowsChange(j) && Binds(termOf[item], j) -> path[item] : 0) }
+}
+
 /* Rules 4 and 7: every item that has a quorum is won or committed at once, the latest first. */
 inline count() {
 	item = items + 1;
@@ -326,6 +339,7 @@ inline count() {
 				for (j : 1 .. item) { close((termOf[j] == termOf[item] && IsEntry(j)) << j) }
 			:: else -> takeOffice()
 			fi
+		:: !enough && open & Bit(item) && IsEntry(item) && last != 0 && Quorum(members[last]) -> countLate()
 		:: else
 		fi
 	od;

@@ -36,10 +36,10 @@ func (n *Node) whomToExcuse(q Quorum) Set {
 	case q.Spare(n.lately) < 0:
 		// Readmitting a silent voter could not be committed, and would only make the cluster wait for it.
 		return excused & silent
-	case excused == 0 && away.Len() == 1 && silent == away && voters.Len() >= leastToExcuse:
-		return away
-	case away&^excused != 0:
+	case voters.Len() < leastToExcuse || away.Len() > 1:
 		return 0
+	case excused == 0 && silent == away:
+		return away
 	}
 	return excused & silent
 }
