@@ -98,6 +98,7 @@ Each is a small edit to the source, built through an overlay, so production code
 | `commits-stall`, `cost-of-a-restart`, `lost-attestations`, `lost-snapshots` | no-watchdog, no-reelection, no-repeat, no-new-snapshot: no progress |
 | `four-empty-disks` | count-blank: a leader is elected that may lack a write |
 | `chosen-replays-wrongly` | forget-own-answers: a wrong snapshot is offered |
+| [The stories of witnesses and excusal](a-majority-that-serves.md#how-it-is-tested), and `TestOutages` | Sixteen more, from witness-ignores-the-log to pardon-unasked |
 | one of the first 40 seeds | no-nonce, no-heartbeat-limit, trim-unapplied, over-budget, snapshot-before-release, parcel-taken-twice, parcel-sent-to-two-terms, convert-twice |
 
 - Our first run seemed to catch nearly all, and showed nothing: two stories failed with no bug planted.
