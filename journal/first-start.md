@@ -39,6 +39,7 @@ After an interruption they would have been neither unused nor usable, for good. 
 ## What holds it
 
 `empty-volumes.txtar` and `bootstrap-cut-short.txtar` run three real voters. They lose one, two and all volumes, during the first start and after it, and use a stale copy of the folder.
+`bootstrapped.txtar` adds an observer, an archive and an override to such a cluster.
 `TestABootstrapThatIsCutShortCanBeRepeated` cuts the power before every change that a bootstrap makes to a disk. The simulator and the Spin model do not cover bootstrap.
 
 ## What is left

@@ -10,11 +10,23 @@ We wanted one command that builds binaries for four platforms and a container im
 | GoReleaser | Chosen for the binaries, archives and checksums. It is large: fetching and compiling it took 74 s on 20 busy cores. So it is run as `go run` of a fixed version, and is not a tool in `go.mod`. Its newest version needs Go 1.27, so we use 2.17.0 |
 | GoReleaser's images | They need a Docker daemon, or ko |
 | ko | It starts from a base image, and we found no way to give it an empty one. It also puts one program in each image |
-| `crane append` | It can start from nothing and write a file, but setting the entry point takes `crane mutate`, which works on a registry |
+| `crane append` | It can start from nothing and write a file, but setting the entry point takes `crane mutate`, which reads from a registry |
 | go-containerregistry, the library under both | Chosen for the image, in a program of 100 lines with its own `go.mod` |
+
+We ran only the two that we chose, and judged the others without trying them.
 
 We left the commit out of the binaries, and gave every file a fixed time. A release is then a function of the sources alone, and can be checked from a source archive with no git history.
 The price is that `rulebook version` names a binary by its hash, and not by its commit.
+
+## What we checked
+
+`packaging/reproduce` built the same commit in a second folder, with an empty build cache, no git history, and another umask and time zone. All six files were the same to the byte.
+Both builds ran on one Linux machine, so a build on macOS is unchecked. Our first configuration was not reproducible: GoReleaser 2.17.0 ignored the time that we had set in `builds_info`,
+and the programs in each archive kept the time of their build. Listing an archive showed that, and `mod_timestamp` mended it.
+
+Podman loaded both images, but could not start a container on our machine, whose layout of control groups its runtime does not support. So we exported the amd64 image's files, and ran three voters
+from them with `unshare` and `chroot`: as user 65532, as process 1, with the image and the credentials read-only. They were bootstrapped in 1.4 s. After all were killed, two served again by themselves,
+since they shared a `/dev/shm` that outlived them. After all volumes were deleted, `bootstrap` refused. That run also showed terms such as 5540752624975874 in the logs, which now leave out the era, as the status does.
 
 ## Changing the module's path
 

@@ -38,7 +38,7 @@ func (n *Node) cutShort(voter, quiet int, how string) {
 // endLease forgets the leader, and answers the candidate that has been waiting for that.
 func (n *Node) endLease(how string) {
 	n.vacancy = cmp.Or(n.vacancy, n.cfg.Name(n.leader)+" "+how)
-	n.cfg.Log.Warn("lost the leader", "why", n.vacancy, "term", n.hard.Term)
+	n.cfg.Log.Warn("lost the leader", "why", n.vacancy, "term", Elections(n.hard.Term))
 	_ = n.raft.ForgetLeader() // cannot fail
 	n.drain()
 	if p := n.early; p.Raft != nil {
@@ -89,5 +89,5 @@ func (n *Node) stepDown() {
 		n.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalApplyThread)})
 	}
 	n.vacancy = n.cfg.Name(n.cfg.Self) + " no longer heard from a majority"
-	n.cfg.Log.Warn("no longer leading", "why", n.vacancy, "term", n.hard.Term)
+	n.cfg.Log.Warn("no longer leading", "why", n.vacancy, "term", Elections(n.hard.Term))
 }
