@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -200,4 +201,22 @@ func TestAMalformedPathEndsOnlyItsCall(t *testing.T) {
 	}
 	_, err := api.NewRulebookClient(conn).Ping(t.Context(), new(api.PingRequest))
 	must(t, err)
+}
+
+// The port's first settings allow more calls at once than gRPC's, which follow the first request.
+func TestABurstOfGRPCCallsOnANewConnectionIsAnswered(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, true, "a")
+	for range 10 {
+		rpc := api.NewRulebookClient(dial(t, cluster, "caller"))
+		var all sync.WaitGroup
+		for range 1000 {
+			all.Go(func() {
+				if _, err := rpc.Ping(t.Context(), &api.PingRequest{}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		all.Wait()
+	}
 }
