@@ -88,6 +88,15 @@ func claim(ctx context.Context, s store.Store, cluster string) (*Archive, error)
 	return a, err
 }
 
+// stillThere tells an archive that is out of reach, such as on a disk that is not mounted, from one that lacks an object.
+func (a *Archive) stillThere(ctx context.Context) error {
+	there, err := a.store.Has(ctx, manifestName)
+	if err == nil && !there {
+		err = fmt.Errorf("%s/%s has vanished", a.store, manifestName)
+	}
+	return err
+}
+
 // refusal is an error that trying again cannot cure.
 type refusal struct{ error }
 

@@ -19,6 +19,7 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/archive/store"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
 	"example.com/rulebook/internal/schema"
 	"example.com/rulebook/internal/server/servertest"
@@ -306,6 +307,25 @@ func TestAnArchiveOutlastsItsStoreAndItsSources(t *testing.T) {
 	}
 }
 
+func TestAFolderThatVanishesIsNotBegunAgain(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	stop := l.archive(t, folder(t, l.dir), time.Hour, time.Hour)
+	l.addAndAwait(t)
+	away := filepath.Join(t.TempDir(), "unmounted")
+	must(t, os.Rename(l.dir, away))
+	l.add(t, 1)
+	servertest.Eventually(t, "the archiver has met that", func() bool {
+		_, err := os.Stat(l.dir)
+		return err == nil || len(l.Replicas[0].Node.Status().Alarms) > 0
+	})
+	must(t, os.Rename(away, l.dir))
+	index := l.addAndAwait(t)
+	l.awaitAlarm(t, "archive", false)
+	stop()
+	wantSound(t, l.dir, index)
+}
+
 func TestAnArchiverGetsPastAFlaw(t *testing.T) {
 	t.Parallel()
 	l := newLedger(t, "a")
@@ -401,4 +421,19 @@ func TestAnArchiverLearnsOfOtherVoters(t *testing.T) {
 	index := l.addAndAwait(t)
 	stop()
 	wantSound(t, l.dir, index)
+}
+
+func TestAReplicaThatFailsForAMomentMakesNoGap(t *testing.T) {
+	s := &shipper{archiver: &archiver{sources: &sources{byName: map[string]*source{
+		"slow":    {Replica: client.Replica{Name: "slow"}, ReleasedLog: client.ReleasedLog{Serving: true, Base: 1}, servedAt: time.Now(), err: context.DeadlineExceeded},
+		"trimmed": {Replica: client.Replica{Name: "trimmed"}, ReleasedLog: client.ReleasedLog{Serving: true, Base: 50}, servedAt: time.Now()},
+	}}}, draft: &segment{header: header{After: consensus.Position{Term: 1, Index: 10}}}}
+	trimmed := client.ReleasedLog{Base: 50, Snapshot: client.LogPosition{Term: 1, Index: 60}}
+	if err := s.skip("trimmed", trimmed); err != errWaiting {
+		t.Errorf("it skipped to %v, with %v", s.draft.After, err)
+	}
+	s.sources.byName["slow"].servedAt = time.Time{}
+	if err := s.skip("trimmed", trimmed); err != nil || s.draft.After.Index != 60 {
+		t.Errorf("long after, it is at %v, with %v", s.draft.After, err)
+	}
 }

@@ -137,7 +137,7 @@ func (k *keeper) obtain(ctx context.Context, archive *Archive) error {
 	k.Log.Info("copying a snapshot from the cluster", "replica", best[at].Name)
 	file := Pipe(func(w io.Writer) error { return best[at].client.CopySnapshot(ctx, best[at].Name, w) })
 	defer file.Close()
-	replay, err := node.OpenReplay(paced(ctx, file, k.SnapshotRate))
+	replay, err := node.OpenReplay(Paced(ctx, file, k.SnapshotRate))
 	if err == nil {
 		k.state, k.copied = &State{Replay: replay, archive: archive, next: first.Number}, true
 	}
@@ -150,7 +150,7 @@ func (k *keeper) save(ctx context.Context, archive *Archive, segment uint64) err
 	s := Snapshot{segment, at.Index, at.Time, at.Version, at.Digest, k.copied, archive.tag()}
 	var writing error
 	file := Pipe(func(w io.Writer) error { writing = k.state.WriteBackup(w); return writing })
-	err := k.Store.Upload(ctx, s.Name(), paced(ctx, file, k.SnapshotRate))
+	err := k.Store.Upload(ctx, s.Name(), Paced(ctx, file, k.SnapshotRate))
 	if file.Close(); errors.As(writing, new(*machine.Damage)) {
 		k.drop() // its memory has gone wrong, so it starts again from the archive
 	}
@@ -166,26 +166,4 @@ func (k *keeper) save(ctx context.Context, archive *Archive, segment uint64) err
 	k.newest, k.copied = s.Time, false
 	k.Log.Info("snapshot saved", "index", s.Index, "version", s.Version, "took", time.Since(began))
 	return archive.prune(ctx, s, k.Keep)
-}
-
-// Pipe runs write on another goroutine, and returns what it writes. Closing that waits for write to return.
-func Pipe(write func(io.Writer) error) io.ReadCloser {
-	r, w := io.Pipe()
-	p := &pipe{r, make(chan struct{})}
-	go func() {
-		defer close(p.done)
-		w.CloseWithError(write(w))
-	}()
-	return p
-}
-
-type pipe struct {
-	*io.PipeReader
-	done chan struct{}
-}
-
-func (p *pipe) Close() error {
-	p.PipeReader.Close()
-	<-p.done
-	return nil
 }

@@ -117,7 +117,7 @@ func (a *Archive) segment(ctx context.Context, number uint64) (*segment, error) 
 	name := segmentName(number)
 	data, err := store.Read(ctx, a.store, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, flaw(Missing, name, "the archive goes on after it")
+		return nil, cmp.Or[error](a.stillThere(ctx), flaw(Missing, name, "the archive goes on after it"))
 	} else if err != nil {
 		return nil, err
 	}

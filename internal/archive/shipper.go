@@ -94,6 +94,8 @@ func (s *shipper) findTail(ctx context.Context) error {
 			return err
 		}
 		s.update(func() { s.archive = archive })
+	} else if err := archive.stillThere(ctx); err != nil {
+		return err
 	}
 	snapshots, _, err := archive.snapshots(ctx)
 	if err != nil {
@@ -193,10 +195,8 @@ func (s *shipper) choose() (from source, err error) {
 
 // skip makes the draft begin at a replica's snapshot, as the first segment does, and any that follows a gap.
 func (s *shipper) skip(from string, log client.ReleasedLog) error {
-	best, _, _ := s.sources.serving()
 	d := s.draft
-	others := slices.ContainsFunc(best, func(r source) bool { return r.Name != from && r.Base <= d.end().Index })
-	if others || len(d.batches) > 0 || log.Snapshot.Index < log.Base {
+	if len(d.batches) > 0 || log.Snapshot.Index < log.Base || s.sources.mayHave(d.end().Index, from) {
 		s.sources.failed(from, errors.New("it has dropped the log that the archive needs"))
 		return errWaiting
 	}

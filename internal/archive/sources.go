@@ -21,6 +21,8 @@ const (
 	reportEvery, listEvery = 250 * time.Millisecond, 2 * time.Second
 	// trailingBatches is about half a second of a busy cluster's log. A replica that is further behind another is not read from.
 	trailingBatches = 250
+	// A gap is for ever, so a replica that has the missing log gets this long to return.
+	awaitReturn = time.Minute
 	// Round trips within this of each other count as the same.
 	sameSite = 5 * time.Millisecond
 )
@@ -35,7 +37,7 @@ type sources struct {
 	byName map[string]*source
 }
 
-// source is a replica, with its latest reply or else why there was none.
+// source is a replica, with its latest reply, and how the latest request went.
 type source struct {
 	client.Replica
 	client *client.Client // for this replica alone
@@ -43,6 +45,7 @@ type source struct {
 
 	client.ReleasedLog
 	err       error         // errWaiting, until it has first replied or failed
+	servedAt  time.Time     // when it last said that it serves
 	roundTrip time.Duration // the least so far
 }
 
@@ -103,10 +106,13 @@ func (s *sources) keepTold(ctx context.Context, to *source) error {
 			return err
 		}
 		s.mu.Lock()
-		if took := time.Since(began); err == nil {
-			to.roundTrip = min(cmp.Or(to.roundTrip, took), took)
+		if to.client, to.err = c, err; err == nil {
+			took := time.Since(began)
+			to.ReleasedLog, to.roundTrip = log, min(cmp.Or(to.roundTrip, took), took)
 		}
-		to.client, to.ReleasedLog, to.err = c, log, err
+		if log.Serving {
+			to.servedAt = time.Now()
+		}
 		if s.mu.Unlock(); sleep(ctx, reportEvery) != nil {
 			return nil
 		}
@@ -120,6 +126,18 @@ func (s *sources) failed(name string, err error) {
 	if from := s.byName[name]; from != nil {
 		from.err = err
 	}
+}
+
+// mayHave reports whether another replica than the named one, which has served lately, had the log after a batch.
+func (s *sources) mayHave(after uint64, except string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for name, r := range s.byName {
+		if name != except && r.Base <= after && time.Since(r.servedAt) < awaitReturn {
+			return true
+		}
+	}
+	return false
 }
 
 // serving returns the replicas that serve and keep up, best first: observers spare the voters, followers spare

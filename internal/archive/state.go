@@ -111,7 +111,7 @@ func (a *Archive) readSnapshot(ctx context.Context, s Snapshot, rate int64, read
 		return err
 	}
 	defer object.Close()
-	switch digest, err := read(paced(ctx, object, rate)); {
+	switch digest, err := read(Paced(ctx, object, rate)); {
 	case errors.Is(err, storage.ErrDamaged):
 		return flaw(Damaged, s.Name(), "%v", err)
 	case err != nil:
@@ -170,44 +170,4 @@ func (s *State) run(next *segment, until node.Until, emit node.Emit) (reached bo
 		s.next, s.sum = next.Number+1, next.sum
 	}
 	return reached, nil
-}
-
-// pacedReader ends with its context, and reads no faster than its rate.
-type pacedReader struct {
-	ctx  context.Context
-	from io.Reader
-	rate int64 // bytes a second, or 0 for any
-	due  time.Time
-}
-
-// pacedBytes is the most that passes at once.
-const pacedBytes = 256 << 10
-
-func paced(ctx context.Context, from io.Reader, rate int64) io.Reader {
-	return &pacedReader{ctx: ctx, from: from, rate: rate}
-}
-
-func (r *pacedReader) Read(p []byte) (int, error) {
-	if err := sleep(r.ctx, time.Until(r.due)); err != nil {
-		return 0, err
-	}
-	n, err := r.from.Read(p[:min(len(p), pacedBytes)])
-	if r.rate > 0 {
-		// It makes up for a tenth of a second, since a snapshot is written and sent in bursts.
-		if earliest := time.Now().Add(-100 * time.Millisecond); r.due.Before(earliest) {
-			r.due = earliest
-		}
-		r.due = r.due.Add(time.Duration(n) * time.Second / time.Duration(r.rate))
-	}
-	return n, err
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return context.Cause(ctx)
 }

@@ -16,8 +16,9 @@ import (
 )
 
 type exportCommand struct {
-	File string `arg:"" help:"Where to write it. The file must not exist. It is compressed if its name ends in .gz or .zst."`
-	From string `placeholder:"PLACE" help:"Export an archive or a backup, and not a live cluster."`
+	File         string `arg:"" help:"Where to write it. The file must not exist. It is compressed if its name ends in .gz or .zst."`
+	From         string `placeholder:"PLACE" help:"Export an archive or a backup, and not a live cluster."`
+	SnapshotRate quota  `default:"80MB" placeholder:"BYTES" help:"How much to copy from a live replica each second, so that its commands still get through (default ${default})."`
 	cutoff
 	target
 }
@@ -63,9 +64,9 @@ func (c *exportCommand) Run(ctx context.Context, out *output) error {
 
 // withState gives use the state to export, and does so again if one replica fails and another may not.
 func (c *exportCommand) withState(ctx context.Context, out *output, use func(state io.Reader) error) error {
-	useFile := func(file io.ReadCloser) error {
+	useFile := func(file io.ReadCloser, rate quota) error {
 		defer file.Close()
-		_, state, err := storage.ReadSnapshotFile(file)
+		_, state, err := storage.ReadSnapshotFile(archive.Paced(ctx, file, int64(rate)))
 		if err != nil {
 			return err
 		}
@@ -75,13 +76,15 @@ func (c *exportCommand) withState(ctx context.Context, out *output, use func(sta
 	case c.From == "" && c.chosen():
 		return errors.New("a live cluster has only its present state: name an archive with --from")
 	case c.From == "":
-		return c.withFreshSnapshot(ctx, out, func(_ string, copyTo func(io.Writer) error) error { return useFile(archive.Pipe(copyTo)) })
+		return c.withFreshSnapshot(ctx, out, func(_ string, copyTo func(io.Writer) error) error {
+			return useFile(archive.Pipe(copyTo), c.SnapshotRate)
+		})
 	case !isArchive(c.From):
 		file, err := c.openBackup(c.From)
 		if err != nil {
 			return err
 		}
-		return useFile(file)
+		return useFile(file, 0)
 	}
 	replay, err := c.replay(ctx, out, c.From)
 	if err != nil {

@@ -54,6 +54,10 @@ func (f folder) Upload(ctx context.Context, name string, content io.Reader) erro
 
 func (f folder) write(ctx context.Context, name string, content io.Reader, publish func(draft, path string) error) error {
 	path := f.path(name)
+	// Only an object at the top begins a store, so one that has been moved or unmounted is not begun again in its place.
+	if _, err := os.Stat(string(f)); err != nil && strings.Contains(name, "/") {
+		return err
+	}
 	if err := errors.Join(makeFolders(f.path(drafts)), makeFolders(filepath.Dir(path))); err != nil {
 		return err
 	}

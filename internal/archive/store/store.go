@@ -13,7 +13,7 @@ import (
 )
 
 // Store holds objects by name. A name's parts are separated by slashes.
-// Errors wrap fs.ErrNotExist and fs.ErrExist where those apply.
+// The first object must have none. Errors wrap fs.ErrNotExist and fs.ErrExist where those apply.
 type Store interface {
 	// Create adds a small object, unless there is one of that name. Of several that try at once, one succeeds.
 	Create(ctx context.Context, name string, data []byte) error

@@ -38,6 +38,7 @@ func conforms(t *testing.T, s Store) {
 		t.Fatalf("an empty store gave %v", err)
 	}
 
+	must(t, s.Create(ctx, "logbook", nil))
 	names := []string{"log/0/1", "log/0/2", "log/1/0", "log/1/1", "log/2/0"}
 	for _, name := range names {
 		results := make([]error, 7)
@@ -52,7 +53,6 @@ func conforms(t *testing.T, s Store) {
 			t.Errorf("a race ended with %v, and left %q, %v", results, data, err)
 		}
 	}
-	must(t, s.Create(ctx, "logbook", nil))
 	for i, after := range append([]string{""}, names...) {
 		if got := list(t, s, "log", after); !slices.Equal(got, names[i:]) {
 			t.Errorf("after %q come %q", after, got)
