@@ -347,3 +347,9 @@ It draws no random number, so every story and seed runs as before. The drill's t
 `FuzzIdentity` now wants a claimed disk to have our name and a level that this binary supports, where it wanted our name and the one format. `FuzzRestore` skips a snapshot's first line by its end, and not by its length.
 `mistakes.txtar` expects the release's number from `rulebook version`. The simulator's disk keeps a level, which draws nothing.
 **Review:** pending.
+
+## A new story about the archive's hold on the log
+
+`log-waits-for-the-archive.txt` and its two verbs are new, and no other story changed. Its first draft failed its own last check, that the log then shrinks below 100,000 bytes: trimming has always spared the
+last batch or two, and the story's flood had put 144,000 bytes in one. The story now ends its flood with two small batches, and the limit is the same. It fails if replicas ignore the archive.
+**Review:** pending.
