@@ -60,6 +60,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [One governor](governor.md): the pace of the fifth voter, a limit for each client, stalls, slow disks and a cut link.
 - [Permissions and revocation](access.md): grants in the certificate, a name on every command, and no lockout.
 - [Diameter](diameter.md): sessions in the account, a gateway with no state, and what to say when the outcome is unknown.
+- [The archive, and exports](archive.md): an archiver that replays what it saved, one chain without a lease, and records that stream.
 - [The feed](feed.md): a window outside the heap that readers poll, and a cursor that lives in Kafka.
 - [The command line](command-line.md): `dev`, `init`, `vouch` and their tests.
 - [A first start on empty volumes](first-start.md): telling it from the loss of them all.
