@@ -88,6 +88,7 @@ These are single runs on one machine that other work kept at a load of about 100
   A replica that has served within the last minute, and had that log, is now waited for. Reading the code found this, and `TestAReplicaThatFailsForAMomentMakesNoGap` holds it.
 - **A folder that was unmounted would have been begun again** on the disk beneath it, with the archiver reporting progress and the replicas dropping their log.
   Now only the manifest may create the folder, and a missing manifest counts as a store that is down.
+- **A second archiver under load might never say that it was ready,** since that waited for a segment of its own, and the loser of one race starts the next late.
 - **The outage of 200 s did not test what it was meant to.** We had reckoned on 40 bytes a command. At 22, that log fitted in the 320 MiB that replicas keep anyway.
   The story `log-waits-for-the-archive` tests the holding instead, and fails without it.
 

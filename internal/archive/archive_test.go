@@ -307,6 +307,37 @@ func TestAnArchiveOutlastsItsStoreAndItsSources(t *testing.T) {
 	}
 }
 
+// tardy is a store at which another archiver is always first.
+type tardy struct{ store.Store }
+
+func (s tardy) Create(ctx context.Context, name string, data []byte) error {
+	for there := false; !there && sleep(ctx, 10*time.Millisecond) == nil; {
+		there, _ = s.Has(ctx, name)
+	}
+	return s.Store.Create(ctx, name, data)
+}
+
+// traffic keeps the cluster busy with another account until stop is called, and does more between the calls.
+func (l *ledger) traffic(t *testing.T, between func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for sleep(ctx, 10*time.Millisecond) == nil {
+			l.client.Call(ctx, "add", servertest.Change{Account: "bob", Amount: 1}, nil)
+			between(ctx)
+		}
+	})
+	return func() { cancel(); running.Wait() }
+}
+
+func TestAnArchiverThatAlwaysLosesTheRaceIsReady(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	l.archive(t, folder(t, l.dir), time.Hour, time.Hour)
+	defer l.traffic(t, func(context.Context) {})()
+	l.archive(t, tardy{folder(t, l.dir)}, time.Hour, time.Hour)
+}
+
 func TestAFolderThatVanishesIsNotBegunAgain(t *testing.T) {
 	t.Parallel()
 	l := newLedger(t, "a")
@@ -337,17 +368,9 @@ func TestAnArchiverGetsPastAFlaw(t *testing.T) {
 	must(t, os.Remove(filepath.Join(l.dir, segmentName(2))))
 
 	// It needs a later snapshot from the cluster, and those come only with more commands.
-	ctx, cancel := context.WithCancel(t.Context())
-	var traffic sync.WaitGroup
-	traffic.Go(func() {
-		for sleep(ctx, 100*time.Millisecond) == nil {
-			l.client.Call(ctx, "add", servertest.Change{Account: "bob", Amount: 1}, nil)
-			l.client.Backup(ctx, "a1", io.Discard)
-		}
-	})
+	stopTraffic := l.traffic(t, func(ctx context.Context) { l.client.Backup(ctx, "a1", io.Discard) })
 	stop = l.archive(t, folder(t, l.dir), time.Hour, time.Hour)
-	cancel()
-	traffic.Wait()
+	stopTraffic()
 	l.awaitAlarm(t, segmentName(2)+" is missing", true)
 	l.addAndAwait(t)
 	stop()

@@ -221,6 +221,7 @@ func (s *shipper) save(ctx context.Context) error {
 	}
 	// Even an error may have left the segment there, so only the store can say where the log ends.
 	if s.tail = nil; errors.Is(err, fs.ErrExist) {
+		s.update(func() { s.caughtUp = s.caughtUp || s.drained }) // it is ready to take over, even if it never wins
 		return nil
 	}
 	return err
