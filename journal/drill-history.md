@@ -77,4 +77,6 @@ We had rejected sending a hash, because it could not show what differed. But the
 with a 128-bit hash of every field, about 90 bytes with the record around it, and the checker hashes the model's account in the same way. That removes the first limit and about half of the second.
 The readers also had equal parts, so the slowest machine set the pace. They now take short stretches as their answers come, and keep twice as many reads under way.
 
-What remains is the cluster's own rate. A method that reads many accounts at once would raise it, but would add to Lanterna's rules something that only the drill needs.
+On one set of separate machines, a run of 11.4 million commands then took 90 s to check, where it had taken 131 s. Reading the accounts fell from 120 s to 54, and took 41 s on another set.
+**We expected the cluster to be the limit next, and it is the checker's processors:** 40 s for the answers, and then 50 s to work out and hash 30 million accounts.
+Their profile is flat. The model takes 38%, hashing 11%, reading the history 15% and the collector 12%.

@@ -105,7 +105,7 @@ These are single runs on one busy machine:
 | `--first-try 120ms`: one voter is frozen for 3 s, at 6,000 calls a second | 633 ms | 178 ms |
 
 The first two rows gain little, because that voter's front door starved with the rest of it, and its balancer left it after half a second either way.
-With one voter stopped for 30 ms in every 200, the slowest call took 73 ms, against 69 ms before the fault.
+With one voter stopped for 30 ms in every 200, the slowest call took 73 ms, against 69 ms before the fault. Its `/readyz` answered 503 from 0.7 s after the first stall until 0.7 s after the last.
 
 ## Callers who never slow down
 
