@@ -353,3 +353,9 @@ It draws no random number, so every story and seed runs as before. The drill's t
 `log-waits-for-the-archive.txt` and its two verbs are new, and no other story changed. Its first draft failed its own last check, that the log then shrinks below 100,000 bytes: trimming has always spared the
 last batch or two, and the story's flood had put 144,000 bytes in one. The story now ends its flood with two small batches, and the limit is the same. It fails if replicas ignore the archive.
 **Review:** pending.
+
+## `failed-log.txtar` now makes its full disk fail
+
+The script filled a voter's disk and waited for its log to fail, but sent nothing. An idle cluster saves nothing, so the script passed only if some save was still to come,
+and once waited for two minutes while the voter rightly went on serving. It now sends commands through that voter until the log fails. No check, limit or timeout was changed or removed.
+**Review:** pending.
