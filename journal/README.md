@@ -51,7 +51,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 **Clients and operators**
 
 - [gRPC streams and HTTP](client-protocol.md): both on one port.
-- [HTTP at full rate](http.md): JSON over HTTP/2, why we left net/http for calls, and cheap refusals.
+- [HTTP at full rate](http.md): JSON over HTTP/2, why we left net/http for calls, cheap refusals, and the callers of a replica that lags.
 - [Loading a file exactly once](batches.md): one sequence number in place of millions of receipts.
 - [When a client gives up on its replica](client-failover.md): suspect quickly, and move only on proof.
 - [Format levels](format-levels.md): one number in the state, why packets carry it too, and what the fixtures hold.

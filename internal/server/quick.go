@@ -48,29 +48,29 @@ func (s *Server) takeCall(from *conn, r *h2.Request) bool {
 	if !isCall || r.Method != http.MethodPost || fromPage || s.permit(from, needMember, path) != nil || s.stopping.Err() != nil {
 		return false
 	}
-	k := &quickCall{server: s, single: single{from: from, arrived: time.Now()}, call: api.Command{Method: method, IntegersAsStrings: quoted}}
+	k := &quickCall{server: s, single: single{arrived: time.Now()}, call: api.Command{Method: method, IntegersAsStrings: quoted}}
 	if !from.caller.enter(s.advice) {
 		k.refusal = tooMany
 		r.Reply(k, 0)
 		return true
 	}
-	command := k.encode(r)
+	command := k.encode(from, r)
 	if command == nil {
 		from.caller.leave()
 		return false
 	}
 	k.command, k.done = &k.call, func() { r.Reply(k, len(k.receipt.Reply)+len(k.answer.GetJson())) }
-	s.submit(&k.single, command)
+	s.submit(from, &k.single, command)
 	return true
 }
 
 // encode returns nil unless the call is sound. A path with anything odd in it names no method.
-func (k *quickCall) encode(r *h2.Request) []byte {
+func (k *quickCall) encode(from *conn, r *h2.Request) []byte {
 	k.call.Json = cmp.Or(string(r.Body), "{}")
 	if len(r.Body) > api.MaxMessageBytes || readKey(&k.call, r.Header("idempotency-key"), r.Header("idempotency-lifetime")) != nil {
 		return nil
 	}
-	command, _, _ := k.server.encode(k.from, &k.call, k.server.backend.Catalog())
+	command, _, _ := k.server.encode(from, &k.call, k.server.backend.Catalog())
 	return command
 }
 

@@ -18,8 +18,10 @@ import (
 // it for them, and passes their calls to a neighbour. A new call goes only there. One that already waits here
 // goes there as well if a copy is harmless, because it has a key or only reads. The first answer ends it.
 type single struct {
-	from    *conn
+	caller  *caller
+	name    string // in its credentials
 	command *api.Command
+	inJSON  bool
 	arrived time.Time
 	// done is called once, when receipt, answer or refusal has been set.
 	done    func()
@@ -33,8 +35,12 @@ type single struct {
 	ended   bool
 }
 
-// reviewEvery is how often the waiting calls are looked at, while there are any.
-const reviewEvery = 20 * time.Millisecond
+const (
+	// reviewEvery is how often the waiting calls are looked at, while there are any.
+	reviewEvery = 20 * time.Millisecond
+	// A larger call is never passed on. It would have to be kept, and no budget counts it once its caller has hung up.
+	passableBytes = 2 << 10
+)
 
 // waiting holds the calls that a neighbour could take over. Those that have ended are dropped at the next review.
 type waiting struct {
@@ -44,14 +50,18 @@ type waiting struct {
 }
 
 // submit starts a call that its caller has room for, and gives that room back when no try is under way any more.
-func (s *Server) submit(k *single, encoded []byte) {
-	k.tries = 1
-	passable := k.command.Json != "" && k.command.Sequence == 0
+func (s *Server) submit(from *conn, k *single, encoded []byte) {
+	c := k.command
+	k.caller, k.name, k.inJSON, k.tries = from.caller, from.member.Name, c.Json != "", 1
+	passable := k.inJSON && c.Sequence == 0 && sizeOf(c) <= passableBytes
+	if !passable { // Only what shapes the answer is kept.
+		*c = api.Command{Tag: c.Tag, Method: c.Method, IntegersAsStrings: c.IntegersAsStrings}
+	}
 	if passable && s.advice.Lags() {
 		s.pass(k)
 		return
 	}
-	if passable && (len(k.command.Id) > 0 || s.onlyReads(k.command.Method)) {
+	if passable && (len(c.Id) > 0 || s.onlyReads(c.Method)) {
 		s.keepWaiting(k)
 	}
 	s.backend.Submit(encoded, func(receipt machine.Receipt, err error) {
@@ -70,7 +80,7 @@ func (s *Server) onlyReads(name string) bool {
 
 func (s *Server) pass(k *single) {
 	s.passed.Add(1)
-	s.neighbours.Pass(k.from.member.Name, k.command, func(answer *api.Answer, refusal *api.Refusal) {
+	s.neighbours.Pass(k.name, k.command, func(answer *api.Answer, refusal *api.Refusal) {
 		k.settle(refusal, func() { k.answer = answer })
 	})
 }
@@ -83,7 +93,7 @@ func (k *single) settle(refusal *api.Refusal, keep func()) {
 	ends := !k.ended && (refusal == nil || last)
 	k.ended, k.unknown = k.ended || ends, k.unknown || refusal.GetUnknown()
 	if k.mu.Unlock(); last {
-		k.from.caller.leave()
+		k.caller.leave()
 	}
 	if !ends {
 		return
@@ -135,7 +145,7 @@ func (s *Server) outcome(ctx context.Context, k *single, room *api.Answer) (*api
 	refusal := k.refusal
 	if refusal == nil {
 		room.Tag, room.History = k.command.Tag, s.backend.History()
-		if fillAnswer(room, &k.receipt); k.command.Json != "" {
+		if fillAnswer(room, &k.receipt); k.inJSON {
 			refusal = s.replyAsJSON(ctx, room, k.command.Method, k.command.IntegersAsStrings)
 		}
 	}
