@@ -42,6 +42,7 @@ type comparison struct {
 	Trial    time.Duration `default:"10s" help:"Try each rate for this long."`
 	Limit    time.Duration `default:"250ms" help:"A rate is sustained if all is answered, with a p99 within this."`
 	Refine   int           `default:"2" help:"Halve the gap between a rate that is sustained and one that is not this many times."`
+	Rates    []float64     `help:"Try only these rates, in this order, in place of a search."`
 	Common   float64       `default:"30000" help:"Rewrite under this many commands a second."`
 	Rewrite  time.Duration `default:"30s" help:"Keep the load up this long for a rewrite."`
 	Repeats  int           `default:"1" help:"Do it all this many times."`

@@ -33,16 +33,34 @@ const rewriteAt = 3 * time.Second
 // lowestRate is where a search gives up.
 const lowestRate = 100
 
+func (c *comparison) sustained(t trial) bool { return t.missed == 0 && time.Duration(t.p99) <= c.Limit }
+
+func (c *comparison) highestListed(try func(rate float64) (trial, error)) (best trial, err error) {
+	for _, rate := range c.Rates {
+		t, err := try(rate)
+		if err != nil {
+			return best, err
+		}
+		if c.sustained(t) && t.rate > best.rate {
+			best = t
+		}
+	}
+	return best, nil
+}
+
 // highest returns the trial of the highest sustained rate, or a zero one if it found none.
 // It doubles or halves a guess until the limit lies between two rates, and then closes in.
 func (c *comparison) highest(guess float64, try func(rate float64) (trial, error)) (best trial, err error) {
+	if len(c.Rates) > 0 {
+		return c.highestListed(try)
+	}
 	tooHigh := math.Inf(1)
 	for rate, refined := guess, 0; rate >= lowestRate; {
 		t, err := try(rate)
 		if err != nil {
 			return best, err
 		}
-		if t.missed == 0 && time.Duration(t.p99) <= c.Limit {
+		if c.sustained(t) {
 			best = t
 		} else {
 			tooHigh = rate
