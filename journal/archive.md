@@ -68,18 +68,21 @@ and their hashes are summed on the way to recompute the digest. Each core compre
 | gzip, level 2 | 12.7 s | 240 MB | 568 MiB |
 
 We expected compression to cost the most. It costs less than writing the plain file does. With 92% of two million records still to convert, an export took 10.5 µs of processor time a record.
-So 30 million should take 40 s of eight cores, and the copy from the replica sets the time: under two minutes, at the default 80 MB/s.
+So 30 million should take 40 s of eight cores, and the replica sets the time: about a minute to write a fresh snapshot, and nearly two to send it at the default 80 MB/s.
 
 ## Figures
 
-These are single runs on one machine that other work kept at a load of about 100, with versitygw as the store. They say nothing about the voters' waits.
+These are single runs on one machine that other work kept at a load of 30 to 120, with versitygw as the store. They say nothing about the voters' waits.
 
 | Run | Result |
 |---|---|
 | Seven voters, two million accounts, 60,000 commands a second through a rewrite | The lag was 0.36 s at the median, 0.69 s at p99 and 0.78 s at worst. The archiver used 0.7 cores and 1.4 GB. A snapshot took 280 bytes an account |
 | The same run, with all seven and the archiver killed in mid-rewrite | The last 0.56 s were missing. `restore` took 11 s, and all seven served 47 s after the kill. The 1,988,618 accounts without a write in flight matched the model |
 | Three voters, a million accounts, and the store down for 200 s at 60,000 a second | It caught up in 19 s, at 700,000 commands a second. The log took 22 bytes a command |
-| `verify` of those 16 million commands, on eight threads | 43 s, which is 370,000 a second |
+| One voter, ten million accounts, and an archiver started under that load | The lag was at most 0.99 s, while it copied its first snapshot too. It took 4.1 GiB, and the voter 5.1 |
+| An export from that cluster, with 91% of the records still to convert, on eight threads | 60 s, 557 MiB of memory, and 2.05 GB of zstd. Three times that is three minutes |
+| A restore from its archive, replaying most of the opening, the rewrite and 14 million commands | 59 s, and 4.1 GiB |
+| `verify` of the 16 million commands of the three voters, on eight threads | 43 s, which is 370,000 a second |
 | `feed --archive`, to a pipe | 166,000 lines a second |
 
 ## What went wrong on the way
