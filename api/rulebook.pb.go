@@ -546,8 +546,11 @@ type Answers struct {
 	// Set while the replica gets more messages than it cares to. The client should let this
 	// long pass between two of its own, so that more commands share each. Nothing enforces it.
 	GapMicroseconds uint32 `protobuf:"varint,9,opt,name=gap_microseconds,json=gapMicroseconds,proto3" json:"gap_microseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The list of voters in JSON, as in a status. Once they have changed, it comes
+	// at the start of a stream and after each change, so that the client can follow.
+	Voters        string `protobuf:"bytes,14,opt,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answers) Reset() {
@@ -634,6 +637,13 @@ func (x *Answers) GetGapMicroseconds() uint32 {
 		return x.GapMicroseconds
 	}
 	return 0
+}
+
+func (x *Answers) GetVoters() string {
+	if x != nil {
+		return x.Voters
+	}
+	return ""
 }
 
 // Pulse is a sign of life from a replica.
@@ -3270,6 +3280,138 @@ func (x *RaiseLevelReply) GetIndex() uint64 {
 	return 0
 }
 
+type ChangeVotersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "admit", "promote" or "remove".
+	Step string `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// To admit a learner: its site, and its HOST:PORT for clients and for other replicas.
+	Site   string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	Client string `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
+	Peer   string `protobuf:"bytes,5,opt,name=peer,proto3" json:"peer,omitempty"`
+	// Allows a change after which the cluster no longer survives the loss of any one site.
+	Force         bool `protobuf:"varint,6,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeVotersRequest) Reset() {
+	*x = ChangeVotersRequest{}
+	mi := &file_rulebook_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeVotersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeVotersRequest) ProtoMessage() {}
+
+func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeVotersRequest.ProtoReflect.Descriptor instead.
+func (*ChangeVotersRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *ChangeVotersRequest) GetStep() string {
+	if x != nil {
+		return x.Step
+	}
+	return ""
+}
+
+func (x *ChangeVotersRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChangeVotersRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ChangeVotersRequest) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *ChangeVotersRequest) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *ChangeVotersRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type ChangeVotersReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The list of voters, as under "voters" in a status.
+	Json          string `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeVotersReply) Reset() {
+	*x = ChangeVotersReply{}
+	mi := &file_rulebook_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeVotersReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeVotersReply) ProtoMessage() {}
+
+func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeVotersReply.ProtoReflect.Descriptor instead.
+func (*ChangeVotersReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ChangeVotersReply) GetJson() string {
+	if x != nil {
+		return x.Json
+	}
+	return ""
+}
+
 type DownloadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -3280,7 +3422,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3434,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3447,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{43}
+	return file_rulebook_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -3341,7 +3483,7 @@ type Direction struct {
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3495,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3508,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{44}
+	return file_rulebook_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -3429,7 +3571,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3583,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3596,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{45}
+	return file_rulebook_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -3502,7 +3644,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3656,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3669,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{46}
+	return file_rulebook_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Plan) GetJson() string {
@@ -3546,7 +3688,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3700,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3713,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{47}
+	return file_rulebook_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -3589,7 +3731,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3743,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3756,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{48}
+	return file_rulebook_proto_rawDescGZIP(), []int{50}
 }
 
 type PostPlanReply struct {
@@ -3625,7 +3767,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3637,7 +3779,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3650,7 +3792,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{49}
+	return file_rulebook_proto_rawDescGZIP(), []int{51}
 }
 
 type BackupRequest struct {
@@ -3663,7 +3805,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3817,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3830,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{50}
+	return file_rulebook_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BackupRequest) GetAsItIs() bool {
@@ -3708,7 +3850,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3862,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3875,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{51}
+	return file_rulebook_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -3753,7 +3895,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3907,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3920,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{52}
+	return file_rulebook_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -3796,7 +3938,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3950,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3963,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{53}
+	return file_rulebook_proto_rawDescGZIP(), []int{55}
 }
 
 type ResolveRequest struct {
@@ -3832,7 +3974,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +3986,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +3999,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{54}
+	return file_rulebook_proto_rawDescGZIP(), []int{56}
 }
 
 type ResolveReply struct {
@@ -3868,7 +4010,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +4022,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +4035,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{55}
+	return file_rulebook_proto_rawDescGZIP(), []int{57}
 }
 
 // LogPosition names a batch, which is one Raft entry.
@@ -3907,7 +4049,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +4061,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4074,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{56}
+	return file_rulebook_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -3961,7 +4103,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4115,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4128,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{57}
+	return file_rulebook_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -4018,7 +4160,7 @@ type LogPart struct {
 
 func (x *LogPart) Reset() {
 	*x = LogPart{}
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4030,7 +4172,7 @@ func (x *LogPart) String() string {
 func (*LogPart) ProtoMessage() {}
 
 func (x *LogPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4043,7 +4185,7 @@ func (x *LogPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
 func (*LogPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{58}
+	return file_rulebook_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *LogPart) GetBase() uint64 {
@@ -4092,7 +4234,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +4246,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4259,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{59}
+	return file_rulebook_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LogBatch) GetPosition() *LogPosition {
@@ -4144,7 +4286,7 @@ type ReleasedRequest struct {
 
 func (x *ReleasedRequest) Reset() {
 	*x = ReleasedRequest{}
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4156,7 +4298,7 @@ func (x *ReleasedRequest) String() string {
 func (*ReleasedRequest) ProtoMessage() {}
 
 func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4169,7 +4311,7 @@ func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedRequest.ProtoReflect.Descriptor instead.
 func (*ReleasedRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{60}
+	return file_rulebook_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReleasedRequest) GetAfter() *LogPosition {
@@ -4203,7 +4345,7 @@ type ReleasedLog struct {
 
 func (x *ReleasedLog) Reset() {
 	*x = ReleasedLog{}
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4215,7 +4357,7 @@ func (x *ReleasedLog) String() string {
 func (*ReleasedLog) ProtoMessage() {}
 
 func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4228,7 +4370,7 @@ func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedLog.ProtoReflect.Descriptor instead.
 func (*ReleasedLog) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{61}
+	return file_rulebook_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReleasedLog) GetCluster() string {
@@ -4332,7 +4474,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4486,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4499,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{62}
+	return file_rulebook_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ArchiveReport) GetName() string {
@@ -4417,7 +4559,7 @@ type BootstrapPart struct {
 
 func (x *BootstrapPart) Reset() {
 	*x = BootstrapPart{}
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4429,7 +4571,7 @@ func (x *BootstrapPart) String() string {
 func (*BootstrapPart) ProtoMessage() {}
 
 func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4442,7 +4584,7 @@ func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPart.ProtoReflect.Descriptor instead.
 func (*BootstrapPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{63}
+	return file_rulebook_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *BootstrapPart) GetVolume() string {
@@ -4474,7 +4616,7 @@ type BootstrapReply struct {
 
 func (x *BootstrapReply) Reset() {
 	*x = BootstrapReply{}
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4486,7 +4628,7 @@ func (x *BootstrapReply) String() string {
 func (*BootstrapReply) ProtoMessage() {}
 
 func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4499,7 +4641,7 @@ func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReply.ProtoReflect.Descriptor instead.
 func (*BootstrapReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{64}
+	return file_rulebook_proto_rawDescGZIP(), []int{66}
 }
 
 type RejoinRequest struct {
@@ -4510,7 +4652,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4664,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4677,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{65}
+	return file_rulebook_proto_rawDescGZIP(), []int{67}
 }
 
 type RejoinReply struct {
@@ -4548,7 +4690,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4702,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4715,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{66}
+	return file_rulebook_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -4623,7 +4765,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bCommands\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.rulebook.v1.CommandR\bcommands\x12\x1d\n" +
 	"\n" +
-	"want_pulse\x18\x02 \x01(\bR\twantPulse\"\xfc\x02\n" +
+	"want_pulse\x18\x02 \x01(\bR\twantPulse\"\x94\x03\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.rulebook.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12J\n" +
@@ -4632,7 +4774,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\ahistory\x18\x0f \x01(\tR\ahistory\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1c\n" +
 	"\telsewhere\x18\x06 \x03(\tR\telsewhere\x12)\n" +
-	"\x10gap_microseconds\x18\t \x01(\rR\x0fgapMicroseconds\x1a?\n" +
+	"\x10gap_microseconds\x18\t \x01(\rR\x0fgapMicroseconds\x12\x16\n" +
+	"\x06voters\x18\x0e \x01(\tR\x06voters\x1a?\n" +
 	"\x11DescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"W\n" +
@@ -4837,7 +4980,16 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"'\n" +
 	"\x0fRaiseLevelReply\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"C\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\x93\x01\n" +
+	"\x13ChangeVotersRequest\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\x12\x16\n" +
+	"\x06client\x18\x04 \x01(\tR\x06client\x12\x12\n" +
+	"\x04peer\x18\x05 \x01(\tR\x04peer\x12\x14\n" +
+	"\x05force\x18\x06 \x01(\bR\x05force\"'\n" +
+	"\x11ChangeVotersReply\x12\x12\n" +
+	"\x04json\x18\x01 \x01(\tR\x04json\"C\n" +
 	"\x0fDownloadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\"\x9d\x01\n" +
@@ -4931,7 +5083,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\xdd\x0e\n" +
+	"\rACTION_RESUME\x10\x032\xaf\x0f\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
@@ -4948,7 +5100,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05Steer\x12\x19.rulebook.v1.SteerRequest\x1a\x17.rulebook.v1.SteerReply\x12G\n" +
 	"\tSetQuotas\x12\x1d.rulebook.v1.SetQuotasRequest\x1a\x1b.rulebook.v1.SetQuotasReply\x12J\n" +
 	"\n" +
-	"RaiseLevel\x12\x1e.rulebook.v1.RaiseLevelRequest\x1a\x1c.rulebook.v1.RaiseLevelReply\x12<\n" +
+	"RaiseLevel\x12\x1e.rulebook.v1.RaiseLevelRequest\x1a\x1c.rulebook.v1.RaiseLevelReply\x12P\n" +
+	"\fChangeVoters\x12 .rulebook.v1.ChangeVotersRequest\x1a\x1e.rulebook.v1.ChangeVotersReply\x12<\n" +
 	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12>\n" +
 	"\x06Revoke\x12\x1a.rulebook.v1.RevokeRequest\x1a\x18.rulebook.v1.RevokeReply\x12G\n" +
 	"\tSetRelays\x12\x1d.rulebook.v1.SetRelaysRequest\x1a\x1b.rulebook.v1.SetRelaysReply\x12D\n" +
@@ -4977,89 +5130,91 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_rulebook_proto_goTypes = []any{
-	(Outcome)(0),              // 0: rulebook.v1.Outcome
-	(Action)(0),               // 1: rulebook.v1.Action
-	(*Command)(nil),           // 2: rulebook.v1.Command
-	(*Answer)(nil),            // 3: rulebook.v1.Answer
-	(*Refusal)(nil),           // 4: rulebook.v1.Refusal
-	(*Commands)(nil),          // 5: rulebook.v1.Commands
-	(*Answers)(nil),           // 6: rulebook.v1.Answers
-	(*Pulse)(nil),             // 7: rulebook.v1.Pulse
-	(*PositionRequest)(nil),   // 8: rulebook.v1.PositionRequest
-	(*PositionReply)(nil),     // 9: rulebook.v1.PositionReply
-	(*PingRequest)(nil),       // 10: rulebook.v1.PingRequest
-	(*PingReply)(nil),         // 11: rulebook.v1.PingReply
-	(*FeedRequest)(nil),       // 12: rulebook.v1.FeedRequest
-	(*FeedPart)(nil),          // 13: rulebook.v1.FeedPart
-	(*Write)(nil),             // 14: rulebook.v1.Write
-	(*DescribeRequest)(nil),   // 15: rulebook.v1.DescribeRequest
-	(*Description)(nil),       // 16: rulebook.v1.Description
-	(*Method)(nil),            // 17: rulebook.v1.Method
-	(*VersionsRequest)(nil),   // 18: rulebook.v1.VersionsRequest
-	(*VersionList)(nil),       // 19: rulebook.v1.VersionList
-	(*Version)(nil),           // 20: rulebook.v1.Version
-	(*Probation)(nil),         // 21: rulebook.v1.Probation
-	(*StatusRequest)(nil),     // 22: rulebook.v1.StatusRequest
-	(*StatusReply)(nil),       // 23: rulebook.v1.StatusReply
-	(*Chunk)(nil),             // 24: rulebook.v1.Chunk
-	(*StageReply)(nil),        // 25: rulebook.v1.StageReply
-	(*ProgressRequest)(nil),   // 26: rulebook.v1.ProgressRequest
-	(*ProgressReply)(nil),     // 27: rulebook.v1.ProgressReply
-	(*Schedule)(nil),          // 28: rulebook.v1.Schedule
-	(*Staged)(nil),            // 29: rulebook.v1.Staged
-	(*Vote)(nil),              // 30: rulebook.v1.Vote
-	(*Migration)(nil),         // 31: rulebook.v1.Migration
-	(*Activation)(nil),        // 32: rulebook.v1.Activation
-	(*Activated)(nil),         // 33: rulebook.v1.Activated
-	(*RollbackRequest)(nil),   // 34: rulebook.v1.RollbackRequest
-	(*SteerRequest)(nil),      // 35: rulebook.v1.SteerRequest
-	(*SteerReply)(nil),        // 36: rulebook.v1.SteerReply
-	(*RevokeRequest)(nil),     // 37: rulebook.v1.RevokeRequest
-	(*RevokeReply)(nil),       // 38: rulebook.v1.RevokeReply
-	(*SetRelaysRequest)(nil),  // 39: rulebook.v1.SetRelaysRequest
-	(*SetRelaysReply)(nil),    // 40: rulebook.v1.SetRelaysReply
-	(*SetQuotasRequest)(nil),  // 41: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),    // 42: rulebook.v1.SetQuotasReply
-	(*RaiseLevelRequest)(nil), // 43: rulebook.v1.RaiseLevelRequest
-	(*RaiseLevelReply)(nil),   // 44: rulebook.v1.RaiseLevelReply
-	(*DownloadRequest)(nil),   // 45: rulebook.v1.DownloadRequest
-	(*Direction)(nil),         // 46: rulebook.v1.Direction
-	(*RehearsalReport)(nil),   // 47: rulebook.v1.RehearsalReport
-	(*Plan)(nil),              // 48: rulebook.v1.Plan
-	(*CueRequest)(nil),        // 49: rulebook.v1.CueRequest
-	(*CueReply)(nil),          // 50: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),     // 51: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),     // 52: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),        // 53: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),      // 54: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),        // 55: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),    // 56: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),      // 57: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),       // 58: rulebook.v1.LogPosition
-	(*LogRequest)(nil),        // 59: rulebook.v1.LogRequest
-	(*LogPart)(nil),           // 60: rulebook.v1.LogPart
-	(*LogBatch)(nil),          // 61: rulebook.v1.LogBatch
-	(*ReleasedRequest)(nil),   // 62: rulebook.v1.ReleasedRequest
-	(*ReleasedLog)(nil),       // 63: rulebook.v1.ReleasedLog
-	(*ArchiveReport)(nil),     // 64: rulebook.v1.ArchiveReport
-	(*BootstrapPart)(nil),     // 65: rulebook.v1.BootstrapPart
-	(*BootstrapReply)(nil),    // 66: rulebook.v1.BootstrapReply
-	(*RejoinRequest)(nil),     // 67: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),       // 68: rulebook.v1.RejoinReply
-	nil,                       // 69: rulebook.v1.Answers.DescriptionsEntry
-	nil,                       // 70: rulebook.v1.FeedPart.DescriptionsEntry
+	(Outcome)(0),                // 0: rulebook.v1.Outcome
+	(Action)(0),                 // 1: rulebook.v1.Action
+	(*Command)(nil),             // 2: rulebook.v1.Command
+	(*Answer)(nil),              // 3: rulebook.v1.Answer
+	(*Refusal)(nil),             // 4: rulebook.v1.Refusal
+	(*Commands)(nil),            // 5: rulebook.v1.Commands
+	(*Answers)(nil),             // 6: rulebook.v1.Answers
+	(*Pulse)(nil),               // 7: rulebook.v1.Pulse
+	(*PositionRequest)(nil),     // 8: rulebook.v1.PositionRequest
+	(*PositionReply)(nil),       // 9: rulebook.v1.PositionReply
+	(*PingRequest)(nil),         // 10: rulebook.v1.PingRequest
+	(*PingReply)(nil),           // 11: rulebook.v1.PingReply
+	(*FeedRequest)(nil),         // 12: rulebook.v1.FeedRequest
+	(*FeedPart)(nil),            // 13: rulebook.v1.FeedPart
+	(*Write)(nil),               // 14: rulebook.v1.Write
+	(*DescribeRequest)(nil),     // 15: rulebook.v1.DescribeRequest
+	(*Description)(nil),         // 16: rulebook.v1.Description
+	(*Method)(nil),              // 17: rulebook.v1.Method
+	(*VersionsRequest)(nil),     // 18: rulebook.v1.VersionsRequest
+	(*VersionList)(nil),         // 19: rulebook.v1.VersionList
+	(*Version)(nil),             // 20: rulebook.v1.Version
+	(*Probation)(nil),           // 21: rulebook.v1.Probation
+	(*StatusRequest)(nil),       // 22: rulebook.v1.StatusRequest
+	(*StatusReply)(nil),         // 23: rulebook.v1.StatusReply
+	(*Chunk)(nil),               // 24: rulebook.v1.Chunk
+	(*StageReply)(nil),          // 25: rulebook.v1.StageReply
+	(*ProgressRequest)(nil),     // 26: rulebook.v1.ProgressRequest
+	(*ProgressReply)(nil),       // 27: rulebook.v1.ProgressReply
+	(*Schedule)(nil),            // 28: rulebook.v1.Schedule
+	(*Staged)(nil),              // 29: rulebook.v1.Staged
+	(*Vote)(nil),                // 30: rulebook.v1.Vote
+	(*Migration)(nil),           // 31: rulebook.v1.Migration
+	(*Activation)(nil),          // 32: rulebook.v1.Activation
+	(*Activated)(nil),           // 33: rulebook.v1.Activated
+	(*RollbackRequest)(nil),     // 34: rulebook.v1.RollbackRequest
+	(*SteerRequest)(nil),        // 35: rulebook.v1.SteerRequest
+	(*SteerReply)(nil),          // 36: rulebook.v1.SteerReply
+	(*RevokeRequest)(nil),       // 37: rulebook.v1.RevokeRequest
+	(*RevokeReply)(nil),         // 38: rulebook.v1.RevokeReply
+	(*SetRelaysRequest)(nil),    // 39: rulebook.v1.SetRelaysRequest
+	(*SetRelaysReply)(nil),      // 40: rulebook.v1.SetRelaysReply
+	(*SetQuotasRequest)(nil),    // 41: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),      // 42: rulebook.v1.SetQuotasReply
+	(*RaiseLevelRequest)(nil),   // 43: rulebook.v1.RaiseLevelRequest
+	(*RaiseLevelReply)(nil),     // 44: rulebook.v1.RaiseLevelReply
+	(*ChangeVotersRequest)(nil), // 45: rulebook.v1.ChangeVotersRequest
+	(*ChangeVotersReply)(nil),   // 46: rulebook.v1.ChangeVotersReply
+	(*DownloadRequest)(nil),     // 47: rulebook.v1.DownloadRequest
+	(*Direction)(nil),           // 48: rulebook.v1.Direction
+	(*RehearsalReport)(nil),     // 49: rulebook.v1.RehearsalReport
+	(*Plan)(nil),                // 50: rulebook.v1.Plan
+	(*CueRequest)(nil),          // 51: rulebook.v1.CueRequest
+	(*CueReply)(nil),            // 52: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),       // 53: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),       // 54: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),          // 55: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),        // 56: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),          // 57: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),      // 58: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),        // 59: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),         // 60: rulebook.v1.LogPosition
+	(*LogRequest)(nil),          // 61: rulebook.v1.LogRequest
+	(*LogPart)(nil),             // 62: rulebook.v1.LogPart
+	(*LogBatch)(nil),            // 63: rulebook.v1.LogBatch
+	(*ReleasedRequest)(nil),     // 64: rulebook.v1.ReleasedRequest
+	(*ReleasedLog)(nil),         // 65: rulebook.v1.ReleasedLog
+	(*ArchiveReport)(nil),       // 66: rulebook.v1.ArchiveReport
+	(*BootstrapPart)(nil),       // 67: rulebook.v1.BootstrapPart
+	(*BootstrapReply)(nil),      // 68: rulebook.v1.BootstrapReply
+	(*RejoinRequest)(nil),       // 69: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),         // 70: rulebook.v1.RejoinReply
+	nil,                         // 71: rulebook.v1.Answers.DescriptionsEntry
+	nil,                         // 72: rulebook.v1.FeedPart.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	69, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	71, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	14, // 6: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	70, // 7: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	72, // 7: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
 	0,  // 8: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
 	17, // 9: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
 	20, // 10: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
@@ -5072,14 +5227,14 @@ var file_rulebook_proto_depIdxs = []int32{
 	30, // 17: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
 	21, // 18: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 19: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	48, // 20: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	58, // 21: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	58, // 22: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	61, // 23: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	58, // 24: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	58, // 25: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
-	58, // 26: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
-	61, // 27: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	50, // 20: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	60, // 21: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	60, // 22: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	63, // 23: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	60, // 24: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	60, // 25: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	60, // 26: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	63, // 27: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
 	2,  // 28: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
 	5,  // 29: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
 	8,  // 30: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
@@ -5095,51 +5250,53 @@ var file_rulebook_proto_depIdxs = []int32{
 	35, // 40: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
 	41, // 41: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
 	43, // 42: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	45, // 43: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	37, // 44: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	39, // 45: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	46, // 46: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	49, // 47: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	48, // 48: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	62, // 49: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	64, // 50: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	52, // 51: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	54, // 52: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	56, // 53: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	59, // 54: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	67, // 55: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	65, // 56: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	3,  // 57: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 58: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 59: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 60: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 61: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	16, // 62: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	19, // 63: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	23, // 64: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	25, // 65: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	27, // 66: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	33, // 67: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	33, // 68: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	36, // 69: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	42, // 70: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	44, // 71: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	24, // 72: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	38, // 73: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	40, // 74: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	47, // 75: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	50, // 76: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	51, // 77: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	63, // 78: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	63, // 79: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	53, // 80: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	55, // 81: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	57, // 82: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	60, // 83: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	68, // 84: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	66, // 85: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	57, // [57:86] is the sub-list for method output_type
-	28, // [28:57] is the sub-list for method input_type
+	45, // 43: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	47, // 44: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	37, // 45: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	39, // 46: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	48, // 47: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	51, // 48: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	50, // 49: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	64, // 50: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	66, // 51: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	54, // 52: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	56, // 53: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	58, // 54: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	61, // 55: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	69, // 56: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	67, // 57: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	3,  // 58: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 59: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 60: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 61: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 62: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	16, // 63: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	19, // 64: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	23, // 65: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	25, // 66: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	27, // 67: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	33, // 68: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	33, // 69: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	36, // 70: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	42, // 71: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	44, // 72: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	46, // 73: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	24, // 74: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	38, // 75: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	40, // 76: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	49, // 77: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	52, // 78: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	53, // 79: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	65, // 80: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	65, // 81: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	55, // 82: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	57, // 83: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	59, // 84: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	62, // 85: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	70, // 86: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	68, // 87: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	58, // [58:88] is the sub-list for method output_type
+	28, // [28:58] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -5157,7 +5314,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   69,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,7 @@ const (
 	Rulebook_Steer_FullMethodName         = "/rulebook.v1.Rulebook/Steer"
 	Rulebook_SetQuotas_FullMethodName     = "/rulebook.v1.Rulebook/SetQuotas"
 	Rulebook_RaiseLevel_FullMethodName    = "/rulebook.v1.Rulebook/RaiseLevel"
+	Rulebook_ChangeVoters_FullMethodName  = "/rulebook.v1.Rulebook/ChangeVoters"
 	Rulebook_Download_FullMethodName      = "/rulebook.v1.Rulebook/Download"
 	Rulebook_Revoke_FullMethodName        = "/rulebook.v1.Rulebook/Revoke"
 	Rulebook_SetRelays_FullMethodName     = "/rulebook.v1.Rulebook/SetRelays"
@@ -89,6 +90,8 @@ type RulebookClient interface {
 	SetQuotas(ctx context.Context, in *SetQuotasRequest, opts ...grpc.CallOption) (*SetQuotasReply, error)
 	// RaiseLevel raises the format level, if every voter supports it. Operators only.
 	RaiseLevel(ctx context.Context, in *RaiseLevelRequest, opts ...grpc.CallOption) (*RaiseLevelReply, error)
+	// ChangeVoters admits, promotes or removes one member. Sent again, it changes nothing more. Operators only.
+	ChangeVoters(ctx context.Context, in *ChangeVotersRequest, opts ...grpc.CallOption) (*ChangeVotersReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error)
 	// Revoke ends the credentials with one name, for good. Operators only.
@@ -286,6 +289,16 @@ func (c *rulebookClient) RaiseLevel(ctx context.Context, in *RaiseLevelRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RaiseLevelReply)
 	err := c.cc.Invoke(ctx, Rulebook_RaiseLevel_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) ChangeVoters(ctx context.Context, in *ChangeVotersRequest, opts ...grpc.CallOption) (*ChangeVotersReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeVotersReply)
+	err := c.cc.Invoke(ctx, Rulebook_ChangeVoters_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -492,6 +505,8 @@ type RulebookServer interface {
 	SetQuotas(context.Context, *SetQuotasRequest) (*SetQuotasReply, error)
 	// RaiseLevel raises the format level, if every voter supports it. Operators only.
 	RaiseLevel(context.Context, *RaiseLevelRequest) (*RaiseLevelReply, error)
+	// ChangeVoters admits, promotes or removes one member. Sent again, it changes nothing more. Operators only.
+	ChangeVoters(context.Context, *ChangeVotersRequest) (*ChangeVotersReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(context.Context, *DownloadRequest) (*Chunk, error)
 	// Revoke ends the credentials with one name, for good. Operators only.
@@ -577,6 +592,9 @@ func (UnimplementedRulebookServer) SetQuotas(context.Context, *SetQuotasRequest)
 }
 func (UnimplementedRulebookServer) RaiseLevel(context.Context, *RaiseLevelRequest) (*RaiseLevelReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method RaiseLevel not implemented")
+}
+func (UnimplementedRulebookServer) ChangeVoters(context.Context, *ChangeVotersRequest) (*ChangeVotersReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeVoters not implemented")
 }
 func (UnimplementedRulebookServer) Download(context.Context, *DownloadRequest) (*Chunk, error) {
 	return nil, status.Error(codes.Unimplemented, "method Download not implemented")
@@ -893,6 +911,24 @@ func _Rulebook_RaiseLevel_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_ChangeVoters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeVotersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).ChangeVoters(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_ChangeVoters_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).ChangeVoters(ctx, req.(*ChangeVotersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Download_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DownloadRequest)
 	if err := dec(in); err != nil {
@@ -1167,6 +1203,10 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RaiseLevel",
 			Handler:    _Rulebook_RaiseLevel_Handler,
+		},
+		{
+			MethodName: "ChangeVoters",
+			Handler:    _Rulebook_ChangeVoters_Handler,
 		},
 		{
 			MethodName: "Download",

@@ -30,6 +30,9 @@ type Config struct {
 	// others only while that one does not serve, and then returns.
 	Site string
 
+	// Pinned keeps the client to these Replicas. Otherwise it follows the changes of voters: it forgets those that are removed, and learns of new ones.
+	Pinned bool
+
 	// Timeout is how long a command is tried, and how long the cluster keeps its
 	// receipt. The default is a minute.
 	Timeout time.Duration
@@ -73,7 +76,7 @@ func Load(path string) (Config, error) {
 func replicasOf(file cluster.File) []Replica {
 	var replicas []Replica
 	for i, r := range file.All() {
-		replicas = append(replicas, Replica{Name: r.Name, Site: r.Site, Address: r.Client, Observer: i >= len(file.Replicas)})
+		replicas = append(replicas, Replica{Name: r.Name, Site: r.Site, Address: r.Client, Observer: i >= len(file.Present())})
 	}
 	return replicas
 }

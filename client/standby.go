@@ -70,6 +70,9 @@ func (c *Client) considerMoving(now time.Time) {
 		go c.tryMove(l, home, c.waits.matchedBy)
 	default:
 		abroad := slices.IndexFunc(c.preferred, func(r Replica) bool { return r.Site != home.Site })
+		if abroad < 0 { // its replica has been removed
+			abroad = len(c.preferred)
+		}
 		go c.tryMove(l, c.preferred[rand.N(abroad)], c.waits.matchedBy)
 		// The site that won the search need not be the nearest.
 		for _, r := range c.standbys() {

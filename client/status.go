@@ -42,15 +42,16 @@ func (c *Client) firstStatus(ctx context.Context) (Status, error) {
 		own Status
 		err error
 	}
-	results := make(chan result, len(c.preferred))
-	for _, r := range c.preferred {
+	replicas := c.Replicas()
+	results := make(chan result, len(replicas))
+	for _, r := range replicas {
 		go func() {
 			own, err := c.Status(ctx, r.Name)
 			results <- result{own, err}
 		}()
 	}
 	var last result
-	for range c.preferred {
+	for range replicas {
 		if last = <-results; last.err == nil || forbidden(last.err) {
 			break
 		}

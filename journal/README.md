@@ -55,6 +55,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [Loading a file exactly once](batches.md): one sequence number in place of millions of receipts.
 - [When a client gives up on its replica](client-failover.md): suspect quickly, and move only on proof.
 - [Format levels](format-levels.md): one number in the state, why packets carry it too, and what the fixtures hold.
+- [Changing the voters](changing-the-voters.md): a list in the state, rolls in the log, and three ways to stop for good.
 - [A shorter gap](a-shorter-gap.md): where the time went when a site was lost, a leader stopped, or a disk was slow.
 - [Overload that ends](overload.md): a window in the client, and admission by throughput.
 - [One governor](governor.md): the pace of the fifth voter, a limit for each client, stalls, slow disks and a cut link.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/voters"
 )
 
 // Role is a replica's part in ordering commands.
@@ -93,6 +94,9 @@ type Status struct {
 	FedBy []string `json:"fed_by,omitempty"`
 	Feeds []Child  `json:"feeds,omitempty"`
 
+	// Voters is every member that the cluster has had, as far as this replica knows, and Learners are those that do not vote.
+	Voters   voters.List `json:"voters"`
+	Learners []Peer      `json:"learners,omitempty"`
 	// Peers are the voters. An observer knows only where they are.
 	Peers  []Peer   `json:"peers"`
 	Alarms []string `json:"alarms"`

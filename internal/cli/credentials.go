@@ -49,6 +49,8 @@ func (c *credentialsCommand) Run(ctx context.Context, out *output) error {
 		file, c.Name, advice = file.With(observer), observer.Name, "On its machine, run rulebook serve --dir"
 	} else if c.FrontDoor || strings.Contains(c.Name, "=") {
 		return errors.New("only an observer has an address here, or can be a front door: add --role observer")
+	} else if file.Removed(c.Name) {
+		return fmt.Errorf("%s was a voter, and its name is never used again: choose another", c.Name)
 	} else if _, voter := file.Number(c.Name); voter {
 		c.Role, advice = string(cluster.Voter), "On its machine, run rulebook serve --dir"
 	}

@@ -28,9 +28,9 @@ const (
 
 type devCommand struct {
 	Rules        string        `xor:"start" placeholder:"RULES" help:"Version 1 of a new cluster: a Go package folder or a .wasm file."`
-	Restore      string        `xor:"start" placeholder:"PLACE" help:"Make the new cluster from a backup or an archive instead. It needs as many --replicas as the old one had."`
+	Restore      string        `xor:"start" placeholder:"PLACE" help:"Make the new cluster from a backup or an archive instead."`
 	Dir          string        `default:".rulebook" placeholder:"DIR" help:"Where the cluster is kept (default ${default})."`
-	Replicas     int           `placeholder:"N" help:"How many replicas a new cluster has (default 3)."`
+	Replicas     int           `placeholder:"N" help:"How many replicas there are (default 3, or as before). A cluster that has another number gains or loses voters as it runs."`
 	Port         int           `placeholder:"P" help:"The first client port (default 7100, or as before). All ports lie below P+100."`
 	RestartAfter time.Duration `default:"5s" placeholder:"TIME" help:"How long a replica that dies stays down (default ${default})."`
 	cutoff
@@ -64,7 +64,7 @@ func (c *devCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	s := &supervisor{dir: dir, file: file, out: out, restartAfter: c.RestartAfter}
+	s := &supervisor{dir: dir, file: file, wanted: cmp.Or(c.Replicas, len(file.Present())), out: out, restartAfter: c.RestartAfter}
 	return s.run(ctx)
 }
 
@@ -102,13 +102,16 @@ func (c *devCommand) resume(_ context.Context, out *output, dir *folder) (cluste
 	if c.Restore != "" {
 		return file, fmt.Errorf("there is a cluster in %s already, and a restore replaces nothing: choose another --dir", c.Dir)
 	}
-	n := len(file.Replicas)
-	if c.Replicas != 0 && c.Replicas != n {
-		return file, fmt.Errorf("the cluster in %s has %d replicas, not %d: leave out --replicas, or choose another --dir", c.Dir, n, c.Replicas)
+	for _, r := range file.Replicas {
+		file, _ = node.LatestFile(file, cluster.DataDir(c.Dir, r.Name)) // a copy that cannot be read leaves it as it is
 	}
-	if c.Port == 0 {
-		err = checkPorts(file.Replicas)
-	} else if file.Replicas, err = placeReplicas(n, c.Port); err == nil {
+	if err := checkSize(cmp.Or(c.Replicas, len(file.Present())), cmp.Or(c.Port, portOf(file.Replicas[0]))); err != nil {
+		return file, err
+	}
+	if c.Port != 0 {
+		movePorts(file.Replicas, c.Port)
+	}
+	if err = checkPorts(file.Present()); err == nil {
 		err = file.Save(dir.join(cluster.FileName))
 	}
 	if err == nil {
@@ -134,20 +137,33 @@ func loadDevCluster(dir string) (cluster.File, error) {
 
 // placeReplicas names n replicas, and gives them ports that are free.
 func placeReplicas(n, port int) ([]cluster.Replica, error) {
-	if n < 1 || n > mostDevReplicas {
-		return nil, fmt.Errorf("--replicas must be from 1 to %d", mostDevReplicas)
-	}
-	if most := 1<<16 - mostDevReplicas - n; port < 1 || port > most {
-		return nil, fmt.Errorf("--port must be from 1 to %d", most)
+	if err := checkSize(n, port); err != nil {
+		return nil, err
 	}
 	replicas := make([]cluster.Replica, n)
 	for i := range replicas {
-		replicas[i] = cluster.Replica{
-			Name: fmt.Sprintf("r%d", i+1), Site: "local",
-			Client: loopbackPort(port + i), Peer: loopbackPort(port + mostDevReplicas + i),
-		}
+		replicas[i] = devReplica(i+1, port+i)
 	}
 	return replicas, checkPorts(replicas)
+}
+
+func checkSize(n, port int) error {
+	if n < 1 || n > mostDevReplicas {
+		return fmt.Errorf("--replicas must be from 1 to %d", mostDevReplicas)
+	}
+	if most := 1<<16 - mostDevReplicas - n; port < 1 || port > most {
+		return fmt.Errorf("--port must be from 1 to %d", most)
+	}
+	return nil
+}
+
+// movePorts shifts every replica's ports alike, so that the first replica's is the given one.
+func movePorts(replicas []cluster.Replica, first int) {
+	shift := first - portOf(replicas[0])
+	for i, r := range replicas {
+		replicas[i] = devReplica(i+1, portOf(r)+shift)
+		replicas[i].Stage = r.Stage
+	}
 }
 
 func checkPorts(replicas []cluster.Replica) error {

@@ -24,7 +24,7 @@ type restoreCommand struct {
 }
 
 func (*restoreCommand) Help() string {
-	return `Like init, but the new cluster carries on from the backup's index, or from the end of the archive, with its records, its versions and any migration under way. That takes as much memory here as in a replica. Name as many replicas as the old cluster had.
+	return `Like init, but the new cluster carries on from the backup's index, or from the end of the archive, with its records, its versions and any migration under way. That takes as much memory here as in a replica. The new cluster can have any number of voters.
 
 The new cluster has its own history, id and authority, so the old replicas cannot join it, callers need new credentials, and it needs a new archive. Commands after that index are not in it. Stop the old cluster first.
 

@@ -48,7 +48,7 @@ func (c *serveCommand) Run(ctx context.Context, out *output) error {
 		return fmt.Errorf("%w\nA replica needs credentials: --dir must be one replica's folder, such as %s. Only `rulebook dev` runs without", err, memberFolder(c.Dir, "NAME"))
 	}
 	self, _ := credentials.File.Number(credentials.Name)
-	if _, listed := credentials.File.Find(credentials.Name); !listed || !credentials.Role.IsReplica() {
+	if _, listed := credentials.File.Find(credentials.Name); !listed && self == 0 || !credentials.Role.IsReplica() {
 		return fmt.Errorf("%s holds the credentials of %s, which is not a replica: name a replica's folder", c.Dir, credentials.Name)
 	}
 	if _, _, err := net.SplitHostPort(c.Listen); err == nil {
@@ -111,7 +111,7 @@ func serveOnce(ctx context.Context, host, monitor string, config node.Config) er
 	}
 	defer n.Close()
 	s := server.New(server.Config{
-		Backend: n, Advice: n.Advice(), Recovery: n, Rehearser: n, Credentials: config.Credentials, Revocations: n.Revocations(),
+		Backend: n, Advice: n.Advice(), Recovery: n, Rehearser: n, Credentials: config.Credentials, Revocations: n.Revocations(), Book: n.Book(),
 		Log: config.Log, Metrics: n.Metrics(),
 	})
 	defer s.Stop()
@@ -128,6 +128,8 @@ func serveOnce(ctx context.Context, host, monitor string, config node.Config) er
 	case err = <-failed:
 	case <-n.Restarting():
 		err = errRestart
+	case <-n.Removed():
+		config.Log.Warn("this voter was removed from the cluster, and will not start again")
 	case <-ctx.Done():
 	}
 	config.Log.Info("stopping")

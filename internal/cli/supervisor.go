@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/node"
 )
 
 const (
@@ -29,9 +29,13 @@ const (
 type supervisor struct {
 	dir          *folder
 	file         cluster.File
+	wanted       int // voters
 	out          *output
 	restartAfter time.Duration
 	ready        atomic.Bool
+
+	fail  context.CancelCauseFunc
+	ended map[string]chan struct{} // by replica: closed once it is no longer kept running
 }
 
 // run returns once every replica has ended. One that dies before the cluster
@@ -39,14 +43,16 @@ type supervisor struct {
 func (s *supervisor) run(interrupt context.Context) error {
 	ctx, fail := context.WithCancelCause(interrupt)
 	defer fail(nil)
-	var replicas sync.WaitGroup
-	for _, r := range s.file.Replicas {
-		replicas.Go(func() { fail(s.keep(ctx, r.Name)) })
-	}
-	if err := s.announce(ctx); err != nil {
+	s.fail, s.ended = fail, map[string]chan struct{}{}
+	s.startNew(ctx)
+	if err := s.resize(ctx); err != nil {
+		fail(err)
+	} else if err := s.announce(ctx); err != nil {
 		fail(err)
 	}
-	replicas.Wait()
+	for _, ended := range s.ended {
+		<-ended
+	}
 	if interrupt.Err() == nil {
 		return context.Cause(ctx)
 	}
@@ -54,10 +60,28 @@ func (s *supervisor) run(interrupt context.Context) error {
 	return nil
 }
 
-func (s *supervisor) keep(ctx context.Context, name string) error {
+// startNew keeps each present replica running, unless it is kept already.
+func (s *supervisor) startNew(ctx context.Context) {
+	for _, r := range s.file.Present() {
+		if s.ended[r.Name] != nil {
+			continue
+		}
+		file, ended := s.file, make(chan struct{})
+		s.ended[r.Name] = ended
+		go func() {
+			defer close(ended)
+			if err := s.keep(ctx, file, r.Name); err != nil {
+				s.fail(err)
+			}
+		}()
+	}
+}
+
+// keep returns once ctx ends, or the replica has been removed.
+func (s *supervisor) keep(ctx context.Context, file cluster.File, name string) error {
 	for {
 		err := s.runReplica(ctx, name)
-		if ctx.Err() != nil {
+		if latest, _ := node.LatestFile(file, cluster.DataDir(s.dir.path, name)); ctx.Err() != nil || latest.Removed(name) {
 			return nil
 		}
 		log := s.dir.join(name, logName)
@@ -130,7 +154,7 @@ func (s *supervisor) announce(ctx context.Context) error {
 	}
 	s.ready.Store(true)
 
-	first, version := s.file.Replicas[0].Client, members.lead().Status.Version
+	first, version := s.file.Present()[0].Client, members.lead().Status.Version
 	// The line is the same for scripts, which wait for its first word.
 	fmt.Printf("ready: %d of %d replicas serve version %d, from http://%s\n", len(members.serving()), len(members), version, first)
 	err = s.out.result(members.report(), func(w io.Writer) {

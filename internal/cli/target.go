@@ -13,6 +13,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
 )
@@ -52,7 +53,7 @@ func (t *target) listed() (client.Config, error) {
 		}
 	}
 	if len(t.Addr) > 0 {
-		config.Replicas = client.Addresses(t.Addr...).Replicas
+		config.Replicas, config.Pinned = client.Addresses(t.Addr...).Replicas, true
 	}
 	if config.Timeout = t.Timeout; t.Timeout <= 0 {
 		return config, fmt.Errorf("--timeout must be above zero, and is %v", t.Timeout)
@@ -124,8 +125,8 @@ func (t *target) reach(ctx context.Context) (*client.Client, client.Status, erro
 	return nil, own, fmt.Errorf("no replica answers: %w\n%s", err, hint)
 }
 
-// everyone returns a configuration that names all the replicas. Unless a
-// cluster file lists them, it learns of them from the one that was named.
+// everyone returns a configuration that names all the voters. Unless a cluster file
+// lists them as they now are, it learns of them from a replica that answers.
 func (t *target) everyone(ctx context.Context) (client.Config, error) {
 	c, own, err := t.connect(ctx)
 	if err != nil {
@@ -133,8 +134,12 @@ func (t *target) everyone(ctx context.Context) (client.Config, error) {
 	}
 	c.Close()
 	config, err := t.config()
-	if err != nil || config.Replicas[0].Name != "" {
+	if config.Pinned = true; err != nil {
 		return config, err
+	}
+	if config.Replicas[0].Name != "" {
+		config.Replicas = followVoters(config.Replicas, own.Voters)
+		return config, nil
 	}
 	if len(config.Replicas) == 1 {
 		own.Address = config.Replicas[0].Address // which is known to work from here
@@ -147,6 +152,23 @@ func (t *target) everyone(ctx context.Context) (client.Config, error) {
 		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	return config, nil
+}
+
+// followVoters brings the replicas of a cluster file up to date. It keeps the file's addresses, and leaves out the learners.
+func followVoters(listed []client.Replica, list voters.List) (present []client.Replica) {
+	if list.Changes == 0 {
+		return listed
+	}
+	for _, m := range list.Members {
+		r := client.Replica{Name: m.Name, Site: m.Site, Address: m.Client}
+		if at := slices.IndexFunc(listed, func(r client.Replica) bool { return r.Name == m.Name }); at >= 0 {
+			r = listed[at]
+		}
+		if m.Stage != voters.Learner && m.Stage != voters.Removed {
+			present = append(present, r)
+		}
+	}
+	return present
 }
 
 // survey asks every replica how it is.

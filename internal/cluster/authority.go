@@ -82,6 +82,9 @@ func (a *Authority) issue(f File, name string, role Role, g Grant) (*Credentials
 	if err := cmp.Or(CheckName("name", name), g.check()); err != nil {
 		return nil, err
 	}
+	if _, listed := f.Number(name); role == Voter && !listed {
+		return nil, fmt.Errorf("voter %s is not in %s", name, FileName)
+	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{Organization: []string{f.ID}, OrganizationalUnit: []string{string(role)}, CommonName: name},
 		KeyUsage:    x509.KeyUsageDigitalSignature,

@@ -163,11 +163,7 @@ func (c *Credentials) holder(cert *x509.Certificate) (Member, error) {
 	}
 	m := Member{Name: s.CommonName, Role: Role(s.OrganizationalUnit[0])}
 	switch m.Role {
-	case Voter:
-		if _, ok := c.File.Number(m.Name); !ok {
-			return Member{}, fmt.Errorf("voter %s is not in %s", m.Name, FileName)
-		}
-	case Observer, Caller, Operator:
+	case Voter, Observer, Caller, Operator:
 	default:
 		return Member{}, fmt.Errorf("%s has the unknown role %q", m.Name, m.Role)
 	}

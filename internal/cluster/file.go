@@ -9,6 +9,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
@@ -21,19 +22,24 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"example.com/rulebook/api/voters"
 )
 
 // FileName is the cluster file's name in every folder that holds one.
 const FileName = "cluster.json"
 
-// MaxVoters bounds a cluster, so that a set of voters fits in one word.
-const MaxVoters = 63
+// MaxVoters bounds the voters that a cluster has in its life.
+const MaxVoters = voters.Most
 
-// File lists a cluster's voters. A voter's number is its position, from 1, so
+// File lists a cluster's voters, with its learners and those that were removed. A voter's number is its position, from 1, so
 // the order must never change. Addresses may, and may differ between copies.
 type File struct {
 	ID       string    `json:"id"`
 	Replicas []Replica `json:"replicas"`
+	// Once the voters have changed, Founded says how many there were at first, and Revision how late this copy is.
+	Founded int `json:"founders,omitempty"`
+	voters.Revision
 	// Observers are those that the holder of this copy knows of: an observer's
 	// own entry, or a client's front doors. Voters need know of none.
 	Observers []Replica `json:"observers,omitempty"`
@@ -43,10 +49,11 @@ type File struct {
 
 // Replica is one voter or observer, and where to reach it.
 type Replica struct {
-	Name   string `json:"name"`
-	Site   string `json:"site"`
-	Client string `json:"client"` // host:port for callers and operators
-	Peer   string `json:"peer"`   // host:port for other replicas
+	Name   string       `json:"name"`
+	Site   string       `json:"site"`
+	Client string       `json:"client"` // host:port for callers and operators
+	Peer   string       `json:"peer"`   // host:port for other replicas
+	Stage  voters.Stage `json:"stage,omitempty"`
 }
 
 // New returns the file of a new cluster, with a fresh id.
@@ -96,8 +103,22 @@ func (f File) Number(name string) (number int, ok bool) {
 // Voter returns the replica with a voter number, which must exist.
 func (f File) Voter(number int) Replica { return f.Replicas[number-1] }
 
-// All returns the voters, and then the observers.
-func (f File) All() []Replica { return slices.Concat(f.Replicas, f.Observers) }
+// Founders returns how many voters the cluster began with.
+func (f File) Founders() int { return cmp.Or(f.Founded, len(f.Replicas)) }
+
+// Removed reports whether a name is that of a voter that was removed.
+func (f File) Removed(name string) bool {
+	number, ok := f.Number(name)
+	return ok && f.Voter(number).Stage == voters.Removed
+}
+
+// Present returns the voters and learners that have not been removed.
+func (f File) Present() []Replica {
+	return slices.DeleteFunc(slices.Clone(f.Replicas), func(r Replica) bool { return r.Stage == voters.Removed })
+}
+
+// All returns those who are present, and then the observers.
+func (f File) All() []Replica { return slices.Concat(f.Present(), f.Observers) }
 
 // With returns a copy that lists an observer, in place of any of that name.
 func (f File) With(observer Replica) File {
@@ -125,8 +146,11 @@ func (f File) Validate() error {
 	}
 	names := map[string]bool{}
 	users := map[string]string{} // by address
-	for _, r := range f.All() {
-		if err := r.validate(); err != nil {
+	if f.Founded < 0 || f.Founded > len(f.Replicas) {
+		return fmt.Errorf("the cluster cannot have had %d founders", f.Founded)
+	}
+	for _, r := range slices.Concat(f.Replicas, f.Observers) {
+		if err := r.Validate(); err != nil {
 			return err
 		}
 		// Each name becomes a folder, and some file systems ignore case.
@@ -134,7 +158,9 @@ func (f File) Validate() error {
 		if names[folder] {
 			return fmt.Errorf("two replicas are named %s: give each its own name", r.Name)
 		}
-		names[folder] = true
+		if names[folder] = true; r.Stage == voters.Removed {
+			continue // another may have its ports
+		}
 		for _, address := range []string{r.Client, r.Peer} {
 			if other, taken := users[address]; taken {
 				return fmt.Errorf("%s is used by %s and again by %s: each replica needs two ports of its own", address, other, r.Name)
@@ -155,10 +181,11 @@ func ParseReplica(s string) (Replica, error) {
 		return Replica{}, fmt.Errorf("replica %q: write NAME@SITE=HOST:CLIENTPORT:PEERPORT, such as a1@A=10.0.0.1:7100:7200", s)
 	}
 	r := Replica{Name: name, Site: site, Client: where[:last], Peer: net.JoinHostPort(host, where[last+1:])}
-	return r, r.validate()
+	return r, r.Validate()
 }
 
-func (r Replica) validate() error {
+// Validate reports the first thing wrong with a name, a site or an address.
+func (r Replica) Validate() error {
 	if err := CheckName("replica name", r.Name); err != nil {
 		return err
 	}

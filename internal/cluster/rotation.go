@@ -144,7 +144,7 @@ func findHolders(dir string, cluster File) (holders []holder, err error) {
 		h.grant = GrantOf(h.Role, certificates[0])
 		holders = append(holders, h)
 	}
-	for _, r := range cluster.Replicas {
+	for _, r := range cluster.Present() {
 		if !slices.ContainsFunc(holders, func(h holder) bool { return h.Name == r.Name }) {
 			holders = append(holders, holder{Member: Member{r.Name, Voter}, folder: filepath.Join(dir, r.Name), file: cluster})
 		}

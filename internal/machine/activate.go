@@ -61,10 +61,13 @@ func (m *Machine) replacesActive(c *Command) bool {
 }
 
 func (m *Machine) majorityReady(votes []Vote) bool {
-	var ready, refusing, incapable int
+	var voters, ready, refusing, incapable int
 	var refusal, inability string
-	for _, v := range slices.Backward(votes) {
-		switch {
+	for i, v := range slices.Backward(votes) {
+		if !m.Catalog().Counts(i + 1) {
+			continue
+		}
+		switch voters++; {
 		case v.Ready:
 			ready++
 		case v.Incapable:
@@ -73,16 +76,16 @@ func (m *Machine) majorityReady(votes []Vote) bool {
 			refusing, refusal = refusing+1, v.Refusal
 		}
 	}
-	majority := m.voters/2 + 1
+	majority := voters/2 + 1
 	switch {
 	case ready >= majority:
 		return true
-	case m.voters-refusing < majority:
-		m.refuse(protocol.ModuleRefused, "%d of %d voters refuse the module: %s", refusing, m.voters, refusal)
-	case m.voters-refusing-incapable < majority:
-		m.refuse(protocol.ModuleRefused, "%d of %d voters cannot run the module: %s", refusing+incapable, m.voters, inability)
+	case voters-refusing < majority:
+		m.refuse(protocol.ModuleRefused, "%d of %d voters refuse the module: %s", refusing, voters, refusal)
+	case voters-refusing-incapable < majority:
+		m.refuse(protocol.ModuleRefused, "%d of %d voters cannot run the module: %s", refusing+incapable, voters, inability)
 	default:
-		m.refuseForNow(protocol.NotReady, "%d of %d voters are ready for the module, and it needs %d", ready, m.voters, majority)
+		m.refuseForNow(protocol.NotReady, "%d of %d voters are ready for the module, and it needs %d", ready, voters, majority)
 	}
 	return false
 }

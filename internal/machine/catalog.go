@@ -2,6 +2,7 @@ package machine
 
 import (
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -14,7 +15,8 @@ type Catalog struct {
 	Revoked   map[string]Revocation // by name
 	Relays    []string              // the calls that observers may pass on; empty if they may pass on any
 	Limits    Limits
-	Level     int // the format level
+	Level     int         // the format level
+	Voters    voters.List // empty until they first change
 
 	modules []module // of the versions
 }
@@ -65,7 +67,7 @@ type Staged struct {
 	Module         protocol.Hash
 	Size, Received uint32 // in bytes
 	Complete       bool
-	Votes          []Vote // one for each voter; voter 1 comes first
+	Votes          []Vote // by voter, from 1; see Catalog.Counts
 }
 
 // Vote is one voter's word on a staged module. It is zero until it is cast.

@@ -3,6 +3,7 @@ package machine
 import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -11,11 +12,11 @@ import (
 
 func (c *constants) encode(e *encoder) {
 	e.uint64(c.seed)
-	e.count(c.voters)
+	e.count(c.founders)
 }
 
 func (c *constants) decode(d *decoder) {
-	c.seed, c.voters = d.uint64(), int(d.uint32())
+	c.seed, c.founders = d.uint64(), int(d.uint32())
 	d.require(c.check() == nil)
 }
 
@@ -125,8 +126,12 @@ func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
 	return nil
 }
 
-// encodeWork encodes all but the versions: the limits, the relays, the staged modules, the migration and the schedule.
+// encodeWork encodes all but the versions: the voters, the limits, the relays, the staged modules, the migration and the schedule.
 func (u *upgrades) encodeWork(e *encoder) {
+	if u.level >= release.ChangingVoters {
+		e.count(u.level)
+		e.voters(u.voters)
+	}
 	for _, f := range u.limits.each() {
 		e.int64(*f.value)
 	}
@@ -143,7 +148,11 @@ func (u *upgrades) encodeWork(e *encoder) {
 	}
 }
 
-func (u *upgrades) decodeWork(d *decoder, b blobs, voters int) {
+func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
+	if u.level >= release.ChangingVoters {
+		d.require(d.uint64() == uint64(u.level))
+		u.voters = d.voters()
+	}
 	for _, f := range u.limits.each() {
 		*f.value = d.int64()
 	}
@@ -152,7 +161,7 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, voters int) {
 	u.relays, err = newRelays(d.strings())
 	d.require(err == nil)
 	for n := d.count(); n > 0 && !d.bad; n-- {
-		u.staged = append(u.staged, decodeStaged(d, b, voters))
+		u.staged = append(u.staged, decodeStaged(d, b, u.seats(founders)))
 	}
 	if d.flag() {
 		u.migration = decodeMigration(d)

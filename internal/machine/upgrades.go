@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/machine/table"
 )
 
@@ -34,7 +35,8 @@ type upgrades struct {
 	revoked     revocations
 	relays      relays
 	limits      Limits
-	level       int // see level.go
+	level       int         // see level.go
+	voters      voters.List // empty until they first change
 
 	sum     table.Sum
 	catalog *Catalog
@@ -72,7 +74,10 @@ func (m *Machine) publish(u upgrades) {
 	e.sum(u.versionsSum.Plus(u.revoked.sum))
 	u.encodeWork(&e)
 	u.sum, m.buf = table.Hash(e, m.seed), e
-	u.catalog = &Catalog{Level: u.level, Versions: u.versions, Schedule: u.schedule, Revoked: u.revoked.byName, Relays: u.relays.list, Limits: u.limits, modules: u.modules}
+	u.catalog = &Catalog{
+		Level: u.level, Voters: u.voters, Versions: u.versions, Schedule: u.schedule, Revoked: u.revoked.byName, Relays: u.relays.list,
+		Limits: u.limits, modules: u.modules,
+	}
 	for i := range u.staged {
 		u.catalog.Staged = append(u.catalog.Staged, u.staged[i].Staged)
 	}

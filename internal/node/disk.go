@@ -34,7 +34,7 @@ type disk struct {
 	*storage.Disk
 	ctx  context.Context
 	dir  string
-	file cluster.File
+	book *cluster.Book
 	mesh *transport.Mesh
 	log  *slog.Logger
 
@@ -44,7 +44,7 @@ type disk struct {
 	metrics *metrics
 }
 
-func openDisk(ctx context.Context, fs vfs.FS, cfg Config) (*disk, error) {
+func openDisk(ctx context.Context, fs vfs.FS, cfg Config, book *cluster.Book) (*disk, error) {
 	id := storage.Identity{Cluster: cfg.File.ID, Replica: cfg.Who().Name}
 	d, err := storage.Open(fs, cfg.Data, id, cfg.Log)
 	if err != nil {
@@ -53,7 +53,7 @@ func openDisk(ctx context.Context, fs vfs.FS, cfg Config) (*disk, error) {
 	if size.Small() {
 		d.SetPace(smallPace)
 	}
-	opened := &disk{Disk: d, ctx: ctx, dir: cfg.Data, file: cfg.File, log: cfg.Log}
+	opened := &disk{Disk: d, ctx: ctx, dir: cfg.Data, book: book, log: cfg.Log}
 	if cfg.Self != 0 && cfg.File.EmptyVolumes {
 		if err := d.NameVolume(); err != nil {
 			return nil, errors.Join(err, d.Close())
@@ -150,7 +150,7 @@ func (d *disk) serve(from int, purpose string, conn net.Conn) {
 	if err := d.ServeSnapshot(conn); err != nil {
 		to := "the observer at " + conn.RemoteAddr().String()
 		if from != 0 {
-			to = d.file.Voter(from).Name
+			to = d.book.File().Voter(from).Name
 		}
 		d.log.Warn("sending a snapshot failed", "to", to, "error", err)
 	}

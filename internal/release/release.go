@@ -15,16 +15,18 @@ import (
 )
 
 // Version is this release's number.
-const Version = "1.0.0"
+const Version = "1.1.0"
 
 // The levels.
 const (
 	// First has voters that are fixed for life.
 	First = 1
+	// ChangingVoters keeps the list of voters in the state, and lets it change.
+	ChangingVoters = 2
 )
 
 // Lowest and Highest are the levels that this binary supports. A new cluster starts at the highest.
-const Lowest, Highest = First, First
+const Lowest, Highest = First, ChangingVoters
 
 // Levels returns the range that this binary supports.
 func Levels() status.Levels { return status.Levels{Lowest: Lowest, Highest: Highest} }
@@ -37,6 +39,14 @@ func Check(level int) error {
 		return fmt.Errorf("format level %d, and rulebook %s supports only %v. A level is never lowered: install a newer rulebook", level, Version, Levels())
 	case level < Lowest:
 		return fmt.Errorf("format level %d, and rulebook %s supports only %v. Raise the level with an older rulebook first", level, Version, Levels())
+	}
+	return nil
+}
+
+// CheckChangingVoters says why the voters cannot change at a level, or returns nil if they can.
+func CheckChangingVoters(level int) error {
+	if level < ChangingVoters {
+		return fmt.Errorf("the voters can change only from format level %d on, and the cluster is at level %d: see `rulebook level --help`", ChangingVoters, level)
 	}
 	return nil
 }

@@ -17,6 +17,9 @@ import (
 // handOverTicks spaces attempts to hand over the lead, since each holds up commands.
 const handOverTicks = 100
 
+// lastRank has a learner campaign only after every voter has had a second to win.
+const lastRank = 32
+
 // Advice returns what the front door should tell clients. Any goroutine may call it.
 func (r *Replica) Advice() *govern.Advice { return &r.advice }
 
@@ -30,8 +33,12 @@ func (r *voting) condition(v *govern.Vitals, grace int) {
 	switch {
 	case r.leaving:
 		v.Ending = "it is stopping"
+	case r.departing():
+		v.Ending = "it is being removed"
 	case r.compiler.Incapable(grace):
 		v.Ending = "it cannot run a staged module"
+	case !r.roster.VotesHere():
+		v.Unfit = "it does not vote"
 	case r.queue.Crowded():
 		v.Unfit = "too many observers have started in its term"
 	}
@@ -78,8 +85,10 @@ func (r *voting) govern() {
 	if r.raft.Leads() && r.plan.TopSpeed > 0 && last.TopSpeed == 0 {
 		r.Log.Warn("slowing down, so that another voter can catch up")
 	}
-	if c.Leader == 0 {
+	if c.Leader == 0 && r.roster.VotesHere() {
 		r.raft.SetRank(r.plan.Rank)
+	} else if c.Leader == 0 {
+		r.raft.SetRank(lastRank)
 	}
 	if r.plan.Reason != "" && r.loop.Ticks() >= r.handOverAt {
 		r.Log.Info("handing over the lead", "to", r.roster.Name(r.plan.Successor), "why", r.plan.Reason)

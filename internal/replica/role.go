@@ -42,6 +42,8 @@ type role interface {
 	// leaderless reports whether commands have waited too long for an election.
 	leaderless() bool
 	describe(*status.Status)
+	// followVoters runs when the cluster file has changed.
+	followVoters()
 	// needed reports whether others would wait if this replica stopped now.
 	needed() bool
 	// snapshotTurn returns when, within a period, this replica writes its snapshot.

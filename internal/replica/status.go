@@ -20,7 +20,7 @@ func (r *Replica) Status() status.Status {
 	own := status.Status{
 		Name: self.Name, Site: self.Site, Address: self.Client, State: r.state(), Term: consensus.Elections(r.ordered.Term()),
 		History: r.historyName(consensus.EraOf(max(r.applier.ShownBy(), r.ordered.History().Began))), Parted: r.ordered.Parted() != nil,
-		Release: release.Version, Levels: release.Levels(), Level: r.level, Withdrawn: r.broken,
+		Release: release.Version, Levels: release.Levels(), Level: r.level, Voters: r.File.Voters(), Withdrawn: r.broken,
 		Index: s.Command, Time: r.Now().UTC(),
 		Layouts: map[uint32]uint64{}, Bytes: s.Usage.Bytes, Receipts: s.Usage.Receipts, Busy: r.roster.Own().Busy,
 		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.keeper.Forks.Seen(),

@@ -100,6 +100,8 @@ func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
 	switch {
 	case s.revocations.Has(name):
 		return refuse(protocol.Revoked, "the credentials of %s are revoked: ask an operator for new ones, under another name", name)
+	case c.member.Role == cluster.Voter && s.book.File().Removed(name):
+		return refuse(protocol.Revoked, "voter %s was removed, and its credentials with it", name)
 	case n == needOperator && c.member.Role != cluster.Operator:
 		return refuse(api.CodeForbidden, "%s has the role %s: %s needs an operator's credentials", name, c.member.Role, request[strings.LastIndex(request, "/")+1:])
 	case n == needReplica && c.member.Role != cluster.Operator && !c.member.Role.IsReplica():
@@ -160,8 +162,8 @@ func (s *service) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Revoke
 		return nil, grpcError(refuse(api.CodeBadRequest, "%v", err))
 	}
 	if s.credentials != nil {
-		if _, voter := s.credentials.File.Number(r.Name); voter {
-			return nil, grpcError(refuse(protocol.CannotRevoke, "%s is a voter, which the cluster cannot do without: replace its key with `rulebook rotate`", r.Name))
+		if _, voter := s.book.File().Number(r.Name); voter {
+			return nil, grpcError(refuse(protocol.CannotRevoke, "%s is a voter's name. Remove the voter with `rulebook voters remove`, which ends its credentials, or replace its key with `rulebook rotate`", r.Name))
 		}
 	}
 	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.Revoke, Name: r.Name}, r.Id, r.Deadline)

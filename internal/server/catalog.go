@@ -87,13 +87,16 @@ func versionOf(v *machine.Version) *api.Version {
 	}
 }
 
-func (s *Server) stagedOf(staged *machine.Staged) *api.Staged {
+func (s *Server) stagedOf(catalog *machine.Catalog, staged *machine.Staged) *api.Staged {
 	if staged == nil {
 		return nil
 	}
 	reply := &api.Staged{Size: staged.Size, Received: staged.Received, Complete: staged.Complete}
 	own := s.backend.Status()
 	for i, vote := range staged.Votes {
+		if !catalog.Counts(i + 1) {
+			continue
+		}
 		v := &api.Vote{Replica: own.Name, Ready: vote.Ready, Refusal: text(vote.Refusal), Incapable: vote.Incapable}
 		if at := slices.IndexFunc(own.Peers, func(p status.Peer) bool { return p.Voter == i+1 }); at >= 0 {
 			v.Replica = own.Peers[at].Name

@@ -158,7 +158,7 @@ func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*
 	}
 	reply := &api.ProgressReply{
 		Active:    versionOf(catalog.Active()),
-		Staged:    s.stagedOf(catalog.Find(module)),
+		Staged:    s.stagedOf(catalog, catalog.Find(module)),
 		Migration: migrationOf(catalog.Migration),
 		Schedule:  scheduleOf(catalog.Schedule),
 	}

@@ -20,12 +20,16 @@ type link struct {
 	outbox
 	newest  atomic.Pointer[conn]
 	running sync.Mutex
+
+	// While the peer is a member. Only Mesh.follow uses these.
+	name string
+	part context.CancelFunc
 }
 
-// keepLinked connects to a peer, again and again, until the mesh closes.
-func (m *Mesh) keepLinked(peer int) {
+// keepLinked connects to a peer, again and again, until ctx ends.
+func (m *Mesh) keepLinked(ctx context.Context, peer int) {
 	for pause := time.Duration(0); ; pause = redialAfter {
-		c := m.connect(peer, pause)
+		c := m.connect(ctx, peer, pause)
 		if c == nil {
 			return
 		}
@@ -33,11 +37,11 @@ func (m *Mesh) keepLinked(peer int) {
 	}
 }
 
-// connect returns a new connection, or nil once the mesh closes. An attempt that
+// connect returns a new connection, or nil once ctx ends. An attempt that
 // hangs is not waited for: its packets may have vanished in a partition that has
 // just healed. Nor is it given up, since the network may only be slow.
-func (m *Mesh) connect(to int, pause time.Duration) *conn {
-	ctx, cancel := context.WithCancel(m.ctx)
+func (m *Mesh) connect(ctx context.Context, to int, pause time.Duration) *conn {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type attempt struct {
 		conn *conn
@@ -54,7 +58,7 @@ func (m *Mesh) connect(to int, pause time.Duration) *conn {
 		case <-next.C:
 			next.Reset(overtakeAfter)
 			m.running.Go(func() {
-				c, err := m.dial(ctx, m.config.File.Voter(to), "")
+				c, err := m.dial(ctx, m.config.Book.File().Voter(to), "")
 				select {
 				case attempts <- attempt{c, err}:
 				case <-ctx.Done():
@@ -93,6 +97,10 @@ func (m *Mesh) runLink(peer int, c *conn) {
 	l := &m.links[peer]
 	if old := l.newest.Swap(c); old != nil {
 		old.abandon()
+	}
+	if !m.isPeer(peer) { // it was removed during the handshake
+		c.abandon()
+		return
 	}
 	l.running.Lock()
 	defer l.running.Unlock()

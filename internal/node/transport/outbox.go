@@ -96,3 +96,9 @@ func (o *outbox) write(ctx context.Context, w *bufio.Writer, pulses <-chan time.
 		}
 	}
 }
+
+func (o *outbox) isOpen() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.open
+}

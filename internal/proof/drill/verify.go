@@ -186,7 +186,7 @@ func (d *drill) agreedVersions(ctx context.Context) (agreed []client.Version, er
 
 func (d *drill) versionsAt(ctx context.Context, r client.Replica) ([]client.Version, error) {
 	config := d.direct
-	config.Replicas = []client.Replica{r}
+	config.Replicas, config.Pinned = []client.Replica{r}, true
 	c, err := client.New(config)
 	if err != nil {
 		return nil, err

@@ -5,9 +5,13 @@
 // attested, in one term, the same hash as ours at that batch or a later one.
 // Any two majorities share a voter, so two replicas cannot release different
 // results for one index, and no later leader can lack the batch.
+//
+// The voters are those of the attested batch. A batch that changes them needs a
+// majority of the former and of the new, unless the log says that it is committed.
 package attest
 
 import (
+	"iter"
 	"slices"
 
 	"example.com/rulebook/internal/replica/consensus"
@@ -27,10 +31,17 @@ const maxWaiting = 64
 
 // Tally compares one replica's hashes with the voters'.
 type Tally struct {
-	own     []Attestation // the released batch, then each one executed since
-	decided uint64        // the term in which own[0] was released
-	ahead   Attestation   // the furthest that a majority attested before it was executed here
-	voters  []voter
+	own        []executed  // the released batch, then each one executed since
+	decided    uint64      // the term in which own[0] was released
+	ahead      Attestation // the furthest that a majority attested before it was executed here
+	aheadAmong consensus.Set
+	voters     []voter // by number, from 1, as far as any has been heard
+}
+
+// executed is our hash after a batch, and who votes from that batch on.
+type executed struct {
+	Attestation
+	voters consensus.Set
 }
 
 // voter is what one voter has attested.
@@ -41,13 +52,13 @@ type voter struct {
 }
 
 // NewTally starts from a state that was released in the given term.
-func NewTally(voters int, released Attestation, decided uint64) *Tally {
-	return &Tally{own: []Attestation{released}, decided: decided, voters: make([]voter, voters)}
+func NewTally(voters consensus.Set, released Attestation, decided uint64) *Tally {
+	return &Tally{own: []executed{{released, voters}}, decided: decided}
 }
 
 // Released returns the last batch whose results may leave, and a term by which
 // it was final.
-func (t *Tally) Released() (a Attestation, decided uint64) { return t.own[0], t.decided }
+func (t *Tally) Released() (a Attestation, decided uint64) { return t.own[0].Attestation, t.decided }
 
 // Own returns our hash at a batch, unless that lies before the released one or
 // has not been executed.
@@ -56,12 +67,12 @@ func (t *Tally) Own(index uint64) (Attestation, bool) {
 	if index < t.own[0].Index || at >= uint64(len(t.own)) {
 		return Attestation{}, false
 	}
-	return t.own[at], true
+	return t.own[at].Attestation, true
 }
 
-// Executed adds our hash for the next batch.
-func (t *Tally) Executed(a Attestation) {
-	t.own = append(t.own, a)
+// Executed adds our hash for the next batch, and says who votes from there on.
+func (t *Tally) Executed(a Attestation, voters consensus.Set) {
+	t.own = append(t.own, executed{a, voters})
 	for i := range t.voters {
 		t.compare(&t.voters[i])
 	}
@@ -83,26 +94,29 @@ func (t *Tally) Rewind(index uint64) {
 
 // Hear takes an attestation from a voter, numbered from 1, which may be us.
 func (t *Tally) Hear(from int, a Attestation) {
+	for len(t.voters) < from {
+		t.voters = append(t.voters, voter{})
+	}
 	v := &t.voters[from-1]
 	// Keeping the oldest as well as the newest lets a replica that always lags
 	// still reach one.
 	v.waiting = slices.DeleteFunc(v.waiting, func(w Attestation) bool { return w.Term < a.Term || w == a })
 	v.waiting = append(v.waiting[:min(len(v.waiting), maxWaiting-1)], a)
 	t.compare(v)
-	alike := 0
-	for _, v := range t.voters {
+	alike, voters := 0, t.own[len(t.own)-1].voters
+	for v := range t.among(voters) {
 		if slices.Contains(v.waiting, a) {
 			alike++
 		}
 	}
-	if alike >= t.Majority() && a.Index > t.ahead.Index {
-		t.ahead = a
+	if alike >= voters.Majority() && a.Index > t.ahead.Index {
+		t.ahead, t.aheadAmong = a, voters
 	}
 }
 
-// Ahead returns the furthest batch that a majority attested alike before it was
-// executed here. It is final, and that is its hash, whatever ours will be.
-func (t *Tally) Ahead() Attestation { return t.ahead }
+// Ahead returns the furthest batch that a majority of some voters attested alike before it was
+// executed here. Unless the voters have changed by then, it is final, and that is its hash, whatever ours will be.
+func (t *Tally) Ahead() (_ Attestation, among consensus.Set) { return t.ahead, t.aheadAmong }
 
 // Confirm takes the log's word that a majority attested hash at index, by the
 // given term. It reports false if our hash there is another.
@@ -114,13 +128,32 @@ func (t *Tally) Confirm(index uint64, hash Hash, decided uint64) bool {
 	return !ok || own.Hash == hash
 }
 
+// Committed takes the log's word that an executed batch was committed by the given term. Those who voted before
+// it are then no longer needed, and may be gone before their attestations have arrived.
+func (t *Tally) Committed(index, decided uint64) {
+	final := t.own[:max(index, t.own[0].Index)-t.own[0].Index+1]
+	voters := final[len(final)-1].voters
+	if !slices.ContainsFunc(final, func(e executed) bool { return e.voters != voters }) {
+		return
+	}
+	for i := range final {
+		final[i].voters = voters
+	}
+	t.decided = max(t.decided, decided)
+	for v := range t.among(voters) {
+		t.count(v.agreed.Term)
+	}
+}
+
 // Disputes reports whether a voter's latest word contradicts our results.
-func (t *Tally) Disputes(voter int) bool { return t.voters[voter-1].disputed != 0 }
+func (t *Tally) Disputes(voter int) bool {
+	return voter <= len(t.voters) && t.voters[voter-1].disputed != 0
+}
 
 // Dispute returns how many voters contradict a result that is not yet released,
 // and an index by which they all do.
 func (t *Tally) Dispute() (voters int, index uint64) {
-	for _, v := range t.voters {
+	for v := range t.among(t.own[0].voters) {
 		if v.disputed > t.own[0].Index {
 			voters, index = voters+1, max(index, v.disputed)
 		}
@@ -129,7 +162,18 @@ func (t *Tally) Dispute() (voters int, index uint64) {
 }
 
 // Majority is the number of voters whose word releases a result.
-func (t *Tally) Majority() int { return len(t.voters)/2 + 1 }
+func (t *Tally) Majority() int { return t.own[0].voters.Majority() }
+
+// among yields what some voters have attested.
+func (t *Tally) among(voters consensus.Set) iter.Seq[*voter] {
+	return func(yield func(*voter) bool) {
+		for i := range t.voters {
+			if voters.Has(i+1) && !yield(&t.voters[i]) {
+				return
+			}
+		}
+	}
+}
 
 func (t *Tally) compare(v *voter) {
 	before := v.agreed
@@ -156,23 +200,44 @@ func (t *Tally) compare(v *voter) {
 // different terms does not add up: a batch that a majority saved, but not in
 // one term, can still be replaced.
 func (t *Tally) count(term uint64) {
+	for {
+		voters := t.own[0].voters
+		agreed := t.own[:t.reach(voters, term)-t.own[0].Index+1]
+		at := slices.IndexFunc(agreed, func(e executed) bool { return e.voters != voters })
+		if at < 0 {
+			t.release(agreed[len(agreed)-1].Index, term)
+			return
+		}
+		change := agreed[at]
+		if t.reach(change.voters, term) < change.Index {
+			t.release(change.Index-1, term)
+			return
+		}
+		t.release(change.Index, term)
+	}
+}
+
+// reach returns how far a majority of some voters has agreed in one term, or else the released index.
+func (t *Tally) reach(voters consensus.Set, term uint64) uint64 {
 	indexes := make([]uint64, 0, 16)
-	for _, v := range t.voters {
+	for v := range t.among(voters) {
 		if v.agreed.Term == term && v.agreed.Index > t.own[0].Index {
 			indexes = append(indexes, v.agreed.Index)
 		}
 	}
-	if len(indexes) >= t.Majority() {
-		slices.Sort(indexes)
-		t.release(indexes[len(indexes)-t.Majority()], term)
+	if len(indexes) < voters.Majority() {
+		return t.own[0].Index
 	}
+	slices.Sort(indexes)
+	return indexes[len(indexes)-voters.Majority()]
 }
 
 func (t *Tally) release(index, decided uint64) {
 	if index == t.own[0].Index {
 		return
 	}
-	t.own, t.decided = t.own[index-t.own[0].Index:], decided
+	// Who votes on this batch may follow from a change that was decided only in a later term.
+	t.own, t.decided = t.own[index-t.own[0].Index:], max(t.decided, decided)
 	for i := range t.voters {
 		if v := &t.voters[i]; v.disputed <= index {
 			v.disputed = 0 // settled in our favour

@@ -239,7 +239,8 @@ func fromLeader(m *raftpb.Message) bool {
 // provenMajorityIn reports whether a majority of the voters has lately been proven, with terms of the given era.
 func (n *Node) provenMajorityIn(era Era) bool {
 	count := 0
-	for id, p := range n.peers {
+	for id := range n.Voters().All() {
+		p := n.peers[id]
 		if id == n.cfg.Self {
 			p.term, p.heardAt = n.hard.Term, n.ticks
 		}
@@ -247,7 +248,7 @@ func (n *Node) provenMajorityIn(era Era) bool {
 			count++
 		}
 	}
-	return count > n.cfg.Voters/2
+	return count >= n.Voters().Majority()
 }
 
 // checkOutcast is the second half of rule 4.

@@ -66,10 +66,9 @@ func (n *Node) keepEarly(p Packet) {
 // deserted reports whether this leader should step down.
 func (n *Node) deserted() bool {
 	silent, stopped := 0, 0
-	for id, p := range n.peers {
-		if id == 0 || id == n.cfg.Self {
-			continue
-		}
+	voters := n.Voters()
+	for id := range (voters &^ Set(0).With(n.cfg.Self)).All() {
+		p := &n.peers[id]
 		quiet := n.ticks - max(p.answeredAt, n.electedAt) - n.slack
 		if quiet > patientTicks {
 			silent++
@@ -78,8 +77,7 @@ func (n *Node) deserted() bool {
 			stopped++
 		}
 	}
-	majority := n.cfg.Voters/2 + 1
-	return stopped >= majority || n.cfg.Voters-silent < majority
+	return stopped >= voters.Majority() || voters.Len()-silent < voters.Majority()
 }
 
 // stepDown makes the leader a follower in the same term, which only the library's own check can do.

@@ -110,12 +110,9 @@ func (l *log) batches(lo, hi, maxBytes uint64) []Batch {
 	return batches
 }
 
+// voters is only what the library starts from: see alone.
 func (l *log) voters() *raftpb.ConfState {
-	conf := &raftpb.ConfState{AutoLeave: new(false)}
-	for id := range uint64(l.cfg.Voters) {
-		conf.Voters = append(conf.Voters, id+1)
-	}
-	return conf
+	return &raftpb.ConfState{Voters: []uint64{uint64(l.cfg.Self)}, AutoLeave: new(false)}
 }
 
 func (l *log) snapshotAt(p Position) *raftpb.Snapshot {

@@ -88,10 +88,11 @@ func (q Quorum) margin(voices Voices, measure func(count census, majority int) i
 	least := MostVoters
 	for _, roll := range q.rolls {
 		var count census
-		for _, s := range roll.Seats {
-			count[q.Weigh(s.Voter, voices(s.Voter))]++
+		voters := roll.Voters()
+		for voter := range voters.All() {
+			count[q.Weigh(voter, voices(voter))]++
 		}
-		least = min(least, measure(count, roll.Voters().Majority()))
+		least = min(least, measure(count, voters.Majority()))
 	}
 	return least
 }

@@ -13,7 +13,7 @@ import (
 // that a snapshot needs to carry (rule 17).
 type Roll struct {
 	Position
-	Seats []Seat // one for each voter, in rising order
+	Seats []Seat // one for each voter and learner, in rising order
 }
 
 // Seat is what a roll says of one voter.
@@ -22,6 +22,7 @@ type Seat struct {
 	Boot    uint64   // or 0, if the leader had heard of none
 	Doubted Position // the last roll that doubted this voter (rule 11), or zero
 	Excused bool     // rule 12
+	Learner bool     // it does not vote: see change.go
 }
 
 // firstRoll stands for the rolls of a log that has had none.
@@ -33,8 +34,12 @@ func firstRoll(voters int) Roll {
 	return r
 }
 
-// Voters returns those who have a seat.
-func (r Roll) Voters() Set { return r.those(func(Seat) bool { return true }) }
+// Voters returns those who have a seat, and vote.
+func (r Roll) Voters() Set { return r.those(func(s Seat) bool { return !s.Learner }) }
+
+func (r Roll) membership() Membership {
+	return Membership{r.Voters(), r.those(func(s Seat) bool { return s.Learner })}
+}
 
 func (r Roll) excused() Set { return r.those(func(s Seat) bool { return s.Excused }) }
 
@@ -63,7 +68,7 @@ func (r Roll) seat(voter int) Seat {
 // All but the first byte are varints.
 type PackedRoll string
 
-const excusedFlag = 1
+const excusedFlag, learnerFlag = 1, 2
 
 // IsRoll tells a roll from a batch of commands, whose first byte is not zero.
 func IsRoll(data []byte) bool { return len(data) > 0 && data[0] == 0 }
@@ -75,6 +80,9 @@ func (r Roll) Pack() PackedRoll {
 		var flags uint64
 		if s.Excused {
 			flags |= excusedFlag
+		}
+		if s.Learner {
+			flags |= learnerFlag
 		}
 		numbers = append(numbers, uint64(s.Voter), flags, s.Boot, s.Doubted.Term, s.Doubted.Index)
 	}
@@ -99,7 +107,9 @@ func (p PackedRoll) Unpack(firstVoters int) Roll {
 	r := Roll{Position: Position{number(), number()}}
 	for count := min(number(), MostVoters); count > 0; count-- {
 		voter, flags := number(), number()
-		r.Seats = append(r.Seats, Seat{Voter: int(voter), Excused: flags&excusedFlag != 0, Boot: number(), Doubted: Position{number(), number()}})
+		r.Seats = append(r.Seats, Seat{
+			Voter: int(voter), Excused: flags&excusedFlag != 0, Learner: flags&learnerFlag != 0, Boot: number(), Doubted: Position{number(), number()},
+		})
 	}
 	return r
 }

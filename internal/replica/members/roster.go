@@ -3,10 +3,12 @@
 package members
 
 import (
+	"fmt"
 	"iter"
 	"time"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/consensus"
@@ -54,6 +56,9 @@ type Report struct {
 	Sent, Echo time.Duration
 }
 
+// Answering reports whether the sender takes commands, or has some left to answer.
+func (r *Report) Answering() bool { return r.Serving || r.Waiting > 0 }
+
 // Peer is another voter, as this one last heard it.
 type Peer struct {
 	Report      *Report
@@ -73,31 +78,69 @@ func (p *Peer) RoundTrip() time.Duration {
 	return max(loop.Sooner(p.roundTrips[0], p.roundTrips[1]), time.Microsecond)
 }
 
-// Roster is the voters, numbered from 1, as one boot of one replica knows them.
+// Roster is the voters and learners, numbered from 1, as one boot of one replica knows them.
 // An observer hears from none.
 type Roster struct {
-	loop  *loop.Loop
-	file  cluster.File
-	self  int
-	boot  uint64
-	peers []Peer // by voter
-	own   Report // the last one sent
-	began uint64 // of the history that this replica follows
+	loop             *loop.Loop
+	file             cluster.File
+	voters, learners consensus.Set
+	self             int
+	boot             uint64
+	peers            []Peer // by voter
+	own              Report // the last one sent
+	began            uint64 // of the history that this replica follows
 }
 
 // NewRoster takes this replica's number, which is 0 for an observer.
 func NewRoster(l *loop.Loop, file cluster.File, self int, boot uint64) *Roster {
-	return &Roster{loop: l, file: file, self: self, boot: boot, peers: make([]Peer, len(file.Replicas)+1)}
+	r := &Roster{loop: l, self: self, boot: boot, peers: make([]Peer, cluster.MaxVoters+1)}
+	r.Seat(file, 0)
+	return r
+}
+
+// Seat takes the latest cluster file, and those whom the log's rolls count as voters. Either may lag, so the log
+// decides only for a member that the file shows on its way in or out. No quorum is counted here.
+func (r *Roster) Seat(file cluster.File, roll consensus.Set) {
+	r.file, r.voters, r.learners = file, 0, 0
+	for i, m := range file.Replicas {
+		switch number := i + 1; {
+		case m.Stage == voters.Removed:
+		case m.Stage == voters.Voter || m.Stage != voters.Learner && roll.Has(number):
+			r.voters = r.voters.With(number)
+		default:
+			r.learners = r.learners.With(number)
+		}
+	}
+}
+
+// Votes reports whether a member is a voter.
+func (r *Roster) Votes(member int) bool { return r.voters.Has(member) }
+
+// Matches reports whether the voters are just these.
+func (r *Roster) Matches(voters consensus.Set) bool { return r.voters == voters }
+
+// VotesHere reports whether this replica is.
+func (r *Roster) VotesHere() bool { return r.Votes(r.self) }
+
+// Place returns how many voters and learners come before a member, and how many there are.
+func (r *Roster) Place(member int) (before, of int) {
+	present := r.voters | r.learners
+	return (present & (1<<member - 1)).Len(), max(present.Len(), 1)
 }
 
 // Voters returns how many there are.
-func (r *Roster) Voters() int { return len(r.file.Replicas) }
+func (r *Roster) Voters() int { return r.voters.Len() }
 
 // Majority returns how many make one.
 func (r *Roster) Majority() int { return r.Voters()/2 + 1 }
 
-// Name returns a voter's.
-func (r *Roster) Name(voter int) string { return r.file.Voter(voter).Name }
+// Name returns a member's. The log may speak of one before the file does.
+func (r *Roster) Name(member int) string {
+	if member > len(r.file.Replicas) {
+		return fmt.Sprint("voter ", member)
+	}
+	return r.file.Voter(member).Name
+}
 
 // Own returns the last report that this voter sent.
 func (r *Roster) Own() *Report { return &r.own }
@@ -106,19 +149,30 @@ func (r *Roster) Own() *Report { return &r.own }
 func (r *Roster) Peer(voter int) *Peer { return &r.peers[voter] }
 
 // Others yields every voter but this one.
-func (r *Roster) Others() iter.Seq2[int, *Peer] { return r.those(func(int) bool { return true }) }
+func (r *Roster) Others() iter.Seq2[int, *Peer] { return r.those(r.voters, always) }
+
+// Learners yields every learner but this one.
+func (r *Roster) Learners() iter.Seq2[int, *Peer] { return r.those(r.learners, always) }
+
+// Everyone yields every other voter and learner.
+func (r *Roster) Everyone() iter.Seq2[int, *Peer] { return r.those(r.voters|r.learners, always) }
+
+// Following yields those of them that are reachable.
+func (r *Roster) Following() iter.Seq2[int, *Peer] { return r.those(r.voters|r.learners, r.Reachable) }
+
+func always(int) bool { return true }
 
 // Reporting yields the other voters that have ever reported.
 func (r *Roster) Reporting() iter.Seq2[int, *Peer] {
-	return r.those(func(voter int) bool { return r.peers[voter].Report != nil })
+	return r.those(r.voters, func(voter int) bool { return r.peers[voter].Report != nil })
 }
 
 // InReach yields the other voters that are reachable.
-func (r *Roster) InReach() iter.Seq2[int, *Peer] { return r.those(r.Reachable) }
+func (r *Roster) InReach() iter.Seq2[int, *Peer] { return r.those(r.voters, r.Reachable) }
 
-func (r *Roster) those(wanted func(voter int) bool) iter.Seq2[int, *Peer] {
+func (r *Roster) those(among consensus.Set, wanted func(voter int) bool) iter.Seq2[int, *Peer] {
 	return func(yield func(int, *Peer) bool) {
-		for voter := 1; voter < len(r.peers); voter++ {
+		for voter := range among.All() {
 			if voter != r.self && wanted(voter) && !yield(voter, &r.peers[voter]) {
 				return
 			}
@@ -139,6 +193,9 @@ func (r *Roster) Present(voter int) bool {
 // SiteSilent reports whether a voter at another site has fallen silent together with all its neighbours.
 // One machine often stalls and goes on, but several do not at once, so that is known to be a loss sooner.
 func (r *Roster) SiteSilent(voter int) bool {
+	if !r.Votes(voter) {
+		return false
+	}
 	site, fallen := r.file.Voter(voter).Site, 0
 	for neighbour, p := range r.Others() {
 		switch {
@@ -160,7 +217,7 @@ func (r *Roster) heardWithin(voter, ticks int) bool {
 // Informed reports whether a majority has reported lately. When a partition heals, any packet
 // makes a voter reachable again, by an old report that says neither whom it hears nor how far it is.
 func (r *Roster) Informed() bool {
-	fresh := 1
+	fresh := (r.voters & consensus.Set(0).With(r.self)).Len()
 	for _, p := range r.InReach() {
 		// The echo dates a report by our clock, however long it was on its way.
 		if r.loop.Elapsed()-p.Report.Echo < p.RoundTrip()+SilenceTicks*consensus.TickInterval+r.loop.SlackTime() {
@@ -229,8 +286,8 @@ func (r *Roster) Lost(voter int) { r.peers[voter].heardAt = 0 }
 // Tick gives up the voters that have been silent for too long. Otherwise slack
 // that grew later would bring them back, although nothing had come from them.
 func (r *Roster) Tick() {
-	for voter := range r.Reporting() {
-		if !r.heardWithin(voter, SilenceTicks+r.loop.Slack()) {
+	for voter, p := range r.Everyone() {
+		if p.Report != nil && !r.heardWithin(voter, SilenceTicks+r.loop.Slack()) {
 			r.Lost(voter)
 		}
 	}
@@ -240,8 +297,8 @@ func (r *Roster) Tick() {
 // has send take it to each of the others, in the given envelope.
 func (r *Roster) Publish(own Report, envelope func(to int) consensus.Packet, send func(consensus.Packet, *Report)) {
 	now := r.loop.Elapsed()
-	own.RoundTrips, own.Sent = make([]time.Duration, len(r.peers)), now
-	for voter, p := range r.Others() {
+	own.RoundTrips, own.Sent = make([]time.Duration, len(r.file.Replicas)+1), now
+	for voter, p := range r.Everyone() {
 		if r.loop.Ticks()%roundTripTicks == 1 && p.roundTrips[0] != 0 {
 			p.roundTrips = [2]time.Duration{0, p.roundTrips[0]}
 		}
@@ -253,7 +310,8 @@ func (r *Roster) Publish(own Report, envelope func(to int) consensus.Packet, sen
 		}
 	}
 	r.own = own
-	for voter, p := range r.Others() {
+	r.own.RoundTrips = forAny(own.RoundTrips)
+	for voter, p := range r.Everyone() {
 		report, to := own, envelope(voter)
 		if p.Report != nil && p.reportedBy == to.ToBoot {
 			report.Echo = p.Report.Sent + now - p.ReportedAt
@@ -264,9 +322,7 @@ func (r *Roster) Publish(own Report, envelope func(to int) consensus.Packet, sen
 
 // Take notes another voter's report.
 func (r *Roster) Take(envelope consensus.Packet, report *Report) {
-	if len(report.RoundTrips) != len(r.peers) {
-		return
-	}
+	report.RoundTrips = forAny(report.RoundTrips)
 	if envelope.ToBoot != r.boot {
 		report.Echo = 0
 	}
@@ -283,11 +339,20 @@ func (r *Roster) Take(envelope consensus.Packet, report *Report) {
 	}
 }
 
+// forAny makes room for the members that a report's sender does not know of.
+func forAny(roundTrips []time.Duration) []time.Duration {
+	all := make([]time.Duration, cluster.MaxVoters+1)
+	copy(all, roundTrips)
+	return all
+}
+
 // Follow notes that this replica has changed its history, which the others may not have done.
 func (r *Roster) Follow(h consensus.History) {
 	r.began = h.Began
-	for _, p := range r.Reporting() {
-		p.forgetProgress()
+	for _, p := range r.Everyone() {
+		if p.Report != nil {
+			p.forgetProgress()
+		}
 	}
 }
 

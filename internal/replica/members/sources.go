@@ -10,12 +10,12 @@ import (
 // it pays: a voter that is 10 ms further away must have a snapshot that is 2 s newer.
 const distanceWeight = 200
 
-// SnapshotSources returns the voters whose snapshots reach the needed batch, best first.
+// SnapshotSources returns the voters and learners whose snapshots reach the needed batch, best first.
 // It prefers one that every log follows on from, spares the leader, and then weighs
 // the log that is left to replay, at one batch in every batchGap, against distance.
 func (r *Roster) SnapshotSources(needed uint64, leader int, batchGap time.Duration) (sources []int) {
 	var base, newest uint64
-	for voter, p := range r.InReach() {
+	for voter, p := range r.Following() {
 		if base, newest = max(base, p.Base), max(newest, p.Report.Snapshot); p.Report.Snapshot >= needed && !p.Report.Withheld {
 			sources = append(sources, voter)
 		}

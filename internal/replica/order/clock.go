@@ -94,7 +94,10 @@ func (c *Clock) Alarm() string {
 
 // Set corrects the reckoning by what the voters have reported.
 func (c *Clock) Set(roster *members.Roster) {
-	walls, reckonings := append(make([]int64, 0, 16), c.host.Wall().UnixNano()), make([]int64, 0, 16)
+	walls, reckonings := make([]int64, 0, 16), make([]int64, 0, 16)
+	if roster.VotesHere() {
+		walls = append(walls, c.host.Wall().UnixNano())
+	}
 	now := c.host.Elapsed() // second, so that a pause in between makes this clock look slow, and not fast
 	for _, p := range roster.Reporting() {
 		// An old report says nothing, since that clock may have been set. The echo dates one that was long on its way.

@@ -104,7 +104,7 @@ func (f *Forks) CheckDisputes() {
 	if !f.keeper.Live() || f.chosen {
 		return
 	}
-	if voters, index := f.cfg.Applier.Tally().Dispute(); voters >= f.cfg.Roster.Majority() {
+	if voters, index := f.cfg.Applier.Tally().Dispute(); voters >= f.cfg.Applier.Tally().Majority() {
 		f.strike(f.note(index, f.Inquest.newEvidence(fmt.Sprintf("%d voters got other results", voters))))
 	}
 }

@@ -79,7 +79,7 @@ func (t *Trimmer) Tick(readersWant func() uint64) {
 // wantedFrom lowers a batch to the first that a voter may still need: to catch
 // up itself, or for whoever copies its snapshot.
 func (t *Trimmer) wantedFrom(wanted uint64) uint64 {
-	for _, p := range t.cfg.Roster.InReach() {
+	for _, p := range t.cfg.Roster.Following() {
 		if wanted = min(wanted, p.Report.Last); p.Report.State != status.Halted {
 			wanted = min(wanted, p.Report.Snapshot)
 		}

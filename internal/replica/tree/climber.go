@@ -260,6 +260,9 @@ func (c *Climber) Tick(now, slack time.Duration) {
 	}
 }
 
+// SetVoters says where the next search begins.
+func (c *Climber) SetVoters(voters []cluster.Replica) { c.cfg.Voters = voters }
+
 func (c *Climber) around(d time.Duration) time.Duration {
 	return d/2 + time.Duration(c.cfg.Rand.Int64N(int64(d)))
 }

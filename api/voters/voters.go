@@ -1,0 +1,102 @@
+// Package voters describes who votes in a cluster, and how that may change.
+//
+// A member goes through these stages, and never back:
+//
+//	Learner --> Promoting --> Voter --> Leaving --> Removed
+//
+// An operator's command starts each change, by putting a new [List] in the replicated state. For Promoting and Leaving,
+// the leader then changes the quorum, and settles the list once that is committed. One member is on its way at a time.
+//
+// A member keeps its number, name, site and addresses for life, and no other ever gets its number or name. So a disk or
+// a key of a removed voter cannot pass for a present one. A voter moves by being replaced.
+package voters
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Most is how many members a cluster can have in its life, so that a set of them fits in one word.
+const Most = 63
+
+// Stage says how far a member takes part.
+type Stage string
+
+// The stages.
+const (
+	Learner   Stage = "learner"   // it follows the log, and counts in no quorum
+	Promoting Stage = "promoting" // it is to vote, as soon as it has caught up
+	Voter     Stage = ""
+	Leaving   Stage = "leaving" // it is to stop voting
+	Removed   Stage = "removed" // nobody talks to it, and it does not start
+)
+
+func (s Stage) String() string { return cmp.Or(string(s), "voter") }
+
+// Votes reports whether a member at this stage votes, once the leader has carried out the list.
+func (s Stage) Votes() bool { return s == Voter || s == Promoting }
+
+// Member is one replica that votes, will vote, or once did.
+type Member struct {
+	Name   string `json:"name"`
+	Site   string `json:"site"`
+	Client string `json:"client"` // host:port for callers and operators
+	Peer   string `json:"peer"`   // host:port for other replicas
+	Stage  Stage  `json:"stage,omitempty"`
+}
+
+// Revision tells which of two lists is the later.
+type Revision struct {
+	// Era rises when an operator's override begins a new history, which may have lost some changes.
+	Era uint64 `json:"era,omitempty"`
+	// Changes counts the lists that came before, and is 0 while a cluster has the voters that it began with.
+	Changes uint64 `json:"changes,omitempty"`
+}
+
+// After reports whether r is later than other.
+func (r Revision) After(other Revision) bool {
+	return r.Era > other.Era || r.Era == other.Era && r.Changes > other.Changes
+}
+
+// List is every member that a cluster has had. A member's number is its position, from 1. A List is immutable.
+type List struct {
+	Revision
+	Members []Member `json:"members"`
+}
+
+// Find returns the named member and its number, or zeros.
+func (l List) Find(name string) (m Member, number int) {
+	if at := slices.IndexFunc(l.Members, func(m Member) bool { return m.Name == name }); at >= 0 {
+		return l.Members[at], at + 1
+	}
+	return m, 0
+}
+
+// Voting returns the members that vote, once the leader has carried out the list.
+func (l List) Voting() []Member {
+	return slices.DeleteFunc(slices.Clone(l.Members), func(m Member) bool { return !m.Stage.Votes() })
+}
+
+// Unsettled returns the member that is on its way in or out and its number, or zeros.
+func (l List) Unsettled() (m Member, number int) {
+	if at := slices.IndexFunc(l.Members, func(m Member) bool { return m.Stage == Promoting || m.Stage == Leaving }); at >= 0 {
+		return l.Members[at], at + 1
+	}
+	return m, 0
+}
+
+// Settled returns the list that follows once the unsettled member has arrived.
+func (l List) Settled() List {
+	m, number := l.Unsettled()
+	if m.Stage == Leaving {
+		return l.with(number, m, Removed)
+	}
+	return l.with(number, m, Voter)
+}
+
+// with returns the next list, which has a member at a stage under a number that is its own or the next.
+func (l List) with(number int, m Member, stage Stage) List {
+	m.Stage = stage
+	after := l.Members[min(number, len(l.Members)):]
+	return List{Revision{l.Era, l.Changes + 1}, slices.Concat(l.Members[:number-1], []Member{m}, after)}
+}

@@ -1,0 +1,61 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/voters"
+)
+
+// ChangeVoters starts one change of the voters, and returns their list. Unless that is settled, the leader has yet to carry it out,
+// and a Status shows when it has. A change that was made already is no error. `rulebook voters` puts the steps together.
+func (c *Client) ChangeVoters(ctx context.Context, change voters.Change) (list voters.List, err error) {
+	m := change.Member
+	request := &api.ChangeVotersRequest{Step: string(change.Step), Name: m.Name, Site: m.Site, Client: m.Client, Peer: m.Peer, Force: change.Force}
+	err = c.voters().invoke(ctx, true, func(ctx context.Context, rpc api.RulebookClient) error {
+		reply, err := rpc.ChangeVoters(ctx, request)
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal([]byte(reply.Json), &list)
+	})
+	return list, err
+}
+
+// follow takes a list of voters, which a replica sends at the start of a stream and after each change.
+func (c *Client) follow(text string) {
+	var list voters.List
+	if c.config.Pinned || json.Unmarshal([]byte(text), &list) != nil || !list.After(c.revision) {
+		return
+	}
+	c.revision = list.Revision
+	listed, preferred := c.Replicas(), slices.Clone(c.preferred) // a search may be reading the old ones
+	for _, m := range list.Members {
+		known := func(r Replica) bool { return r.Name == m.Name }
+		switch r := (Replica{Name: m.Name, Site: m.Site, Address: m.Client}); {
+		case m.Stage == voters.Removed:
+			listed, preferred = slices.DeleteFunc(listed, known), slices.DeleteFunc(preferred, known)
+		case m.Stage == voters.Voter && !slices.ContainsFunc(listed, func(other Replica) bool { return known(other) || other.Name == r.Address }):
+			listed, preferred = append(listed, r), slices.Insert(preferred, c.placeFor(r, preferred), r)
+		}
+	}
+	if len(listed) > 0 {
+		c.listed.Store(&listed)
+		c.preferred = preferred
+	}
+}
+
+// placeFor draws a newcomer's place among the replicas of the client's own site, so that clients spread over it too. Any other comes last.
+func (c *Client) placeFor(r Replica, preferred []Replica) int {
+	if r.Site != c.config.Site {
+		return len(preferred)
+	}
+	home := 0
+	for home < len(preferred) && preferred[home].Site == r.Site {
+		home++
+	}
+	return rand.N(home + 1)
+}

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/api/voters"
+	"example.com/rulebook/client"
+)
+
+// voterPlan is the steps of one change of the voters.
+type voterPlan []voterStep
+
+type voterStep struct {
+	voters.Change
+	done  bool // by an earlier run
+	after voters.Tolerance
+}
+
+// planVoters returns the first of some orders of steps that needs no force. Failing that, it takes the first of all, if it may.
+func planVoters(list voters.List, force bool, orders [][]voters.Change) (voterPlan, error) {
+	for _, order := range orders {
+		if plan, err := tryOrder(list, order, false); !errors.Is(err, voters.ErrNeedsForce) {
+			return plan, err
+		}
+	}
+	return tryOrder(list, orders[0], force)
+}
+
+func tryOrder(list voters.List, order []voters.Change, force bool) (plan voterPlan, err error) {
+	for _, change := range order {
+		change.Force = force
+		before := list.Changes
+		if list, err = list.Apply(change); err != nil {
+			return nil, err
+		}
+		plan = append(plan, voterStep{change, list.Changes == before, voters.ToleranceOf(list.Voting())})
+		if m, _ := list.Unsettled(); m.Name == change.Member.Name && change.Step != voters.Admit {
+			list = list.Settled()
+		}
+	}
+	return plan, nil
+}
+
+// show prints the steps that are left, and reports whether there are any.
+func (p voterPlan) show(w io.Writer) bool {
+	left := slices.DeleteFunc(slices.Clone(p), func(s voterStep) bool { return s.done })
+	for i, s := range left {
+		switch m := s.Member; s.Step {
+		case voters.Admit:
+			fmt.Fprintf(w, "%d. Admit %s as a learner, at site %s and %s. It counts in no quorum.\n", i+1, m.Name, m.Site, m.Client)
+		case voters.Promote:
+			fmt.Fprintf(w, "%d. Make %s a voter, once it has caught up. The cluster then has %d. %v\n", i+1, m.Name, s.after.Voters, s.after)
+		case voters.Remove:
+			fmt.Fprintf(w, "%d. Remove %s for good, with its credentials. The cluster then has %d. %v\n", i+1, m.Name, s.after.Voters, s.after)
+		}
+	}
+	return len(left) > 0
+}
+
+// changer takes a cluster through the steps of a change of voters.
+type changer struct {
+	cluster *client.Client
+	out     *output
+}
+
+// step returns the list once a step has been carried out.
+func (c changer) step(ctx context.Context, change voters.Change) (list voters.List, err error) {
+	name := change.Member.Name
+	if change.Step == voters.Promote {
+		if err := c.awaitLearner(ctx, name); err != nil {
+			return list, err
+		}
+	}
+	if list, err = c.cluster.ChangeVoters(ctx, change); err != nil {
+		return list, err
+	}
+	if m, _ := list.Unsettled(); m.Name == name && change.Step != voters.Admit {
+		list, err = c.awaitSettled(ctx, list)
+	}
+	if m, _ := list.Find(name); err == nil {
+		c.out.say("%s: %v", name, m.Stage)
+	}
+	return list, err
+}
+
+func (c changer) awaitLearner(ctx context.Context, name string) error {
+	return c.await(ctx, name+" to start and catch up", func(s client.Status) bool {
+		m, _ := s.Voters.Find(name)
+		serves := slices.ContainsFunc(s.Learners, func(p status.Peer) bool { return p.Name == name && p.State == status.Serving })
+		return serves || m.Name == name && m.Stage != voters.Learner
+	})
+}
+
+// awaitSettled returns the first list, from the given one on, in which the leader has nothing left to do.
+func (c changer) awaitSettled(ctx context.Context, list voters.List) (settled voters.List, err error) {
+	err = c.await(ctx, "the leader to commit the change, which needs a majority both before and after it", func(s client.Status) bool {
+		_, unsettled := s.Voters.Unsettled()
+		settled = s.Voters
+		return unsettled == 0 && !list.After(settled.Revision)
+	})
+	return settled, err
+}
+
+// await polls the replica that the client uses, for as long as it takes, and says why if that is long.
+func (c changer) await(ctx context.Context, what string, done func(client.Status) bool) error {
+	for began, explained := time.Now(), false; ; {
+		if _, err := c.cluster.Versions(ctx); err == nil { // which leaves a replica that no longer serves
+			if s, err := c.cluster.Status(ctx, c.cluster.Current()); err == nil && done(s) {
+				return nil
+			}
+		}
+		if !explained && time.Since(began) > time.Second {
+			c.out.say("Waiting for %s.", what)
+			explained = true
+		}
+		if pause(ctx, pollEvery) != nil {
+			return fmt.Errorf("interrupted while waiting for %s. Run the same command again to carry on", what)
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"example.com/rulebook/api/voters"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/release"
+)
+
+type votersCommand struct {
+	List   listVotersCommand  `cmd:"" default:"withargs" help:"Show the voters, and what the cluster can lose."`
+	Add    addVoterCommand    `cmd:"" help:"Add a voter."`
+	Remove removeVoterCommand `cmd:"" help:"Remove a voter, or a learner that never became one."`
+	Move   moveVoterCommand   `cmd:"" help:"Replace a voter by one on another machine."`
+}
+
+func (*votersCommand) Help() string {
+	return `Voters change one at a time, while the cluster serves. No other replica is restarted or edited, and clients follow by themselves. Each change shows its plan, and asks first. One that was interrupted can be run again.
+
+	rulebook voters
+	rulebook voters add b2@B=10.0.2.2:7100:7200 --dir prod
+	rulebook voters move c1 c2@C=10.0.3.9:7100:7200 --dir prod
+	rulebook voters remove a3`
+}
+
+type listVotersCommand struct{ target }
+
+func (c *listVotersCommand) Run(ctx context.Context, out *output) error {
+	_, members, err := c.survey(ctx)
+	if err != nil {
+		return err
+	}
+	listing := members.where(func(m member) bool { return m.Status != nil && len(m.Status.Voters.Members) > 0 })
+	if len(listing) == 0 {
+		return errors.New("the replicas run an older rulebook, whose voters are fixed: see `rulebook status`")
+	}
+	return showVoters(out, listing.lead().Status.Voters)
+}
+
+func showVoters(out *output, list voters.List) error {
+	tolerance := voters.ToleranceOf(list.Voting())
+	report := struct {
+		voters.List
+		voters.Tolerance
+	}{list, tolerance}
+	return out.result(report, func(w io.Writer) {
+		fmt.Fprintln(w, "REPLICA\tSITE\tCLIENTS\tPEERS\tSTAGE")
+		for _, m := range list.Members {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%v\n", m.Name, m.Site, m.Client, m.Peer, m.Stage)
+		}
+		fmt.Fprintf(w, "\nThe cluster has %d voters. %v\n", tolerance.Voters, tolerance)
+	})
+}
+
+// voterChange holds the flags of every change.
+type voterChange struct {
+	Dir   string `placeholder:"DIR" help:"The folder made by init. Its authority signs a new voter's credentials, and its cluster.json is brought up to date."`
+	Force bool   `help:"Go ahead even if the cluster would no longer survive the loss of any one site."`
+	consent
+	target
+}
+
+// newcomer holds the arguments that add and move share.
+type newcomer struct {
+	New    string `arg:"" placeholder:"NAME@SITE=HOST:CLIENTPORT:PEERPORT" help:"The new voter, as NAME@SITE=HOST:CLIENTPORT:PEERPORT. Its name must never have been used."`
+	Output string `short:"o" placeholder:"DIR" help:"An empty or absent folder for its credentials (default DIR/NAME)."`
+}
+
+type addVoterCommand struct {
+	newcomer
+	voterChange
+}
+
+func (*addVoterCommand) Help() string {
+	return `It admits the newcomer as a learner, which follows the log and counts in no quorum, and writes its folder. Move that to its machine, and run "rulebook serve" there. The command waits until the learner has caught up, and then makes it a voter.
+
+	rulebook voters add b2@B=10.0.2.2:7100:7200 --dir prod`
+}
+
+func (c *addVoterCommand) Run(ctx context.Context, out *output) error {
+	m, issue, err := c.prepare(c.Dir)
+	if err != nil {
+		return err
+	}
+	return c.run(ctx, out, issue, []voters.Change{{Step: voters.Admit, Member: m}, {Step: voters.Promote, Member: m}})
+}
+
+type removeVoterCommand struct {
+	Name string `arg:"" help:"The voter."`
+	voterChange
+}
+
+func (*removeVoterCommand) Help() string {
+	return `The voter need not be running. If it is, it hands over its clients and the lead, and then stops. Its credentials end, and it will not start again.
+
+	rulebook voters remove a3`
+}
+
+func (c *removeVoterCommand) Run(ctx context.Context, out *output) error {
+	return c.run(ctx, out, nil, []voters.Change{{Step: voters.Remove, Member: voters.Member{Name: c.Name}}})
+}
+
+type moveVoterCommand struct {
+	Old string `arg:"" help:"The voter to replace."`
+	newcomer
+	voterChange
+}
+
+func (*moveVoterCommand) Help() string {
+	return `It is add and remove together. The newcomer catches up first, and then they trade places in the order in which the cluster keeps surviving the loss of any site.
+
+	rulebook voters move c1 c2@C=10.0.3.9:7100:7200 --dir prod`
+}
+
+func (c *moveVoterCommand) Run(ctx context.Context, out *output) error {
+	m, issue, err := c.prepare(c.Dir)
+	if err != nil {
+		return err
+	} else if m.Name == c.Old {
+		return errors.New("the new voter needs a name of its own, so that the old one's disk and key cannot pass for it")
+	}
+	admit, promote := voters.Change{Step: voters.Admit, Member: m}, voters.Change{Step: voters.Promote, Member: m}
+	remove := voters.Change{Step: voters.Remove, Member: voters.Member{Name: c.Old}}
+	return c.run(ctx, out, issue, []voters.Change{admit, promote, remove}, []voters.Change{admit, remove, promote})
+}
+
+// An issuer writes a newcomer's folder, once a list holds it.
+type issuer func(context.Context, *output, voters.List) error
+
+// prepare checks all that it can before anything is changed.
+func (n *newcomer) prepare(dir string) (voters.Member, issuer, error) {
+	r, err := parseReplica(n.New)
+	if err != nil {
+		return voters.Member{}, nil, err
+	}
+	file, fileErr := cluster.Load(filepath.Join(dir, cluster.FileName))
+	authority, authorityErr := cluster.LoadAuthority(filepath.Join(dir, cluster.AuthorityFolder))
+	if err := cmp.Or(fileErr, authorityErr); err != nil {
+		return voters.Member{}, nil, fmt.Errorf("%w\n--dir must be the folder that `rulebook init` made. To grow a dev cluster, run `rulebook dev` on it with more --replicas", err)
+	}
+	folder := cmp.Or(n.Output, filepath.Join(dir, r.Name))
+	earlier, err := cluster.LoadCredentials(folder)
+	issued := err == nil && earlier.File.ID == file.ID && earlier.Member == cluster.Member{Name: r.Name, Role: cluster.Voter}
+	if entries, _ := os.ReadDir(folder); len(entries) > 0 && !issued { // any other trouble shows when it is written
+		return voters.Member{}, nil, fmt.Errorf("%s is not empty, and nothing was changed: choose another name, or another folder with -o", folder)
+	}
+	return voters.Member(r), func(ctx context.Context, out *output, list voters.List) error {
+		if !issued {
+			credentials, err := authority.Issue(file.Following(list), r.Name, cluster.Voter)
+			if err != nil {
+				return err
+			}
+			if err := makeFolder(ctx, folder, credentials.Save); err != nil {
+				return err
+			}
+		}
+		out.say("Move %s to its machine, and start it there: rulebook serve --dir %[1]s", folder)
+		return nil
+	}, nil
+}
+
+// run carries out the first of some orders of steps that needs no force. Failing that, it takes the first of all, if it may.
+func (c *voterChange) run(ctx context.Context, out *output, issue issuer, orders ...[]voters.Change) error {
+	config, members, err := c.survey(ctx)
+	if err != nil {
+		return err
+	}
+	lead := members.lead().Status
+	if err := release.CheckChangingVoters(lead.Level); err != nil {
+		return err
+	}
+	steps, err := planVoters(lead.Voters, c.Force, orders)
+	if err != nil {
+		return fmt.Errorf("nothing was changed, because %w", err)
+	}
+	if steps.show(os.Stderr) {
+		if err := c.confirm(ctx, "Go ahead?"); err != nil {
+			return err
+		}
+	}
+	config.Pinned = false // the voter that it talks to may be the one to go
+	connection, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	changer, list := changer{connection, out}, lead.Voters
+	for _, change := range steps {
+		if list, err = changer.step(ctx, change.Change); err != nil {
+			return err
+		}
+		if err := c.record(list); err != nil {
+			return err
+		}
+		if m, _ := list.Find(change.Member.Name); change.Step == voters.Admit && m.Stage == voters.Learner {
+			if err := issue(ctx, out, list); err != nil {
+				return err
+			}
+			if err := changer.awaitLearner(ctx, m.Name); err != nil { // also before the voter that it replaces goes
+				return err
+			}
+		}
+	}
+	return showVoters(out, list)
+}
+
+// record keeps the operator's own files current, so that later commands and credentials name voters that exist.
+func (c *voterChange) record(list voters.List) error {
+	if c.Credentials == "" {
+		return nil
+	}
+	own, err := cluster.Load(filepath.Join(c.Credentials, cluster.FileName))
+	for _, dir := range []string{c.Credentials, c.Dir} {
+		if dir != "" && err == nil {
+			err = cluster.FollowSaved(filepath.Join(dir, cluster.FileName), own.ID, list)
+		}
+	}
+	return err
+}

@@ -1,0 +1,73 @@
+package machine
+
+import (
+	"slices"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/voters"
+	"example.com/rulebook/internal/release"
+)
+
+// The state holds the list of voters from its first change on. Until then they are the founders, of whom genesis knows
+// only the number. The machine decides no change itself: it takes each list that follows the one that it has.
+
+// seats returns the highest number that any voter has had.
+func (u *upgrades) seats(founders int) int { return max(len(u.voters.Members), founders) }
+
+// setVoters is a compare-and-swap on the count of changes.
+func (m *Machine) setVoters(next voters.List) {
+	u := *m.upgrades
+	switch tooEarly := release.CheckChangingVoters(u.level); {
+	case tooEarly != nil:
+		m.refuse(protocol.WrongLevel, "%v", tooEarly)
+	case next.Changes != u.voters.Changes+1 || len(next.Members) < u.seats(m.founders):
+		m.refuseForNow(protocol.VotersChanged, "another change of the voters came first; try again")
+	default:
+		u.voters, u.staged = next, slices.Clone(u.staged)
+		for i := range u.staged {
+			s := &u.staged[i]
+			s.Votes = slices.Concat(s.Votes, make([]Vote, len(next.Members)-len(s.Votes)))
+		}
+		m.publish(u)
+	}
+}
+
+// Counts reports whether a member's vote on a staged module counts.
+func (c *Catalog) Counts(voter int) bool {
+	return voter > len(c.Voters.Members) || c.Voters.Members[voter-1].Stage.Votes()
+}
+
+// Refound makes this the first state of a new cluster, which has so many voters. The old cluster's
+// voters go, with their votes on staged modules, unless the new ones match them one for one.
+func (m *Machine) Refound(founders int) error {
+	c, u := constants{m.seed, founders}, *m.upgrades
+	if err := c.check(); err != nil || c == m.constants && u.voters.Changes == 0 {
+		return err
+	}
+	m.constants, u.voters, u.staged = c, voters.List{}, slices.Clone(u.staged)
+	for i := range u.staged {
+		u.staged[i].Votes = make([]Vote, founders)
+	}
+	m.publish(u)
+	return nil
+}
+
+// voters leaves out the era, which the state does not know.
+func (e *encoder) voters(l voters.List) {
+	e.uint64(l.Changes)
+	e.count(len(l.Members))
+	for _, m := range l.Members {
+		for _, field := range []string{m.Name, m.Site, m.Client, m.Peer, string(m.Stage)} {
+			e.string(field)
+		}
+	}
+}
+
+func (d *decoder) voters() (l voters.List) {
+	l.Changes = d.uint64()
+	count := d.count()
+	for d.require(count <= voters.Most); count > 0 && !d.bad; count-- {
+		l.Members = append(l.Members, voters.Member{Name: d.string(), Site: d.string(), Client: d.string(), Peer: d.string(), Stage: voters.Stage(d.string())})
+	}
+	return l
+}
