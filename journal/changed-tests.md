@@ -352,6 +352,13 @@ It draws no random number, so every story and seed runs as before. The drill's t
 
 `log-waits-for-the-archive.txt` and its two verbs are new, and no other story changed. Its first draft failed its own last check, that the log then shrinks below 100,000 bytes: trimming has always spared the
 last batch or two, and the story's flood had put 144,000 bytes in one. The story now ends its flood with two small batches, and the limit is the same. It fails if replicas ignore the archive.
+## Tests that follow the changes of voters
+
+- **The simulator** has a new kind of run, `TestChangesOfVoters`. Its hooks in the network, the hosts and the faults act only once a run has allowed changes, and draw nothing otherwise. No existing story or seed changed.
+- **The tests of the transport, the tally, the roster and `init`** pass the same values through new signatures: a `Book` for a `File`, and a set of voters for their number. Their assertions are the same.
+- **`dev.txtar`** expected `--replicas 5` to be refused for a cluster of three. That now adds voters, which `changing/dev.txtar` checks, so it expects 51 to be refused.
+- **`backup.txtar`** expected a restore to another number of voters to be refused. That is now promised, and `changing/dev.txtar` checks it.
+
 **Review:** pending.
 
 ## `failed-log.txtar` now makes its full disk fail

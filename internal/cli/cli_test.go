@@ -10,8 +10,8 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/cluster"
 )
 
 func TestTimeLeft(t *testing.T) {
@@ -107,11 +107,11 @@ func TestInitSaysWhatAClusterCanLose(t *testing.T) {
 		"ABBC":    "any 1 of its 4 voters, but stops if site B is lost.",
 		"AAABBCC": "any 3 of its 7 voters, or any one site.",
 	} {
-		var voters []cluster.Replica
+		var members []voters.Member
 		for _, site := range sites {
-			voters = append(voters, cluster.Replica{Site: string(site)})
+			members = append(members, voters.Member{Site: string(site)})
 		}
-		if got := tolerance(voters); !strings.Contains(got, want) {
+		if got := voters.ToleranceOf(members).String(); !strings.Contains(got, want) {
 			t.Errorf("%s: got %q, want %q", sites, got, want)
 		}
 	}

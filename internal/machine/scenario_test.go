@@ -197,7 +197,7 @@ func (s *story) do(l line) {
 	case "upgrade": // as activate, but first it stages the module and has every voter say that it is ready
 		s.stage(line{subject: l.subject})
 		s.quietly(func() {
-			for voter := range s.m.voters {
+			for voter := range s.m.founders {
 				s.apply((&Command{Kind: Ready, Module: s.hash(l.subject), Voter: uint8(voter + 1)}).Append(nil))
 			}
 		})

@@ -25,8 +25,8 @@ func TestABranchCarriesFramesBothWays(t *testing.T) {
 	}
 	l := listen(t)
 	w.proxies[0].target.Store(l.Addr().String())
-	voter := Start(Config{File: w.file, Self: 1, Listener: l, Credentials: w.credentials("r1", cluster.Voter), Children: listening(atVoter)})
-	observer := Start(Config{File: w.file, Listener: listen(t), Credentials: w.credentials("o1", cluster.Observer), Parents: listening(atObserver)})
+	voter := Start(Config{Book: cluster.NewBook(w.file), Self: 1, Listener: l, Credentials: w.credentials("r1", cluster.Voter), Children: listening(atVoter)})
+	observer := Start(Config{Book: cluster.NewBook(w.file), Listener: listen(t), Credentials: w.credentials("o1", cluster.Observer), Parents: listening(atObserver)})
 	defer observer.Close()
 
 	observer.SendUp(w.file.Voter(1), []byte("plea"))

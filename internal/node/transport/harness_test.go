@@ -78,7 +78,7 @@ func (w *world) start(number int) *voter {
 	l := listen(w.t)
 	w.proxies[number-1].target.Store(l.Addr().String())
 	v.Mesh = Start(Config{
-		File: w.file, Self: number, Listener: l,
+		Book: cluster.NewBook(w.file), Self: number, Listener: l,
 		Credentials: w.credentials(w.file.Voter(number).Name, cluster.Voter),
 		OnMessage: func(from int, frame []byte) {
 			select {
@@ -167,14 +167,18 @@ func pump(to, from net.Conn, cut *atomic.Bool) {
 
 // dialAs opens a raw connection to a voter, and greets it.
 func (w *world) dialAs(c *cluster.Credentials, g greeting, to int) (net.Conn, error) {
+	return w.introduce(c, introduction{greeting: g}, to)
+}
+
+func (w *world) introduce(c *cluster.Credentials, g introduction, to int) (net.Conn, error) {
 	conn, err := net.Dial("tcp", w.file.Voter(to).Peer)
 	check(w.t, err)
 	w.t.Cleanup(func() { conn.Close() })
 	if c != nil {
 		config := c.ClientTLS("")
 		config.InsecureSkipVerify, config.VerifyConnection = true, nil // an intruder trusts anyone
-		secured := tls.Client(conn, config)
-		return secured, greet(secured, g)
+		conn = tls.Client(conn, config)
 	}
-	return conn, greet(conn, g)
+	_, err = greet(conn, g)
+	return conn, err
 }

@@ -46,7 +46,7 @@ func TestAPeerHasOnlySoManyStreams(t *testing.T) {
 	w, l := newWorld(t, 1, true), listen(t)
 	w.proxies[0].target.Store(l.Addr().String())
 	defer Start(Config{
-		File: w.file, Self: 1, Listener: l, Credentials: w.credentials("r1", cluster.Voter),
+		Book: cluster.NewBook(w.file), Self: 1, Listener: l, Credentials: w.credentials("r1", cluster.Voter),
 		OnStream: func(_ int, _ string, c net.Conn) {
 			defer c.Close()
 			c.Write([]byte{1})
@@ -78,7 +78,7 @@ func TestAPeerHasOnlySoManyStreams(t *testing.T) {
 func FuzzGreeting(f *testing.F) {
 	w := newWorld(f, 3, true)
 	m := &Mesh{config: Config{
-		File: w.file, Self: 1, Credentials: w.credentials("r1", cluster.Voter),
+		Book: cluster.NewBook(w.file), Self: 1, Credentials: w.credentials("r1", cluster.Voter),
 		OnStream: func(int, string, net.Conn) {}, Children: Branches{OnMessage: func(string, []byte) {}},
 	}}
 	conns := map[cluster.Member]*conn{}

@@ -29,6 +29,9 @@ func (w *world) distance(from, to int) time.Duration {
 }
 
 func (w *world) send(p replica.Packet) {
+	if p.To >= len(w.machines) || !w.machines[p.From].knows(p.To) {
+		return
+	}
 	if w.sent++; w.sent > 200_000+int(w.now/(10*time.Microsecond)) {
 		w.fail("stuck", "a storm of packets")
 	}
@@ -63,7 +66,7 @@ func (w *world) deliver(p replica.Packet) {
 		if w.hold {
 			w.held = append(w.held, p)
 		}
-	case b != nil:
+	case b != nil && b.knows(p.From):
 		b.on(0, func() { b.replica.Receive(p) })
 	}
 }

@@ -57,6 +57,7 @@ type world struct {
 	weather
 	network
 	fleet
+	changes
 	oracle
 	history
 }
@@ -78,8 +79,7 @@ func Run(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
 func newWorld(rules *Rules, rng *rand.Rand, voters int, trace io.Writer) *world {
 	w := &world{rng: rng, rules: rules, trace: trace, stats: Stats{}, oracle: newOracle()}
 	for i := range voters {
-		// Seven make three sites of 3, 2 and 2.
-		w.file.Replicas = append(w.file.Replicas, cluster.Replica{Name: fmt.Sprint("r", i+1), Site: string(rune('A' + i%3))})
+		w.file.Replicas = append(w.file.Replicas, cluster.Replica{Name: fmt.Sprint("r", i+1), Site: siteOf(i + 1)})
 	}
 	w.machines = make([]*host, voters+1)
 	w.byName = map[string]*host{}
@@ -112,6 +112,9 @@ func (w *world) play(sizes replica.Sizes, script func()) (err error) {
 	script()
 	return nil
 }
+
+// siteOf puts seven voters at three sites of 3, 2 and 2.
+func siteOf(voter int) string { return string(rune('A' + (voter-1)%3)) }
 
 func (w *world) voters() int    { return len(w.file.Replicas) }
 func (w *world) majority() int  { return w.voters()/2 + 1 }

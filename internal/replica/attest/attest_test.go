@@ -10,18 +10,25 @@ func at(term, index uint64, hash byte) Attestation {
 	return Attestation{consensus.Position{Term: term, Index: index}, Hash{hash}}
 }
 
+const three, four, five consensus.Set = 0b1110, 0b11110, 0b111110
+
 // fiveVoters has released batch 1, and executed 2 and 3 of term 1, and 4 of term 3.
 func fiveVoters() *Tally {
-	t := NewTally(5, at(1, 1, 1), 1)
-	t.Executed(at(1, 2, 2))
-	t.Executed(at(1, 3, 3))
-	t.Executed(at(3, 4, 4))
+	t := NewTally(five, at(1, 1, 1), 1)
+	t.Executed(at(1, 2, 2), five)
+	t.Executed(at(1, 3, 3), five)
+	t.Executed(at(3, 4, 4), five)
 	return t
 }
 
 func released(t *Tally) uint64 {
 	a, _ := t.Released()
 	return a.Index
+}
+
+func ahead(t *Tally) Attestation {
+	a, _ := t.Ahead()
+	return a
 }
 
 func TestWhatAttestationsRelease(t *testing.T) {
@@ -60,12 +67,12 @@ func TestASettledDisputeDoesNotHideTheNext(t *testing.T) {
 
 func TestAReplicaThatAlwaysLagsStillReleases(t *testing.T) {
 	const lag = 3 * maxWaiting
-	tally := NewTally(3, at(1, 1, 0), 1)
+	tally := NewTally(three, at(1, 1, 0), 1)
 	for index := uint64(2); index < 10*lag; index++ {
 		tally.Hear(1, at(1, index, 0))
 		tally.Hear(2, at(1, index, 0))
 		if index > lag+1 {
-			tally.Executed(at(1, index-lag, 0))
+			tally.Executed(at(1, index-lag, 0), three)
 		}
 	}
 	if got := released(tally); got < 7*lag {
@@ -78,7 +85,7 @@ func TestARewindForgetsAgreement(t *testing.T) {
 	tally.Hear(1, at(1, 3, 3))
 	tally.Hear(2, at(1, 3, 3))
 	tally.Rewind(1)
-	tally.Executed(at(1, 2, 7))
+	tally.Executed(at(1, 2, 7), five)
 	if tally.Hear(3, at(1, 2, 7)); released(tally) != 1 {
 		t.Error("agreement with a replaced batch released its successor")
 	}
@@ -99,10 +106,48 @@ func TestAMajorityCanBeAheadOfUs(t *testing.T) {
 	for voter, a := range []Attestation{at(3, 6, 6), at(3, 6, 6), at(3, 6, 9), at(4, 6, 6)} {
 		tally.Hear(voter+1, a)
 	}
-	if tally.Hear(1, at(3, 6, 6)); tally.Ahead().Index != 0 {
-		t.Errorf("two voters alike made %v final", tally.Ahead())
+	if tally.Hear(1, at(3, 6, 6)); ahead(tally).Index != 0 {
+		t.Errorf("two voters alike made %v final", ahead(tally))
 	}
-	if tally.Hear(5, at(3, 6, 6)); tally.Ahead() != at(3, 6, 6) || released(tally) != 1 {
-		t.Errorf("a majority is at %v, and batch %d is released here", tally.Ahead(), released(tally))
+	if tally.Hear(5, at(3, 6, 6)); ahead(tally) != at(3, 6, 6) || released(tally) != 1 {
+		t.Errorf("a majority is at %v, and batch %d is released here", ahead(tally), released(tally))
+	}
+}
+
+// Batch 3 changes the voters, and batch 4 follows it. Each of the listed voters attests batch 4.
+func TestAChangeOfVotersNeedsBothMajorities(t *testing.T) {
+	for _, c := range []struct {
+		name          string
+		before, after consensus.Set
+		heard         []int
+		released      uint64
+	}{
+		{"only the former, in adding", three, four, []int{1, 2}, 2},
+		{"the newcomer does not count before", three, four, []int{1, 4}, 1},
+		{"both, in adding", three, four, []int{1, 2, 4}, 4},
+		{"only the new, in removing", four, three, []int{1, 2}, 1},
+		{"both, in removing", four, three, []int{1, 2, 4}, 4},
+		{"a learner never counts", three, three, []int{1, 4, 5}, 1},
+	} {
+		tally := NewTally(c.before, at(1, 1, 1), 1)
+		tally.Executed(at(1, 2, 2), c.before)
+		tally.Executed(at(1, 3, 3), c.after)
+		tally.Executed(at(1, 4, 4), c.after)
+		for _, voter := range c.heard {
+			tally.Hear(voter, at(1, 4, 4))
+		}
+		if released(tally) != c.released {
+			t.Errorf("%s: released %d, want %d", c.name, released(tally), c.released)
+		}
+	}
+}
+
+func TestNothingIsDecidedBeforeWhatItFollows(t *testing.T) {
+	tally := NewTally(three, at(3, 1, 1), 5)
+	tally.Executed(at(3, 2, 2), three)
+	tally.Hear(1, at(3, 2, 2))
+	tally.Hear(2, at(3, 2, 2))
+	if a, decided := tally.Released(); a.Index != 2 || decided != 5 {
+		t.Errorf("batch %d was released by term %d, want 2 and 5", a.Index, decided)
 	}
 }

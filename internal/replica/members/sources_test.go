@@ -9,7 +9,7 @@ import (
 
 func TestASnapshotComesFromFurtherAwayOnlyIfItIsMuchNewer(t *testing.T) {
 	const batchGap = 2 * time.Millisecond
-	r := &Roster{self: 1, loop: new(loop.Loop)}
+	r := &Roster{self: 1, voters: 0b1110, loop: new(loop.Loop)}
 	voter := func(away, newerBy time.Duration) Peer {
 		report := &Report{Snapshot: 1 + uint64(newerBy/batchGap), RoundTrips: []time.Duration{1: away}}
 		return Peer{heardAt: 1, roundTrips: [2]time.Duration{away}, Report: report}
