@@ -33,6 +33,7 @@ var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []stri
 	"start": start, "signal": signal, "finish": finish, "await": await, "until": until,
 	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "flip-log": flipLog, "reformat": reformat, "repeat": repeat, "exhaust": exhaust, "lines": lines, "kill-after": killAfter,
 	"traffic": traffic, "replace": replace, "await-url": awaitURL, "has-metrics": hasMetrics,
+	"ledger": ledger, "join": join, "kill-leader-in": killLeaderIn,
 	"remember":  remember,
 	"provision": provision, "load": load, "unload": unload, "roll": roll, "hold": hold, "hung-up": hungUp, "revoke-busy": revokeBusy,
 	"broker": broker, "delivered": delivered,
