@@ -38,14 +38,18 @@ func (c *Cluster) pin(ctx context.Context, p Pinning) error {
 	if p.Cores > len(cores) || p.Shared && p.Cores == len(cores) {
 		return fmt.Errorf("the drill may use only %d cores: give the replicas fewer", len(cores))
 	}
-	if p.Shared {
+	taken := p.Cores
+	if !p.Shared {
+		taken *= len(c.Replicas)
+	}
+	if p.Shared || 2*taken <= len(cores) {
 		for _, pid := range []int{os.Getpid(), c.shop.group()} {
-			rest := strings.Join(cores[p.Cores:], ",")
+			rest := strings.Join(cores[taken:], ",")
 			if err := run(c.shop.command(ctx, "taskset", "--all-tasks", "-pc", rest, strconv.Itoa(pid))); err != nil {
 				return err
 			}
 		}
-		cores = cores[:p.Cores]
+		cores = cores[:taken]
 	}
 	for i, r := range c.Replicas {
 		var own []string
