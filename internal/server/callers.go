@@ -20,21 +20,39 @@ var tooMany = &api.Refusal{
 // connections it opens. The table is fixed, so that it needs no upkeep: callers that collide share a limit.
 type callers [4096]caller
 
-type caller struct{ unanswered atomic.Int32 }
+// caller counts its unanswered calls, and the connections that they came by.
+type caller struct{ unanswered, connections atomic.Int32 }
 
 func (cs *callers) of(member string, from net.Addr) *caller {
 	host, _, _ := net.SplitHostPort(from.String())
 	return &cs[xxh3.HashString(member+"@"+host)%uint64(len(cs))]
 }
 
+// line is one connection of a caller.
+type line struct {
+	caller     *caller
+	unanswered atomic.Int32
+}
+
 // enter reports whether one more call is allowed. If it is, leave must follow.
-func (c *caller) enter(advice *govern.Advice) bool {
-	n := int(c.unanswered.Add(1))
-	if advice.Saw(n); n > advice.Limit() {
-		c.leave()
+//
+// Many programs may hide behind one proxy or gateway. So that none is starved by the timing of the
+// others, the second half of a caller's limit is kept for connections that have no more than an equal part of it.
+func (l *line) enter(advice *govern.Advice) bool {
+	own := int(l.unanswered.Add(1))
+	if own == 1 {
+		l.caller.connections.Add(1)
+	}
+	all, limit := int(l.caller.unanswered.Add(1)), advice.Limit()
+	if advice.Saw(all); all > limit || 2*all > limit && own*int(l.caller.connections.Load()) > limit {
+		l.leave()
 		return false
 	}
 	return true
 }
 
-func (c *caller) leave() { c.unanswered.Add(-1) }
+func (l *line) leave() {
+	if l.caller.unanswered.Add(-1); l.unanswered.Add(-1) == 0 {
+		l.caller.connections.Add(-1)
+	}
+}

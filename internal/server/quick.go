@@ -49,14 +49,14 @@ func (s *Server) takeCall(from *conn, r *h2.Request) bool {
 		return false
 	}
 	k := &quickCall{server: s, single: single{arrived: time.Now()}, call: api.Command{Method: method, IntegersAsStrings: quoted}}
-	if !from.caller.enter(s.advice) {
-		k.refusal = tooMany
+	if !from.line.enter(s.advice) {
+		k.refusal, from.socket.refused = tooMany, true
 		r.Reply(k, 0)
 		return true
 	}
 	command := k.encode(from, r)
 	if command == nil {
-		from.caller.leave()
+		from.line.leave()
 		return false
 	}
 	k.command, k.done = &k.call, func() { r.Reply(k, len(k.receipt.Reply)+len(k.answer.GetJson())) }

@@ -18,7 +18,7 @@ import (
 // it for them, and passes their calls to a neighbour. A new call goes only there. One that already waits here
 // goes there as well if a copy is harmless, because it has a key or only reads. The first answer ends it.
 type single struct {
-	caller  *caller
+	line    *line
 	name    string // in its credentials
 	command *api.Command
 	inJSON  bool
@@ -52,7 +52,7 @@ type waiting struct {
 // submit starts a call that its caller has room for, and gives that room back when no try is under way any more.
 func (s *Server) submit(from *conn, k *single, encoded []byte) {
 	c := k.command
-	k.caller, k.name, k.inJSON, k.tries = from.caller, from.member.Name, c.Json != "", 1
+	k.line, k.name, k.inJSON, k.tries = from.line, from.member.Name, c.Json != "", 1
 	passable := k.inJSON && c.Sequence == 0 && sizeOf(c) <= passableBytes
 	if !passable { // Only what shapes the answer is kept.
 		*c = api.Command{Tag: c.Tag, Method: c.Method, IntegersAsStrings: c.IntegersAsStrings}
@@ -93,7 +93,7 @@ func (k *single) settle(refusal *api.Refusal, keep func()) {
 	ends := !k.ended && (refusal == nil || last)
 	k.ended, k.unknown = k.ended || ends, k.unknown || refusal.GetUnknown()
 	if k.mu.Unlock(); last {
-		k.caller.leave()
+		k.line.leave()
 	}
 	if !ends {
 		return

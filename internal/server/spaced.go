@@ -5,6 +5,10 @@ import (
 	"time"
 )
 
+// restAfterRefusal replaces the gap once a call has been refused as too many. It is about a third of what calls then wait.
+// Refusals are therefore read and written in batches, and callers who offer more cause no more system calls.
+const restAfterRefusal = 100 * time.Millisecond
+
 // spaced is a socket that is read at most once in each gap, for HTTP/2 callers, who cannot be asked to leave one.
 //
 // Requests then gather in the socket, and share a system call, a goroutine's waking and a batch. So their
@@ -14,18 +18,23 @@ type spaced struct {
 	net.Conn
 	gap       *gap // nil until the connection is known to need it
 	emptiedAt time.Time
+	refused   bool // a call since then, by the connection's reader
 }
 
 func (s *spaced) Read(b []byte) (int, error) {
 	if s.gap == nil {
 		return s.Conn.Read(b)
 	}
-	if length := s.gap.imposed(); length > 0 {
+	length := s.gap.imposed()
+	if s.refused {
+		length = restAfterRefusal
+	}
+	if length > 0 {
 		time.Sleep(time.Until(s.emptiedAt.Add(length)))
 	}
 	n, err := s.Conn.Read(b)
 	if n < len(b) {
-		s.emptiedAt = time.Now()
+		s.emptiedAt, s.refused = time.Now(), false
 		s.gap.heard()
 	}
 	return n, err

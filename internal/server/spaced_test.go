@@ -35,5 +35,10 @@ func TestASocketIsReadOnceInEachGapUnlessItIsFull(t *testing.T) {
 		socket.waiting = 1000
 		read("one while answers are quick", 2*time.Millisecond)
 		read("one after a full buffer", 0)
+		socket.waiting = 1
+		read("one that empties it", 0)
+		s.refused = true
+		read("one after a refusal", restAfterRefusal)
+		read("the one after that", 2*time.Millisecond)
 	})
 }
