@@ -82,7 +82,7 @@ func (r *voting) govern() {
 	if r.advice.Set(r.plan.Limit, elsewhere); elsewhere != nil && last.Elsewhere == nil {
 		r.Log.Info("sending clients elsewhere", "to", elsewhere)
 	}
-	if r.raft.Leads() && r.plan.TopSpeed > 0 && last.TopSpeed == 0 {
+	if r.raft.Leads() && r.plan.TopSpeed > 0 && last.TopSpeed == 0 && r.plan.Quorum <= c.Size/2+1 {
 		r.Log.Warn("slowing down, so that another voter can catch up")
 	}
 	if c.Leader == 0 && r.roster.VotesHere() {

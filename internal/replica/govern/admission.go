@@ -1,6 +1,7 @@
 package govern
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -20,7 +21,7 @@ const (
 	NoLimit = 1 << 16
 
 	halfBusy, saturated = 0.5, 0.9 // of a voter's time
-	yielded             = 2.0 / 3  // of the speed of a voter that is to catch up
+	yielded             = 2.0 / 3  // of the speed of a voter that replays its log to become the spare
 )
 
 // cost returns the seconds that a command takes a voter, or 0 if it has had none.
@@ -36,25 +37,45 @@ func (v *Voter) wait() float64 { return v.Wait.Seconds() }
 
 // admit is rules 1 to 3.
 func (c *Cluster) admit(p *Plan, last Plan) {
-	usual, busy, wait := c.usual((*Voter).cost), c.usual((*Voter).busy), c.usual((*Voter).wait)
-	var costs []float64
-	var farthest time.Duration
-	var chasing float64 // the speed of the fastest voter that is behind
-	waiting, queued := c.waiting(), 0
+	behind := c.setWindow(p)
+	waiting, queued, largest := c.waiting(), 0, 1
 	for i := range c.Voters {
-		v := &c.Voters[i]
-		queued = max(queued, v.Queued)
-		switch {
-		case v.SlowDisk || v.Busy > saturated && v.cost() > 2*usual:
-		case v.Serving && (v.wait() < wait+ahead.Seconds() || slices.Contains(last.Pacers, v.Number)): // nobody waits for one to finish catching up
-			p.Pacers, costs = append(p.Pacers, v.Number), append(costs, v.cost())
-			farthest = max(farthest, c.self().RoundTrips[v.Number])
-		case (v.Serving || v.Replaying) && v.Busy > saturated: // otherwise something else holds it back
-			chasing = max(chasing, v.Speed)
-		}
+		queued, largest = max(queued, c.Voters[i].Queued), max(largest, c.Voters[i].Largest)
+	}
+	if p.overload = max(last.overload-1, 0); queued > p.Window/2 {
+		p.overload, waiting = overloadTicks, max(waiting, queued+p.Window)
+	}
+	if p.overload == 0 {
+		p.Window += int(burst * max(1-c.usual((*Voter).busy), 0))
+	} else {
+		p.TopSpeed = c.topSpeed(p, last, behind)
 	}
 
-	cost := usual
+	// Scale the largest client's unanswered commands by the factor that would bring the total
+	// to what is wanted. Smaller clients never feel that, and those that want more get equal shares.
+	p.share = clamp(float64(largest)*float64(max(windows*p.Window, burst))/float64(max(waiting, 1)), 1, NoLimit)
+	if last.overload > 0 {
+		// The largest client takes up a rise before the total shows it, which would call for another.
+		p.share = min(p.share, last.share*(1+gain))
+	}
+	p.Limit = int(math.Round(p.share))
+}
+
+// setWindow is rule 1. It returns the voters that have fallen out of the window, and execute as fast as they can.
+func (c *Cluster) setWindow(p *Plan) (behind []*Voter) {
+	cost, wait := c.usual((*Voter).cost), c.usual((*Voter).wait)
+	var costs []float64
+	var farthest time.Duration
+	for i := range c.Voters {
+		switch v := &c.Voters[i]; {
+		case v.SlowDisk || v.Busy > saturated && v.cost() > 2*cost:
+		case v.Serving && v.wait() < wait+2*ahead.Seconds(): // waiting for one that is further behind would stop the service
+			p.Pacers, costs = append(p.Pacers, v.Number), append(costs, v.cost())
+			farthest = max(farthest, c.self().RoundTrips[v.Number])
+		case (v.Serving || v.Replaying) && v.Busy > saturated:
+			behind = append(behind, v)
+		}
+	}
 	if len(costs) >= c.majority() {
 		slices.Sort(costs)
 		p.Quorum = min(c.majority()+1, len(costs))
@@ -62,40 +83,28 @@ func (c *Cluster) admit(p *Plan, last Plan) {
 	} else {
 		farthest += c.Saving // commands that wait for a slow disk are on their way, and in no queue
 	}
-	lead := ahead + farthest
 	if p.Window = 1; cost > 0 {
-		p.Window += int(min(lead.Seconds()/cost, math.MaxInt32))
+		p.Window += int(min((ahead+farthest).Seconds()/cost, math.MaxInt32))
 	}
-	if p.overload = max(last.overload-1, 0); queued > p.Window/2 {
-		p.overload, waiting = overloadTicks, max(waiting, queued+p.Window)
-	}
-	if p.overload == 0 {
-		p.Window += int(burst * max(1-busy, 0))
-	}
-
-	if p.Quorum == c.majority() && p.overload > 0 && (last.TopSpeed > 0 || busy > saturated && c.self().Speed > saturated*chasing) {
-		p.TopSpeed = yielded * chasing
-	}
-	c.limit(p, last, waiting, windows*lead)
+	return behind
 }
 
-// limit scales the largest client's unanswered commands by the factor that would bring
-// the total to what is wanted. Smaller clients never feel that, and those that want more get equal shares.
-//
-// A client's rate is its limit over its wait. So a voter that lags
-// behind the majority, beyond the intended wait, allows its own clients more.
-func (c *Cluster) limit(p *Plan, last Plan, waiting int, intended time.Duration) {
-	usual := c.usual((*Voter).wait)
-	allowance := func(v *Voter) float64 { return clamp(1+(v.wait()-usual)/intended.Seconds(), 1, windows) }
-	largest := 1.0
-	for i := range c.Voters {
-		v := &c.Voters[i]
-		largest = max(largest, float64(v.Largest)/allowance(v))
+// topSpeed is rule 3. It returns 0 unless a voter must be allowed to catch up.
+func (c *Cluster) topSpeed(p *Plan, last Plan, behind []*Voter) float64 {
+	var serving, replaying float64 // the speeds of the slowest, and of the fastest
+	bare := p.Quorum == c.majority()
+	for _, v := range behind {
+		if !v.Serving {
+			replaying = max(replaying, v.Speed)
+		} else if bare || 2*v.Waiting*len(c.Voters) > c.waiting() { // it still has half of an equal share of the callers
+			serving = min(cmp.Or(serving, v.Speed), v.Speed)
+		}
 	}
-	p.share = clamp(largest*float64(max(windows*p.Window, burst))/float64(max(waiting, 1)), 1, NoLimit)
-	if last.overload > 0 {
-		// The largest client takes up a rise before the total shows it, which would call for another.
-		p.share = min(p.share, last.share*(1+gain))
+	switch {
+	case serving > 0: // It is less than a second behind, which is worth a fifth of the usual speed at most.
+		return saturated * max(serving, saturated/c.usual((*Voter).cost))
+	case bare && (last.TopSpeed > 0 || c.usual((*Voter).busy) > saturated && c.self().Speed > saturated*replaying):
+		return yielded * replaying
 	}
-	p.Limit = int(min(math.Round(p.share*allowance(c.self())), NoLimit))
+	return 0
 }
