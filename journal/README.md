@@ -59,6 +59,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [A shorter gap](a-shorter-gap.md): where the time went when a site was lost, a leader stopped, or a disk was slow.
 - [Overload that ends](overload.md): a window in the client, and admission by throughput.
 - [One governor](governor.md): the pace of the fifth voter, a limit for each client, stalls, slow disks and a cut link.
+- [Overload, measured again](overload-again.md): what was the host and what the control, voters that fall behind, and callers who never slow down.
 - [Permissions and revocation](access.md): grants in the certificate, a name on every command, and no lockout.
 - [Diameter](diameter.md): sessions in the account, a gateway with no state, and what to say when the outcome is unknown.
 - [The archive, and exports](archive.md): an archiver that replays what it saved, one chain without a lease, and records that stream.

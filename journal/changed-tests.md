@@ -359,6 +359,11 @@ last batch or two, and the story's flood had put 144,000 bytes in one. The story
 - **`dev.txtar`** expected `--replicas 5` to be refused for a cluster of three. That now adds voters, which `changing/dev.txtar` checks, so it expects 51 to be refused.
 - **`backup.txtar`** expected a restore to another number of voters to be refused. That is now promised, and `changing/dev.txtar` checks it.
 
+## The governor's scenarios follow a change of rule
+
+`2-limits.txt` expects a voter that lags to have the same limit as the others,
+where it expected twice that. The change is [deliberate](overload-again.md), and `3-straggler.txt` is new. The simulator's stories, which bound the time to catch up, did not change.
+With `--cores`, the drill now keeps its own processes off the replicas' cores if half of the machine is left, so figures with that flag are not comparable across this change.
 **Review:** pending.
 
 ## `failed-log.txtar` now makes its full disk fail
