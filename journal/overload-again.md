@@ -1,1 +1,3 @@
 # Overload, measured again
+
+The measurements for this page are being written up.
