@@ -1,6 +1,6 @@
 # A majority that serves
 
-[spec/README.md](../spec/README.md#rules-10-to-18) states these rules, with their counterexamples and the bounds of each search.
+[spec/README.md](../internal/proof/spec/README.md#rules-10-to-18) states these rules, with their counterexamples and the bounds of each search.
 This entry says how we chose them, and what [building the witness and excusal](#building-the-witness-and-excusal) taught us.
 
 ## The problem
@@ -57,7 +57,7 @@ can campaign in a past membership, with votes from copies that are older still. 
 ## Wrong guesses
 
 - We expected the library's rule to be safe under a strict minority, and 175,935 states with two entries agreed. A third entry broke it: a leader that is slow to apply
-  goes on counting in a membership that no disk holds as its latest. That search stays in `spec/check larger`, as a counterexample. It is also a warning about every "no violation" at small bounds.
+  goes on counting in a membership that no disk holds as its latest. That search stays in `internal/proof/spec/check larger`, as a counterexample. It is also a warning about every "no violation" at small bounds.
 - We moved the `NO_11_COMMIT` search to cheaper bounds, where it found nothing, because its counterexample needs one more boot. It went back to its first bounds.
 - Our first tries at removing parts of rules 15 and 16 found nothing either. One needs an old copy rather than an empty disk, and the other a cluster that starts with two voters.
 - Two searches with moves and three boots were too ambitious, one with a change of voters and one with a vouch and two campaigns. Each ran out of memory at 28 million states, so the script has them with two boots.
@@ -67,7 +67,7 @@ can campaign in a past membership, with votes from copies that are older still. 
 Spin exhausts three or four replicas and up to three entries. With the new features switched off, the extended model visits exactly as many states as the first model of
 the witness and excusal did, in all five searches that we compared. A search in Go reaches seven voters for those two, but not for changes of voters.
 
-`spec/check` runs 84 searches, in 80 s on four cores of a busy machine. [What is not covered](../spec/README.md#what-is-not-covered) is as important as what is.
+`internal/proof/spec/check` runs 84 searches, in 80 s on four cores of a busy machine. [What is not covered](../internal/proof/spec/README.md#what-is-not-covered) is as important as what is.
 
 ## Building the witness and excusal
 

@@ -3,7 +3,7 @@
 **The question.** Is Rulebook worth having, beside a stored function in a replicated database? We aimed at three times the rate of
 batched PostgreSQL, and a rewrite five times as fast at a lower p99. **We met only the lower p99.**
 
-[The second round](#the-second-round) has the latest figures. [compare/](../compare/README.md) gives the method, the tuning, and how the clients and the work differ. We ran PostgreSQL 15 and etcd 3.7.4 on two
+[The second round](#the-second-round) has the latest figures. [compare/](../internal/proof/compare/README.md) gives the method, the tuning, and how the clients and the work differ. We ran PostgreSQL 15 and etcd 3.7.4 on two
 quiet machines of 32 cores. The *new* figures are of one run, with Rulebook at **9a812c0** (`--systems rulebook,postgres --styles few,many,batched,gateway`).
 The *older* are from the other machine, with f80f9cd, and of one to three runs. The money added up in every trial.
 

@@ -1,6 +1,6 @@
 # The audit's runs
 
-[The audit](../audit/README.md) was written by one auditor, and then reviewed and extended by four more. None had read the system's code.
+[The audit](../internal/proof/audit/README.md) was written by one auditor, and then reviewed and extended by four more. None had read the system's code.
 This is every run, with the failed and the void. All but those on separate machines were on a shared one, at load averages up to 180 on 32 cores, so no wait here is a benchmark.
 No run has shown a lost or repeated answer, or a wrong one but for its logged time, leaving aside the void one, a planted loss, and two in which the audit itself resent commands under other ids.
 
@@ -52,7 +52,7 @@ One small finding is open: the loser of two racing rollbacks was refused, and to
 
 ### Three hundred upgrades
 
-    go run ./audit -seed 301 -upgrades 300 -rate 500 -accounts 5000
+    go run ./internal/proof/audit -seed 301 -upgrades 300 -rate 500 -accounts 5000
 
 Modules are 2.23 MiB each, and one upgrade in ten rewrites the records. Memory and disk are a replica's mean over the last 30 upgrades.
 From about the 200th, two other runs shared its 11 cores.
@@ -67,8 +67,8 @@ So an upgrade now keeps 1.4 MiB of memory, where it kept 5.0. Afterwards a backu
 
 ## After the last changes: commit 38982de
 
-    go run ./audit -seed 21 -part 1/2
-    go run ./audit -seed 21 -part 2/2
+    go run ./internal/proof/audit -seed 21 -part 1/2
+    go run ./internal/proof/audit -seed 21 -part 2/2
 
 Together these are all 51 episodes: 1,863,934 commands, 41 changes of version (4 by probation, 2 by rollback, 5 by schedule), and a restore.
 Observers gave 787,482 of the answers. The faults, counted by the replica: 231 kills, 28 wipes, 25 old disks, 3 damaged disks, 17 pauses, 10 graceful stops,
@@ -192,8 +192,8 @@ The wait after a second rollback is documented, and stays. We repeated the faile
 
 ## Commit a6f26fe
 
-    go run ./audit -seed 70 -part 1/2 -commit a6f26fe
-    go run ./audit -seed 70 -part 2/2 -commit a6f26fe
+    go run ./internal/proof/audit -seed 70 -part 1/2 -commit a6f26fe
+    go run ./internal/proof/audit -seed 70 -part 2/2 -commit a6f26fe
 
 All 71 episodes **passed,** with 750,778 and 1,424,229 commands, 69 changes of version, 396 kills, and a restore. The run of 300 upgrades was not repeated after e3999cf.
 
@@ -372,7 +372,7 @@ All had seed 74029, on one shared machine that did not freeze. No check had chan
 
 | Commit | What | Commands | Verdict |
 |---|---|--:|---|
-| 20bcae5 | `go run ./audit -seed 74029 -part 1/4`, and parts 2 and 3: 75 episodes | 2,628,051 | Passed |
+| 20bcae5 | `go run ./internal/proof/audit -seed 74029 -part 1/4`, and parts 2 and 3: 75 episodes | 2,628,051 | Passed |
 | 20bcae5 | Part 4 | | **Failed** `recovery` in `relay`, its 12th episode. We stopped it soon after, so its history was not checked |
 | cd31eb8 | All four parts, and the episodes that part 4 had missed | | Stopped for the cure, with no violation so far. Their histories were not checked |
 | cd31eb8 | `-only vouch,rewind -minutes 2`, to reproduce the failure | 195,222 | Passed |
@@ -385,7 +385,7 @@ The last override had been founded by a voter that had lost its log. 1d04537 is 
 **The pass does not prove the cure.** `relay` also passed on cd31eb8, before it. There and on 1d04537 another voter founded that history, so the case did not arise.
 
 **Not checked:** promises 20 (scale) and 21 (Go); 29, since we did not run `-upgrades`; 13 at 2 million commands behind; 11 by its timing; 17 on a second architecture;
-wrong clocks and real power loss, which need separate machines; and row 56 of [the audit's list](../audit/README.md#promises).
+wrong clocks and real power loss, which need separate machines; and row 56 of [the audit's list](../internal/proof/audit/README.md#promises).
 No episode covers live changes of voters or binaries, the feed, or exports and archives, none of which the guarantees promise. 4dd01d1, which changes `vouch`, came after these runs.
 
 Afterwards the author of those two fixes ran `-seed 9117 -only vouch,rewind,bitflip,amnesia,survivors -minutes 2` on 4dd01d1's code: 220,638 commands and 32 vouches passed.

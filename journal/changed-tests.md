@@ -307,7 +307,7 @@ Also, `TestAnHTTP2ConnectionMayIdleBeforeItsFirstRequest` now forbids the second
 | `4-sweep.txt` expects a start at 126,465 records a second, where it had 125,000, and `6-clients.txt` says when a voter is unready (807d022, 4462274, 01a1dff) | As strict. The first follows a deliberate change of rule, and still requires the floor of 125,000. The rest only adds cases |
 | If a load's machine cannot read its part of the final accounts, the checker reads them itself (779ab3f) | As strict about the accounts: the partial read is thrown away, and every one is still compared. But that machine's failure to read is now a note, where it ended the run |
 | `.ci/run` runs the drills after the other tests, and gives those others 30 minutes a package under the race detector, where they had 10 (765d608) | No test's own limit, workload or seed changed, and none is left out. But the drills meet a quieter machine in CI than under `go test ./...`, and a slowdown under the race detector shows later |
-| `spec/check` was rewritten for more models (a0a88d7) | Stricter. Its eight searches keep their model and bounds, and a missing rule must now break an assertion, where any error used to do |
+| `internal/proof/spec/check` was rewritten for more models (a0a88d7) | Stricter. Its eight searches keep their model and bounds, and a missing rule must now break an assertion, where any error used to do |
 | The tests of consensus, the roster, HTTP/2, the governor's advice, a new disk and the drill's incidents | Stricter. They only gain cases |
 
 Two reviewers who wrote none of the changes that they judged made these reviews, from the history. The first covers 6f13989 to b19b55d.

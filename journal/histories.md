@@ -65,7 +65,7 @@ exactly 300,030 in under 3 s. `vouch` took 0.6 s. The three holders halted withi
 
 - If a founding candidate is cut off in the instant after it raises its term, it brings that era with it when it returns. The name then changes late, or it halts until it is rejoined, or after a restart of all the cluster waits for another `vouch`. Nothing is lost.
 - Two rival overrides draw the same era with a chance of one in two million.
-- [Spin](../spec/README.md#vouching) covers one override, but neither rival ones nor the rules by which a replica refuses a history.
+- [Spin](../internal/proof/spec/README.md#vouching) covers one override, but neither rival ones nor the rules by which a replica refuses a history.
 
 ## A vouch that began no history
 
@@ -110,7 +110,7 @@ The cost is that a `vouch` which is cut short by another restart, between raisin
 The first draft of `override-cut-short.txt` hit that window by accident, and expected the cluster to go on. The story now plays both sides of it.
 The status says why the cluster waits, and `vouch` no longer refuses on the ground that no voter is missing.
 
-Afterwards the author of the mend ran `go run ./audit -seed 5501 -only vouch,rewind,relay,bitflip,survivors,quotas,batch,spy -rate 500 -accounts 5000` once, at 7f50330. Its 182,512 commands passed.
+Afterwards the author of the mend ran `go run ./internal/proof/audit -seed 5501 -only vouch,rewind,relay,bitflip,survivors,quotas,batch,spy -rate 500 -accounts 5000` once, at 7f50330. Its 182,512 commands passed.
 
 ## Review of the vouch that can be run again
 

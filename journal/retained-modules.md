@@ -16,7 +16,7 @@ A test showed why: one changed byte of a frame unpacked to the same module.
 
 ## Figures
 
-`go run ./audit -seed 300 -upgrades 300 -rate 500 -accounts 5000`, on eight cores of a shared machine. It checked 345,464 commands, and found no violation.
+`go run ./internal/proof/audit -seed 300 -upgrades 300 -rate 500 -accounts 5000`, on eight cores of a shared machine. It checked 345,464 commands, and found no violation.
 
 | After so many upgrades | 60 | 120 | 180 | 240 | 300 |
 |---|--:|--:|--:|--:|--:|

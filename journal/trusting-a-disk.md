@@ -36,7 +36,7 @@ Random search missed two real flaws in the spike, so we do not rest on seeds alo
 
 - [Stories](../internal/proof/sim/stories) stage each known attack on the production code, with seven voters.
   Removing the rule that stops one loses a write in that story: see [the simulator](simulator.md).
-- [Spin](../spec/README.md) checks rules 3 to 7 for three voters exhaustively, in up to 7.4 million
+- [Spin](../internal/proof/spec/README.md) checks rules 3 to 7 for three voters exhaustively, in up to 7.4 million
   states. Removing any of them gives a counterexample.
 
 Our first model kept a backup of the disk in its state, and took each commit, proof and election as a

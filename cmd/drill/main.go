@@ -19,10 +19,10 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/drill"
 	"example.com/rulebook/internal/proof/drill/load"
-	"example.com/rulebook/internal/proof/drill/local"
 	"example.com/rulebook/internal/proof/drill/pgw"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/proof/rig"
 	"example.com/rulebook/internal/size"
 	"example.com/rulebook/workloads"
 )
@@ -35,7 +35,7 @@ type commands struct {
 }
 
 func main() {
-	local.RunSidecar()
+	rig.RunSidecar()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the drill at once
@@ -163,7 +163,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	}
 	options := c.options(file)
 	options.KeepLogs, options.Observers = c.KeepLogs, int(c.Observers)
-	options.Pinning = local.Pinning{Cores: int(max(c.Cores, c.SharedCores)), Shared: c.SharedCores > 0}
+	options.Pinning = rig.Pinning{Cores: int(max(c.Cores, c.SharedCores)), Shared: c.SharedCores > 0}
 	options.Way = c.way(file, nil) // the drill starts its own gateways
 	return c.present(drill.Run(ctx, options))
 }

@@ -15,9 +15,9 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/proof/drill/clock"
 	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/rig/clock"
 )
 
 // Whoever runs the machines may run an archiver too. The drill then reports its lag. They may also destroy

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/rulebook/internal/proof/drill/drilltest"
-	"example.com/rulebook/internal/proof/drill/local"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 // cue is a drill's progress, and tells when that has shown some words.
@@ -76,7 +76,7 @@ func TestAClusterIsDestroyedAndRestored(t *testing.T) {
 			return err
 		}
 		time.Sleep(time.Second) // so that the archive most likely holds the activation. The checks hold either way
-		local.Kill(old.Replicas...)
+		rig.Kill(old.Replicas...)
 		archiver.Process.Kill()
 		args := []string{"restore", vault, "--state-on", "b1", "--dir", restored}
 		for _, r := range old.Operator.File.Replicas {

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"example.com/rulebook/internal/proof/drill/clock"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/proof/rig/clock"
 )
 
 // On other machines it is their operator who injects faults. The operator adds a line

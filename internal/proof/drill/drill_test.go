@@ -10,14 +10,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/rulebook/internal/proof/drill/drilltest"
-	"example.com/rulebook/internal/proof/drill/local"
 	"example.com/rulebook/internal/proof/drill/pgw"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 func TestMain(m *testing.M) {
-	local.RunSidecar()
+	rig.RunSidecar()
 	os.Exit(m.Run())
 }
 
@@ -43,8 +43,8 @@ func TestSmoke(t *testing.T) {
 }
 
 // startElsewhere starts a cluster that the drill will take to be on other machines, and a listener for its checker.
-func startElsewhere(t *testing.T, file *workload.File, faults bool) (*local.Workshop, *local.Cluster, net.Listener) {
-	shop, err := local.Open("")
+func startElsewhere(t *testing.T, file *workload.File, faults bool) (*rig.Workshop, *rig.Cluster, net.Listener) {
+	shop, err := rig.Open("")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +55,7 @@ func startElsewhere(t *testing.T, file *workload.File, faults bool) (*local.Work
 	if err := shop.BuildBinary(t.Context(), faults); err != nil {
 		t.Fatal(err)
 	}
-	cluster, err := shop.Start(t.Context(), local.Options{OnCrash: func(name string, err error) { t.Errorf("%s: %v", name, err) }})
+	cluster, err := shop.Start(t.Context(), rig.Options{OnCrash: func(name string, err error) { t.Errorf("%s: %v", name, err) }})
 	if err != nil {
 		t.Fatal(err)
 	}

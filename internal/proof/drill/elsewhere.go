@@ -13,10 +13,10 @@ import (
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/drill/load"
-	"example.com/rulebook/internal/proof/drill/local"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/stream"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 // Checker is the process that leads a drill against a cluster on other machines.
@@ -82,7 +82,7 @@ func (c Checker) Run(ctx context.Context) (*report.Result, error) {
 
 func (c Checker) modules(ctx context.Context) (modules map[string][]byte, err error) {
 	if c.Modules == "" {
-		shop, err := local.Open(c.Dir)
+		shop, err := rig.Open(c.Dir)
 		if err != nil {
 			return nil, err
 		}

@@ -12,14 +12,14 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/proof/drill/load"
-	"example.com/rulebook/internal/proof/drill/local"
 	"example.com/rulebook/internal/proof/drill/pgw"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 // Run runs a workload against a cluster that it builds and starts on this
-// machine. The program must have called local.RunSidecar.
+// machine. The program must have called rig.RunSidecar.
 func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	if o.Observers < 1 && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Observer }) {
 		return nil, errors.New("the workload strikes an observer: pass --observers")
@@ -30,7 +30,7 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	}
 	o.SameHost = true
 	d := newDrill(o)
-	shop, err := local.Open(o.Dir)
+	shop, err := rig.Open(o.Dir)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +43,7 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 		return nil, err
 	}
 	d.sayf("Starting seven voters and %d observers in three sites.", o.Observers)
-	d.cluster, err = shop.Start(ctx, local.Options{
+	d.cluster, err = shop.Start(ctx, rig.Options{
 		LinkWithinSites: slices.ContainsFunc(o.File.Events, isolatesOne),
 		Observers:       o.Observers, Clients: o.File.Clients, Pinning: o.Pinning,
 		OnCrash: func(name string, err error) { d.violations.Addf("crash", "replica %s ended by itself: %v", name, err) },
@@ -78,7 +78,7 @@ func isolatesOne(e workload.Event) bool {
 }
 
 // buildModules returns the modules that a workload needs, by label.
-func buildModules(ctx context.Context, shop *local.Workshop, file *workload.File) (map[string][]byte, error) {
+func buildModules(ctx context.Context, shop *rig.Workshop, file *workload.File) (map[string][]byte, error) {
 	var mu sync.Mutex
 	var group errgroup.Group
 	modules := map[string][]byte{}
@@ -132,7 +132,7 @@ func (d *drill) ownLoad(ctx context.Context) (func(context.Context) error, error
 	l, err := load.Connect(ctx, d.File, d.Way, configs)
 	return func(ctx context.Context) error {
 		defer l.Close()
-		defer local.ShareCores()()
+		defer rig.ShareCores()()
 		return l.Run(ctx, d.start, 0, d.record)
 	}, err
 }

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/rulebook/internal/proof/drill/clock"
 	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/rig/clock"
 )
 
 // record takes a block of the load's history.

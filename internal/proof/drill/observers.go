@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/proof/drill/clock"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/watch"
+	"example.com/rulebook/internal/proof/rig/clock"
 )
 
 // replicas returns the voters, and then the observers.

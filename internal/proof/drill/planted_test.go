@@ -18,8 +18,8 @@ import (
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/drill/drilltest"
-	"example.com/rulebook/internal/proof/drill/local"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 // cues lets a test wait until the drill has said something.
@@ -76,7 +76,7 @@ func TestAnUndeclaredForkRestartOrLostCommandFailsTheRun(t *testing.T) {
 		progress.await(ctx, "answers/s")
 		err := errors.Join(b1.Diverge(), os.WriteFile(declared, []byte("kill c1\n"), 0o600))
 		progress.await(ctx, "kill c1")
-		local.Kill(c1, c2)
+		rig.Kill(c1, c2)
 		loseNetwork()
 		return errors.Join(err, c1.Revive(), c2.Revive(), os.WriteFile(declared, []byte("kill c1\nundo kill c1\n"), 0o600))
 	})

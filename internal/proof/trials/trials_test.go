@@ -11,11 +11,11 @@ import (
 	"example.com/rulebook/internal/proof/drill"
 	"example.com/rulebook/internal/proof/drill/drilltest"
 	"example.com/rulebook/internal/proof/drill/load"
-	"example.com/rulebook/internal/proof/drill/local"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 func TestMain(m *testing.M) {
-	local.RunSidecar()
+	rig.RunSidecar()
 	os.Exit(m.Run())
 }
 

@@ -19,9 +19,9 @@ import (
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/examples/lanterna/model"
-	"example.com/rulebook/internal/proof/drill/clock"
 	"example.com/rulebook/internal/proof/drill/load"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/proof/rig/clock"
 )
 
 const (

@@ -21,9 +21,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/rulebook/internal/proof/drill/clock"
 	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/proof/rig/clock"
 )
 
 const (

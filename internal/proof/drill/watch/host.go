@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/rulebook/internal/proof/drill/clock"
+	"example.com/rulebook/internal/proof/rig/clock"
 )
 
 const (

@@ -19,7 +19,7 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/drill/check"
-	"example.com/rulebook/internal/proof/drill/clock"
+	"example.com/rulebook/internal/proof/rig/clock"
 )
 
 const (

@@ -1,0 +1,212 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/rulebook/internal/proof/audit/history"
+	"example.com/rulebook/internal/proof/audit/rig"
+)
+
+// audit is one run. Only the main goroutine uses random and the replicas.
+type audit struct {
+	*rig.Rig // nil if the cluster is remote
+	*callers
+	replicas []*rig.Replica
+	random   *rand.Rand
+	draws    *rand.Rand // the load's
+	began    time.Time
+	template []byte
+	tokens   atomic.Uint64
+	highest  atomic.Uint64 // index answered
+	stopPoll func()
+	stopLoad func()
+	backup   backup
+	excuses  map[excuse]bool
+	logsRead map[*rig.Replica]int // bytes
+
+	mu         sync.Mutex
+	history    history.History
+	modules    map[string]*module // by hash
+	rollbacks  []rollback
+	violations []history.Violation
+	faults     map[string]int
+}
+
+func newAudit() *audit {
+	began := time.Now()
+	return &audit{
+		random: rand.New(rand.NewPCG(*seed, 0)), draws: rand.New(rand.NewPCG(*seed, 1)), began: began,
+		history: history.History{Began: began.UnixNano()},
+		modules: map[string]*module{}, faults: map[string]int{}, excuses: map[excuse]bool{}, logsRead: map[*rig.Replica]int{},
+	}
+}
+
+// launch starts a cluster on this machine.
+func (a *audit) launch(binary string) {
+	if *upgrades > 0 {
+		observers, members = nil, voters
+	}
+	a.Rig, a.template = must(rig.New(binary)), must(os.ReadFile(filepath.Join(*dir, "rules.wasm")))
+	a.replicas = must(a.Make(filepath.Join(*dir, "cluster"), len(members), "init", "--rules", a.module(1, "none").file()))
+	a.callers = connect(filepath.Join(*dir, "cluster"))
+	a.start(members...)
+}
+
+// annex starts seven voters of another cluster, made by init or restore with these arguments, on a rig of its own.
+func (a *audit) annex(args ...string) (b *audit, end func()) {
+	b, home := newAudit(), must(os.MkdirTemp(*dir, "annex-"))
+	b.Rig, b.random, b.began = must(rig.New(a.Binary)), a.random, a.began
+	b.replicas = must(b.Make(home, rig.Size, args...))
+	b.callers = connect(home)
+	b.start(voters...)
+	must(b.Run("status", "--wait", patience.String(), "--credentials", home+"/operator"))
+	return b, func() {
+		b.kill(voters...)
+		b.close()
+		a.checkLogsOf(b.replicas)
+	}
+}
+
+// cli runs a rulebook command as the operator, and decodes what it prints into result, unless that is nil.
+func (a *audit) cli(result any, args ...string) error {
+	out, err := a.Run(append(args, "--json", "--credentials", a.home+"/operator")...)
+	if err != nil || result == nil {
+		return err
+	}
+	return json.Unmarshal(out, result)
+}
+
+// begin opens the accounts, and starts the load.
+func (a *audit) begin() {
+	a.stopPoll = a.poll()
+	if !a.whole() {
+		log.Fatal("the cluster never served")
+	}
+	a.openAccounts()
+	a.stopLoad = a.startLoad()
+}
+
+func (a *audit) now() time.Duration { return time.Since(a.began) }
+
+func (a *audit) say(format string, args ...any) {
+	log.Printf("%6.1fs %s", a.now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+// did logs and counts a fault.
+func (a *audit) did(fault string, targets ...int) {
+	a.say("  %s %v", fault, names(targets))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.faults[fault] += max(len(targets), 1)
+}
+
+func (a *audit) fail(check, format string, args ...any) {
+	a.say("VIOLATION %s: %s", check, fmt.Sprintf(format, args...))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.violations = append(a.violations, history.Violation{Check: check, Detail: fmt.Sprintf(format, args...)})
+}
+
+// eventually reports whether the condition came true in time.
+func eventually(limit time.Duration, condition func() bool) bool {
+	for deadline := time.Now().Add(limit); !condition(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// finish reads everything back, and checks the record.
+func (a *audit) finish() {
+	a.stopLoad()
+	keys := accountKeys()
+	for _, c := range a.history.Commands {
+		if c.Loose {
+			keys = append(keys, c.Args.Account)
+		}
+	}
+	a.say("resending old commands, and reading %d records", len(keys))
+	a.resendOld(a.history.Commands)
+	a.checkLayouts(a.readAll(keys))
+	a.checkAgreement()
+	a.stopPoll()
+	a.history.Versions = a.checkVersions()
+	a.checkDownloads()
+	a.checkIndexes()
+	a.save()
+	a.checkHistory("", &a.history)
+	if a.remote() {
+		return
+	}
+	a.checkLogs()
+	if a.backup.File != "" {
+		old := a.replicas
+		a.restore()
+		a.checkLogsOf(old)
+		a.checkLogs()
+	}
+	a.kill(members...)
+}
+
+func (a *audit) checkHistory(prefix string, h *history.History) {
+	counts := map[string]int{}
+	for _, v := range history.Check(h) {
+		if counts[v.Check]++; counts[v.Check] <= 5 {
+			a.fail(prefix+v.Check, "%s", v.Detail)
+		}
+	}
+	a.say("%schecked %d commands and %d statuses; violations: %v", prefix, len(h.Commands), len(h.Statuses), counts)
+}
+
+// save writes the history, with one JSON value on each line.
+func (a *audit) save() {
+	file := must(os.Create(filepath.Join(*dir, "history.jsonl")))
+	out := bufio.NewWriter(file)
+	lines := json.NewEncoder(out)
+	check(lines.Encode(a.history.Versions))
+	check(lines.Encode(a.history.Cuts))
+	check(lines.Encode(a.history.Remote))
+	check(lines.Encode(a.history.Overrides))
+	for _, c := range a.history.Commands {
+		check(lines.Encode(c))
+	}
+	for _, s := range a.history.Statuses {
+		check(lines.Encode(s))
+	}
+	check(out.Flush())
+	check(file.Close())
+}
+
+func (a *audit) report() (passed bool) {
+	results, answers := map[string]int{}, map[string]int{}
+	for _, c := range a.history.Commands {
+		for _, attempt := range c.Attempts {
+			if attempt.Answer != nil {
+				results[attempt.Answer.Outcome]++
+				answers[attempt.Replica]++
+			} else {
+				results[attempt.Code]++
+			}
+		}
+	}
+	whys := map[string]int{}
+	for _, v := range a.history.Versions {
+		whys[v.Why]++
+	}
+	fmt.Printf("seed %d: %d commands, %d versions %v\nattempts: %v\nanswers: %v\nfaults: %v\n",
+		*seed, len(a.history.Commands), len(a.history.Versions), whys, results, answers, a.faults)
+	for _, v := range a.violations {
+		fmt.Printf("VIOLATION %s: %s\n", v.Check, v.Detail)
+	}
+	return len(a.violations) == 0
+}

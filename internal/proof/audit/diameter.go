@@ -1,0 +1,212 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/proof/audit/network"
+)
+
+// Prices abroad, in millionths, which RULES.md gives as the same in v1 and v3, at any time of day.
+const secondPrice, messagePrice = 12_000, 250_000
+
+// subscriber is what the network was told of one account, by many sessions at once.
+type subscriber struct {
+	number            string
+	paid              int64
+	seconds, messages atomic.Int64
+}
+
+// diameter charges calls and messages through three gateways, on a cluster of its own with Lanterna's rules. The gateways are killed,
+// paused and stopped, and replicas too, across a rewrite. Sessions use all that they are granted, until some accounts run dry.
+// In the end each account must have paid for exactly what was answered, and have overrun nothing.
+func (a *audit) diameter() {
+	a.stopLoad()
+	defer func() { a.stopLoad = a.startLoad() }()
+	program := filepath.Join(*dir, "gy")
+	run(source(), "go", "build", "-buildvcs=false", "-o", program, "./examples/lanterna/gy")
+	for _, v := range []string{"v1", "v3"} {
+		run(source(), a.Binary, "build", "./examples/lanterna/"+v, "-o", filepath.Join(*dir, v+".wasm"))
+	}
+	b, end := a.annex("init", "--rules", filepath.Join(*dir, "v1.wasm"))
+	defer end()
+	gateways, addresses := make([]*exec.Cmd, 3), make([]string, 3)
+	logs := must(os.Create(filepath.Join(b.home, "gateways.log")))
+	defer logs.Close()
+	start := func(g int) {
+		addresses[g] = b.Address(len(voters) + g) // an observer's port, and this cluster has none
+		gateways[g] = exec.Command(program, "--listen", addresses[g], "--credentials", b.home+"/caller", "--site", sites[g])
+		gateways[g].Stdout, gateways[g].Stderr, gateways[g].SysProcAttr = logs, logs, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		check(gateways[g].Start())
+	}
+	stop := func(g int, signal syscall.Signal) {
+		check(gateways[g].Process.Signal(signal))
+		_ = gateways[g].Wait() // it was told to end
+	}
+	for g := range gateways {
+		start(g)
+		defer stop(g, syscall.SIGKILL)
+	}
+
+	subscribers := make([]*subscriber, 200)
+	for i := range subscribers {
+		s := &subscriber{number: fmt.Sprint(447700900000 + i), paid: []int64{1e12, 1e6 + a.random.Int64N(60e6)}[min(i%4, 1)]}
+		must(b.operator.Call(context.Background(), "open", struct{ Account string }{s.number}, nil))
+		must(b.operator.Call(context.Background(), "topup", struct {
+			Account string
+			Amount  int64
+		}{s.number, s.paid}, nil))
+		subscribers[i] = s
+	}
+	var stops []func()
+	var requests atomic.Int64
+	for n := range 40 {
+		peer, twin := network.NewPeer(fmt.Sprint("pgw", n), addresses), network.NewPeer(fmt.Sprint("twin", n), addresses)
+		defer peer.Close()
+		defer twin.Close()
+		stops = append(stops, a.repeat(func(random *rand.Rand) {
+			a.converse(subscribers[random.IntN(len(subscribers))], random, func(r network.Request) network.Answer {
+				requests.Add(1)
+				return a.ask(peer, twin, r, random)
+			})
+		}))
+	}
+
+	var upgrading sync.WaitGroup
+	for round := range 18 {
+		a.linger(time.Second)
+		g := a.random.IntN(len(gateways))
+		switch round % 6 {
+		case 0, 1:
+			a.did("kill a gateway")
+			stop(g, syscall.SIGKILL)
+			start(g)
+		case 2:
+			a.did("pause a gateway") // what it holds arrives after its copies, and after later requests
+			check(gateways[g].Process.Signal(syscall.SIGSTOP))
+			time.Sleep(network.Timeout + time.Second)
+			check(gateways[g].Process.Signal(syscall.SIGCONT))
+		case 3:
+			a.did("stop a gateway")
+			stop(g, syscall.SIGTERM)
+			start(g)
+		case 4:
+			down := [][]int{b.lineup()[:3], voters, {0, 1, 2}}[round/6]
+			b.kill(down...)
+			a.did("kill a gateway")
+			stop(g, syscall.SIGKILL)
+			start(g)
+			a.linger(3 * time.Second)
+			b.start(down...)
+			must(b.Run("status", "--wait", patience.String(), "--credentials", b.home+"/operator"))
+		case 5:
+			heal := b.isolate("both", b.lineup()[:2]...)
+			a.linger(3 * time.Second)
+			heal()
+		}
+		if round == 5 {
+			upgrading.Go(func() {
+				_, err := b.operator.Upgrade(context.Background(), must(os.ReadFile(filepath.Join(*dir, "v3.wasm"))), client.UpgradeOptions{}, nil)
+				a.mustSucceed(func() error { return err })
+			})
+		}
+	}
+	upgrading.Wait()
+	var stopping sync.WaitGroup
+	for _, stop := range stops {
+		stopping.Go(stop)
+	}
+	stopping.Wait()
+	a.say("  %d requests were answered, and %d accounts ran dry", requests.Load(), a.checkBills(b.operator, subscribers))
+}
+
+// converse sends one message, or makes one call that reports all that it was granted. Then it sends one of those requests again.
+func (a *audit) converse(s *subscriber, random *rand.Rand, ask func(network.Request) network.Answer) {
+	r := network.Request{Session: fmt.Sprint("audit;", a.tokens.Add(1)), Subscriber: s.number, Kind: network.Initial}
+	if random.IntN(4) == 0 {
+		r.Kind = network.Event
+	}
+	var asked []network.Request
+	var told []network.Answer
+	for {
+		if r.Want = 1 + random.Uint32N(20); r.Kind == network.Event {
+			r.Want = 1
+		}
+		got := ask(r)
+		asked, told = append(asked, r), append(told, got)
+		opening := r.Kind == network.Initial || r.Kind == network.Event
+		if got.Result != network.Success && (got.Result != network.NoCredit || !opening) || got.Granted > r.Want {
+			a.fail("diameter", "%+v got %+v", r, got)
+		}
+		if got.Result != network.Success {
+			break
+		}
+		s.seconds.Add(int64(r.Used))
+		if r.Kind == network.Event {
+			s.messages.Add(1)
+		}
+		if r.Kind == network.Event || r.Kind == network.Termination {
+			break
+		}
+		r.Kind, r.Number, r.Used = network.Update, r.Number+1, got.Granted
+		if got.Granted == 0 || random.IntN(4) == 0 {
+			r.Kind = network.Termination
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	n := random.IntN(len(asked))
+	if again := ask(asked[n]); again != told[n] {
+		a.fail("diameter", "%+v got %+v, and later %+v", asked[n], told[n], again)
+	}
+}
+
+// ask sends a request to one gateway after another until it is answered. One in five races a copy, which must get the same answer.
+func (a *audit) ask(peer, twin *network.Peer, r network.Request, random *rand.Rand) (got network.Answer) {
+	var racing sync.WaitGroup
+	var rival network.Answer
+	if gateway := random.IntN(3); random.IntN(5) == 0 {
+		racing.Go(func() { rival, _ = twin.Ask(gateway, r, false) }) // it may get none
+	}
+	var err error
+	for try, until := 0, time.Now().Add(patience); time.Now().Before(until); try++ {
+		if got, err = peer.Ask(random.IntN(3), r, try > 0 && random.IntN(2) == 0); err == nil && got.Result != network.TooBusy {
+			break
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	if racing.Wait(); err != nil || rival.Result != 0 && rival.Result != network.TooBusy && rival != got {
+		a.fail("diameter", "%+v got %+v, with error %v, and its copy %+v", r, got, err, rival)
+	}
+	return got
+}
+
+// checkBills compares every account with what the network was told, and returns how many cannot pay for a message.
+func (a *audit) checkBills(through *client.Client, subscribers []*subscriber) (dry int) {
+	type bill struct {
+		Balance, Overrun int64
+		Seconds          int64 `json:"voice_used"`
+		Messages         int64 `json:"sms_used"`
+	}
+	for _, s := range subscribers {
+		want := bill{Seconds: s.seconds.Load(), Messages: s.messages.Load()}
+		want.Balance = s.paid - want.Seconds*secondPrice - want.Messages*messagePrice
+		var got bill
+		must(through.Call(context.Background(), "account", struct{ Account string }{s.number}, &got))
+		if got != want {
+			a.fail("diameter", "account %s is %+v, and the network was told %+v", s.number, got, want)
+		}
+		if got.Balance < messagePrice {
+			dry++
+		}
+	}
+	return dry
+}

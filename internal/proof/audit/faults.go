@@ -1,0 +1,200 @@
+package main
+
+import (
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"example.com/rulebook/internal/proof/audit/history"
+	"example.com/rulebook/internal/proof/audit/rig"
+)
+
+// patience is how long anything may take. It tells stuck from slow, and measures no speed.
+const patience = 90 * time.Second
+
+// Replicas go by their places in the roster. A run of upgrades has no observers, and a remote cluster brings its own.
+var (
+	roster    = rig.Names[:]
+	voters    = []int{0, 1, 2, 3, 4, 5, 6}
+	observers = []int{7, 8, 9, 10, 11}
+	members   = slices.Concat(voters, observers)
+)
+
+func names(replicas []int) (list []string) {
+	for _, i := range replicas {
+		list = append(list, roster[i])
+	}
+	return list
+}
+
+// others returns the voters that are not among the replicas.
+func others(replicas []int) []int {
+	return slices.DeleteFunc(slices.Clone(voters), func(i int) bool { return slices.Contains(replicas, i) })
+}
+
+// lineup returns the voters in random order, but with the leader first.
+func (a *audit) lineup() []int {
+	order := a.random.Perm(len(voters))
+	if at := slices.IndexFunc(order, func(i int) bool { return a.status(i).Role == "leader" }); at > 0 {
+		order[0], order[at] = order[at], order[0]
+	}
+	return order
+}
+
+// minority returns one to three replicas, more often than not with the leader.
+func (a *audit) minority() []int {
+	return a.lineup()[a.random.IntN(3)/2:][:min(1+a.random.IntN(4), 3)]
+}
+
+// linger waits for a random time below the limit.
+func (a *audit) linger(limit time.Duration) {
+	time.Sleep(time.Duration(a.random.Int64N(int64(limit))))
+}
+
+func (a *audit) start(replicas ...int) {
+	a.say("  start %v", names(replicas))
+	for _, i := range replicas {
+		check(a.replicas[i].Start(1 + a.random.IntN(4)))
+	}
+}
+
+func (a *audit) signal(fault string, signal syscall.Signal, replicas ...int) {
+	for _, i := range replicas {
+		a.replicas[i].Signal(signal)
+	}
+	a.did(fault, replicas...)
+}
+
+func (a *audit) kill(replicas ...int) {
+	a.signal("kill", syscall.SIGKILL, replicas...)
+	for _, i := range replicas {
+		a.replicas[i].Gone(patience)
+	}
+}
+
+func (a *audit) terminate(replicas ...int) {
+	a.signal("stop", syscall.SIGTERM, replicas...)
+	for _, i := range replicas {
+		if !a.replicas[i].Gone(patience) {
+			a.fail("stop", "%s ignores SIGTERM", roster[i])
+			a.kill(i)
+		}
+	}
+}
+
+func (a *audit) wipe(replicas ...int) {
+	a.did("wipe", replicas...)
+	for _, i := range replicas {
+		check(os.RemoveAll(a.replicas[i].Data()))
+	}
+}
+
+// flip turns on a switch of the fault build, and returns what turns it off.
+func (a *audit) flip(name string, replicas ...int) (undo func()) { return a.set(name, "", replicas...) }
+
+// set is flip for a switch that takes a value.
+func (a *audit) set(name, value string, replicas ...int) (undo func()) {
+	a.did(name, replicas...)
+	for _, i := range replicas {
+		check(os.WriteFile(a.replicas[i].Switch(name), []byte(value), 0o644))
+	}
+	return func() {
+		for _, i := range replicas {
+			check(os.RemoveAll(a.replicas[i].Switch(name)))
+		}
+	}
+}
+
+// silent records that the replicas must answer nothing new, until end is called.
+func (a *audit) silent(replicas ...int) (end func()) {
+	from := a.now()
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for _, i := range replicas {
+			a.history.Cuts = append(a.history.Cuts, history.Cut{Replica: roster[i], From: from, To: a.now()})
+		}
+	}
+}
+
+// isolate cuts a minority off from the other voters: "both" ways, or so that it is only "deaf" or only "mute".
+func (a *audit) isolate(how string, replicas ...int) (heal func()) {
+	each := func(do func(from, to int)) {
+		for _, in := range replicas {
+			for _, out := range others(replicas) {
+				if how != "deaf" {
+					do(in, out)
+				}
+				if how != "mute" {
+					do(out, in)
+				}
+			}
+		}
+	}
+	each(a.Net.Cut)
+	a.did("isolate "+how, replicas...)
+	end := a.silent(replicas...)
+	return func() {
+		end()
+		each(a.Net.Mend)
+		a.say("  heal %v", names(replicas))
+	}
+}
+
+// mustServe requires a new write to be answered.
+func (a *audit) mustServe(while string) {
+	from := a.now()
+	if a.insist(a.probe("topup", 1), patience/2) {
+		a.say("  answered after %v", (a.now() - from).Round(time.Millisecond))
+		return
+	}
+	a.fail("majority", "no answer while %s", while)
+	a.showStatus()
+}
+
+func (a *audit) showStatus() {
+	for _, i := range members {
+		a.say("  %s: %+v", roster[i], a.status(i))
+	}
+}
+
+// whole waits until every member answers.
+func (a *audit) whole() bool {
+	waiting := slices.Clone(members)
+	return eventually(patience, func() bool {
+		waiting = slices.DeleteFunc(waiting, a.answers)
+		return len(waiting) == 0
+	})
+}
+
+func (a *audit) answers(replica int) bool {
+	return a.attempt(a.probe("read", 0), replica, true).Answer != nil
+}
+
+// mustRecover requires every member to answer again, with no help. If they do not, it restarts them so that the run can go on.
+func (a *audit) mustRecover(after string) {
+	if a.whole() {
+		return
+	}
+	a.fail("recovery", "not all members answer after %s", after)
+	a.showStatus()
+	if a.remote() {
+		return
+	}
+	a.kill(members...)
+	a.start(members...)
+	if !a.whole() {
+		a.fail("recovery", "nor after a restart of all")
+	}
+}
+
+// between does something to the links between two groups, both ways.
+func between(one, other []int, do func(from, to int)) {
+	for _, i := range one {
+		for _, j := range other {
+			do(i, j)
+			do(j, i)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"os"
+	"regexp"
+
+	"example.com/rulebook/internal/proof/audit/rig"
+)
+
+// omen is a kind of line that a healthy replica never logs. A replica mends a fork by itself,
+// and its callers move on when it dies, so the answers alone would show neither.
+type omen struct {
+	check string
+	line  *regexp.Regexp
+	but   *regexp.Regexp // lines that match this too are another omen's
+}
+
+var (
+	// Where no majority agrees, a replica cannot tell whether it is the one that is wrong.
+	disputes = omen{check: "innocent", line: regexp.MustCompile(`.* msg=fork .*no majority got the same results.*`)}
+	forks    = omen{check: "innocent", line: regexp.MustCompile(`.* msg=fork .*`), but: disputes.line}
+	exits    = omen{check: "exit", line: regexp.MustCompile(`the process ended: (exit status|signal: [^k]).*`)}
+	panics   = omen{check: "crash", line: regexp.MustCompile(`(?m)^(panic:|fatal error:|unexpected fault).*`)}
+)
+
+type excuse struct {
+	omen
+	replica *rig.Replica
+}
+
+// excuse allows replicas such lines until the logs are next checked.
+func (a *audit) excuse(o omen, replicas ...int) {
+	for _, i := range replicas {
+		a.excuses[excuse{o, a.replicas[i]}] = true
+	}
+}
+
+// checkLogs reads what the replicas have logged since it last did.
+func (a *audit) checkLogs() {
+	a.checkLogsOf(a.replicas)
+	clear(a.excuses)
+}
+
+func (a *audit) checkLogsOf(replicas []*rig.Replica) {
+	for _, r := range replicas {
+		text := must(os.ReadFile(r.Log()))
+		for _, o := range []omen{disputes, forks, exits, panics} {
+			for _, line := range o.line.FindAll(text[a.logsRead[r]:], -1) {
+				if !a.excuses[excuse{o, r}] && (o.but == nil || !o.but.Match(line)) {
+					a.fail(o.check, "%s: %s", r.Log(), line)
+				}
+			}
+		}
+		a.logsRead[r] = len(text)
+	}
+}

@@ -1,0 +1,105 @@
+// Audit tests Rulebook from outside. It records what clients send and get back while
+// real replicas fail under load, and checks the record against each promise.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+var (
+	seed     = flag.Uint64("seed", 1, "chooses the commands and the faults")
+	minutes  = flag.Float64("minutes", 0, "go on with faults for this long; 0 runs each episode once")
+	only     = flag.String("only", "", "run only these episodes, separated by commas")
+	part     = flag.String("part", "1/1", "run only this part of the episodes, so that several runs can share them")
+	upgrades = flag.Int("upgrades", 0, "in place of faults, run this many upgrades in a row")
+	cluster  = flag.String("cluster", "", "start and harm nothing: audit the running cluster whose caller/ and operator/ are in this folder")
+	rate     = flag.Int("rate", 1500, "commands a second")
+	accounts = flag.Int("accounts", 20_000, "accounts to open")
+	commit   = flag.String("commit", "HEAD", "the commit to build")
+	tree     = flag.Bool("tree", false, "build the working tree, not a commit")
+	dir      = flag.String("dir", "", "an empty folder for disks, logs and the history (default: a temporary one)")
+)
+
+func main() {
+	flag.Parse()
+	log.SetFlags(log.Ltime | log.Lmicroseconds)
+	if *dir == "" {
+		*dir = must(os.MkdirTemp("", "audit-"))
+	}
+	*dir = must(filepath.Abs(*dir))
+	check(os.MkdirAll(*dir, 0o755))
+	log.Printf("seed %d, in %s", *seed, *dir)
+
+	a, length := newAudit(), time.Duration(*minutes*float64(time.Minute))
+	if *cluster != "" {
+		a.attach(*cluster)
+	} else {
+		a.launch(build())
+	}
+	a.begin()
+	switch {
+	case a.remote():
+		a.operate(length)
+	case *upgrades > 0:
+		a.upgradeForYears(*upgrades)
+	default:
+		a.runEpisodes(strings.FieldsFunc(*only, func(r rune) bool { return r == ',' }), length)
+	}
+	a.finish()
+	if !a.report() {
+		log.Fatalf("FAILED: the logs and the history are in %s", *dir)
+	}
+	check(os.RemoveAll(filepath.Join(*dir, "source")))
+	log.Printf("passed: the logs and the history are in %s", *dir)
+}
+
+// source is the folder that the programs under test are built from.
+func source() string {
+	if *tree {
+		return "."
+	}
+	return filepath.Join(*dir, "source")
+}
+
+// build makes the fault build of rulebook, and returns its path.
+func build() string {
+	binary, source := filepath.Join(*dir, "rulebook"), source()
+	if !*tree {
+		check(os.Mkdir(source, 0o755))
+		log.Printf("building commit %s", run(".", "git", "rev-parse", "--short", *commit))
+		run(".", "git", "archive", "-o", filepath.Join(source, "source.tar"), *commit)
+		run(source, "tar", "xf", "source.tar")
+	}
+	run(source, "go", "build", "-trimpath", "-buildvcs=false", "-tags", "faults", "-o", binary, "./cmd/rulebook")
+	run(".", binary, "build", "./internal/proof/audit/rules", "-o", filepath.Join(*dir, "rules.wasm"))
+	return binary
+}
+
+func run(in, name string, args ...string) string {
+	command := exec.Command(name, args...)
+	command.Dir = in
+	out, err := command.CombinedOutput()
+	if err != nil {
+		check(fmt.Errorf("%s %v: %w\n%s", name, args, err, out))
+	}
+	return strings.TrimSpace(string(out))
+}
+
+// check ends the run when the audit itself cannot go on. The replicas die with it.
+func check(err error) {
+	if err != nil {
+		log.Fatal("the audit cannot go on: ", err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}

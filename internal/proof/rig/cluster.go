@@ -1,0 +1,229 @@
+// Package local runs a cluster of seven real replicas on this machine, in three
+// sites with their distances, and does to them what a workload's faults ask.
+//
+// Every replica has its own copy of the cluster file, in which replicas at other
+// sites have the addresses of delaying links. So does each site's clients' copy.
+// Besides that and its share of the cores, nothing about a replica differs from one in production.
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/proof/rig/wan"
+)
+
+var names = []string{"a1", "a2", "a3", "b1", "b2", "c1", "c2"}
+
+func siteOf(name string) string { return string(name[0] - 'a' + 'A') }
+
+var roundTrips = map[string]time.Duration{
+	"AB": 10 * time.Millisecond,
+	"AC": 20 * time.Millisecond,
+	"BC": 30 * time.Millisecond,
+}
+
+// RoundTrip returns the distance between two sites.
+func RoundTrip(a, b string) time.Duration { return roundTrips[min(a, b)+max(a, b)] }
+
+// Cluster is seven voters that run v1, and any observers.
+type Cluster struct {
+	Replicas []*Replica // the voters first
+	// Gateways are Diameter gateways, if they were started. They are killed, paused and measured as replicas are.
+	Gateways []*Replica
+	// Operator reaches every replica directly.
+	Operator *cluster.Credentials
+	// Callers reach the replicas as a client at each site does.
+	Callers map[string]*cluster.Credentials
+
+	shop  *Workshop
+	links []link
+}
+
+// A link leads to a replica from another, or from the clients of a site.
+type link struct {
+	site     string
+	from, to *Replica // from is nil for clients
+	line
+}
+
+// Pinning confines the replicas to some of the cores that this process may use. The zero value does not.
+type Pinning struct {
+	// Cores is how many each replica may use.
+	Cores int
+	// Shared gives them all the same ones, and keeps the drill to the rest.
+	Shared bool
+}
+
+// Options configure a Cluster.
+type Options struct {
+	// LinkWithinSites puts links between neighbours too, so that one replica can be isolated.
+	LinkWithinSites bool
+	Observers       int
+	// Clients is how many will connect, a third from each site.
+	Clients int
+	Pinning Pinning
+	// OnCrash is told when a replica ends unasked.
+	OnCrash func(name string, err error)
+}
+
+// Start starts a cluster in a workshop that has built the binary and v1.
+func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
+	dir := filepath.Join(w.Dir, "cluster")
+	ports, err := freePorts(2 * (len(names) + o.Observers))
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{shop: w, Callers: map[string]*cluster.Credentials{}}
+	args := []string{"init", "--dir", dir, "--rules", w.modulePath("v1")}
+	for i, name := range names {
+		args = append(args, "--replica", fmt.Sprintf("%s@%s=127.0.0.1:%d:%d", name, siteOf(name), ports[2*i], ports[2*i+1]))
+		c.Replicas = append(c.Replicas, &Replica{Name: name, Site: siteOf(name), shop: w, dir: filepath.Join(dir, name), onCrash: o.OnCrash})
+	}
+	if err := run(w.command(ctx, w.binary(), args...)); err != nil {
+		return nil, err
+	}
+	if err := c.admitObservers(ctx, dir, ports[2*len(names):], o); err != nil {
+		return nil, err
+	}
+	if c.Operator, err = cluster.LoadCredentials(filepath.Join(dir, "operator")); err != nil {
+		return nil, err
+	}
+	if err := c.linkObservers(); err != nil {
+		return nil, err
+	}
+	if o.Pinning.Cores > 0 {
+		if err := c.pin(ctx, o.Pinning); err != nil {
+			return nil, err
+		}
+	}
+	for _, r := range c.Replicas[:len(names)] {
+		if err := errors.Join(c.linkPeers(r, o.LinkWithinSites), c.linkCallers(r.Site, filepath.Join(dir, "caller"), (o.Clients+2)/3)); err != nil {
+			return nil, err
+		}
+	}
+	for _, r := range c.Replicas {
+		if err := errors.Join(os.Mkdir(r.switches(), 0o700), r.start()); err != nil {
+			c.Stop()
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// link opens a link from a site to one of a replica's addresses, and returns the address to dial in its place.
+func (c *Cluster) link(site string, from, to *Replica, addr string, connections int) (string, error) {
+	opened, err := c.shop.open(wan.Route{To: addr, RoundTrip: RoundTrip(site, to.Site)}, connections)
+	c.links = append(c.links, link{site, from, to, opened})
+	return opened.addr, err
+}
+
+func (c *Cluster) linkPeers(from *Replica, withinSites bool) error {
+	file := c.Operator.File
+	file.Replicas, file.Observers = slices.Clone(file.Replicas), nil
+	for i, to := range c.Replicas[:len(names)] {
+		if to == from || to.Site == from.Site && !withinSites {
+			continue
+		}
+		addr, err := c.link(from.Site, from, to, file.Replicas[i].Peer, peerConnections)
+		if err != nil {
+			return err
+		}
+		file.Replicas[i].Peer = addr
+	}
+	return file.Save(filepath.Join(from.dir, cluster.FileName))
+}
+
+func (c *Cluster) linkCallers(site, folder string, clients int) error {
+	if c.Callers[site] != nil {
+		return nil
+	}
+	caller, err := cluster.LoadCredentials(folder)
+	if err != nil {
+		return err
+	}
+	// Each client may come to every voter, but it spreads over a larger cluster.
+	each := clients * len(names) / len(c.Replicas)
+	for _, list := range [][]cluster.Replica{caller.File.Replicas, caller.File.Observers} {
+		for i := range list {
+			if to := &list[i]; to.Site != site {
+				if to.Client, err = c.link(site, nil, c.named(to.Name), to.Client, each); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	c.Callers[site] = caller
+	return nil
+}
+
+func (c *Cluster) named(name string) *Replica {
+	return c.Replicas[slices.IndexFunc(c.Replicas, func(r *Replica) bool { return r.Name == name })]
+}
+
+// freePorts picks ports below those that the system hands to outgoing
+// connections, one of which could otherwise take a dead replica's port.
+func freePorts(count int) ([]int, error) {
+	const lowest, beyond = 20000, 32768
+	var ports []int
+	for _, offset := range rand.Perm(beyond - lowest) {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", lowest+offset))
+		if err != nil {
+			continue
+		}
+		listener.Close()
+		if ports = append(ports, lowest+offset); len(ports) == count {
+			return ports, nil
+		}
+	}
+	return nil, fmt.Errorf("cannot listen on %d loopback ports from %d to %d", count, lowest, beyond)
+}
+
+// Isolate silences all traffic between some replicas and the rest, until undo is called.
+func (c *Cluster) Isolate(some []*Replica) (undo func() error, err error) {
+	return c.cut(func(l link) bool {
+		return l.from != nil && slices.Contains(some, l.from) != slices.Contains(some, l.to)
+	})
+}
+
+// CutLink silences all traffic between two sites, their clients' too, until undo is called.
+func (c *Cluster) CutLink(a, b string) (undo func() error, err error) {
+	return c.cut(func(l link) bool { return l.site == a && l.to.Site == b || l.site == b && l.to.Site == a })
+}
+
+func (c *Cluster) cut(crosses func(link) bool) (undo func() error, err error) {
+	crossing := map[*network][]string{}
+	for _, l := range c.links {
+		if crosses(l) {
+			crossing[l.on] = append(crossing[l.on], l.addr)
+		}
+	}
+	each := func(do func(*network, []string) error) (err error) {
+		for n, addrs := range crossing {
+			err = errors.Join(err, do(n, addrs))
+		}
+		return err
+	}
+	return func() error { return each((*network).Mend) }, each((*network).Cut)
+}
+
+// Stop kills every replica and gateway.
+func (c *Cluster) Stop() { Kill(slices.Concat(c.Replicas, c.Gateways)...) }
+
+// KeepLogs moves the replicas' logs to a new folder beside the workshop's, and returns it.
+func (c *Cluster) KeepLogs() (string, error) {
+	kept := c.shop.Dir + "-logs"
+	err := os.Mkdir(kept, 0o700)
+	for _, r := range slices.Concat(c.Replicas, c.Gateways) {
+		err = errors.Join(err, os.Rename(r.logPath(), filepath.Join(kept, r.Name+".log")))
+	}
+	return kept, err
+}

@@ -1,0 +1,61 @@
+package rig
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"example.com/rulebook/internal/cluster"
+)
+
+// gatewayConnections is a generous count of those from one site's clients to one gateway.
+const gatewayConnections = 16
+
+// StartGateways builds Lanterna's Diameter gateway, and starts one at each site.
+// It returns their addresses as each site's clients reach them, the nearest first.
+func (c *Cluster) StartGateways(ctx context.Context, onCrash func(name string, err error)) (map[string][]string, error) {
+	program := filepath.Join(c.shop.Dir, "gy")
+	if err := run(c.shop.command(ctx, "go", "build", "-buildvcs=false", "-o", program, "./examples/lanterna/gy")); err != nil {
+		return nil, err
+	}
+	sites := slices.Sorted(maps.Keys(c.Callers))
+	ports, err := freePorts(len(sites))
+	if err != nil {
+		return nil, err
+	}
+	listens := map[*Replica]string{}
+	for i, site := range sites {
+		name := "gateway-" + site
+		g := &Replica{Name: name, Site: site, shop: c.shop, dir: filepath.Join(c.shop.Dir, name), onCrash: onCrash}
+		listens[g] = fmt.Sprint("127.0.0.1:", ports[i])
+		g.instead = []string{program, "--credentials", g.dir, "--site", site, "--listen", listens[g]}
+		if err := os.CopyFS(g.dir, os.DirFS(filepath.Join(c.shop.Dir, "cluster", "caller"))); err != nil {
+			return nil, err
+		}
+		if err := c.Callers[site].File.Save(filepath.Join(g.dir, cluster.FileName)); err != nil {
+			return nil, err
+		}
+		if err := g.start(); err != nil {
+			return nil, err
+		}
+		c.Gateways = append(c.Gateways, g)
+	}
+	addresses := map[string][]string{}
+	for _, site := range sites {
+		nearer := func(a, b *Replica) int { return cmp.Compare(RoundTrip(site, a.Site), RoundTrip(site, b.Site)) }
+		for _, g := range slices.SortedFunc(slices.Values(c.Gateways), nearer) {
+			address := listens[g]
+			if g.Site != site {
+				if address, err = c.link(site, nil, g, address, gatewayConnections); err != nil {
+					return nil, err
+				}
+			}
+			addresses[site] = append(addresses[site], address)
+		}
+	}
+	return addresses, nil
+}

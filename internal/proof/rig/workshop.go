@@ -1,0 +1,114 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// Workshop is a scratch folder and a process group, which both end with the
+// drill, even if it is killed.
+type Workshop struct {
+	Dir      string
+	source   string
+	networks []*network
+	janitor  *sidecar
+}
+
+// Open makes a workshop under parent, or under the system's temporary folder if that is empty.
+func Open(parent string) (*Workshop, error) {
+	source, err := findSource()
+	if err != nil {
+		return nil, err
+	}
+	w := &Workshop{source: source}
+	if err := w.addNetwork(); err != nil {
+		return nil, err
+	}
+	if w.Dir, err = os.MkdirTemp(parent, "drill-"); err == nil {
+		w.Dir, err = filepath.Abs(w.Dir)
+	}
+	if err == nil {
+		w.janitor, err = startSidecar("janitor", strconv.Itoa(w.group()), w.Dir)
+	}
+	if err != nil {
+		os.Remove(w.Dir)
+		w.networks[0].stop()
+		return nil, err
+	}
+	return w, nil
+}
+
+// Close kills whatever still runs in the workshop, and removes its folder.
+func (w *Workshop) Close() error {
+	err := w.janitor.stop()
+	for _, n := range w.networks {
+		n.stop() // the first has been killed, and the others end with their input
+	}
+	return err
+}
+
+// findSource returns the repository that this program was built from, or else the one it runs in.
+func findSource() (string, error) {
+	_, thisFile, _, _ := runtime.Caller(0)
+	here, _ := os.Getwd()
+	for _, dir := range []string{thisFile, here} {
+		for ; filepath.IsAbs(dir) && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+			if _, err := os.Stat(filepath.Join(dir, "examples", "lanterna", "RULES.md")); err == nil {
+				return dir, nil
+			}
+		}
+	}
+	return "", errors.New("the drill builds rulebook and Lanterna's rules, and cannot find their source: run it inside the repository")
+}
+
+// command prepares a program to run in the workshop's process group, with its temporary files in its folder.
+func (w *Workshop) command(ctx context.Context, program string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Dir = w.source
+	cmd.Env = append(cmd.Environ(), "TMPDIR="+w.Dir)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: w.group()}
+	return cmd
+}
+
+func run(cmd *exec.Cmd) error {
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w\n%s", cmd, err, output)
+	}
+	return nil
+}
+
+func (w *Workshop) binary() string { return filepath.Join(w.Dir, "rulebook") }
+
+// BuildBinary builds rulebook, with its fault hooks or without.
+func (w *Workshop) BuildBinary(ctx context.Context, faults bool) error {
+	tags := "-tags="
+	if faults {
+		tags += "faults"
+	}
+	return run(w.command(ctx, "go", "build", tags, "-buildvcs=false", "-o", w.binary(), "./cmd/rulebook"))
+}
+
+func (w *Workshop) modulePath(label string) string { return filepath.Join(w.Dir, label+".wasm") }
+
+// BuildModule builds the Lanterna rules with a label such as "v3" or "v3-bad".
+func (w *Workshop) BuildModule(ctx context.Context, label string) ([]byte, error) {
+	folder := label
+	if version, bad := strings.CutSuffix(label, "-bad"); bad {
+		folder = filepath.Join("bad", strings.TrimPrefix(version, "v1"))
+	}
+	rules := filepath.Join(w.source, "examples", "lanterna", folder)
+	builder := w.command(ctx, w.networks[0].cmd.Path, rules, w.modulePath(label))
+	builder.Env = append(builder.Env, sidecarVariable+"=builder")
+	if err := run(builder); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(w.modulePath(label))
+}
