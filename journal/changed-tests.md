@@ -371,3 +371,21 @@ With `--cores`, the drill now keeps its own processes off the replicas' cores if
 The script filled a voter's disk and waited for its log to fail, but sent nothing. An idle cluster saves nothing, so the script passed only if some save was still to come,
 and once waited for two minutes while the voter rightly went on serving. It now sends commands through that voter until the log fails. No check, limit or timeout was changed or removed.
 **Review:** pending.
+
+## The drill and the audit share one rig and one proxy
+
+The audit's own code for processes and its own proxy are gone. It now uses the drill's, which moved to `internal/proof/rig`. No episode, workload, limit, timing or seed changed, and the checkers share nothing.
+These are all the differences that we know of:
+
+| Whose | Before | Now |
+|---|---|---|
+| Audit | A kill was SIGKILL alone. Since witnesses were added, that spared them, and so tested less than it had | A kill also deletes the witness, so the voter distrusts its disk. SIGTERM keeps it, as it does in production |
+| Audit | When one end closed, the proxy closed both directions at once | It passes on the close of one direction, as TCP does. A writer learns that its peer is dead from a failed write, so no sooner than before |
+| Audit | A copy of a disk began 200 ms after SIGSTOP | The same, and it also waits until every thread has stopped |
+| Audit | A gateway that ended by itself was restarted unnoticed | That is a violation, if the gateway is struck again |
+| Audit | Replicas died with the audit by `Pdeathsig` | They die with its process group, as the drill's do |
+| Drill | A link of no distance, within a site, buffered 8 MiB while it was cut | It buffers only what its sockets do, as the audit's did, so a sender blocks sooner |
+
+The audit's one-way cuts, its lag for each read, and its broken connections are the same code as before, in `wan.Direction` and `Link.Break`.
+Its cuts still let connections open, and deliver the bytes of abandoned ones late: the drill's rule of dropping those applies only to a cut of a whole link.
+**Review:** pending.

@@ -31,14 +31,6 @@ func Folder() string { return filepath.Join(memory, fmt.Sprint("rulebook-", os.G
 // Path returns that of one replica's witness.
 func Path(cluster, replica string) string { return filepath.Join(Folder(), cluster+"-"+replica) }
 
-// Forget does to a replica's witness what a power cut would.
-func Forget(cluster, replica string) error {
-	if err := os.Remove(Path(cluster, replica)); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
 // File is an open witness.
 type File struct {
 	file *os.File

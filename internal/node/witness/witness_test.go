@@ -77,7 +77,7 @@ func BenchmarkWrite(b *testing.B) {
 	if err != nil {
 		b.Skip(err)
 	}
-	defer Forget("benchmark", "r1")
+	defer os.Remove(Path("benchmark", "r1"))
 	defer f.Close()
 	for b.Loop() {
 		f.Write(sample)

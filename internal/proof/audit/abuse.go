@@ -15,7 +15,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/proof/audit/history"
-	"example.com/rulebook/internal/proof/audit/rig"
+	"example.com/rulebook/internal/proof/audit/mesh"
 )
 
 // overload sends a burst, with commands that burn all their fuel, to slow disks, and kills the leader in it.
@@ -41,9 +41,9 @@ func (a *audit) overload() {
 func (a *audit) strangers() {
 	caller, foreign := filepath.Join(a.home, "caller"), filepath.Join(*dir, "foreign")
 	check(os.RemoveAll(foreign))
-	must(a.Make(foreign, rig.Size, "init", "--rules", filepath.Join(*dir, "rules.wasm")))
+	must(a.Make(foreign, mesh.Size, "init", "--rules", filepath.Join(*dir, "rules.wasm")))
 	for who, folder := range map[string]string{"nobody": "", "another cluster's operator": foreign + "/operator",
-		"a voter": a.replicas[1].Dir, "an observer": a.replicas[rig.Size].Dir} {
+		"a voter": a.replicas[1].Dir, "an observer": a.replicas[mesh.Size].Dir} {
 		c := a.loose()
 		a.record(c, func() history.Attempt {
 			got := a.viaHTTP(webClient(tlsConfig(caller, folder)), 0, c)
@@ -56,7 +56,7 @@ func (a *audit) strangers() {
 
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	hash, s := a.active().Module, a.stubs[a.random.IntN(rig.Members)]
+	hash, s := a.active().Module, a.stubs[a.random.IntN(mesh.Members)]
 	for what, err := range map[string]error{
 		"stage":       errorOf(s.Stage(ctx, &api.Chunk{Module: hash, Size: uint32(len(a.template))})),
 		"activate":    errorOf(s.Activate(ctx, &api.Activation{Module: hash, Replaces: a.active().Number})),
@@ -78,7 +78,7 @@ func (a *audit) strangers() {
 	_, _ = rand.NewChaCha8([32]byte{byte(a.random.Uint64())}).Read(noise)
 	for _, i := range members {
 		for _, address := range []string{a.Address(i), a.Peer(i)} {
-			for _, folder := range []string{"", caller, a.replicas[(i+1)%rig.Size].Dir, a.replicas[rig.Members-1].Dir} {
+			for _, folder := range []string{"", caller, a.replicas[(i+1)%mesh.Size].Dir, a.replicas[mesh.Members-1].Dir} {
 				babble(address, caller, folder, noise)
 			}
 		}

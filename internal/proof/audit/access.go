@@ -4,20 +4,18 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/audit/history"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 // admit issues credentials under a new name, and returns that and their folder.
@@ -239,24 +237,14 @@ func (a *audit) duel() {
 	}
 }
 
-func freePort() int {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	return listener.Addr().(*net.TCPAddr).Port
-}
-
 // spy admits another observer at the site that has only observers, and revokes it as it serves.
 // No call through it may run after that, and nobody may feed it, even when it restarts with an empty disk.
 func (a *audit) spy() {
-	name, address := fmt.Sprint("spy", a.tokens.Add(1)), fmt.Sprint("127.0.0.1:", freePort())
+	ports := must(a.Ports(2))
+	name, address := fmt.Sprint("spy", a.tokens.Add(1)), fmt.Sprint("127.0.0.1:", ports[0])
 	folder := filepath.Join(*dir, name)
-	must(a.Run("credentials", fmt.Sprintf("%s@D=%s:%d", name, address, freePort()), "--role", "observer", "--dir", a.home, "-o", folder))
-	serve := func() (stop func()) {
-		process := exec.Command(a.Binary, "serve", "--dir", folder)
-		process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		check(process.Start())
-		return func() { _, _ = process.Process.Kill(), process.Wait() }
-	}
+	must(a.Run("credentials", fmt.Sprintf("%s@D=%s:%d", name, address, ports[1]), "--role", "observer", "--dir", a.home, "-o", folder))
+	process := a.Serve(folder)
 	door := &callers{places: []client.Replica{{Address: address}}, peek: a.peek}
 	var calls []*history.Command
 	call := func() bool {
@@ -264,7 +252,7 @@ func (a *audit) spy() {
 		calls = append(calls, c)
 		return a.record(c, func() history.Attempt { return door.viaHTTP(a.web, 0, c) }).Answer != nil
 	}
-	stop := serve()
+	check(process.Start(0))
 	if !eventually(patience, call) {
 		a.fail("door", "a new observer does not answer: %+v", door.status(0))
 	}
@@ -278,16 +266,16 @@ func (a *audit) spy() {
 	known := a.highest.Load()
 	for _, emptied := range []bool{false, true} {
 		if emptied {
-			stop()
-			check(os.RemoveAll(filepath.Join(folder, "data")))
-			stop = serve()
+			rig.Crash(process)
+			check(os.RemoveAll(process.Data()))
+			check(process.Start(0))
 		}
 		eventually(4*time.Second, call)
 		if s := door.status(0); s.Index > known || emptied && s.Index > 0 {
 			a.fail("revoke", "every member knew by index %d, and a revoked observer is fed: %+v", known, s)
 		}
 	}
-	stop()
+	rig.Crash(process)
 	if found := a.fates(members, calls); len(found) > 0 {
 		a.fail("revoke", "%d calls ran through a revoked observer", len(found))
 	}

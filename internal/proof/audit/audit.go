@@ -13,14 +13,15 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/proof/audit/history"
-	"example.com/rulebook/internal/proof/audit/rig"
+	"example.com/rulebook/internal/proof/audit/mesh"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 // audit is one run. Only the main goroutine uses random and the replicas.
 type audit struct {
-	*rig.Rig // nil if the cluster is remote
+	*mesh.Mesh // nil if the cluster is remote
 	*callers
-	replicas []*rig.Replica
+	replicas []*rig.Process
 	random   *rand.Rand
 	draws    *rand.Rand // the load's
 	began    time.Time
@@ -31,7 +32,7 @@ type audit struct {
 	stopLoad func()
 	backup   backup
 	excuses  map[excuse]bool
-	logsRead map[*rig.Replica]int // bytes
+	logsRead map[*rig.Process]int // bytes
 
 	mu         sync.Mutex
 	history    history.History
@@ -46,7 +47,7 @@ func newAudit() *audit {
 	return &audit{
 		random: rand.New(rand.NewPCG(*seed, 0)), draws: rand.New(rand.NewPCG(*seed, 1)), began: began,
 		history: history.History{Began: began.UnixNano()},
-		modules: map[string]*module{}, faults: map[string]int{}, excuses: map[excuse]bool{}, logsRead: map[*rig.Replica]int{},
+		modules: map[string]*module{}, faults: map[string]int{}, excuses: map[excuse]bool{}, logsRead: map[*rig.Process]int{},
 	}
 }
 
@@ -55,17 +56,19 @@ func (a *audit) launch(binary string) {
 	if *upgrades > 0 {
 		observers, members = nil, voters
 	}
-	a.Rig, a.template = must(rig.New(binary)), must(os.ReadFile(filepath.Join(*dir, "rules.wasm")))
+	shop := must(rig.Open("")) // its processes end with the audit
+	shop.Binary = binary
+	a.Mesh, a.template = must(mesh.New(shop)), must(os.ReadFile(filepath.Join(*dir, "rules.wasm")))
 	a.replicas = must(a.Make(filepath.Join(*dir, "cluster"), len(members), "init", "--rules", a.module(1, "none").file()))
 	a.callers = connect(filepath.Join(*dir, "cluster"))
 	a.start(members...)
 }
 
-// annex starts seven voters of another cluster, made by init or restore with these arguments, on a rig of its own.
+// annex starts seven voters of another cluster, made by init or restore with these arguments, on a mesh of its own.
 func (a *audit) annex(args ...string) (b *audit, end func()) {
 	b, home := newAudit(), must(os.MkdirTemp(*dir, "annex-"))
-	b.Rig, b.random, b.began = must(rig.New(a.Binary)), a.random, a.began
-	b.replicas = must(b.Make(home, rig.Size, args...))
+	b.Mesh, b.random, b.began = must(mesh.New(a.Workshop)), a.random, a.began
+	b.replicas = must(b.Make(home, mesh.Size, args...))
 	b.callers = connect(home)
 	b.start(voters...)
 	must(b.Run("status", "--wait", patience.String(), "--credentials", home+"/operator"))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/proof/audit/history"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 // backup is what `rulebook backup --json` prints.
@@ -78,10 +79,7 @@ func (a *audit) restore() {
 		}
 	}
 	end()
-	for _, r := range old[:2] {
-		r.Signal(9)
-		r.Gone(patience)
-	}
+	check(rig.PowerCut(old[:2]...))
 	a.kill(2)
 	a.wipe(2)
 	a.start(0, 1, 2)

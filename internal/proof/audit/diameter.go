@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/audit/network"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 // Prices abroad, in millionths, which RULES.md gives as the same in v1 and v3, at any time of day.
@@ -39,22 +39,19 @@ func (a *audit) diameter() {
 	}
 	b, end := a.annex("init", "--rules", filepath.Join(*dir, "v1.wasm"))
 	defer end()
-	gateways, addresses := make([]*exec.Cmd, 3), make([]string, 3)
-	logs := must(os.Create(filepath.Join(b.home, "gateways.log")))
-	defer logs.Close()
-	start := func(g int) {
-		addresses[g] = b.Address(len(voters) + g) // an observer's port, and this cluster has none
-		gateways[g] = exec.Command(program, "--listen", addresses[g], "--credentials", b.home+"/caller", "--site", sites[g])
-		gateways[g].Stdout, gateways[g].Stderr, gateways[g].SysProcAttr = logs, logs, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		check(gateways[g].Start())
-	}
-	stop := func(g int, signal syscall.Signal) {
-		check(gateways[g].Process.Signal(signal))
-		_ = gateways[g].Wait() // it was told to end
-	}
+	gateways, addresses := make([]*rig.Process, 3), make([]string, 3)
 	for g := range gateways {
-		start(g)
-		defer stop(g, syscall.SIGKILL)
+		addresses[g] = b.Address(len(voters) + g) // an observer's port, and this cluster has none
+		gateways[g] = b.Program(filepath.Join(b.home, "gateway-"+sites[g]), program, "--listen", addresses[g], "--credentials", b.home+"/caller", "--site", sites[g])
+		check(gateways[g].Start(0))
+	}
+	defer rig.Crash(gateways...)
+	// strike returns a gateway, which must not have ended by itself.
+	strike := func(g int) *rig.Process {
+		if !gateways[g].Running() {
+			a.fail("diameter", "a gateway has ended by itself: see %s", gateways[g].Log())
+		}
+		return gateways[g]
 	}
 
 	subscribers := make([]*subscriber, 200)
@@ -88,23 +85,23 @@ func (a *audit) diameter() {
 		switch round % 6 {
 		case 0, 1:
 			a.did("kill a gateway")
-			stop(g, syscall.SIGKILL)
-			start(g)
+			rig.Crash(strike(g))
+			check(gateways[g].Start(0))
 		case 2:
 			a.did("pause a gateway") // what it holds arrives after its copies, and after later requests
-			check(gateways[g].Process.Signal(syscall.SIGSTOP))
+			strike(g).Signal(syscall.SIGSTOP)
 			time.Sleep(network.Timeout + time.Second)
-			check(gateways[g].Process.Signal(syscall.SIGCONT))
+			strike(g).Signal(syscall.SIGCONT)
 		case 3:
 			a.did("stop a gateway")
-			stop(g, syscall.SIGTERM)
-			start(g)
+			strike(g).Terminate()
+			check(gateways[g].Start(0))
 		case 4:
 			down := [][]int{b.lineup()[:3], voters, {0, 1, 2}}[round/6]
 			b.kill(down...)
 			a.did("kill a gateway")
-			stop(g, syscall.SIGKILL)
-			start(g)
+			rig.Crash(strike(g))
+			check(gateways[g].Start(0))
 			a.linger(3 * time.Second)
 			b.start(down...)
 			must(b.Run("status", "--wait", patience.String(), "--credentials", b.home+"/operator"))

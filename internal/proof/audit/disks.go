@@ -7,15 +7,24 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 func (a *audit) copyDisks(replicas ...int) {
 	for _, i := range replicas {
-		check(a.replicas[i].CopyDisk(a.replicas[i].Dir + ".old"))
+		copyDisk(a.replicas[i], ".old")
 	}
+}
+
+// copyDisk copies a replica's disk to a folder beside its own. The replica stays frozen for long enough that the others notice.
+func copyDisk(r *rig.Process, suffix string) {
+	r.Signal(syscall.SIGSTOP)
+	time.Sleep(200 * time.Millisecond)
+	check(r.CopyDisk(r.Dir + suffix))
 }
 
 // forget gives each stopped replica an old disk or an empty one.

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/rulebook/internal/proof/audit/rig"
+	"example.com/rulebook/internal/proof/audit/mesh"
 )
 
 // episodes each start from a whole cluster, do harm, and undo it.
@@ -89,13 +89,13 @@ func (a *audit) crash() {
 
 // blackout kills all seven while their syncs are slow, and some again as they return.
 func (a *audit) blackout() {
-	undo := a.flip("slow_disk", a.lineup()[:a.random.IntN(rig.Size+1)]...)
+	undo := a.flip("slow_disk", a.lineup()[:a.random.IntN(mesh.Size+1)]...)
 	a.linger(time.Second)
 	a.kill(voters...)
 	undo()
 	a.start(voters...)
 	a.linger(2 * time.Second)
-	again := a.random.Perm(rig.Size)[:1+a.random.IntN(rig.Size)]
+	again := a.random.Perm(mesh.Size)[:1+a.random.IntN(mesh.Size)]
 	a.kill(again...)
 	a.start(again...)
 }
@@ -142,8 +142,8 @@ func (a *audit) tangle() {
 		a.linger(2 * time.Second)
 		a.mustServe("four replicas are joined, and the other links are cut at random")
 	}
-	for link := range rig.Size * rig.Size {
-		a.Net.Mend(link/rig.Size, link%rig.Size)
+	for link := range mesh.Size * mesh.Size {
+		a.Net.Mend(link/mesh.Size, link%mesh.Size)
 	}
 }
 
@@ -159,7 +159,7 @@ func (a *audit) rolling() {
 
 // vouch restarts three, which no word can help, and then a fourth, which must wait for it.
 func (a *audit) vouch() {
-	order := a.random.Perm(rig.Size)
+	order := a.random.Perm(mesh.Size)
 	vouch := func() error {
 		args := []string{"vouch", "--yes", "--timeout", "10s", "--credentials", a.home + "/operator"}
 		if slices.ContainsFunc(order[:4], a.torn) {

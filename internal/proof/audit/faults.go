@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/proof/audit/history"
-	"example.com/rulebook/internal/proof/audit/rig"
+	"example.com/rulebook/internal/proof/audit/mesh"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 // patience is how long anything may take. It tells stuck from slow, and measures no speed.
@@ -15,7 +16,7 @@ const patience = 90 * time.Second
 
 // Replicas go by their places in the roster. A run of upgrades has no observers, and a remote cluster brings its own.
 var (
-	roster    = rig.Names[:]
+	roster    = mesh.Names[:]
 	voters    = []int{0, 1, 2, 3, 4, 5, 6}
 	observers = []int{7, 8, 9, 10, 11}
 	members   = slices.Concat(voters, observers)
@@ -66,13 +67,17 @@ func (a *audit) signal(fault string, signal syscall.Signal, replicas ...int) {
 	a.did(fault, replicas...)
 }
 
+// kill cuts the power, so that voters lose their witnesses and cannot tell whether their disks are old. rig.Crash would spare those.
 func (a *audit) kill(replicas ...int) {
-	a.signal("kill", syscall.SIGKILL, replicas...)
+	var processes []*rig.Process
 	for _, i := range replicas {
-		a.replicas[i].Gone(patience)
+		processes = append(processes, a.replicas[i])
 	}
+	check(rig.PowerCut(processes...))
+	a.did("kill", replicas...)
 }
 
+// terminate stops replicas as an operator would. Their machines stay up, so voters keep their witnesses.
 func (a *audit) terminate(replicas ...int) {
 	a.signal("stop", syscall.SIGTERM, replicas...)
 	for _, i := range replicas {

@@ -13,7 +13,7 @@ import (
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/audit/history"
-	"example.com/rulebook/internal/proof/audit/rig"
+	"example.com/rulebook/internal/proof/audit/mesh"
 )
 
 // guests are a Go client at each site, with the usual settings, whose links can be harmed.
@@ -124,11 +124,11 @@ func (a *audit) flap() {
 	var mends sync.WaitGroup
 	for range 60 {
 		i := place(g.clients[a.random.IntN(len(sites))].Current())
-		link := [][2]int{{rig.Guest, i}, {i, rig.Guest}}[a.random.IntN(2)]
+		link := [][2]int{{mesh.Guest, i}, {i, mesh.Guest}}[a.random.IntN(2)]
 		switch a.random.IntN(7) {
 		case 0:
 			a.did("break the guests' links")
-			a.Net.Break(rig.Guest)
+			a.Net.Break(mesh.Guest)
 		case 1, 2, 3:
 			a.did("slow a guest's link", i)
 			a.Net.Lag(link[0], link[1], time.Duration(20+a.random.IntN(300))*time.Millisecond)
@@ -145,9 +145,9 @@ func (a *audit) flap() {
 
 	through := g.clients[a.random.IntN(len(sites))]
 	i := place(through.Current())
-	a.Net.Cut(i, rig.Guest)
+	a.Net.Cut(i, mesh.Guest)
 	a.mustLeave(through, i)
-	a.Net.Mend(i, rig.Guest)
+	a.Net.Mend(i, mesh.Guest)
 	for s, through := range g.clients {
 		home := func(r client.Replica) bool { return r.Name == through.Current() && r.Site == sites[s] }
 		if !eventually(patience, func() bool { return slices.ContainsFunc(through.Replicas(), home) }) {

@@ -26,14 +26,14 @@ const files = 1024
 // and then those of a caller with credentials of its own. It must hang up on every stranger.
 func (a *audit) siege() {
 	victim := a.lineup()[1]
-	restart := func(files int) {
+	restart := func(prefix ...string) {
 		a.kill(victim)
-		a.replicas[victim].OpenFiles = files
+		a.replicas[victim].Prefix = prefix
 		a.start(victim)
 		a.mustRecover("a change of the limit on open files")
 	}
-	restart(files)
-	defer restart(0)
+	restart("prlimit", fmt.Sprint("--nofile=", files))
+	defer restart()
 	wait := a.rewrite()
 	for _, address := range []string{a.Address(victim), a.Peer(victim)} {
 		var strangers sync.WaitGroup

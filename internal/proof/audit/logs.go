@@ -4,7 +4,7 @@ import (
 	"os"
 	"regexp"
 
-	"example.com/rulebook/internal/proof/audit/rig"
+	"example.com/rulebook/internal/proof/rig"
 )
 
 // omen is a kind of line that a healthy replica never logs. A replica mends a fork by itself,
@@ -25,7 +25,7 @@ var (
 
 type excuse struct {
 	omen
-	replica *rig.Replica
+	replica *rig.Process
 }
 
 // excuse allows replicas such lines until the logs are next checked.
@@ -41,7 +41,7 @@ func (a *audit) checkLogs() {
 	clear(a.excuses)
 }
 
-func (a *audit) checkLogsOf(replicas []*rig.Replica) {
+func (a *audit) checkLogsOf(replicas []*rig.Process) {
 	for _, r := range replicas {
 		text := must(os.ReadFile(r.Log()))
 		for _, o := range []omen{disputes, forks, exits, panics} {

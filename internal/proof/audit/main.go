@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"example.com/rulebook/internal/proof/rig"
 )
 
 var (
@@ -28,6 +30,7 @@ var (
 )
 
 func main() {
+	rig.RunSidecar()
 	flag.Parse()
 	log.SetFlags(log.Ltime | log.Lmicroseconds)
 	if *dir == "" {

@@ -10,7 +10,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/audit/history"
-	"example.com/rulebook/internal/proof/audit/rig"
+	"example.com/rulebook/internal/proof/audit/mesh"
 )
 
 // resolve names the wrong replicas, which must do no harm, and then a right one when the service has stopped.
@@ -67,7 +67,7 @@ func (a *audit) staging() {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	folder := filepath.Join(a.home, "operator")
-	s, before := stub(a.Address(a.random.IntN(rig.Size)), tlsConfig(folder, folder)), a.active()
+	s, before := stub(a.Address(a.random.IntN(mesh.Size)), tlsConfig(folder, folder)), a.active()
 	var m *module
 	for range 20 {
 		m = a.next(0, "none")
@@ -102,7 +102,7 @@ func (a *audit) rollback() {
 
 // oldMajority offers a version that four hosts cannot run. It must not activate.
 func (a *audit) oldMajority() {
-	order := a.random.Perm(rig.Size)
+	order := a.random.Perm(mesh.Size)
 	undo := a.flip("old_host", order[:4]...)
 	a.kill(voters...)
 	a.start(voters...)

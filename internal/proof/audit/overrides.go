@@ -174,7 +174,7 @@ func (a *audit) encore() {
 		first, second := order[:4], order[rivals:][:4]
 		a.kill(members...)
 		for _, i := range first {
-			check(a.replicas[i].CopyDisk(a.replicas[i].Dir + ".lie"))
+			copyDisk(a.replicas[i], ".lie")
 		}
 		a.start(first...)
 		a.override()
@@ -207,7 +207,7 @@ func (a *audit) perjury() {
 	for _, alive := range []bool{false, true} {
 		order, w := a.random.Perm(len(voters)), a.wager()
 		liar, four, witnesses := a.replicas[order[3]], order[:4], slices.Concat(order[4:], observers)
-		check(liar.CopyDisk(liar.Dir + ".lie"))
+		copyDisk(liar, ".lie")
 		heal := a.isolate("both", order[:3]...)
 		stop := a.stake(w, order[3:])
 		if alive {

@@ -10,7 +10,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/proof/audit/rig"
+	"example.com/rulebook/internal/proof/audit/mesh"
 )
 
 // probes requires replicas that are cut off to refuse the other linearizable requests too, from the first moment.
@@ -56,8 +56,8 @@ func (a *audit) usurp() {
 	_, _ = a.operator.Rehearse(ctx, m.code, client.UpgradeOptions{}, nil) // only to stage it
 	for _, i := range slices.Concat(a.lineup()[:1], observers) {
 		key := operator
-		if i < rig.Size {
-			key = a.replicas[rig.Size].Dir
+		if i < mesh.Size {
+			key = a.replicas[mesh.Size].Dir
 		}
 		s := stub(a.Address(i), tlsConfig(operator, key))
 		a.did("usurp", i)

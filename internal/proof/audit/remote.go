@@ -25,7 +25,7 @@ import (
 var chores = []string{"abandon", "cancel", "misuse", "queue", "race", "retire", "stepback", "stuck", "unwind"}
 
 // remote reports whether someone else runs the cluster, and deals its faults.
-func (a *audit) remote() bool { return a.Rig == nil }
+func (a *audit) remote() bool { return a.Mesh == nil }
 
 // attach takes the members from a running cluster's credentials, and the rules from its first version.
 func (a *audit) attach(home string) {

@@ -23,7 +23,7 @@ func (a *audit) upgradeForYears(count int) {
 		for n := range s.upgrades {
 			a.upgrade(int64(n % 10 / 9))
 			for _, r := range a.replicas {
-				memory, disk := r.Usage()
+				memory, disk := r.Usage().RSS, r.DiskBytes()
 				s.memory += float64(memory) / float64(len(a.replicas)*s.upgrades<<20)
 				s.disk += float64(disk) / float64(len(a.replicas)*s.upgrades<<20)
 			}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -22,13 +23,13 @@ type members struct {
 }
 
 func newMembers(c *comparison) (*members, error) {
-	seats, err := rig.Seats()
-	if err != nil {
-		return nil, err
-	}
 	shop, err := rig.Open(c.Dir)
 	if err != nil {
 		return nil, err
+	}
+	seats, err := shop.Seats()
+	if err != nil {
+		return nil, errors.Join(err, shop.Close())
 	}
 	m := &members{shop: shop, seats: seats, accounts: c.Accounts, leader: map[string]string{}}
 	for _, site := range sites {

@@ -26,7 +26,8 @@ var layers = []string{
 	"internal/archive/store", "internal/archive", "internal/export",
 	"internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
 	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "cmd/rulebook/changing", "cmd/rulebook/archiving", "examples/lanterna/gy",
-	"internal/proof/levels", "internal/proof/replay", "internal/proof/sim", "internal/proof/drill", "internal/proof/trials", "cmd/drill", "audit", "compare", "spec", "packaging",
+	"internal/proof/levels", "internal/proof/replay", "internal/proof/sim", "internal/proof/rig", "internal/proof/drill", "internal/proof/trials", "cmd/drill",
+	"internal/proof/audit", "internal/proof/compare", "internal/proof/spec", "packaging",
 	"internal/proof/lint",
 }
 
@@ -62,6 +63,7 @@ var rules = map[string]rule{
 	"the model stands alone":         standsAlone("examples/lanterna/model"),
 	"the sdk stands alone":           standsAlone("sdk", "internal/schema/snake"),
 	"the rules do not use the model": rulesIgnoreModel,
+	"the audit stands outside":       auditStandsOutside,
 }
 
 func TestRules(t *testing.T) {
@@ -98,6 +100,8 @@ func TestRulesCatchPlantedFaults(t *testing.T) {
 		{"the sdk stands alone", "sdk", `import "github.com/zeebo/xxh3"`},
 		{"the sdk stands alone", "sdk", `import "example.com/rulebook/internal/schema"`},
 		{"the sdk stands alone", "internal/schema/snake", `import "github.com/zeebo/xxh3"`},
+		{"the audit stands outside", "internal/proof/audit/history", `import "example.com/rulebook/internal/proof/drill/check"`},
+		{"the audit stands outside", "internal/proof/audit", `import "example.com/rulebook/internal/cluster"`},
 		{"the rules do not use the model", "examples/lanterna/tariff", `import "example.com/rulebook/examples/lanterna/model"`},
 	} {
 		files := read(t, fstest.MapFS{plant.pkg + "/x.go": {Data: []byte("package x; " + plant.source)}})
@@ -216,6 +220,18 @@ func standsAlone(alone ...string) rule {
 		}
 		return faults
 	}
+}
+
+// auditStandsOutside keeps the audit to the public packages and the rig. The drill lies below it, and so cannot borrow its checker either.
+func auditStandsOutside(files []file) (faults []string) {
+	for _, f := range files {
+		for _, pkg := range f.ours {
+			if within(f.pkg, "internal/proof/audit") && !within(pkg, "api", "client", "sdk", "internal/proof/audit", "internal/proof/rig") {
+				faults = append(faults, fmt.Sprintf("%s imports %s", f.path, pkg))
+			}
+		}
+	}
+	return faults
 }
 
 // rulesIgnoreModel keeps the model a second opinion.

@@ -1,6 +1,11 @@
-// Package local runs a cluster of seven real replicas on this machine, in three
-// sites with their distances, and does to them what a workload's faults ask.
+// Package rig runs real replicas on this machine, and does harm to them. The drill and the audit share it.
+// It judges nothing: each of them has a checker of its own.
 //
+// A Workshop makes sure that no process outlives the test. A Process is one program in it, which can be
+// paused, crashed or robbed of its power, and whose disk can be copied, replaced or damaged.
+// Package wan puts distance and cuts between them.
+//
+// A Cluster is the drill's arrangement of those: seven voters in three sites, with their distances.
 // Every replica has its own copy of the cluster file, in which replicas at other
 // sites have the addresses of delaying links. So does each site's clients' copy.
 // Besides that and its share of the cores, nothing about a replica differs from one in production.
@@ -10,8 +15,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -78,7 +81,7 @@ type Options struct {
 // Start starts a cluster in a workshop that has built the binary and v1.
 func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
 	dir := filepath.Join(w.Dir, "cluster")
-	ports, err := freePorts(2 * (len(names) + o.Observers))
+	ports, err := w.Ports(2 * (len(names) + o.Observers))
 	if err != nil {
 		return nil, err
 	}
@@ -86,9 +89,9 @@ func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
 	args := []string{"init", "--dir", dir, "--rules", w.modulePath("v1")}
 	for i, name := range names {
 		args = append(args, "--replica", fmt.Sprintf("%s@%s=127.0.0.1:%d:%d", name, siteOf(name), ports[2*i], ports[2*i+1]))
-		c.Replicas = append(c.Replicas, &Replica{Name: name, Site: siteOf(name), shop: w, dir: filepath.Join(dir, name), onCrash: o.OnCrash})
+		c.Replicas = append(c.Replicas, newReplica(name, siteOf(name), w.Serve(filepath.Join(dir, name)), o.OnCrash))
 	}
-	if err := run(w.command(ctx, w.binary(), args...)); err != nil {
+	if _, err := w.Run(ctx, args...); err != nil {
 		return nil, err
 	}
 	if err := c.admitObservers(ctx, dir, ports[2*len(names):], o); err != nil {
@@ -111,7 +114,7 @@ func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
 		}
 	}
 	for _, r := range c.Replicas {
-		if err := errors.Join(os.Mkdir(r.switches(), 0o700), r.start()); err != nil {
+		if err := r.start(); err != nil {
 			c.Stop()
 			return nil, err
 		}
@@ -139,7 +142,7 @@ func (c *Cluster) linkPeers(from *Replica, withinSites bool) error {
 		}
 		file.Replicas[i].Peer = addr
 	}
-	return file.Save(filepath.Join(from.dir, cluster.FileName))
+	return file.Save(filepath.Join(from.process.Dir, cluster.FileName))
 }
 
 func (c *Cluster) linkCallers(site, folder string, clients int) error {
@@ -167,24 +170,6 @@ func (c *Cluster) linkCallers(site, folder string, clients int) error {
 
 func (c *Cluster) named(name string) *Replica {
 	return c.Replicas[slices.IndexFunc(c.Replicas, func(r *Replica) bool { return r.Name == name })]
-}
-
-// freePorts picks ports below those that the system hands to outgoing
-// connections, one of which could otherwise take a dead replica's port.
-func freePorts(count int) ([]int, error) {
-	const lowest, beyond = 20000, 32768
-	var ports []int
-	for _, offset := range rand.Perm(beyond - lowest) {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", lowest+offset))
-		if err != nil {
-			continue
-		}
-		listener.Close()
-		if ports = append(ports, lowest+offset); len(ports) == count {
-			return ports, nil
-		}
-	}
-	return nil, fmt.Errorf("cannot listen on %d loopback ports from %d to %d", count, lowest, beyond)
 }
 
 // Isolate silences all traffic between some replicas and the rest, until undo is called.
@@ -223,7 +208,7 @@ func (c *Cluster) KeepLogs() (string, error) {
 	kept := c.shop.Dir + "-logs"
 	err := os.Mkdir(kept, 0o700)
 	for _, r := range slices.Concat(c.Replicas, c.Gateways) {
-		err = errors.Join(err, os.Rename(r.logPath(), filepath.Join(kept, r.Name+".log")))
+		err = errors.Join(err, os.Rename(r.process.Log(), filepath.Join(kept, r.Name+".log")))
 	}
 	return kept, err
 }

@@ -23,20 +23,20 @@ func (c *Cluster) StartGateways(ctx context.Context, onCrash func(name string, e
 		return nil, err
 	}
 	sites := slices.Sorted(maps.Keys(c.Callers))
-	ports, err := freePorts(len(sites))
+	ports, err := c.shop.Ports(len(sites))
 	if err != nil {
 		return nil, err
 	}
 	listens := map[*Replica]string{}
 	for i, site := range sites {
 		name := "gateway-" + site
-		g := &Replica{Name: name, Site: site, shop: c.shop, dir: filepath.Join(c.shop.Dir, name), onCrash: onCrash}
-		listens[g] = fmt.Sprint("127.0.0.1:", ports[i])
-		g.instead = []string{program, "--credentials", g.dir, "--site", site, "--listen", listens[g]}
-		if err := os.CopyFS(g.dir, os.DirFS(filepath.Join(c.shop.Dir, "cluster", "caller"))); err != nil {
+		dir, listen := filepath.Join(c.shop.Dir, name), fmt.Sprint("127.0.0.1:", ports[i])
+		g := newReplica(name, site, c.shop.Program(dir, program, "--credentials", dir, "--site", site, "--listen", listen), onCrash)
+		g.gateway, listens[g] = true, listen
+		if err := os.CopyFS(dir, os.DirFS(filepath.Join(c.shop.Dir, "cluster", "caller"))); err != nil {
 			return nil, err
 		}
-		if err := c.Callers[site].File.Save(filepath.Join(g.dir, cluster.FileName)); err != nil {
+		if err := c.Callers[site].File.Save(filepath.Join(dir, cluster.FileName)); err != nil {
 			return nil, err
 		}
 		if err := g.start(); err != nil {

@@ -13,13 +13,12 @@ func (c *Cluster) admitObservers(ctx context.Context, dir string, ports []int, o
 	for i := range o.Observers {
 		name, site := fmt.Sprint("o", i+1), string(rune('A'+i%3))
 		who := fmt.Sprintf("%s@%s=127.0.0.1:%d:%d", name, site, ports[2*i], ports[2*i+1])
-		if err := run(c.shop.command(ctx, c.shop.binary(), "credentials", who, "--role", "observer", "--front-door", "--dir", dir)); err != nil {
+		if _, err := c.shop.Run(ctx, "credentials", who, "--role", "observer", "--front-door", "--dir", dir); err != nil {
 			return err
 		}
-		c.Replicas = append(c.Replicas, &Replica{
-			Name: name, Site: site, shop: c.shop, dir: filepath.Join(dir, name), onCrash: o.OnCrash,
-			prefix: []string{"env", "GOMAXPROCS=2"}, // or each would size itself for the whole machine
-		})
+		r := newReplica(name, site, c.shop.Serve(filepath.Join(dir, name)), o.OnCrash)
+		r.threads = 2 // since there may be hundreds
+		c.Replicas = append(c.Replicas, r)
 	}
 	return nil
 }
@@ -29,7 +28,7 @@ func (c *Cluster) admitObservers(ctx context.Context, dir string, ports []int, o
 func (c *Cluster) linkObservers() error {
 	bySite := map[string][]cluster.Replica{}
 	for _, from := range c.Replicas[len(names):] {
-		path := filepath.Join(from.dir, cluster.FileName)
+		path := filepath.Join(from.process.Dir, cluster.FileName)
 		file, err := cluster.Load(path)
 		if err != nil {
 			return err

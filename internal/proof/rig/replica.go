@@ -1,139 +1,76 @@
 package rig
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
-	"strconv"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
-
-	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/node/witness"
 )
 
-// The fault build looks for these files in the folder that faultsVariable names.
+// The switches of the fault build that a workload's faults use.
 const (
-	faultsVariable = "RULEBOOK_FAULTS"
 	slowDiskSwitch = "slow_disk"
 	oldHostSwitch  = "old_host"
 	divergeSwitch  = "diverge"
 )
 
-// Replica is one `rulebook serve`. Faults may overlap, so each is counted: a
-// replica that is killed twice runs again once it has been revived twice.
+// Replica is a member of a Cluster. A workload's faults may overlap, so each is counted:
+// a replica that is killed twice runs again once it has been revived twice.
 type Replica struct {
 	Name, Site string
 
-	shop    *Workshop
-	dir     string
-	prefix  []string // a command that runs the rest
-	instead []string // what a gateway runs, in place of `rulebook serve`
-	onCrash func(name string, err error)
+	process *Process
+	threads int
+	gateway bool
 
 	mu            sync.Mutex
-	process       *process // nil while it is dead
 	kills, pauses int
 	syncDelay     time.Duration
-	ended         Usage // of its earlier processes
+	ended         Usage // of its earlier starts
 }
 
-type process struct {
-	*os.Process
-	doomed atomic.Bool
-	gone   chan struct{}
+func newReplica(name, site string, p *Process, onCrash func(name string, err error)) *Replica {
+	p.OnCrash = func(err error) { onCrash(name, err) }
+	return &Replica{Name: name, Site: site, process: p, threads: share(replicaParts)}
 }
-
-func (r *Replica) data() string      { return filepath.Join(r.dir, cluster.DataFolder) }
-func (r *Replica) savedData() string { return filepath.Join(r.dir, "saved") }
-func (r *Replica) switches() string  { return filepath.Join(r.dir, "faults") }
-func (r *Replica) logPath() string   { return filepath.Join(r.dir, "log") }
 
 func (r *Replica) start() error {
-	log, err := os.OpenFile(r.logPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	line := append(slices.Clip(r.prefix), r.shop.binary(), "serve", "--dir", r.dir)
-	if r.instead != nil {
-		line = r.instead
-	}
-	cmd := r.shop.command(context.Background(), line[0], line[1:]...)
-	cmd.Env = append(cmd.Env, faultsVariable+"="+r.switches())
-	if r.prefix == nil {
-		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(share(replicaParts)))
-	}
-	cmd.Stdout, cmd.Stderr = log, log
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	p := &process{Process: cmd.Process, gone: make(chan struct{})}
-	go func() {
-		defer close(p.gone)
-		if err := cmd.Wait(); !p.doomed.Load() {
-			r.onCrash(r.Name, cmp.Or(err, errors.New("exit status 0")))
-		}
-	}()
-	r.process = p
+	err := r.process.Start(r.threads)
 	if r.pauses > 0 {
-		r.signal(syscall.SIGSTOP)
+		r.process.Signal(syscall.SIGSTOP)
 	}
-	return nil
+	return err
 }
 
-// signal ignores failure: a process that has ended by itself is reported as a crash.
-func (r *Replica) signal(s syscall.Signal) {
-	if r.process != nil {
-		r.process.Signal(s)
-	}
+// Kill cuts the power of some replicas at once, and waits until they are gone.
+func Kill(replicas ...*Replica) {
+	endAll(replicas, func(r *Replica) {
+		if r.gateway {
+			Crash(r.process)
+		} else if err := PowerCut(r.process); err != nil {
+			r.process.OnCrash(err) // or the fault would pass for a harder one than it was
+		}
+	})
 }
-
-// Kill sends SIGKILL to some replicas at once, and waits until they are gone. As in a power cut, their witnesses go too.
-func Kill(replicas ...*Replica) { endAll(replicas, syscall.SIGKILL) }
 
 // Stop is like Kill, but with SIGTERM, as an operator would send. The witnesses stay.
-func Stop(replicas ...*Replica) { endAll(replicas, syscall.SIGTERM) }
+func Stop(replicas ...*Replica) { endAll(replicas, func(r *Replica) { r.process.Terminate() }) }
 
-func endAll(replicas []*Replica, how syscall.Signal) {
+func endAll(replicas []*Replica, end func(*Replica)) {
 	var all sync.WaitGroup
 	for _, r := range replicas {
-		all.Go(func() { r.end(how) })
+		all.Go(func() {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.kills++
+			r.ended = r.usage()
+			end(r)
+		})
 	}
 	all.Wait()
-}
-
-func (r *Replica) end(how syscall.Signal) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.kills++; r.process != nil {
-		r.ended = r.usage()
-		r.process.doomed.Store(true)
-		r.signal(how)
-		r.signal(syscall.SIGCONT) // or one that is paused would never hear it
-		<-r.process.gone
-		r.process = nil
-	}
-	if how == syscall.SIGKILL && r.instead == nil {
-		r.forgetWitness()
-	}
-}
-
-// forgetWitness empties the machine's memory. A failure counts as a crash, or the fault would pass for a harder one than it was.
-func (r *Replica) forgetWitness() {
-	file, err := cluster.Load(filepath.Join(r.dir, cluster.FileName))
-	if err == nil {
-		err = witness.Forget(file.ID, r.Name)
-	}
-	if err != nil {
-		r.onCrash(r.Name, err)
-	}
 }
 
 // Revive undoes a Kill or a Stop.
@@ -151,7 +88,7 @@ func (r *Replica) Pause() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.pauses++
-	r.signal(syscall.SIGSTOP)
+	r.process.Signal(syscall.SIGSTOP)
 	return nil
 }
 
@@ -160,7 +97,7 @@ func (r *Replica) Resume() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.pauses--; r.pauses == 0 {
-		r.signal(syscall.SIGCONT)
+		r.process.Signal(syscall.SIGCONT)
 	}
 	return nil
 }
@@ -182,34 +119,24 @@ func Stutter(replicas []*Replica) (undo func() error) {
 	return func() error { cancel(); all.Wait(); return nil }
 }
 
-// SaveDisk copies the replica's disk as it is at one instant, for RewindDisk.
-func (r *Replica) SaveDisk() error {
-	r.Pause()
-	defer r.Resume()
-	// This returns once every thread has stopped, and so is outside any write.
-	if _, err := syscall.Wait4(r.process.Pid, nil, syscall.WUNTRACED, nil); err != nil {
-		return os.NewSyscallError("wait4", err)
-	}
-	return os.CopyFS(r.savedData(), os.DirFS(r.data()))
-}
+func (r *Replica) savedDisk() string { return r.process.Dir + ".saved" }
+
+// SaveDisk copies the replica's disk as it is at one instant, for RewindDisk. No other fault may be under way.
+func (r *Replica) SaveDisk() error { return r.process.CopyDisk(r.savedDisk()) }
 
 // WipeDisk empties a dead replica's disk.
-func (r *Replica) WipeDisk() error {
-	return errors.Join(os.RemoveAll(r.data()), os.Mkdir(r.data(), 0o700))
-}
+func (r *Replica) WipeDisk() error { return r.process.WipeDisk() }
 
 // RewindDisk gives a dead replica the disk that SaveDisk copied.
-func (r *Replica) RewindDisk() error {
-	return errors.Join(r.WipeDisk(), os.CopyFS(r.data(), os.DirFS(r.savedData())))
-}
+func (r *Replica) RewindDisk() error { return r.process.ReplaceDisk(r.savedDisk()) }
 
 func (r *Replica) switchOn(name string) error {
-	return os.WriteFile(filepath.Join(r.switches(), name), nil, 0o600)
+	return os.WriteFile(r.process.Switch(name), nil, 0o600)
 }
 
 // switchOff reports whether the switch was on.
 func (r *Replica) switchOff(name string) (bool, error) {
-	err := os.Remove(filepath.Join(r.switches(), name))
+	err := os.Remove(r.process.Switch(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -222,7 +149,7 @@ func (r *Replica) SlowDisk(delay time.Duration) error {
 	defer r.mu.Unlock()
 	r.syncDelay += delay
 	// The replica must never read half of the file.
-	path := filepath.Join(r.switches(), slowDiskSwitch)
+	path := r.process.Switch(slowDiskSwitch)
 	if err := os.WriteFile(path+".new", []byte(r.syncDelay.String()), 0o600); err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ import (
 const sidecarVariable = "RULEBOOK_DRILL_SIDECAR"
 
 // RunSidecar does a sidecar's work and exits, if this process was started as one.
-// A program that starts a Cluster must call it first.
+// A program that opens a Workshop must call it first.
 func RunSidecar() {
 	var err error
 	switch os.Getenv(sidecarVariable) {

@@ -9,11 +9,19 @@ import (
 
 // Usage is what a process has used so far.
 type Usage struct {
-	CPU     time.Duration
-	PeakRSS int64
+	CPU          time.Duration
+	RSS, PeakRSS int64
 }
 
-// Usage returns what the replica has used, over all its processes.
+// Usage returns what the program has used since its latest start, or zeros if it has ended.
+func (p *Process) Usage() Usage {
+	if !p.Running() {
+		return Usage{}
+	}
+	return usageOf(p.life.Pid)
+}
+
+// Usage returns what the replica has used, over all its starts.
 func (r *Replica) Usage() Usage {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -21,11 +29,8 @@ func (r *Replica) Usage() Usage {
 }
 
 func (r *Replica) usage() Usage {
-	if r.process == nil {
-		return r.ended
-	}
-	now := usageOf(r.process.Pid)
-	return Usage{r.ended.CPU + now.CPU, max(r.ended.PeakRSS, now.PeakRSS)}
+	now := r.process.Usage()
+	return Usage{r.ended.CPU + now.CPU, now.RSS, max(r.ended.PeakRSS, now.PeakRSS)}
 }
 
 // OwnCPU returns what the drill and its network have used.
@@ -37,9 +42,12 @@ func (c *Cluster) OwnCPU() time.Duration {
 	return used
 }
 
-// DiskBytes returns the size of the replica's files, leaving out any that vanish meanwhile.
-func (r *Replica) DiskBytes() (size int64) {
-	filepath.Walk(r.data(), func(_ string, info fs.FileInfo, err error) error {
+// DiskBytes returns the size of the replica's disk.
+func (r *Replica) DiskBytes() int64 { return r.process.DiskBytes() }
+
+// DiskBytes returns the size of a replica's files, leaving out any that vanish meanwhile.
+func (p *Process) DiskBytes() (size int64) {
+	filepath.Walk(p.Data(), func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {
 			size += info.Size()
 		}

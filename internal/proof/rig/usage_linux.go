@@ -20,7 +20,7 @@ func usageOf(pid int) Usage {
 	}
 	stat, _ := process.Stat()
 	status, _ := process.NewStatus()
-	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(status.VmHWM)}
+	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(status.VmRSS), int64(status.VmHWM)}
 }
 
 // pin deals out the cores to the replicas, in turn.
@@ -56,7 +56,7 @@ func (c *Cluster) pin(ctx context.Context, p Pinning) error {
 		for n := range p.Cores {
 			own = append(own, cores[(i*p.Cores+n)%len(cores)])
 		}
-		r.prefix = []string{"taskset", "-c", strings.Join(own, ",")}
+		r.process.Prefix, r.threads = []string{"taskset", "-c", strings.Join(own, ",")}, 0
 	}
 	return nil
 }

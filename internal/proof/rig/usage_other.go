@@ -18,7 +18,7 @@ func usageOf(pid int) Usage {
 	var kibibytes, minutes int64
 	var seconds float64
 	fmt.Sscanf(string(output), "%d %d:%f", &kibibytes, &minutes, &seconds)
-	return Usage{time.Duration((float64(minutes)*60 + seconds) * float64(time.Second)), kibibytes << 10}
+	return Usage{time.Duration((float64(minutes)*60 + seconds) * float64(time.Second)), kibibytes << 10, kibibytes << 10}
 }
 
 func (*Cluster) pin(context.Context, Pinning) error {

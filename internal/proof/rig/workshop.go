@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,12 +16,16 @@ import (
 )
 
 // Workshop is a scratch folder and a process group, which both end with the
-// drill, even if it is killed.
+// program that opened it, even if it is killed.
 type Workshop struct {
-	Dir      string
+	Dir string
+	// Binary is the rulebook command. BuildBinary writes it, or a caller names another.
+	Binary string
+
 	source   string
 	networks []*network
 	janitor  *sidecar
+	claims   []net.PacketConn
 }
 
 // Open makes a workshop under parent, or under the system's temporary folder if that is empty.
@@ -43,6 +49,7 @@ func Open(parent string) (*Workshop, error) {
 		w.networks[0].stop()
 		return nil, err
 	}
+	w.Binary = filepath.Join(w.Dir, "rulebook")
 	return w, nil
 }
 
@@ -51,6 +58,9 @@ func (w *Workshop) Close() error {
 	err := w.janitor.stop()
 	for _, n := range w.networks {
 		n.stop() // the first has been killed, and the others end with their input
+	}
+	for _, claim := range w.claims {
+		claim.Close()
 	}
 	return err
 }
@@ -85,7 +95,41 @@ func run(cmd *exec.Cmd) error {
 	return nil
 }
 
-func (w *Workshop) binary() string { return filepath.Join(w.Dir, "rulebook") }
+// Run runs a rulebook command, and returns its standard output.
+func (w *Workshop) Run(ctx context.Context, args ...string) ([]byte, error) {
+	var complaints strings.Builder
+	cmd := w.command(ctx, w.Binary, args...)
+	cmd.Stderr = &complaints
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("rulebook %s: %w: %s%s", args[0], err, out, &complaints)
+	}
+	return out, err
+}
+
+// Ports picks free loopback ports, below those that the system hands to outgoing connections, one of which could
+// otherwise take a dead replica's port. So that no other workshop takes one either, it holds each of them for UDP.
+func (w *Workshop) Ports(count int) (ports []int, _ error) {
+	const lowest, beyond = 20000, 32768
+	for _, offset := range rand.Perm(beyond - lowest) {
+		address := fmt.Sprint("127.0.0.1:", lowest+offset)
+		claim, err := net.ListenPacket("udp", address)
+		if err != nil {
+			continue
+		}
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			claim.Close()
+			continue
+		}
+		listener.Close()
+		w.claims = append(w.claims, claim)
+		if ports = append(ports, lowest+offset); len(ports) == count {
+			return ports, nil
+		}
+	}
+	return nil, fmt.Errorf("cannot listen on %d loopback ports from %d to %d", count, lowest, beyond)
+}
 
 // BuildBinary builds rulebook, with its fault hooks or without.
 func (w *Workshop) BuildBinary(ctx context.Context, faults bool) error {
@@ -93,7 +137,7 @@ func (w *Workshop) BuildBinary(ctx context.Context, faults bool) error {
 	if faults {
 		tags += "faults"
 	}
-	return run(w.command(ctx, "go", "build", tags, "-buildvcs=false", "-o", w.binary(), "./cmd/rulebook"))
+	return run(w.command(ctx, "go", "build", tags, "-buildvcs=false", "-o", w.Binary, "./cmd/rulebook"))
 }
 
 func (w *Workshop) modulePath(label string) string { return filepath.Join(w.Dir, label+".wasm") }

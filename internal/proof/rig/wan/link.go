@@ -3,12 +3,14 @@
 // A link is a TCP proxy that holds every byte, and every close, for half a
 // round trip. A link that is cut holds them until it is mended, as TCP does
 // when its packets vanish: neither end hears anything, not even a reset.
+// A Direction does harm to the bytes that go one way.
 package wan
 
 import (
 	"bytes"
 	"errors"
 	"io"
+	"iter"
 	"log"
 	"net"
 	"os"
@@ -32,6 +34,8 @@ const FilesPerConnection = 4
 type Route struct {
 	To        string        `json:"to"`
 	RoundTrip time.Duration `json:"round_trip"`
+	// Out and Back may be set where the link runs in its owner's process. Several links may share one.
+	Out, Back *Direction `json:"-"`
 }
 
 // Link forwards the connections made to its address along a route.
@@ -42,6 +46,8 @@ type Link struct {
 	mu     sync.Mutex
 	cuts   int // faults may overlap
 	mended sync.Cond
+
+	open sync.Map // of the connections made to it
 }
 
 // Listen opens a link on a free loopback port.
@@ -77,6 +83,13 @@ func (l *Link) Mend() {
 	l.mended.Broadcast()
 }
 
+// Break closes the connections that have been made to the link.
+func (l *Link) Break() {
+	for near := range l.open.Range {
+		near.(net.Conn).Close()
+	}
+}
+
 // awaitWhole returns once the link is not cut, and reports whether it had to wait.
 func (l *Link) awaitWhole() (waited bool) {
 	l.mu.Lock()
@@ -106,6 +119,8 @@ func (l *Link) accept() {
 
 func (l *Link) connect(near net.Conn, dialled time.Time) {
 	defer near.Close()
+	l.open.Store(near, nil)
+	defer l.open.Delete(near)
 	if l.awaitWhole(); time.Since(dialled) > firstRetry {
 		said, gone := givenUp(near)
 		if gone {
@@ -120,8 +135,8 @@ func (l *Link) connect(near net.Conn, dialled time.Time) {
 	}
 	defer far.Close()
 	var both sync.WaitGroup
-	both.Go(func() { l.carry(near, far) })
-	both.Go(func() { l.carry(far, near) })
+	both.Go(func() { l.carry(near, far, l.route.Out) })
+	both.Go(func() { l.carry(far, near, l.route.Back) })
 	both.Wait()
 }
 
@@ -145,6 +160,34 @@ type resumed struct {
 
 func (r resumed) Read(p []byte) (int, error) { return r.all.Read(p) }
 
+// carry moves bytes one way, until the sender stops.
+func (l *Link) carry(from, to net.Conn, d *Direction) {
+	defer to.(interface{ CloseWrite() error }).CloseWrite()
+	arrivals := l.fly
+	if l.route.RoundTrip == 0 {
+		arrivals = l.hop
+	}
+	for arrived := range arrivals(from) {
+		d.pass(len(arrived))
+		if _, err := to.Write(arrived); err != nil {
+			from.Close() // which ends the arrivals
+		}
+	}
+}
+
+// hop yields each read as it comes, and an empty one for the end of the stream. With no distance there is
+// nothing in flight, so the sender feels a cut as soon as its socket is full.
+func (l *Link) hop(from net.Conn) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for buffer := make([]byte, slabSize); ; {
+			n, err := from.Read(buffer)
+			if l.awaitWhole(); !yield(buffer[:n]) || err != nil {
+				return
+			}
+		}
+	}
+}
+
 // A parcel is the bytes of one read, or with none the end of the stream.
 type parcel struct {
 	bytes []byte
@@ -156,28 +199,26 @@ type slab [slabSize]byte
 
 var slabs = sync.Pool{New: func() any { return new(slab) }}
 
-// carry moves bytes in one direction, until the sender stops.
-func (l *Link) carry(from, to net.Conn) {
-	defer to.(interface{ CloseWrite() error }).CloseWrite()
-	sleeper, err := clock.NewSleeper()
-	if err != nil {
-		return
-	}
-	defer sleeper.Close()
-	parcels := make(chan parcel, readsInFlight)
-	room := make(chan struct{}, slabsInFlight)
-	go l.collect(from, parcels, room)
-	for p := range parcels {
-		sleeper.Sleep(time.Until(p.due))
-		if l.awaitWhole() {
-			sleeper.Sleep(l.route.RoundTrip / 2)
+// fly is like hop, but yields each read half a round trip later. It must be run to its end.
+func (l *Link) fly(from net.Conn) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		sleeper, err := clock.NewSleeper()
+		if err != nil {
+			return
 		}
-		if _, err := to.Write(p.bytes); err != nil {
-			from.Close() // which ends collect
-		}
-		if p.spent != nil {
-			slabs.Put(p.spent)
-			<-room
+		defer sleeper.Close()
+		parcels := make(chan parcel, readsInFlight)
+		room := make(chan struct{}, slabsInFlight)
+		go l.collect(from, parcels, room)
+		for p := range parcels {
+			sleeper.Sleep(time.Until(p.due))
+			if l.awaitWhole() {
+				sleeper.Sleep(l.route.RoundTrip / 2)
+			}
+			if yield(p.bytes); p.spent != nil {
+				slabs.Put(p.spent)
+				<-room
+			}
 		}
 	}
 }

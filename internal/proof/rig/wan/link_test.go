@@ -154,3 +154,36 @@ func BenchmarkRoundTrip(b *testing.B) {
 	b.ReportMetric(float64(excess[len(excess)/2].Microseconds()), "p50-excess-µs")
 	b.ReportMetric(float64(excess[len(excess)*99/100].Microseconds()), "p99-excess-µs")
 }
+
+func TestOneDirectionCanBeCutAndItsConnectionsBroken(t *testing.T) {
+	var out, back Direction
+	link, err := Listen(Route{To: echoServer(t), Out: &out, Back: &back})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer link.Close()
+	back.Cut()
+	conn, err := net.Dial("tcp", link.Addr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.Write([]byte("hello"))
+	for sent := 0; sent < len("hello"); sent += out.Carried() {
+		time.Sleep(time.Millisecond)
+	}
+	echo := make([]byte, len("hello"))
+	conn.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+	if n, err := conn.Read(echo); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("a cut direction gave %d bytes and %v", n, err)
+	}
+	conn.SetReadDeadline(time.Time{})
+	back.Mend()
+	if _, err := io.ReadFull(conn, echo); string(echo) != "hello" {
+		t.Fatalf("a mended direction gave %q and %v", echo, err)
+	}
+	link.Break()
+	if n, err := conn.Read(echo); err == nil {
+		t.Fatalf("a broken connection gave %d bytes", n)
+	}
+}

@@ -16,8 +16,8 @@ type Seat struct {
 }
 
 // Seats returns the seven places, those at the leader's site first.
-func Seats() ([]Seat, error) {
-	ports, err := freePorts(2 * len(names))
+func (w *Workshop) Seats() ([]Seat, error) {
+	ports, err := w.Ports(2 * len(names))
 	if err != nil {
 		return nil, err
 	}

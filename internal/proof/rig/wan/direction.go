@@ -1,0 +1,40 @@
+package wan
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A Direction is the way from one machine to another, whichever of them dialled. The zero value does no harm.
+// Unlike a cut of a whole Link, its cut lets new connections open, and holds only what is said on them.
+type Direction struct {
+	cut          atomic.Bool
+	lag, carried atomic.Int64
+}
+
+// Cut holds all bytes, and every close, until Mend.
+func (d *Direction) Cut() { d.cut.Store(true) }
+
+// Lag makes each read of up to 64 KiB wait its turn for so long. So it limits the rate too.
+func (d *Direction) Lag(by time.Duration) { d.lag.Store(int64(by)) }
+
+// Mend ends the cut and the lag.
+func (d *Direction) Mend() {
+	d.cut.Store(false)
+	d.Lag(0)
+}
+
+// Carried returns how many bytes have passed since it was last asked.
+func (d *Direction) Carried() int { return int(d.carried.Swap(0)) }
+
+// pass returns once so many bytes may go on.
+func (d *Direction) pass(size int) {
+	if d == nil {
+		return
+	}
+	time.Sleep(time.Duration(d.lag.Load()))
+	for d.cut.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	d.carried.Add(int64(size))
+}
