@@ -7,7 +7,7 @@ import (
 	"regexp"
 	"testing"
 
-	"example.com/rulebook/cmd/rulebook/story"
+	"example.com/rulebook/internal/proof/story"
 )
 
 // TestReadme runs the README's console blocks as they are written, and checks

@@ -19,7 +19,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"example.com/rulebook/cmd/rulebook/story"
+	"example.com/rulebook/internal/proof/story"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder in which to keep pictures of the console")

@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"example.com/rulebook/cmd/rulebook/story"
+	"example.com/rulebook/internal/proof/story"
 )
 
 // TestTutorial follows the tutorial in an empty folder, with only the program and Go.

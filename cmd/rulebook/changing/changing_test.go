@@ -8,7 +8,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"example.com/rulebook/cmd/rulebook/story"
+	"example.com/rulebook/internal/proof/story"
 )
 
 // lastOfLevel1 is the commit that froze format level 1, and release 1.0.0 with it.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"example.com/rulebook/cmd/rulebook/story"
+	"example.com/rulebook/internal/proof/story"
 )
 
 func TestMain(m *testing.M) { story.Main(m) }

@@ -18,9 +18,9 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"example.com/rulebook/cmd/rulebook/story"
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
+	"example.com/rulebook/internal/proof/story"
 )
 
 // TestTools puts the gateway before Diameter software that we did not write. .ci/run installs it.

@@ -18,10 +18,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"example.com/rulebook/cmd/rulebook/story"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/node/storage"
+	"example.com/rulebook/internal/proof/story"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 )

@@ -25,7 +25,7 @@ var layers = []string{
 	"internal/server/budget", "internal/server/traffic", "internal/server/console", "internal/server/openapi", "internal/server/h2", "internal/server/neighbour", "internal/server/readers", "internal/server",
 	"internal/archive/store", "internal/archive", "internal/export",
 	"internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
-	"examples", "workloads", "cmd/rulebook/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "cmd/rulebook/changing", "cmd/rulebook/archiving", "examples/lanterna/gy",
+	"examples", "workloads", "internal/proof/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "cmd/rulebook/changing", "cmd/rulebook/archiving", "examples/lanterna/gy",
 	"internal/proof/levels", "internal/proof/replay", "internal/proof/sim", "internal/proof/rig", "internal/proof/drill", "internal/proof/trials", "cmd/drill",
 	"internal/proof/audit", "internal/proof/compare", "internal/proof/spec", "packaging",
 	"internal/proof/lint",
