@@ -27,11 +27,13 @@ func floors(dir folder) ([]uint64, error) {
 	return found, err
 }
 
-// raiseFloor reports any failure through the fuse.
+// raiseFloor reports any failure through the fuse. The new name is synced beside the next save, since
+// the first save into a file has taken three syncs already. Meanwhile the mark stands in for it.
 func (l *batchLog) raiseFloor() {
 	if l.floor < l.head.saves {
-		l.fuse.change(func() error { return l.dir.rename(floorName(l.floor), floorName(l.head.saves)) })
+		l.fuse.Rename(l.dir.file(floorName(l.floor)), l.dir.file(floorName(l.head.saves)))
 		l.floor = l.head.saves
+		l.raising.Go(func() { l.fuse.change(l.dir.sync) })
 	}
 }
 
@@ -42,6 +44,7 @@ func (l *batchLog) condemn() error {
 	if l.closed {
 		return ErrClosed
 	}
+	l.raising.Wait()
 	l.fuse.blow(damaged("the log was set aside"))
 	found, err := floors(l.dir)
 	if err != nil {
