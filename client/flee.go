@@ -51,7 +51,7 @@ func (c *Client) heedPulse(l *link, pulse *api.Pulse) {
 			c.moveTo(l)
 		}
 	case !pulse.CutOff:
-		s.fleeing = false
+		s.fleeing = s.needsPing
 	case !s.fleeing:
 		c.flee(s)
 	}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -65,7 +64,9 @@ func (c *Client) turnedAway(by *link, why *Error) {
 		c.trouble = why
 		c.startSearch()
 		c.search.despair()
-		c.search.needsPing = why.Code != api.CodeOverloaded
+		if c.search.needsPing = why.Code != api.CodeOverloaded; c.search.needsPing && !c.search.fleeing {
+			c.flee(c.search)
+		}
 	}
 }
 
@@ -119,7 +120,8 @@ func (c *Client) court(s *search, turns []Replica, failed chan<- struct{}) {
 		asked := time.Now()
 		l, err := c.ask(s, replica, c.justPing)
 		if err == nil && replica.Name != c.Current() {
-			sleep(s.hopeful, c.grace(time.Since(asked)))
+			// After an election all replicas answer at about the same time, and that is no reason to move.
+			sleep(s.hopeful, time.Since(asked)/4)
 		}
 		c.mu.Lock()
 		switch {
@@ -136,14 +138,6 @@ func (c *Client) court(s *search, turns []Replica, failed chan<- struct{}) {
 		}
 		sleep(s, jitter(min(stagger+time.Since(began)/8, time.Second)))
 	}
-}
-
-// grace is how long the current replica still has, once another has ordered a ping in some time.
-// After an election they all answer within one usual wait of each other, and that is no reason to move.
-func (c *Client) grace(ping time.Duration) time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return min(ping/4, cmp.Or(c.waits.usual, ping))
 }
 
 func (c *Client) connectedTo(replica Replica) bool {
