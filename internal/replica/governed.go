@@ -79,6 +79,7 @@ func (r *voting) govern() {
 	r.advice.SetUnready(r.plan.Unready)
 	r.advice.SetLags(r.plan.Lags)
 	r.advice.SetSide(r.plan.Side)
+	r.noSpare = r.plan.NoSpare
 	if r.advice.Set(r.plan.Limit, elsewhere); elsewhere != nil && last.Elsewhere == nil {
 		r.Log.Info("sending clients elsewhere", "to", elsewhere)
 	}
