@@ -130,3 +130,9 @@ that casts no vote, and reports such damage at once. The command does not count 
 
 The simulator's disks can now be damaged, and three stories vouch for one: for a lost log with voters missing, for lost logs with all present, and for a torn end.
 The second fails if a doubted disk is counted towards a true quorum again.
+
+## An override that all seven overtook
+
+A change of timing made seed 20 of the reckless vouches reuse a name. All seven disks were old, four were vouched for, and the other three returned during the founder's wait.
+Seven present voters are a quorum, so an ordinary election followed under the old name. Four old disks may go unnoticed, but here an operator had overridden the cluster, and every override must get a name of its own.
+Now only a proven majority calls an override off. `vouch-with-all-present.txt` fails without that.
