@@ -106,6 +106,9 @@ For the highest rate we raised the same mix in steps of 10 s, on 5 million accou
 
 At the last step the shared machines had about one idle core, and the generator ran up to 0.7 s late at p99, so this is a lower bound on what gateways with their own machines can carry.
 
+With a cheaper generator for the commands that go over HTTP, one more such run answered everything at 120,000, 180,000, 240,000 and 280,000 a second, with a p99 of 52, 264, 155 and 1,200 ms.
+Above that it answered 282,000 to 349,000 a second while the generator ran 9 s late. The gateways still shared their machines with the load, so this too is a lower bound.
+
 ## Waiting out the five minutes
 
 No test waits that long, so we did it once by hand, against real processes. A copy of an update got its first answer again after 290 s. After 315 s it got 2001 and was not charged,

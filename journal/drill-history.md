@@ -79,4 +79,4 @@ The readers also had equal parts, so the slowest machine set the pace. They now 
 
 On one set of separate machines, a run of 11.4 million commands then took 90 s to check, where it had taken 131 s. Reading the accounts fell from 120 s to 54, and took 41 s on another set.
 **We expected the cluster to be the limit next, and it is the checker's processors:** 40 s for the answers, and then 50 s to work out and hash 30 million accounts.
-Their profile is flat. The model takes 38%, hashing 11%, reading the history 15% and the collector 12%.
+Other runs took 68 to 95 s. The checker's profile is flat. The model takes 38%, hashing 11%, reading the history 15% and the collector 12%.
