@@ -35,6 +35,20 @@ who hold it only to copy 64 KiB.
 | Allocations for each write | 0 |
 | One goroutine, from the window to lines of JSON | 2.1 million commands for each second of processor time |
 
+A Diameter request is larger: 62 bytes of arguments and reply, against 34. By that sum the window holds about 67 s of them at 60,000 a second, which is why it is not smaller.
+
+**In a whole cluster** on one machine of 32 cores, we ran `saturate-5m.json` with its rate changed to 240,000 a second for 32 s, which fills the window during a rewrite.
+Runs with the window alternated with runs in which the one line that appends to it was deleted (at 05a7043). That machine could not answer so many either way, so all six were overloaded.
+
+| | Without the window | With it |
+|---|--:|--:|
+| A replica's peak memory, in MiB, against a limit of 4,096 | 3,601, 3,454, 3,599 | 3,886, 3,918, 3,813 |
+| Answers a second, from 5 to 30 s | 185,000, 185,000, 196,000 | 219,000, 179,000, 194,000 |
+| Cores of the busiest replica | 3.11, 3.06, 3.08 | 3.14, 2.97, 3.12 |
+
+So the window costs its size, and no speed that these runs can show. It leaves under 200 MiB to spare, which a longer overload's receipts could use up.
+The last run also had the drill's reader. All 7,254,899 writes matched, with a lag of 481 ms at p99.
+
 ## Reading
 
 **Catching up** was measured on one replica with TLS and 3 million writes, on 20 cores that had a load of 70 to 125 from other work. So these are low.
