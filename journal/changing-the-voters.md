@@ -35,11 +35,15 @@ The first 200 seeds passed. The next few thousand found no lost answer, and thre
 - **A learner led, and only it had a snapshot that its log followed on from.** Voters copied snapshots only from voters. They now copy from learners too, and a learner campaigns last.
 
 A review with the model found a fourth: a late attestation could lower the term by which a state was known to be final. That is `TestNothingIsDecidedBeforeWhatItFollows`.
+A story about a mistaken `vouch` found a fifth. A survivor brought news of a removal that the new history had lost, and a voter of that history stopped.
+A list is now ordered by its history first, from the moment that history begins (`mistaken-vouch-loses-a-voter.txt`).
 Real processes found that the command line could not plan a change while the leader ran the older binary, and said that no such voter existed.
 
 Three seeds ended with a removed voter on an old disk, still running, because every voter that it knew of had been removed too. Nothing can reach it, and it can do no harm.
 The simulated operator now stops such a one, and the limit is documented.
 
+After the first four fixes, 6,000 seeds passed, with 13,462 promotions, 16,451 removals, and 12,007 old, empty or damaged disks.
+Those storms leave out wrong clocks, wrong results, old hosts and observers, whose budgets assume one membership.
 The library's rule and the rule of Raft's thesis are both planted as bugs, and each loses to a story with three old disks of six.
 
 ## A wrong guess

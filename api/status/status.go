@@ -224,3 +224,9 @@ type Child struct {
 	Site    string `json:"site"`
 	Address string `json:"address"` // for clients
 }
+
+// Votes reports whether the replica is a voter, and neither an observer nor a learner.
+func (s *Status) Votes() bool {
+	own, _ := s.Voters.Find(s.Name)
+	return s.Role != Observer && own.Stage != voters.Learner
+}

@@ -162,7 +162,7 @@ func movePorts(replicas []cluster.Replica, first int) {
 	shift := first - portOf(replicas[0])
 	for i, r := range replicas {
 		replicas[i] = devReplica(i+1, portOf(r)+shift)
-		replicas[i].Stage = r.Stage
+		replicas[i].Name, replicas[i].Stage = r.Name, r.Stage
 	}
 }
 

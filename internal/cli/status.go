@@ -97,6 +97,7 @@ func (r roster) show(w io.Writer) {
 	}
 	fmt.Fprintf(w, "\nHistory: %s\n", lead.History)
 	showMargin(w, lead)
+	showChanges(w, lead.Voters)
 	for _, layout := range slices.Sorted(maps.Keys(lead.Layouts)) {
 		fmt.Fprintf(w, "Records in layout %d: %s\n", layout, count(lead.Layouts[layout]))
 	}

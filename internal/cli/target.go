@@ -12,7 +12,6 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
@@ -144,7 +143,7 @@ func (t *target) everyone(ctx context.Context) (client.Config, error) {
 	if len(config.Replicas) == 1 {
 		own.Address = config.Replicas[0].Address // which is known to work from here
 	}
-	config.Replicas = []client.Replica{{Name: own.Name, Site: own.Site, Address: own.Address, Observer: own.Role == status.Observer}}
+	config.Replicas = []client.Replica{{Name: own.Name, Site: own.Site, Address: own.Address, Observer: !own.Votes()}}
 	for _, p := range own.Peers {
 		config.Replicas = append(config.Replicas, client.Replica{Name: p.Name, Site: p.Site, Address: p.Address})
 	}

@@ -60,6 +60,20 @@ func showVoters(out *output, list voters.List) error {
 	})
 }
 
+// showChanges names the members that are neither voters nor gone.
+func showChanges(w io.Writer, list voters.List) {
+	for _, m := range list.Members {
+		switch m.Stage {
+		case voters.Learner:
+			fmt.Fprintf(w, "%s is a learner, and does not vote. `rulebook voters` can finish adding it, or remove it.\n", m.Name)
+		case voters.Promoting:
+			fmt.Fprintf(w, "%s becomes a voter as soon as it has caught up.\n", m.Name)
+		case voters.Leaving:
+			fmt.Fprintf(w, "%s is being removed, which needs a majority of the voters that stay.\n", m.Name)
+		}
+	}
+}
+
 // voterChange holds the flags of every change.
 type voterChange struct {
 	Dir   string `placeholder:"DIR" help:"The folder made by init. Its authority signs a new voter's credentials, and its cluster.json is brought up to date."`

@@ -3,6 +3,7 @@ package replica
 import (
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -23,14 +24,16 @@ func (r *Replica) Follow(l voters.List) {
 func (r *Replica) followCatalog() {
 	c := r.Catalog()
 	r.level = max(r.level, c.Level)
-	l := c.Voters
-	if l.Changes == 0 && r.File.Revision == l.Revision {
+	// An override may have lost changes. The era makes this history's list the later one, even if it has had none.
+	revision := voters.Revision{Era: uint64(consensus.EraOf(r.applier.Shown().Term)), Changes: c.Voters.Changes}
+	if r.level < release.ChangingVoters || !revision.After(r.File.Revision) {
 		return
 	}
-	if l.Changes == 0 { // this state is from before the first change, or an override has lost them all
+	l := c.Voters
+	if l.Changes == 0 {
 		l = r.File.FirstVoters()
 	}
-	l.Era = uint64(consensus.EraOf(r.applier.Shown().Term))
+	l.Revision = revision
 	r.Follow(l)
 }
 

@@ -99,7 +99,7 @@ func (w *writer) news() (list string) {
 	f, w.told = w.book.Watch()
 	wake := w.wake
 	w.unwatch = context.AfterFunc(w.told, func() { signal(wake) })
-	if f.Revision == (voters.Revision{}) {
+	if f.Changes == 0 {
 		return ""
 	}
 	return listAsJSON(f)

@@ -87,7 +87,7 @@ func (s *Surveyor) Survey(ctx context.Context, own *Vitals, last int64) Survey {
 		err    error
 	}
 	self := &own.Status
-	members := []Member{{Name: self.Name, Site: self.Site, Address: self.Address, Voter: self.Role != status.Observer}}
+	members := []Member{{Name: self.Name, Site: self.Site, Address: self.Address, Voter: self.Votes()}}
 	seconds := map[int64]*traffic.Second{}
 	replies := make(chan reply, 1)
 	replies <- reply{vitals: own}
@@ -126,6 +126,9 @@ func (s *Surveyor) begin(ctx context.Context) (_ context.Context, done func()) {
 func neighbours(s *status.Status) (members []Member) {
 	for _, p := range s.Peers {
 		members = append(members, Member{Name: p.Name, Site: p.Site, Address: p.Address, Voter: true})
+	}
+	for _, p := range s.Learners {
+		members = append(members, Member{Name: p.Name, Site: p.Site, Address: p.Address})
 	}
 	for _, c := range s.Feeds {
 		members = append(members, Member{Name: c.Name, Site: c.Site, Address: c.Address})
