@@ -358,6 +358,7 @@ last batch or two, and the story's flood had put 144,000 bytes in one. The story
 - **The tests of the transport, the tally, the roster and `init`** pass the same values through new signatures: a `Book` for a `File`, and a set of voters for their number. Their assertions are the same.
 - **`dev.txtar`** expected `--replicas 5` to be refused for a cluster of three. That now adds voters, which `changing/dev.txtar` checks, so it expects 51 to be refused.
 - **`backup.txtar`** expected a restore to another number of voters to be refused. That is now promised, and `changing/dev.txtar` checks it.
+- **`grow-and-shrink.txtar`** has since gained a check that `status` names a learner.
 
 ## The governor's scenarios follow a change of rule
 
