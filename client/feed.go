@@ -91,8 +91,16 @@ func (f *follower) run(ctx context.Context) *Error {
 	for rounds := 1; ; rounds++ {
 		var final, passing *Error
 		before := f.heardAt
-		for _, replica := range f.preferred {
-			switch err := f.readFrom(ctx, replica, feedSilence*time.Duration(rounds)); {
+		f.mu.Lock()
+		replicas := f.preferred
+		f.mu.Unlock()
+		for _, replica := range replicas {
+			heardAt := f.heardAt
+			err := f.readFrom(ctx, replica, feedSilence*time.Duration(rounds))
+			if err != nil && err.Retryable && f.heardAt != heardAt {
+				go f.Connect(ctx) // The source may have been replaced, and a stream of commands tells of new voters.
+			}
+			switch {
 			case err == nil:
 				return nil
 			case ctx.Err() != nil:
