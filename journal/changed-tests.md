@@ -390,3 +390,9 @@ These are all the differences that we know of:
 The audit's one-way cuts, its lag for each read, and its broken connections are the same code as before, in `wan.Direction` and `Link.Break`.
 Its cuts still let connections open, and deliver the bytes of abandoned ones late: the drill's rule of dropping those applies only to a cut of a whole link.
 **Review:** pending.
+
+## `feed.txtar` assumed that a restarted replica still holds an old index
+
+Its last step read the new history from an index before all the replicas were killed, and failed once under load. A replica that restarts has only what follows its snapshot, so `gone` is a right answer there.
+The step now reads from the oldest index that the replica says it has, and must still find the new history's write.
+**Review:** pending.
