@@ -14,31 +14,31 @@ import (
 )
 
 const (
-	// seatWithin lets a rehearsal that was just cancelled finish leaving.
-	seatWithin = 2 * time.Second
+	// joinWithin lets a rehearsal that was just cancelled finish leaving.
+	joinWithin = 2 * time.Second
 	// listenFor is enough for a replica that was too busy to remember its calls to hear thousands.
 	listenFor = 300 * time.Millisecond
 )
 
-// Rehearse calls attend with a seat, once the replica waits for the cue. It takes one rehearsal at a time.
-func (n *Node) Rehearse(ctx context.Context, cue machine.ID, attend func(*rehearsal.Seat) error) (err error) {
+// Rehearse calls attend with a participant, once the replica waits for the cue. It takes one rehearsal at a time.
+func (n *Node) Rehearse(ctx context.Context, cue machine.ID, attend func(*rehearsal.Participant) error) (err error) {
 	select {
 	case n.rehearsing <- struct{}{}:
 		defer func() { <-n.rehearsing }()
-	case <-time.After(seatWithin):
+	case <-time.After(joinWithin):
 		return &replica.Unserved{Code: protocol.Overloaded, Message: "the replica is busy with another rehearsal"}
 	}
 	loader := rehearsalLoader{n.replica.Programs, n.programs}
 	defer loader.release()
 	host := rehearsal.Host{Name: n.name, Loader: loader, Cores: size.Cores(), Workers: workers(), Aside: yielding}
-	seat := rehearsal.NewSeat(ctx, host, cue)
-	defer seat.Leave()
-	if closed := n.ask(func() { err = n.replica.Admit(seat) }); closed != nil || err != nil {
+	participant := rehearsal.NewParticipant(ctx, host, cue)
+	defer participant.Leave()
+	if closed := n.ask(func() { err = n.replica.Admit(participant) }); closed != nil || err != nil {
 		return errors.Join(closed, err)
 	}
 	defer n.ask(n.replica.Dismiss)
 	time.Sleep(listenFor)
-	return attend(seat)
+	return attend(participant)
 }
 
 // rehearsalLoader shares the replica's programs, and keeps it from closing those that a rehearsal runs.

@@ -1,10 +1,10 @@
 // Package rehearsal tries the next rules on the live state, and changes nothing.
 //
-// Several replicas take a [Seat] at the same scene: the state at one attested
-// index, and the calls that led up to it. Each replays those calls under the active
-// rules and under the next, converts the records, and compares their totals. All of
-// that is a pure function of the scene, budgets included, so the replicas must agree.
-// Package plan makes one plan of their accounts, and says what blocks the upgrade.
+// Several replicas rehearse at once, each through a [Participant]. They all start from the same
+// scene: the state at one attested index, and the calls that led up to it. Each replays those calls
+// under the active rules and under the next, converts the records, and compares their totals.
+// All of that is a pure function of the scene, even where it stops early, so the replicas must agree.
+// Package plan merges their reports, and says what blocks the upgrade.
 //
 // A rehearsal has sandboxes of its own, and only reads the scene. Fuel bounds its
 // time and its memory whatever a module does, and it takes a small share of the cores.

@@ -121,9 +121,9 @@ func (l *ledger) trade(batches int) {
 	}
 }
 
-func (l *ledger) seat(t *testing.T) (s *Seat, since uint64) {
-	s = NewSeat(t.Context(), Host{Name: "test", Loader: loader{}, Cores: 8, Workers: 1, Aside: func(work func()) { work() }}, machine.ID{1})
-	s.expiry.Stop() // some tests go past Run, and compile for longer than a seat would wait for it
+func (l *ledger) participant(t *testing.T) (s *Participant, since uint64) {
+	s = NewParticipant(t.Context(), Host{Name: "test", Loader: loader{}, Cores: 8, Workers: 1, Aside: func(work func()) { work() }}, machine.ID{1})
+	s.expiry.Stop() // some tests go past Run, and compile for longer than a participant would wait for it
 	t.Cleanup(s.Leave)
 	s.Show(l.memory.Scene(l.Machine, s.Cue()))
 	_, since, err := s.Await()
@@ -141,11 +141,11 @@ func TestReplayRepeatsHistory(t *testing.T) {
 			}
 			next := l.stage(map[bool]string{false: "v2", true: "v3"}[migrating])
 			l.trade(1200)
-			seat, since := l.seat(t)
+			participant, since := l.participant(t)
 			l.trade(600) // must disturb neither the records nor the calls
 
-			c := must(newCast(seat, Request{Module: next, Replaces: l.Catalog().Active().Number, Since: since}))
-			stretch := seat.scene.After(since)
+			c := must(newJob(participant, Request{Module: next, Replaces: l.Catalog().Active().Number, Since: since}))
+			stretch := participant.scene.After(since)
 			replayed := must(c.take(c.active, false, stretch, stretch.Calls, replayFuel))
 			if len(replayed.answers) < 1000 || since == 0 || migrating != (c.catalog.Migration != nil) {
 				t.Fatalf("it replayed %d calls, after index %d", len(replayed.answers), since)
@@ -164,23 +164,23 @@ func TestReplicasAgreeAndChangeNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ledgers := []*ledger{newLedger(t, "v1", 0, 1<<18), newLedger(t, "v1", 9, 1<<20)}
 			var request Request
-			var seats []*Seat
+			var participants []*Participant
 			for _, l := range ledgers {
 				if next == "v5" {
 					l.apply(machine.Command{Kind: machine.Activate, Module: l.stage("v3"), Replaces: 1})
 				}
 				request.Module, request.Replaces = l.stage(next), l.Catalog().Active().Number
 				l.trade(300)
-				seat, since := l.seat(t)
-				seats, request.Since = append(seats, seat), max(request.Since, since)
+				participant, since := l.participant(t)
+				participants, request.Since = append(participants, participant), max(request.Since, since)
 			}
 			records, digest := ledgers[1].Usage().Records, ledgers[1].Digest()
 			var trading sync.WaitGroup
 			trading.Go(func() { ledgers[0].trade(1000) })
-			first := must(seats[0].Run(request))
+			first := must(participants[0].Run(request))
 			trading.Wait()
 			request.Interpret = true
-			judged := plan.Judge([]*plan.Plan{first, must(seats[1].Run(request))})
+			judged := plan.Judge([]*plan.Plan{first, must(participants[1].Run(request))})
 
 			r, checked := judged.Records, judged.Replicas[1].Interpreted
 			if len(judged.Blocks)+len(judged.Warnings) > 0 || judged.Waits != (next == "v5") || r.Sampled != records || r.BytesAfter <= r.BytesBefore ||
@@ -201,10 +201,10 @@ func TestAbandoned(t *testing.T) {
 		if !remembered {
 			l.memory.Forget(l.Machine)
 		}
-		seat, since := l.seat(t)
+		participant, since := l.participant(t)
 		request.Since = since
-		seat.Abandon(why)
-		if _, err := seat.Run(request); err != why {
+		participant.Abandon(why)
+		if _, err := participant.Run(request); err != why {
 			t.Errorf("got %v", err)
 		}
 	}
@@ -218,9 +218,9 @@ func TestEnginesThatDisagreeBlock(t *testing.T) {
 		l.memory.Forget(l.Machine) // or the interpreter's fuel would all go on opening the accounts
 		l.apply(l.call("topup", `{"account": "100000000001", "amount": %d}`, amount))
 		l.Settle(l.Index())
-		seat, since := l.seat(t)
+		participant, since := l.participant(t)
 		request.Since = since
-		c := must(newCast(seat, request))
+		c := must(newJob(participant, request))
 		c.interpreted = c.active // as an engine that runs the module wrongly
 		judged := plan.Judge([]*plan.Plan{must(c.perform())})
 		if differ, _ := judged.Commands.Differences(); differ != answersDiffer || judged.Commands.Old.Fuel == judged.Commands.New.Fuel {
@@ -232,21 +232,21 @@ func TestEnginesThatDisagreeBlock(t *testing.T) {
 	}
 }
 
-// stalled is a host that compiles until its seat is abandoned.
-type stalled struct{ *Seat }
+// stalled is a host that compiles until its participant is abandoned.
+type stalled struct{ *Participant }
 
 func (l stalled) Load(protocol.Hash, []byte) (*sandbox.Program, error) {
 	<-l.ctx.Done()
 	return nil, l.ctx.Err()
 }
 
-// The other tests stop the seat's clock. This one has a clock of its own, which no busy machine can hurry.
+// The other tests stop the participant's clock. This one has a clock of its own, which no busy machine can hurry.
 func TestASeatLastsJustSoLong(t *testing.T) {
 	l := newLedger(t, "v1", 0, 1<<20)
 	request := Request{Module: l.stage("v2"), Replaces: 1, Since: l.Index()}
 	for want, runs := range map[time.Duration]bool{30 * time.Second: false, 29*time.Second + 10*time.Minute: true} {
 		synctest.Test(t, func(t *testing.T) {
-			s := NewSeat(t.Context(), Host{Aside: func(work func()) { work() }}, machine.ID{1})
+			s := NewParticipant(t.Context(), Host{Aside: func(work func()) { work() }}, machine.ID{1})
 			s.host.Loader = stalled{s}
 			defer s.Leave()
 			began := time.Now()

@@ -40,46 +40,46 @@ type take struct {
 }
 
 // replay runs the stretch under both versions.
-func (c *cast) replay() error {
-	stretch := c.scene.After(c.request.Since)
-	calls, found := stretch.Calls[:min(len(stretch.Calls), mostCalls)], &c.plan.Commands
+func (j *job) replay() error {
+	stretch := j.scene.After(j.request.Since)
+	calls, found := stretch.Calls[:min(len(stretch.Calls), mostCalls)], &j.plan.Commands
 	if found.Methods = []plan.Method{}; len(calls) == 0 {
 		return nil
 	}
-	old, err := c.take(c.active, false, stretch, calls, replayFuel)
+	old, err := j.take(j.active, false, stretch, calls, replayFuel)
 	if err != nil {
 		return err
 	}
-	next, err := c.take(c.next, true, stretch, calls[:len(old.answers)], replayFuel)
+	next, err := j.take(j.next, true, stretch, calls[:len(old.answers)], replayFuel)
 	if err != nil {
 		return err
 	}
 	calls = calls[:len(next.answers)]
-	if err := c.compare(calls, old.answers, next.answers); err != nil {
+	if err := j.compare(calls, old.answers, next.answers); err != nil {
 		return err
 	}
 
 	// A few calls in one instant are no rate.
-	span := max(time.Duration(c.scene.Time()-calls[0].Time), 10*time.Millisecond)
+	span := max(time.Duration(j.scene.Time()-calls[0].Time), 10*time.Millisecond)
 	found.PerSecond = float64(len(stretch.Calls)) / span.Seconds()
 	found.Old, found.New = old.cost(len(calls)), next.cost(len(calls))
-	found.Load = found.PerSecond * c.busyFor(found.New.Microseconds/1e6)
-	if c.interpreted == nil {
+	found.Load = found.PerSecond * j.busyFor(found.New.Microseconds/1e6)
+	if j.interpreted == nil {
 		return nil
 	}
-	again, err := c.take(c.interpreted, true, stretch, calls, interpretedFuel)
-	c.checked.Commands = len(again.answers)
+	again, err := j.take(j.interpreted, true, stretch, calls, interpretedFuel)
+	j.checked.Commands = len(again.answers)
 	for i, a := range slices.Backward(again.answers) {
 		if a.hash != next.answers[i].hash {
-			c.checked.Differs = fmt.Sprint("the command at index ", calls[i].Index)
+			j.checked.Differs = fmt.Sprint("the command at index ", calls[i].Index)
 		}
 	}
 	return err
 }
 
-func (c *cast) take(rules *sandbox.Program, next bool, stretch *past.Stretch, calls []past.Call, fuel int64) (t take, err error) {
+func (j *job) take(rules *sandbox.Program, next bool, stretch *past.Stretch, calls []past.Call, fuel int64) (t take, err error) {
 	w := &world{
-		player: c.newPlayer(), description: rules.Description(), conversions: c.conversions(rules, next, calls[0].Time),
+		runner: j.newRunner(), description: rules.Description(), conversions: j.conversions(rules, next, calls[0].Time),
 		stretch: stretch, records: map[string][]byte{}, touched: map[string][]byte{}, writes: xxh3.New(),
 	}
 	defer w.close()
@@ -112,18 +112,18 @@ func (t *take) cost(n int) plan.Cost {
 	return plan.Cost{Fuel: fuel / int64(n), Microseconds: t.took.Seconds() * 1e6 / float64(len(t.answers))}
 }
 
-func (c *cast) compare(calls []past.Call, old, next []answer) error {
-	found, methods, examples := &c.plan.Commands, map[string]*comparison{}, 0
+func (j *job) compare(calls []past.Call, old, next []answer) error {
+	found, methods, examples := &j.plan.Commands, map[string]*comparison{}, 0
 	found.Replayed, found.FirstIndex, found.LastIndex = len(calls), calls[0].Index, calls[len(calls)-1].Index
 	for i := range calls {
-		if err := context.Cause(c.ctx); err != nil {
+		if err := context.Cause(j.ctx); err != nil {
 			return err
 		}
 		call, a, b := &calls[i], &old[i], &next[i]
-		c.digest.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, a.hash), b.hash))
+		j.digest.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, a.hash), b.hash))
 		m := methods[call.Method]
 		if m == nil {
-			m = c.newComparison(call.Method)
+			m = j.newComparison(call.Method)
 			methods[call.Method] = m
 		}
 		if like := m.count(a, b); like > 0 && like <= examplesEach && examples < mostExamples {
@@ -144,8 +144,8 @@ type comparison struct {
 	sameReply bool
 }
 
-func (c *cast) newComparison(name string) *comparison {
-	m := &comparison{Method: plan.Method{Name: name, Examples: []plan.Example{}}, old: methodOf(c.active, name), next: methodOf(c.next, name)}
+func (j *job) newComparison(name string) *comparison {
+	m := &comparison{Method: plan.Method{Name: name, Examples: []plan.Example{}}, old: methodOf(j.active, name), next: methodOf(j.next, name)}
 	m.sameReply = m.old.Reply != nil && m.next.Reply != nil && schema.SameRecord(m.old.Reply, m.next.Reply) == nil
 	return m
 }

@@ -46,74 +46,74 @@ func (k *chunk) add(r table.Record) (full bool) {
 	return len(k.records) == chunkRecords || len(k.arena) >= chunkBytes
 }
 
-// scan tries the records. Players take chunks as they come, and their tallies are added up in order.
-func (c *cast) scan() error {
-	found, usage := &c.plan.Records, c.scene.Usage
-	found.Converts, found.Total = c.plan.Repair || c.plan.Next.Layout != c.plan.Active.Layout, usage.Records
-	if c.plan.Repair {
+// scan tries the records. Runners take chunks as they come, and their tallies are added up in order.
+func (j *job) scan() error {
+	found, usage := &j.plan.Records, j.scene.Usage
+	found.Converts, found.Total = j.plan.Repair || j.plan.Next.Layout != j.plan.Active.Layout, usage.Records
+	if j.plan.Repair {
 		found.Total = usage.Unconverted
 	}
 	if found.Converts {
-		c.fields = c.newComparer()
+		j.fields = j.newComparer()
 	}
-	stripes, fuel := c.sampleSize()
-	c.sample.Store(found.Total * uint64(stripes) / table.Stripes)
+	stripes, fuel := j.sampleSize()
+	j.sample.Store(found.Total * uint64(stripes) / table.Stripes)
 
-	ctx, stop := context.WithCancel(c.ctx)
-	work, inOrder := make(chan *chunk, 2*c.players()), make(chan *chunk, 4*c.players())
+	ctx, stop := context.WithCancel(j.ctx)
+	work, inOrder := make(chan *chunk, 2*j.runners()), make(chan *chunk, 4*j.runners())
 	spare := make(chan *chunk, cap(inOrder)+2)
 	var all sync.WaitGroup
 	defer all.Wait()
 	defer stop()
-	all.Go(func() { c.read(ctx, stripes, work, inOrder, spare) })
-	for range c.players() {
-		all.Go(func() { c.try(ctx, work) })
+	all.Go(func() { j.read(ctx, stripes, work, inOrder, spare) })
+	for range j.runners() {
+		all.Go(func() { j.try(ctx, work) })
 	}
 
-	sum := c.newTally()
+	sum := j.newTally()
 	for k := range inOrder {
 		if <-k.done; k.err != nil {
 			return k.err
 		}
-		if sum.sampled == 0 && c.interpreted != nil {
-			if err := c.interpret(k.records); err != nil {
+		if sum.sampled == 0 && j.interpreted != nil {
+			if err := j.interpret(k.records); err != nil {
 				return err
 			}
 		}
 		sum.add(&k.tally)
-		c.digest.Write(k.sum.Append(nil))
-		if c.tried.Store(sum.sampled); sum.fuel >= fuel || sum.failures >= mostFailures {
+		j.digest.Write(k.sum.Append(nil))
+		if j.tried.Store(sum.sampled); sum.fuel >= fuel || sum.failures >= mostFailures {
 			break
 		}
 		spare <- k
 	}
-	c.report(&sum)
-	return context.Cause(c.ctx)
+	j.report(&sum)
+	return context.Cause(j.ctx)
 }
 
 // sampleSize returns the number of the table's stripes to try, and the fuel for them.
-func (c *cast) sampleSize() (stripes int, fuel int64) {
-	found, usage := &c.plan.Records, c.scene.Usage
+func (j *job) sampleSize() (stripes int, fuel int64) {
+	found, usage := &j.plan.Records, j.scene.Usage
 	bytes := float64(usage.Bytes) * float64(found.Total) / float64(max(usage.Records, 1))
 	most, fuel := float64(keptBytes), int64(keptFuel)
 	if found.Converts {
 		most, fuel = convertedBytes, convertedFuel
 	}
-	if g := c.catalog.Migration; g != nil && !g.Swept {
+	if g := j.catalog.Migration; g != nil && !g.Swept {
 		most = min(most, max(keptBytes, bytes/sweptShare))
 	}
 	return int(max(min(most/max(bytes, 1), 1)*table.Stripes, 1)), fuel
 }
 
 // read cuts the sample into chunks, and lets go of the scene.
-func (c *cast) read(ctx context.Context, stripes int, work, inOrder chan<- *chunk, spare <-chan *chunk) {
+func (j *job) read(ctx context.Context, stripes int, work, inOrder chan<- *chunk, spare <-chan *chunk) {
 	defer close(work)
 	defer close(inOrder)
-	defer c.scene.Close()
+	defer j.scene.Close()
 	k := new(chunk)
 	send := func() {
 		k.done = make(chan struct{})
-		work <- k // The players take all that comes.
+		work <- k // The runners take all that comes.
 		select {
 		case inOrder <- k:
 		case <-ctx.Done():
@@ -125,8 +125,8 @@ func (c *cast) read(ctx context.Context, stripes int, work, inOrder chan<- *chun
 			k = new(chunk)
 		}
 	}
-	c.scene.Records.Scan(stripes, func(r table.Record) bool {
-		if repaired := c.plan.Repair && r.Layout == c.plan.Next.Layout; !repaired && k.add(r) {
+	j.scene.Records.Scan(stripes, func(r table.Record) bool {
+		if repaired := j.plan.Repair && r.Layout == j.plan.Next.Layout; !repaired && k.add(r) {
 			send()
 		}
 		select {
@@ -141,12 +141,12 @@ func (c *cast) read(ctx context.Context, stripes int, work, inOrder chan<- *chun
 	}
 }
 
-func (c *cast) try(ctx context.Context, work <-chan *chunk) {
-	t := c.newTrial(c.next)
+func (j *job) try(ctx context.Context, work <-chan *chunk) {
+	t := j.newTrial(j.next)
 	defer t.close()
 	t.ctx = ctx
 	for k := range work {
-		k.tally, k.err = c.newTally(), context.Cause(ctx)
+		k.tally, k.err = j.newTally(), context.Cause(ctx)
 		k.took = processorTime(func() {
 			for i := 0; i < len(k.records) && k.err == nil; i++ {
 				k.err = t.try(k.records[i], &k.tally)
@@ -157,17 +157,17 @@ func (c *cast) try(ctx context.Context, work <-chan *chunk) {
 }
 
 // interpret tries some records in both engines.
-func (c *cast) interpret(records []table.Record) error {
-	compiled, interpreted := c.newTrial(c.next), c.newTrial(c.interpreted)
+func (j *job) interpret(records []table.Record) error {
+	compiled, interpreted := j.newTrial(j.next), j.newTrial(j.interpreted)
 	defer compiled.close()
 	defer interpreted.close()
-	a, b := c.newTally(), c.newTally()
+	a, b := j.newTally(), j.newTally()
 	for _, r := range records {
 		if err := cmp.Or(compiled.try(r, &a), interpreted.try(r, &b)); err != nil {
 			return err
 		}
-		if c.checked.Records++; a.sum != b.sum {
-			c.checked.Differs = cmp.Or(c.checked.Differs, fmt.Sprintf("the record %q", r.Key))
+		if j.checked.Records++; a.sum != b.sum {
+			j.checked.Differs = cmp.Or(j.checked.Differs, fmt.Sprintf("the record %q", r.Key))
 		}
 		if a.sum != b.sum || b.fuel >= interpretedFuel {
 			break
@@ -176,19 +176,19 @@ func (c *cast) interpret(records []table.Record) error {
 	return nil
 }
 
-func (c *cast) report(sum *tally) {
-	found := &c.plan.Records
+func (j *job) report(sum *tally) {
+	found := &j.plan.Records
 	found.Sampled, found.Stuck, found.StuckExamples, found.Uncounted = sum.sampled, sum.stuck, sum.stuckExamples, sum.uncounted
 	found.BytesBefore, found.BytesAfter, found.Totals = sum.bytesBefore, sum.bytesAfter, sum.totals
-	if found.Fields = []plan.Field{}; c.fields != nil {
-		found.Fields, found.MoreFields = c.fields.report(sum.fields)
+	if found.Fields = []plan.Field{}; j.fields != nil {
+		found.Fields, found.MoreFields = j.fields.report(sum.fields)
 	}
-	found.DroppedTotals = slices.DeleteFunc(append([]string{}, c.before.Description().Totals...), func(name string) bool {
-		return slices.Contains(c.next.Description().Totals, name)
+	found.DroppedTotals = slices.DeleteFunc(append([]string{}, j.before.Description().Totals...), func(name string) bool {
+		return slices.Contains(j.next.Description().Totals, name)
 	})
 	if found.Converts && sum.sampled > 0 {
-		each := c.busyFor(sum.took.Seconds() * float64(sum.conversionFuel) / float64(max(sum.fuel, 1)) / float64(sum.sampled))
-		spare := max(plan.MostLoad-c.plan.Commands.Load, 0)
+		each := j.busyFor(sum.took.Seconds() * float64(sum.conversionFuel) / float64(max(sum.fuel, 1)) / float64(sum.sampled))
+		spare := max(plan.MostLoad-j.plan.Commands.Load, 0)
 		found.MigrationSeconds = float64(found.Total) / max(spare/each, slowestSweep)
 	}
 }

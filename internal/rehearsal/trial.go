@@ -27,15 +27,15 @@ type tally struct {
 	took                 time.Duration
 }
 
-func (c *cast) newTally() tally {
+func (j *job) newTally() tally {
 	t := tally{stuckExamples: []plan.Mishap{}, totals: []plan.Total{}}
-	for _, name := range c.before.Description().Totals {
-		if slices.Contains(c.next.Description().Totals, name) {
+	for _, name := range j.before.Description().Totals {
+		if slices.Contains(j.next.Description().Totals, name) {
 			t.totals = append(t.totals, plan.Total{Name: name, Before: new(big.Int), After: new(big.Int), Examples: []plan.Mishap{}})
 		}
 	}
-	if c.fields != nil {
-		t.fields = make([]fieldTally, len(c.fields.pairs))
+	if j.fields != nil {
+		t.fields = make([]fieldTally, len(j.fields.pairs))
 	}
 	return t
 }
@@ -64,7 +64,7 @@ func addMishaps(list []plan.Mishap, more ...plan.Mishap) []plan.Mishap {
 
 // A trial takes records through the upgrade, one at a time.
 type trial struct {
-	*player
+	*runner
 	running, upgrade conversion // either may be from layout 0, which no record has
 	before, after    counter
 	fields           *comparer // nil unless the records are converted
@@ -80,12 +80,12 @@ type counter struct {
 	shares   []int64
 }
 
-func (c *cast) newTrial(next *sandbox.Program) *trial {
-	t := &trial{player: c.newPlayer(), before: counter{program: c.before}, after: counter{program: next}}
-	list := c.conversions(next, true, c.scene.Time())
-	if c.plan.Records.Converts {
+func (j *job) newTrial(next *sandbox.Program) *trial {
+	t := &trial{runner: j.newRunner(), before: counter{program: j.before}, after: counter{program: next}}
+	list := j.conversions(next, true, j.scene.Time())
+	if j.plan.Records.Converts {
 		t.upgrade, list = list[len(list)-1], list[:len(list)-1]
-		t.fields = c.newComparer()
+		t.fields = j.newComparer()
 	}
 	if len(list) > 0 {
 		t.running = list[0]
@@ -93,8 +93,8 @@ func (c *cast) newTrial(next *sandbox.Program) *trial {
 	return t
 }
 
-func (c *cast) newComparer() *comparer {
-	return newComparer(c.next.Description().Previous, c.next.Description().Record)
+func (j *job) newComparer() *comparer {
+	return newComparer(j.next.Description().Previous, j.next.Description().Record)
 }
 
 func (t *trial) try(r table.Record, into *tally) error {

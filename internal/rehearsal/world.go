@@ -18,7 +18,7 @@ import (
 // A world is one version of the rules, and the records as its calls have left them.
 // It answers as the machine would, and a test holds it to that.
 type world struct {
-	*player
+	*runner
 	description *schema.Description
 	rules       *sandbox.Instance
 	conversions []conversion

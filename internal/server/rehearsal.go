@@ -21,8 +21,8 @@ const reportEvery = 250 * time.Millisecond
 
 // Rehearser is a replica that can try other rules on its state.
 type Rehearser interface {
-	// Rehearse calls attend with a seat, once the replica waits for the cue.
-	Rehearse(ctx context.Context, cue machine.ID, attend func(*rehearsal.Seat) error) error
+	// Rehearse calls attend with a participant, once the replica waits for the cue.
+	Rehearse(ctx context.Context, cue machine.ID, attend func(*rehearsal.Participant) error) error
 }
 
 type rehearsalStream = grpc.BidiStreamingServer[api.Direction, api.RehearsalReport]
@@ -44,7 +44,7 @@ func (s *service) Rehearse(stream rehearsalStream) error {
 		return grpcError(refusal)
 	}
 	began := time.Now()
-	err = s.rehearser.Rehearse(ctx, cue, func(seat *rehearsal.Seat) error { return attend(seat, stream) })
+	err = s.rehearser.Rehearse(ctx, cue, func(participant *rehearsal.Participant) error { return attend(participant, stream) })
 	if refused, ok := errors.AsType[*rehearsal.Refused](err); ok {
 		return grpcError(refusalOf(&refused.Receipt, nil))
 	}
@@ -63,18 +63,18 @@ func parseCue(cue []byte) (machine.ID, *api.Refusal) {
 	return machine.ID(cue), nil
 }
 
-func attend(seat *rehearsal.Seat, stream rehearsalStream) error {
+func attend(participant *rehearsal.Participant, stream rehearsalStream) error {
 	if err := stream.Send(&api.RehearsalReport{}); err != nil {
 		return err
 	}
-	index, since, err := seat.Await()
+	index, since, err := participant.Await()
 	if err != nil {
 		return err
 	}
 	if err := stream.Send(&api.RehearsalReport{Index: index, Since: since}); err != nil {
 		return err
 	}
-	d, err := receive(seat.Context(), stream)
+	d, err := receive(participant.Context(), stream)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func attend(seat *rehearsal.Seat, stream rehearsalStream) error {
 	if refusal != nil {
 		return refusal
 	}
-	account, err := run(seat, stream, rehearsal.Request{Module: module, Replaces: d.Replaces, Repair: d.Repair, Since: d.Since, Interpret: d.Interpret})
+	account, err := run(participant, stream, rehearsal.Request{Module: module, Replaces: d.Replaces, Repair: d.Repair, Since: d.Since, Interpret: d.Interpret})
 	if err != nil {
 		return err
 	}
@@ -111,12 +111,12 @@ func receive(ctx context.Context, stream rehearsalStream) (*api.Direction, error
 }
 
 // run reports progress meanwhile, which also tells the caller that the replica is alive.
-func run(seat *rehearsal.Seat, stream rehearsalStream, request rehearsal.Request) (*plan.Plan, error) {
+func run(participant *rehearsal.Participant, stream rehearsalStream, request rehearsal.Request) (*plan.Plan, error) {
 	var account *plan.Plan
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		account, err = seat.Run(request)
+		account, err = participant.Run(request)
 		done <- err
 	}()
 	for tick := time.Tick(reportEvery); ; {
@@ -124,9 +124,9 @@ func run(seat *rehearsal.Seat, stream rehearsalStream, request rehearsal.Request
 		case err := <-done:
 			return account, err
 		case <-tick:
-			tried, sample := seat.Progress()
+			tried, sample := participant.Progress()
 			if err := stream.Send(&api.RehearsalReport{Tried: tried, Sample: sample}); err != nil {
-				seat.Abandon(err)
+				participant.Abandon(err)
 			}
 		}
 	}

@@ -21,7 +21,7 @@ const (
 // Host is the replica that rehearses.
 type Host struct {
 	Name   string
-	Loader machine.Loader // keeps its programs until the seat is left
+	Loader machine.Loader // keeps its programs until the participant leaves
 	Cores  int            // in all
 	// Workers is the number of them that execute commands.
 	Workers int
@@ -44,9 +44,9 @@ type Refused struct{ machine.Receipt }
 
 func (r *Refused) Error() string { return r.Detail }
 
-// A Seat is one replica's part in one rehearsal. The replica calls Cue, Show and
+// A Participant is one replica's part in one rehearsal. The replica calls Cue, Show and
 // Abandon. One goroutine calls Await, Run and Leave, in that order.
-type Seat struct {
+type Participant struct {
 	host   Host
 	cue    machine.ID
 	ctx    context.Context
@@ -59,67 +59,67 @@ type Seat struct {
 	tried, sample atomic.Uint64 // records
 }
 
-// NewSeat returns a seat that lasts no longer than ctx.
-func NewSeat(ctx context.Context, host Host, cue machine.ID) *Seat {
-	s := &Seat{host: host, cue: cue, shown: make(chan *past.Scene, 1)}
-	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	s.expiry = time.AfterFunc(startWithin, func() { s.Abandon(errors.New("it took too long")) })
-	return s
+// NewParticipant returns a participant that lasts no longer than ctx.
+func NewParticipant(ctx context.Context, host Host, cue machine.ID) *Participant {
+	p := &Participant{host: host, cue: cue, shown: make(chan *past.Scene, 1)}
+	p.ctx, p.cancel = context.WithCancelCause(ctx)
+	p.expiry = time.AfterFunc(startWithin, func() { p.Abandon(errors.New("it took too long")) })
+	return p
 }
 
 // Cue returns the id of the ping at which the state is pinned.
-func (s *Seat) Cue() machine.ID { return s.cue }
+func (p *Participant) Cue() machine.ID { return p.cue }
 
 // Show takes the scene, once.
-func (s *Seat) Show(scene *past.Scene) { s.shown <- scene }
+func (p *Participant) Show(scene *past.Scene) { p.shown <- scene }
 
 // Abandon makes Await or Run return soon.
-func (s *Seat) Abandon(why error) { s.cancel(why) }
+func (p *Participant) Abandon(why error) { p.cancel(why) }
 
-// Context ends when the seat is abandoned, and its cause says why.
-func (s *Seat) Context() context.Context { return s.ctx }
+// Context ends when the rehearsal is abandoned, and its cause says why.
+func (p *Participant) Context() context.Context { return p.ctx }
 
 // Await waits for the scene. It returns its index, and the index after which this replica remembers every call.
-func (s *Seat) Await() (index, since uint64, err error) {
+func (p *Participant) Await() (index, since uint64, err error) {
 	select {
-	case s.scene = <-s.shown:
-		return s.scene.Index(), s.scene.Since, nil
-	case <-s.ctx.Done():
-		return 0, 0, context.Cause(s.ctx)
+	case p.scene = <-p.shown:
+		return p.scene.Index(), p.scene.Since, nil
+	case <-p.ctx.Done():
+		return 0, 0, context.Cause(p.ctx)
 	}
 }
 
 // Progress counts the records that Run has tried, of about so many. Any goroutine may call it.
-func (s *Seat) Progress() (tried, of uint64) { return s.tried.Load(), s.sample.Load() }
+func (p *Participant) Progress() (tried, of uint64) { return p.tried.Load(), p.sample.Load() }
 
 // Run rehearses, once, and returns this replica's account for Judge. The error may be *Refused.
-func (s *Seat) Run(r Request) (account *plan.Plan, err error) {
-	s.host.Aside(func() { account, err = s.run(r) })
+func (p *Participant) Run(r Request) (account *plan.Plan, err error) {
+	p.host.Aside(func() { account, err = p.run(r) })
 	return account, err
 }
 
-func (s *Seat) run(r Request) (*plan.Plan, error) {
-	defer s.scene.Close()
-	if r.Since < s.scene.Since {
+func (p *Participant) run(r Request) (*plan.Plan, error) {
+	defer p.scene.Close()
+	if r.Since < p.scene.Since {
 		return nil, errors.New("it does not remember the calls that far back")
 	}
-	s.expiry.Reset(endWithin)
-	c, err := newCast(s, r)
+	p.expiry.Reset(endWithin)
+	j, err := newJob(p, r)
 	if err != nil {
 		return nil, err
 	}
-	defer c.close()
-	return c.perform()
+	defer j.close()
+	return j.perform()
 }
 
 // Leave lets go of everything. The replica must show no more scenes.
-func (s *Seat) Leave() {
-	s.expiry.Stop()
-	s.cancel(nil)
-	if s.scene != nil {
-		s.scene.Close()
+func (p *Participant) Leave() {
+	p.expiry.Stop()
+	p.cancel(nil)
+	if p.scene != nil {
+		p.scene.Close()
 	}
-	if len(s.shown) > 0 {
-		(<-s.shown).Close()
+	if len(p.shown) > 0 {
+		(<-p.shown).Close()
 	}
 }

@@ -17,17 +17,17 @@ import (
 )
 
 const (
-	// A rehearsal takes this share of a replica's cores, and at most mostPlayers of them.
+	// A rehearsal takes this share of a replica's cores, and at most mostRunners of them.
 	coreShare   = 0.25
-	mostPlayers = 3
+	mostRunners = 3
 
 	fuelBetweenRests = 1_000_000 // about a millisecond
 	longestRest      = 10 * time.Millisecond
 	printedBytes     = 200
 )
 
-// A player runs programs on one goroutine, at the rehearsal's pace.
-type player struct {
+// A runner runs programs on one goroutine, at the rehearsal's pace.
+type runner struct {
 	ctx       context.Context
 	limits    *machine.Limits
 	instances []*sandbox.Instance
@@ -38,15 +38,15 @@ type player struct {
 	wokeAt time.Time
 }
 
-func (c *cast) newPlayer() *player {
-	rest := max(1/(coreShare*float64(c.host.Cores))-1, 0)
-	return &player{ctx: c.ctx, limits: &c.catalog.Limits, rest: rest, wokeAt: time.Now()}
+func (j *job) newRunner() *runner {
+	rest := max(1/(coreShare*float64(j.host.Cores))-1, 0)
+	return &runner{ctx: j.ctx, limits: &j.catalog.Limits, rest: rest, wokeAt: time.Now()}
 }
 
-func (c *cast) players() int { return min(max(int(coreShare*float64(c.host.Cores)), 1), mostPlayers) }
+func (j *job) runners() int { return min(max(int(coreShare*float64(j.host.Cores)), 1), mostRunners) }
 
 // start returns an instance that lasts until close.
-func (p *player) start(program *sandbox.Program) (*sandbox.Instance, error) {
+func (p *runner) start(program *sandbox.Program) (*sandbox.Instance, error) {
 	instance, err := program.NewInstance()
 	if err == nil {
 		p.instances = append(p.instances, instance)
@@ -54,14 +54,14 @@ func (p *player) start(program *sandbox.Program) (*sandbox.Instance, error) {
 	return instance, err
 }
 
-func (p *player) close() {
+func (p *runner) close() {
 	for _, instance := range p.instances {
 		instance.Close()
 	}
 }
 
 // pace follows every command and record. It fails once the rehearsal is abandoned.
-func (p *player) pace() error {
+func (p *runner) pace() error {
 	const leastFuel = 1000 // so that even work that burns none comes to a rest
 	if p.restAt -= leastFuel; p.fuel < p.restAt {
 		return nil
@@ -81,7 +81,7 @@ type conversion struct {
 
 // convert converts r, as the machine would, if it is in the conversion's layout. Unless the
 // result is OK, r is stuck. Otherwise its value is valid until the conversion is next used.
-func (p *player) convert(c *conversion, r *table.Record) (result sandbox.Result, err error) {
+func (p *runner) convert(c *conversion, r *table.Record) (result sandbox.Result, err error) {
 	if r.Layout != c.from {
 		return result, nil
 	}
