@@ -30,13 +30,13 @@ func (n *Node) Changing() bool { return n.rolls[0].Voters() != n.Voters() }
 // Seek has this leader work towards a membership, until its term ends or it is given another.
 // It reports whether that has been reached, and is committed.
 func (n *Node) Seek(m Membership) (reached bool) {
-	n.office.sought = m
+	n.leadership.sought = m
 	return !n.Changing() && n.rolls.latest().membership() == m
 }
 
 // nextMembership returns that of the next roll, which will excuse the given voters. It is rule 15.
 func (n *Node) nextMembership(excused Set) Membership {
-	now, sought := n.rolls.latest().membership(), n.office.sought
+	now, sought := n.rolls.latest().membership(), n.leadership.sought
 	if sought.Voters == 0 || n.Changing() || !now.Voters.Has(n.cfg.Self) || n.log.position(n.hard.Commit).Term != n.hard.Term {
 		return now
 	}

@@ -26,7 +26,7 @@ func TestQuorums(t *testing.T) {
 	}
 }
 
-// leader is voter 1 of three, in office, and all are unproven. Each voter's boot is its number.
+// leader is voter 1 of three, elected, and all are unproven. Each voter's boot is its number.
 type leader struct {
 	*Node
 	entriesSent int
