@@ -161,7 +161,7 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
 	u.relays, err = newRelays(d.strings())
 	d.require(err == nil)
 	for n := d.count(); n > 0 && !d.bad; n-- {
-		u.staged = append(u.staged, decodeStaged(d, b, u.seats(founders)))
+		u.staged = append(u.staged, decodeStaged(d, b, u.highestVoter(founders)))
 	}
 	if d.flag() {
 		u.migration = decodeMigration(d)

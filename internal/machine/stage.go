@@ -68,7 +68,7 @@ func (m *Machine) stage(c *Command) {
 }
 
 func (m *Machine) newStaged(c *Command) staged {
-	s := staged{Staged: Staged{Module: c.Module, Size: c.Size, Votes: make([]Vote, m.upgrades.seats(m.founders))}}
+	s := staged{Staged: Staged{Module: c.Module, Size: c.Size, Votes: make([]Vote, m.upgrades.highestVoter(m.founders))}}
 	if mod, ok := m.upgrades.retained(c.Module); ok {
 		size := mod.code.size
 		s.code, s.Size, s.Received, s.Complete = mod.code, size, size, true
@@ -160,8 +160,8 @@ func clip(text string, n int) string {
 
 // vote records a voter's vote on a staged module, in place of any earlier one.
 func (m *Machine) vote(c *Command) {
-	if seats := m.upgrades.seats(m.founders); c.Voter == 0 || int(c.Voter) > seats {
-		m.refuse(protocol.UnknownVoter, "the voters are 1 to %d, and %d is none of them", seats, c.Voter)
+	if highest := m.upgrades.highestVoter(m.founders); c.Voter == 0 || int(c.Voter) > highest {
+		m.refuse(protocol.UnknownVoter, "the voters are 1 to %d, and %d is none of them", highest, c.Voter)
 		return
 	}
 	i, ok := m.findComplete(c.Module)

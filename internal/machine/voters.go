@@ -11,8 +11,8 @@ import (
 // The state holds the list of voters from its first change on. Until then they are the founders, of whom genesis knows
 // only the number. The machine decides no change itself: it takes each list that follows the one that it has.
 
-// seats returns the highest number that any voter has had.
-func (u *upgrades) seats(founders int) int { return max(len(u.voters.Members), founders) }
+// highestVoter returns the highest number that any voter has had.
+func (u *upgrades) highestVoter(founders int) int { return max(len(u.voters.Members), founders) }
 
 // setVoters is a compare-and-swap on the count of changes.
 func (m *Machine) setVoters(next voters.List) {
@@ -20,7 +20,7 @@ func (m *Machine) setVoters(next voters.List) {
 	switch tooEarly := release.CheckChangingVoters(u.level); {
 	case tooEarly != nil:
 		m.refuse(protocol.WrongLevel, "%v", tooEarly)
-	case next.Changes != u.voters.Changes+1 || len(next.Members) < u.seats(m.founders):
+	case next.Changes != u.voters.Changes+1 || len(next.Members) < u.highestVoter(m.founders):
 		m.refuseForNow(protocol.VotersChanged, "another change of the voters came first; try again")
 	default:
 		u.voters, u.staged = next, slices.Clone(u.staged)

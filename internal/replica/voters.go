@@ -39,7 +39,7 @@ func (r *Replica) followCatalog() {
 
 func (r *observing) followVoters() { r.climber.SetVoters(r.File.Present()) }
 
-func (r *voting) followVoters() { r.roster.Seat(r.File, r.raft.Quorum().Voters()) }
+func (r *voting) followVoters() { r.roster.SetMembers(r.File, r.raft.Quorum().Voters()) }
 
 // departing reports whether this voter is being removed, and should send its clients and the lead elsewhere.
 func (r *Replica) departing() bool {

@@ -94,13 +94,13 @@ type Roster struct {
 // NewRoster takes this replica's number, which is 0 for an observer.
 func NewRoster(l *loop.Loop, file cluster.File, self int, boot uint64) *Roster {
 	r := &Roster{loop: l, self: self, boot: boot, peers: make([]Peer, cluster.MaxVoters+1)}
-	r.Seat(file, 0)
+	r.SetMembers(file, 0)
 	return r
 }
 
-// Seat takes the latest cluster file, and those whom the log's rolls count as voters. Either may lag, so the log
+// SetMembers takes the latest cluster file, and those whom the log's rolls count as voters. Either may lag, so the log
 // decides only for a member that the file shows on its way in or out. No quorum is counted here.
-func (r *Roster) Seat(file cluster.File, roll consensus.Set) {
+func (r *Roster) SetMembers(file cluster.File, roll consensus.Set) {
 	r.file, r.voters, r.learners = file, 0, 0
 	for i, m := range file.Replicas {
 		switch number := i + 1; {
