@@ -15,7 +15,7 @@ const (
 )
 
 // Inquest finds where a fork began, by comparing each command's effects with
-// a witness's. It only makes evidence: the repair does not wait for it.
+// a peer's. It only makes evidence: the repair does not wait for it.
 type Inquest struct {
 	cfg    *Config
 	keeper *Keeper
@@ -34,7 +34,7 @@ type Evidence struct {
 	// The fork lies after AgreedThrough, and no later than ExecutedThrough.
 	AgreedThrough   uint64 `json:"agreed_through"`
 	ExecutedThrough uint64 `json:"executed_through"`
-	// FirstDifference is 0 if no witness still remembered those commands. The witness
+	// FirstDifference is 0 if no peer still remembered those commands. Witness names the peer, which
 	// is of the majority, or of the other side if there was no majority.
 	FirstDifference uint64   `json:"first_difference"`
 	Keys            []string `json:"keys"`
@@ -74,7 +74,7 @@ func (in *Inquest) open(e Evidence) {
 		if in.search.disputed {
 			in.disputed = steps
 		}
-		in.askWitness()
+		in.askPeer()
 	})
 }
 
@@ -85,13 +85,13 @@ func (in *Inquest) pursue() {
 		in.search = nil
 		in.save(s.Evidence)
 	case ticks%members.ReportTicks == 0:
-		in.askWitness()
+		in.askPeer()
 	}
 }
 
-// askWitness asks a replica that has released what we could not. If nobody
+// askPeer asks a replica that has released what we could not. If nobody
 // could, it asks each in turn, until one has other results.
-func (in *Inquest) askWitness() {
+func (in *Inquest) askPeer() {
 	if s := in.search; len(s.steps) > 0 {
 		released := s.AgreedThrough + 1
 		if s.disputed {
@@ -117,8 +117,8 @@ func (in *Inquest) Testify(q Inquiry, reply func([]machine.Step)) {
 	in.cfg.Applier.Trace(q.First, last, reply)
 }
 
-// Hear takes a witness's answer.
-func (in *Inquest) Hear(witness string, theirs []machine.Step) {
+// Hear takes a peer's answer.
+func (in *Inquest) Hear(peer string, theirs []machine.Step) {
 	s := in.search
 	if s == nil || len(s.steps) == 0 || len(theirs) == 0 || theirs[0].Index != s.steps[0].Index {
 		return
@@ -126,7 +126,7 @@ func (in *Inquest) Hear(witness string, theirs []machine.Step) {
 	for i, ours := range s.steps[:min(len(s.steps), len(theirs))] {
 		if ours.Chain != theirs[i].Chain {
 			s.FirstDifference, s.Keys = ours.Index, slices.Clone(ours.Keys)
-			s.Witness, s.WitnessKeys = witness, theirs[i].Keys
+			s.Witness, s.WitnessKeys = peer, theirs[i].Keys
 			in.search = nil
 			in.save(s.Evidence)
 			return
