@@ -36,9 +36,9 @@ func (r *Replica) FromChild(name string, u tree.Up) {
 	if r.broken {
 		return
 	}
-	if u.Plea != nil && u.Plea.From.Name == name {
+	if u.Subscription != nil && u.Subscription.From.Name == name {
 		_, seal := r.role.supply()
-		r.feeder.Hear(r.loop.Elapsed(), *u.Plea, seal)
+		r.feeder.Hear(r.loop.Elapsed(), *u.Subscription, seal)
 	}
 	if u.Leave {
 		r.feeder.Drop(name)

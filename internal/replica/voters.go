@@ -37,7 +37,7 @@ func (r *Replica) followCatalog() {
 	r.Follow(l)
 }
 
-func (r *observing) followVoters() { r.climber.SetVoters(r.File.Present()) }
+func (r *observing) followVoters() { r.subscriber.SetVoters(r.File.Present()) }
 
 func (r *voting) followVoters() { r.roster.SetMembers(r.File, r.raft.Quorum().Voters()) }
 

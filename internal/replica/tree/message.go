@@ -16,13 +16,13 @@ type Up struct {
 	Term    uint64 `json:"-"`
 	Parcels []byte `json:"-"`
 
-	Plea  *Plea           `json:"plea,omitempty"`
-	Leave bool            `json:"leave,omitempty"`
-	Aside json.RawMessage `json:"aside,omitempty"` // between the replicas themselves
+	Subscription *Subscription   `json:"plea,omitempty"`
+	Leave        bool            `json:"leave,omitempty"`
+	Aside        json.RawMessage `json:"aside,omitempty"` // between the replicas themselves
 }
 
-// Plea asks to be fed, or to go on being fed.
-type Plea struct {
+// Subscription asks to be fed, or to go on being fed.
+type Subscription struct {
 	From   cluster.Replica
 	Sent   time.Duration // by the sender's clock
 	Last   uint64        // the end of its log; 0 if it has none
@@ -54,15 +54,15 @@ type Seal struct {
 	Hash           [16]byte
 }
 
-// Offer answers a Plea.
+// Offer answers a Subscription.
 type Offer struct {
-	Echo time.Duration // the plea's Sent
+	Echo time.Duration // the subscription's Sent
 	Fed  bool          // if not, it should try Kin
 	Kin  []Kin         `json:",omitempty"`
 	Stock
 }
 
-// Kin is a child of the replica that speaks, with its Plea.Room.
+// Kin is a child of the replica that speaks, with its Subscription.Room.
 type Kin struct {
 	cluster.Replica
 	Room int
@@ -105,7 +105,7 @@ var errMalformed = errors.New("a malformed message, or one in a format that this
 // Marshal encodes the message.
 func (u *Up) Marshal() []byte {
 	b := appendNumbers(make([]byte, 0, 16+len(u.Parcels)), format, u.Term, uint64(len(u.Parcels)))
-	return appendRare(append(b, u.Parcels...), u, u.Plea != nil || u.Leave || u.Aside != nil)
+	return appendRare(append(b, u.Parcels...), u, u.Subscription != nil || u.Leave || u.Aside != nil)
 }
 
 // ParseUp decodes a message, which shares memory with b.

@@ -13,7 +13,7 @@ import (
 // The tree's behaviour is tested in package sim.
 
 var (
-	up   = Up{Term: 3, Parcels: []byte("parcels"), Plea: &Plea{From: cluster.Replica{Name: "o1"}, Last: 7}}
+	up   = Up{Term: 3, Parcels: []byte("parcels"), Subscription: &Subscription{From: cluster.Replica{Name: "o1"}, Last: 7}}
 	down = Down{
 		After: 7, Seal: Seal{9, 3, [16]byte{1}}, Offer: &Offer{Fed: true, Stock: Stock{Path: []string{"a1"}}},
 		Batches: []consensus.Batch{
@@ -36,14 +36,14 @@ func TestAnObserverCanSayOnlySoMuch(t *testing.T) {
 	name, address := strings.Repeat("o", 63), strings.Repeat("h", 253)+":65535"
 	longest := Up{
 		Term: 1, Parcels: make([]byte, 4<<20), Aside: []byte(`{"inquiry":{"First":18446744073709551615,"Last":18446744073709551615}}`),
-		Plea: &Plea{From: cluster.Replica{Name: name, Site: name, Client: address, Peer: address}},
+		Subscription: &Subscription{From: cluster.Replica{Name: name, Site: name, Client: address, Peer: address}},
 	}
 	if _, err := ParseUp(longest.Marshal()); err != nil {
 		t.Errorf("an honest message got %v", err)
 	}
 	for what, u := range map[string]Up{
 		"testimony":  {Aside: []byte(`{"testimony":[` + strings.Repeat("{},", mostUpRare) + `{}]}`)},
-		"an address": {Plea: &Plea{From: cluster.Replica{Client: strings.Repeat("h", mostUpRare)}}},
+		"an address": {Subscription: &Subscription{From: cluster.Replica{Client: strings.Repeat("h", mostUpRare)}}},
 		"parcels":    {Term: 1, Parcels: make([]byte, mostUpBytes)},
 	} {
 		if _, err := ParseUp(u.Marshal()); err != errOversized {

@@ -34,23 +34,23 @@ const (
 	noPlace         = math.MaxInt
 )
 
-// ClimberConfig is what a Climber needs from its replica.
-type ClimberConfig struct {
+// SubscriberConfig is what a Subscriber needs from its replica.
+type SubscriberConfig struct {
 	Self   cluster.Replica
 	Voters []cluster.Replica
-	// Log is the observer's own, which the Climber fills.
+	// Log is the observer's own, which the Subscriber fills.
 	Log *consensus.Follower
-	// Describe fills in a plea's Room, Compiling and Largest.
-	Describe func(*Plea)
+	// Describe fills in a subscription's Room, Compiling and Largest.
+	Describe func(*Subscription)
 	Send     func(to cluster.Replica, u Up)
 	Rand     *rand.Rand
 	Logger   *slog.Logger
 }
 
-// Climber is an observer's end of the branch to its parent. It finds one, and
+// Subscriber is an observer's end of the branch to its parent. It finds one, and
 // keeps to it until a better one has said yes.
-type Climber struct {
-	cfg   ClimberConfig
+type Subscriber struct {
+	cfg   SubscriberConfig
 	slack time.Duration
 
 	parent  place // with no name while it has none
@@ -60,10 +60,10 @@ type Climber struct {
 	freshAt time.Duration // when the root was last known to serve
 	seal    Seal          // the latest
 
-	pleadAt     time.Duration
+	renewAt     time.Duration
 	rewindAt    time.Duration
 	unconfirmed int // bytes
-	room        int // as last pleaded
+	room        int // as last reported
 
 	search *search
 	lookAt time.Duration
@@ -82,22 +82,22 @@ type search struct {
 	askAt  time.Duration
 }
 
-// NewClimber returns a Climber with no parent.
-func NewClimber(cfg ClimberConfig) *Climber { return &Climber{cfg: cfg, freshAt: -Never} }
+// NewSubscriber returns a Subscriber with no parent.
+func NewSubscriber(cfg SubscriberConfig) *Subscriber { return &Subscriber{cfg: cfg, freshAt: -Never} }
 
 // Parent returns the replica that feeds this one, if any, and what it last offered.
-func (c *Climber) Parent() (parent cluster.Replica, offered Stock, ok bool) {
+func (c *Subscriber) Parent() (parent cluster.Replica, offered Stock, ok bool) {
 	return c.parent.Replica, c.stock, c.parent.Name != ""
 }
 
 // Seal returns the latest seal that has come down the tree.
-func (c *Climber) Seal() Seal { return c.seal }
+func (c *Subscriber) Seal() Seal { return c.seal }
 
 // Age returns how long ago the root was last known to serve.
-func (c *Climber) Age(now time.Duration) time.Duration { return now - c.freshAt }
+func (c *Subscriber) Age(now time.Duration) time.Duration { return now - c.freshAt }
 
 // Stock returns what this observer has for its children, as far as the tree knows.
-func (c *Climber) Stock(now time.Duration) Stock {
+func (c *Subscriber) Stock(now time.Duration) Stock {
 	log := c.cfg.Log
 	s := Stock{
 		Path: append(slices.Clip(c.stock.Path), c.cfg.Self.Name), Age: c.Age(now),
@@ -111,9 +111,9 @@ func (c *Climber) Stock(now time.Duration) Stock {
 	return s
 }
 
-// Hear takes a message from a replica that this one has pleaded with. It reports
+// Hear takes a message from a replica that this one has subscribed to. It reports
 // whether that is the parent.
-func (c *Climber) Hear(now time.Duration, from string, d Down) bool {
+func (c *Subscriber) Hear(now time.Duration, from string, d Down) bool {
 	if d.History.Began != c.cfg.Log.History().Began {
 		// Only a voter that serves shows which history is the cluster's.
 		if d.Offer == nil || !d.Offer.fresh() || !c.cfg.Log.Meet(d.History) {
@@ -143,7 +143,7 @@ func (c *Climber) Hear(now time.Duration, from string, d Down) bool {
 	return true
 }
 
-func (c *Climber) consider(now time.Duration, from string, o *Offer) {
+func (c *Subscriber) consider(now time.Duration, from string, o *Offer) {
 	fed := o.Fed && len(o.Path) > 0 && !slices.Contains(o.Path, c.cfg.Self.Name) && o.Echo <= now
 	switch {
 	case from != c.parent.Name:
@@ -156,7 +156,7 @@ func (c *Climber) consider(now time.Duration, from string, o *Offer) {
 	}
 }
 
-func (c *Climber) accept(now time.Duration, o *Offer) {
+func (c *Subscriber) accept(now time.Duration, o *Offer) {
 	c.stock, c.echo, c.heardAt = o.Stock, o.Echo, now
 	// A parent that is behind with nothing to give is no better than a stale one.
 	if last := c.cfg.Log.Last(); !o.Behind || last == 0 || last < o.Last {
@@ -165,7 +165,7 @@ func (c *Climber) accept(now time.Duration, o *Offer) {
 }
 
 // weigh takes the answer of a replica that a search has asked.
-func (c *Climber) weigh(now time.Duration, from string, o *Offer, fed bool) {
+func (c *Subscriber) weigh(now time.Duration, from string, o *Offer, fed bool) {
 	s, at := c.search, -1
 	if s != nil {
 		at = slices.IndexFunc(s.asked, func(p place) bool { return p.Name == from })
@@ -193,7 +193,7 @@ func (c *Climber) weigh(now time.Duration, from string, o *Offer, fed bool) {
 	}
 }
 
-func (c *Climber) adopt(now time.Duration, p place, o *Offer) {
+func (c *Subscriber) adopt(now time.Duration, p place, o *Offer) {
 	if c.parent.Name != "" {
 		c.cfg.Send(c.parent.Replica, Up{Leave: true})
 	}
@@ -204,14 +204,14 @@ func (c *Climber) adopt(now time.Duration, p place, o *Offer) {
 }
 
 // cost returns that of the present place.
-func (c *Climber) cost(now time.Duration) int {
+func (c *Subscriber) cost(now time.Duration) int {
 	if c.parent.Name == "" || now-c.heardAt > silence+c.slack || c.Age(now) > staleAfter(len(c.stock.Path))+c.slack {
 		return noPlace
 	}
 	return c.costOf(c.parent.Replica, &c.stock)
 }
 
-func (c *Climber) costOf(parent cluster.Replica, s *Stock) int {
+func (c *Subscriber) costOf(parent cluster.Replica, s *Stock) int {
 	cost := len(s.Path)
 	if s.Reluctant {
 		cost += costOfReluctance
@@ -226,7 +226,7 @@ func (c *Climber) costOf(parent cluster.Replica, s *Stock) int {
 }
 
 // Lost reports that the connection to a replica has ended, or could not be made.
-func (c *Climber) Lost(now time.Duration, name string) {
+func (c *Subscriber) Lost(now time.Duration, name string) {
 	if name == c.parent.Name {
 		c.cfg.Logger.Warn("lost its parent", "parent", name)
 		c.parent = place{}
@@ -236,8 +236,8 @@ func (c *Climber) Lost(now time.Duration, name string) {
 }
 
 // Tick keeps the branch alive, and looks for another if need be. Slack lengthens the wait for a parent.
-func (c *Climber) Tick(now, slack time.Duration) {
-	if c.slack = slack; c.parent.Name != "" && now >= c.pleadAt {
+func (c *Subscriber) Tick(now, slack time.Duration) {
+	if c.slack = slack; c.parent.Name != "" && now >= c.renewAt {
 		c.renew(now, false)
 	}
 	cost := c.cost(now)
@@ -261,13 +261,13 @@ func (c *Climber) Tick(now, slack time.Duration) {
 }
 
 // SetVoters says where the next search begins.
-func (c *Climber) SetVoters(voters []cluster.Replica) { c.cfg.Voters = voters }
+func (c *Subscriber) SetVoters(voters []cluster.Replica) { c.cfg.Voters = voters }
 
-func (c *Climber) around(d time.Duration) time.Duration {
+func (c *Subscriber) around(d time.Duration) time.Duration {
 	return d/2 + time.Duration(c.cfg.Rand.Int64N(int64(d)))
 }
 
-func (c *Climber) startSearch(now time.Duration) {
+func (c *Subscriber) startSearch(now time.Duration) {
 	c.search = new(search)
 	for _, voter := range c.cfg.Voters {
 		c.addPlace(place{voter, c.costOf(voter, &Stock{Path: []string{voter.Name}})})
@@ -279,7 +279,7 @@ func (c *Climber) startSearch(now time.Duration) {
 }
 
 // addPlace keeps the places by cost, and equal ones in a random order.
-func (c *Climber) addPlace(p place) {
+func (c *Subscriber) addPlace(p place) {
 	s := c.search
 	same := func(other place) bool { return other.Name == p.Name }
 	if p.Name == c.cfg.Self.Name || slices.ContainsFunc(s.places, same) || slices.ContainsFunc(s.asked, same) {
@@ -290,13 +290,13 @@ func (c *Climber) addPlace(p place) {
 	s.places = slices.Insert(s.places, from+c.cfg.Rand.IntN(to-from+1), p)
 }
 
-func (c *Climber) askNext(now time.Duration) {
+func (c *Subscriber) askNext(now time.Duration) {
 	s := c.search
 	s.places = slices.DeleteFunc(s.places, func(p place) bool { return p.Name == c.parent.Name })
 	switch {
 	case len(s.places) > 0 && s.places[0].cost < c.cost(now) && len(s.asked) < mostAsked:
 		s.asked, s.places, s.askAt = append(s.asked, s.places[0]), s.places[1:], now+askEvery+c.slack
-		c.plead(now, s.asked[len(s.asked)-1].Replica, true)
+		c.subscribe(now, s.asked[len(s.asked)-1].Replica, true)
 	case now < s.askAt: // an earlier one may yet say yes
 	default:
 		if c.search = nil; c.pause != 0 {
@@ -305,14 +305,14 @@ func (c *Climber) askNext(now time.Duration) {
 	}
 }
 
-func (c *Climber) renew(now time.Duration, rewind bool) {
-	c.pleadAt, c.unconfirmed = now+pleadEvery, 0
-	c.plead(now, c.parent.Replica, rewind)
+func (c *Subscriber) renew(now time.Duration, rewind bool) {
+	c.renewAt, c.unconfirmed = now+renewEvery, 0
+	c.subscribe(now, c.parent.Replica, rewind)
 }
 
-func (c *Climber) plead(now time.Duration, to cluster.Replica, rewind bool) {
-	p := &Plea{From: c.cfg.Self, Sent: now, Last: c.cfg.Log.Last(), Rewind: rewind}
+func (c *Subscriber) subscribe(now time.Duration, to cluster.Replica, rewind bool) {
+	p := &Subscription{From: c.cfg.Self, Sent: now, Last: c.cfg.Log.Last(), Rewind: rewind}
 	c.cfg.Describe(p)
 	c.room = p.Room
-	c.cfg.Send(to, Up{Plea: p})
+	c.cfg.Send(to, Up{Subscription: p})
 }
