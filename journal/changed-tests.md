@@ -396,3 +396,8 @@ Its cuts still let connections open, and deliver the bytes of abandoned ones lat
 Its last step read the new history from an index before all the replicas were killed, and failed once under load. A replica that restarts has only what follows its snapshot, so `gone` is a right answer there.
 The step now reads from the oldest index that the replica says it has, and must still find the new history's write.
 **Review:** pending.
+
+## `intruder_test.go` follows a renamed type
+
+`tree.Plea` is now `tree.Subscription`, in two lines that build a seed for the fuzzer. The seed's bytes are the same.
+**Review:** pending.

@@ -138,10 +138,10 @@ func TestInquiriesDoNotHoldUpAVoter(t *testing.T) {
 
 // FuzzIntruder gives a voter any message from below. The cluster must go on answering.
 func FuzzIntruder(f *testing.F) {
-	plea := &tree.Plea{From: cluster.Replica{Name: "intruder", Site: "A"}, Last: 1, Rewind: true, Room: 1}
+	subscription := &tree.Subscription{From: cluster.Replica{Name: "intruder", Site: "A"}, Last: 1, Rewind: true, Room: 1}
 	f.Add([]byte{}, (&tree.Up{Leave: true, Aside: []byte(`{"inquiry": {"First": 1, "Last": 9, "Disputed": true}}`)}).Marshal())
 	call := machine.Command{Kind: machine.Call, ID: machine.ID{1}, Deadline: epoch.Add(time.Minute).UnixNano(), Method: "open", Args: []byte{24, 2}}
-	f.Add(append(parcelOf(2, 1, ping), parcelOf(2, 2, call.Append(nil))...), (&tree.Up{Plea: plea}).Marshal())
+	f.Add(append(parcelOf(2, 1, ping), parcelOf(2, 2, call.Append(nil))...), (&tree.Up{Subscription: subscription}).Marshal())
 	built := rules(f)
 	f.Fuzz(func(t *testing.T, parcels, message []byte) {
 		up, err := tree.ParseUp(message)
