@@ -39,7 +39,7 @@ type Report struct {
 	govern.Vitals
 	State         status.State
 	Split, Chosen bool          // a fork holds it up; an operator chose its results
-	Sync          time.Duration // the longest of its log's latest syncs
+	Sync          time.Duration // what its log's latest sync took, or has taken so far
 	Wall, Time    int64         // by its own clock; the cluster's as it reckons it, or 0
 	Index         uint64        // the last command released
 	Checkpoint    machine.Checkpoint
