@@ -66,30 +66,69 @@ At 120,000 a second on one machine, with the election already mended, B's and C'
 | **Pulses say which side of a cut their replica is on** | Chosen |
 
 A late client asks its replica for a pulse every 30 ms. If one says that the replica is cut off, or none comes for 100 ms, the client asks its standbys. It moves to the first that is with a majority, which is also the nearest.
-A replica that is merely slow sends pulses and hears a majority, so an overload still moves nobody. The grace for the current replica is now at most one usual wait, which took a frozen leader's gap from 337 to 290 ms.
+A replica that is merely slow sends pulses and hears a majority, so an overload still moves nobody. A client whose replica breaks the connection or refuses asks its standbys at once.
+
+**A wrong turn.** Before that, we capped the current replica's grace at one usual wait, which took a frozen leader's gap from 337 to 290 ms. With a disk that takes 5 s, clients then moved over a difference of 20 ms,
+sent their commands again, and waited for two more syncs. 24 commands of `slow-majority.json` ran out of time, and we took the cap back.
 
 ## Stopping a leader
 
 We guessed that the hand-over was slow. It took 13 ms. The time went in the client: a replica that stops refuses new commands while it still answers earlier ones, and such an answer ended the client's search.
 The commands went back, were refused again, and backed off for 40 to 120 ms. After such a refusal, only a ping now ends the search. The drill has a fault for this, `stop`.
-The gap fell from 126 and 129 ms to between 60 and 95. Two other stops met a stall of the whole machine or its disk, and took 291 and 1,230 ms.
+The gap fell from 126 and 129 ms to between 53 and 95, in six stops. Two others met a stall of the whole machine or its disk, and took 291 and 1,230 ms.
+At 120,000 a second on one saturated machine, where the usual p99 was about 70 ms, it was 105.
 
 ## A site's return
 
 On one machine, the mending of a cut of 30 s stopped all answers for 300 ms, before any voter of A had connected. That was [the drill's own fault](changed-tests.md): its links delivered every abandoned attempt to connect.
 
-We had guessed that the leader suffers from reading old log for three voters, and meant to pace that. After 15 s away at 120,000 a second it was over within a second, and cost one wait of 146 ms, so we did not.
+We had guessed that the leader suffers from reading old log for three voters, and meant to pace that. The log reads at 1.2 GB/s, and after 15 s away at 120,000 a second it was over within a second, so we did not.
+After 50 s away on separate machines, the leader's loop was held up twice, for 42 and 59 ms. Those reads may be the cause, and taking them off the loop is the next thing to try.
 We also wrote a rule against handing the lead back to a voter that still lags. Its test passed without it, because the choice of a successor already weighs that.
 
-While no voter can be spared, every answer waits for the slowest of four, and A's clients pay 44 ms for distance alone. The sweep's target for waiting batches is then three times as strict.
+## While a site is away
+
+Every answer then waits for the slowest of four, and A's clients pay 44 ms for distance alone. On separate machines at 120,000 a second, windows were 60 to 64 ms without background work,
+and 65 to 89 ms with the sweep at its floor and one or two snapshots under way. So while no voter can be spared, the sweep keeps to its strictest target and may take twelve minutes, and each voter lets every other snapshot pass.
+We rejected stopping either, since an outage can last for days.
 
 ## Slow disks
 
-With one needed disk that takes 2 s to sync, the longest wait was 24.6 s, and 14,599 commands met a refusal. There were three causes.
+`slow-majority.json` has a needed disk that takes 5 s to sync, and gave waits of 35 to 40 s. In two runs the longest is now 20.5 and 34 s, depending on whether the log begins a file just then. That is only half mended. There were four causes.
 
+- **A save that begins a new file took four syncs.** Pebble syncs the old file's end, the new file's name and the data, and we synced [the floor](log-store.md). Ours now runs beside the next save.
+  For that one save only the mark guards the file, as it already must for [the last writes before a power cut](log-tail.md). Pebble's three remain, and its first files are small, so a new cluster begins five in its first 8 MB.
+  A fresh cluster that meets such a disk and an election together still has waits of 38 s.
 - **Replicas thought that they were behind.** A slow sync releases a thousand batches at once, and a voter that heard of that 15 ms after another stopped serving. The allowance now grows with the disk's time.
-- **The limit on each client took the wait for a queue,** and held commands back in the clients. It now allows for the disk.
-- **A save that begins a new file takes four syncs.** Pebble syncs the old file's end, the new file's name and the data, and we sync [the floor](log-store.md). Its first files are small, so a new cluster begins five in its first 8 MB.
-  The first two must come in that order. The floor could be synced later, but would then miss a lost file just after a power cut. We kept all four.
+- **Commands were refused as overloaded, or held back.** The limit on each client took the wait for a queue. And a replica's patience fell as soon as a short sync followed a long one, while commands from the long one still waited.
+  We first remembered the long sync everywhere, which would have stalled an election after one hiccup (`slow-syncs-are-forgotten.txt`). Now only commands get that patience.
+- **The lost site's clients waited twice:** for a ping through the election, and then for their commands. They now move first.
 
-The longest wait is now 17 s, in the election, and 720 commands were refused.
+## A stalling voter, with a control
+
+`stutter-5m.json` on one machine of 32 cores, once each and in this order, at 36414f6. The controls keep the upgrade. Figures are the write p99 of windows from 20 s on, in ms.
+
+| | The window in which the upgrade is compiled | The worst other | The median |
+|---|--:|--:|--:|
+| Control, on a host that took half a core | 114 | 240 | 51 |
+| A follower stutters | 60 | 37 | 34 |
+| The leader stutters, and hands over once | 60 | 50 | 36 |
+| Control | 84 | 40 | 33 |
+
+Both are within 1.25 times the worst window of the quieter control. Without the compiling window, the leader's run is just at that limit.
+
+## At full size
+
+Seven machines at 120,000 commands a second in mid-rewrite, one run each. These have the changes to elections, and not yet those to background work.
+
+| | Gap | Before |
+|---|--:|--:|
+| Site A is cut off | 740 and 785 ms | 704 and 1,152 ms |
+| The leader is frozen | 702 ms | |
+| The leader is killed | 499 ms | 310 ms |
+
+**The aim of 300 ms is missed there,** although the elections took 22 ms within a site and 70 between sites. What remains is the backlog.
+
+- The cut itself took up to 200 ms to reach every machine.
+- Site C heard of the new leader 100 ms after it had won, where the distance is 15. The link from B had carried only attestations, and the first append was 256 KB. That fits TCP's slow start, which we have not proved.
+- When the leader alone was lost, one of its neighbours had a slow host, and took over a second to work off the backlog and the extra clients.

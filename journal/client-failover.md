@@ -83,7 +83,7 @@ By now the client had three ways to leave a replica that did not answer, and a w
 The pulses' three verdicts were needless too, since the race itself is the proof. One rule is left: a replica is late when it has answered nothing for twice the usual wait and 15 ms. That grows with an overload by itself.
 
 - Commands keep going to a late replica, and are held only after a refusal. So a pause of the whole cluster costs no extra round trip.
-- After an election every replica answers at about the same time. So the current one gets a quarter as long again as the winning ping took. [Later](a-shorter-gap.md#the-lost-sites-clients) we capped that, and let pulses move a client.
+- After an election every replica answers at about the same time. So the current one gets a quarter as long again as the winning ping took. [Later](a-shorter-gap.md#the-lost-sites-clients) we let pulses move a client too.
 - A ping has no timeout. With a disk that takes 1.2 s, the old 2 s had made the first ones fail. A pulse now only shows whether the connection is alive.
 - A client that has lost its site also pings the third one, since the winner of the race need not be the nearer.
 
