@@ -86,87 +86,87 @@ type search struct {
 func NewSubscriber(cfg SubscriberConfig) *Subscriber { return &Subscriber{cfg: cfg, freshAt: -Never} }
 
 // Parent returns the replica that feeds this one, if any, and what it last offered.
-func (c *Subscriber) Parent() (parent cluster.Replica, offered Stock, ok bool) {
-	return c.parent.Replica, c.stock, c.parent.Name != ""
+func (sub *Subscriber) Parent() (parent cluster.Replica, offered Stock, ok bool) {
+	return sub.parent.Replica, sub.stock, sub.parent.Name != ""
 }
 
 // Seal returns the latest seal that has come down the tree.
-func (c *Subscriber) Seal() Seal { return c.seal }
+func (sub *Subscriber) Seal() Seal { return sub.seal }
 
 // Age returns how long ago the root was last known to serve.
-func (c *Subscriber) Age(now time.Duration) time.Duration { return now - c.freshAt }
+func (sub *Subscriber) Age(now time.Duration) time.Duration { return now - sub.freshAt }
 
 // Stock returns what this observer has for its children, as far as the tree knows.
-func (c *Subscriber) Stock(now time.Duration) Stock {
-	log := c.cfg.Log
+func (sub *Subscriber) Stock(now time.Duration) Stock {
+	log := sub.cfg.Log
 	s := Stock{
-		Path: append(slices.Clip(c.stock.Path), c.cfg.Self.Name), Age: c.Age(now),
-		Base: log.Base(), Last: log.Last(), Behind: log.Last() == 0 || log.Last()+behindBy < c.seal.Index,
+		Path: append(slices.Clip(sub.stock.Path), sub.cfg.Self.Name), Age: sub.Age(now),
+		Base: log.Base(), Last: log.Last(), Behind: log.Last() == 0 || log.Last()+behindBy < sub.seal.Index,
 	}
-	if c.parent.Site == c.cfg.Self.Site {
-		s.Vacancy, s.Guest = c.stock.Vacancy, c.stock.Guest
-	} else if c.room != 0 {
-		s.Vacancy, s.Guest = len(c.stock.Path)+c.room, &c.cfg.Self
+	if sub.parent.Site == sub.cfg.Self.Site {
+		s.Vacancy, s.Guest = sub.stock.Vacancy, sub.stock.Guest
+	} else if sub.room != 0 {
+		s.Vacancy, s.Guest = len(sub.stock.Path)+sub.room, &sub.cfg.Self
 	}
 	return s
 }
 
 // Hear takes a message from a replica that this one has subscribed to. It reports
 // whether that is the parent.
-func (c *Subscriber) Hear(now time.Duration, from string, d Down) bool {
-	if d.History.Began != c.cfg.Log.History().Began {
+func (sub *Subscriber) Hear(now time.Duration, from string, d Down) bool {
+	if d.History.Began != sub.cfg.Log.History().Began {
 		// Only a voter that serves shows which history is the cluster's.
-		if d.Offer == nil || !d.Offer.fresh() || !c.cfg.Log.Meet(d.History) {
+		if d.Offer == nil || !d.Offer.fresh() || !sub.cfg.Log.Meet(d.History) {
 			return false
 		}
-		if c.seal = (Seal{}); from != c.parent.Name {
-			c.parent = place{}
+		if sub.seal = (Seal{}); from != sub.parent.Name {
+			sub.parent = place{}
 		}
 	}
 	if d.Offer != nil {
-		c.consider(now, from, d.Offer)
+		sub.consider(now, from, d.Offer)
 	}
-	if from != c.parent.Name {
+	if from != sub.parent.Name {
 		return false
 	}
-	if d.Seal.Index > c.seal.Index {
-		c.seal = d.Seal
+	if d.Seal.Index > sub.seal.Index {
+		sub.seal = d.Seal
 	}
-	c.cfg.Log.Append(d.Batches)
-	c.unconfirmed += d.bytes()
-	if missed := d.After > c.cfg.Log.Last(); missed && now >= c.rewindAt {
-		c.rewindAt = now + rewindEvery
-		c.renew(now, true)
-	} else if c.unconfirmed > window/4 {
-		c.renew(now, false)
+	sub.cfg.Log.Append(d.Batches)
+	sub.unconfirmed += d.bytes()
+	if missed := d.After > sub.cfg.Log.Last(); missed && now >= sub.rewindAt {
+		sub.rewindAt = now + rewindEvery
+		sub.renew(now, true)
+	} else if sub.unconfirmed > window/4 {
+		sub.renew(now, false)
 	}
 	return true
 }
 
-func (c *Subscriber) consider(now time.Duration, from string, o *Offer) {
-	fed := o.Fed && len(o.Path) > 0 && !slices.Contains(o.Path, c.cfg.Self.Name) && o.Echo <= now
+func (sub *Subscriber) consider(now time.Duration, from string, o *Offer) {
+	fed := o.Fed && len(o.Path) > 0 && !slices.Contains(o.Path, sub.cfg.Self.Name) && o.Echo <= now
 	switch {
-	case from != c.parent.Name:
-		c.weigh(now, from, o, fed)
-	case o.Echo < c.echo: // overtaken
+	case from != sub.parent.Name:
+		sub.weigh(now, from, o, fed)
+	case o.Echo < sub.echo: // overtaken
 	case fed:
-		c.accept(now, o)
+		sub.accept(now, o)
 	default:
-		c.Lost(now, from)
+		sub.Lost(now, from)
 	}
 }
 
-func (c *Subscriber) accept(now time.Duration, o *Offer) {
-	c.stock, c.echo, c.heardAt = o.Stock, o.Echo, now
+func (sub *Subscriber) accept(now time.Duration, o *Offer) {
+	sub.stock, sub.echo, sub.heardAt = o.Stock, o.Echo, now
 	// A parent that is behind with nothing to give is no better than a stale one.
-	if last := c.cfg.Log.Last(); !o.Behind || last == 0 || last < o.Last {
-		c.freshAt = max(c.freshAt, o.Echo-o.Age)
+	if last := sub.cfg.Log.Last(); !o.Behind || last == 0 || last < o.Last {
+		sub.freshAt = max(sub.freshAt, o.Echo-o.Age)
 	}
 }
 
 // weigh takes the answer of a replica that a search has asked.
-func (c *Subscriber) weigh(now time.Duration, from string, o *Offer, fed bool) {
-	s, at := c.search, -1
+func (sub *Subscriber) weigh(now time.Duration, from string, o *Offer, fed bool) {
+	s, at := sub.search, -1
 	if s != nil {
 		at = slices.IndexFunc(s.asked, func(p place) bool { return p.Name == from })
 	}
@@ -174,145 +174,145 @@ func (c *Subscriber) weigh(now time.Duration, from string, o *Offer, fed bool) {
 		return // it will notice our silence
 	}
 	p := s.asked[at]
-	if fed && c.costOf(p.Replica, &o.Stock) < c.cost(now) {
-		c.adopt(now, p, o)
+	if fed && sub.costOf(p.Replica, &o.Stock) < sub.cost(now) {
+		sub.adopt(now, p, o)
 		return
 	}
 	if o.Fed {
-		c.cfg.Send(p.Replica, Up{Leave: true})
+		sub.cfg.Send(p.Replica, Up{Leave: true})
 	}
 	for _, kin := range o.Kin {
 		cost := len(o.Path) + kin.Room
-		if kin.Site != c.cfg.Self.Site {
+		if kin.Site != sub.cfg.Self.Site {
 			cost += 2 * costOfCrossing // only when no voter will have us
 		}
-		c.addPlace(place{kin.Replica, cost})
+		sub.addPlace(place{kin.Replica, cost})
 	}
 	if at == len(s.asked)-1 {
-		c.askNext(now)
+		sub.askNext(now)
 	}
 }
 
-func (c *Subscriber) adopt(now time.Duration, p place, o *Offer) {
-	if c.parent.Name != "" {
-		c.cfg.Send(c.parent.Replica, Up{Leave: true})
+func (sub *Subscriber) adopt(now time.Duration, p place, o *Offer) {
+	if sub.parent.Name != "" {
+		sub.cfg.Send(sub.parent.Replica, Up{Leave: true})
 	}
-	c.cfg.Logger.Info("new parent", "parent", p.Name, "depth", len(o.Path))
-	c.parent, c.search, c.pause, c.lookAt = p, nil, 0, 0
-	c.accept(now, o)
-	c.renew(now, false)
+	sub.cfg.Logger.Info("new parent", "parent", p.Name, "depth", len(o.Path))
+	sub.parent, sub.search, sub.pause, sub.lookAt = p, nil, 0, 0
+	sub.accept(now, o)
+	sub.renew(now, false)
 }
 
 // cost returns that of the present place.
-func (c *Subscriber) cost(now time.Duration) int {
-	if c.parent.Name == "" || now-c.heardAt > silence+c.slack || c.Age(now) > staleAfter(len(c.stock.Path))+c.slack {
+func (sub *Subscriber) cost(now time.Duration) int {
+	if sub.parent.Name == "" || now-sub.heardAt > silence+sub.slack || sub.Age(now) > staleAfter(len(sub.stock.Path))+sub.slack {
 		return noPlace
 	}
-	return c.costOf(c.parent.Replica, &c.stock)
+	return sub.costOf(sub.parent.Replica, &sub.stock)
 }
 
-func (c *Subscriber) costOf(parent cluster.Replica, s *Stock) int {
+func (sub *Subscriber) costOf(parent cluster.Replica, s *Stock) int {
 	cost := len(s.Path)
 	if s.Reluctant {
 		cost += costOfReluctance
 	}
-	if parent.Site == c.cfg.Self.Site {
+	if parent.Site == sub.cfg.Self.Site {
 		return cost
 	}
-	if at := slices.IndexFunc(c.cfg.Voters, func(v cluster.Replica) bool { return v.Name == parent.Name }); at >= 0 {
+	if at := slices.IndexFunc(sub.cfg.Voters, func(v cluster.Replica) bool { return v.Name == parent.Name }); at >= 0 {
 		return cost + costOfCrossing + at*costOfEachVoter
 	}
 	return cost + 2*costOfCrossing
 }
 
 // Lost reports that the connection to a replica has ended, or could not be made.
-func (c *Subscriber) Lost(now time.Duration, name string) {
-	if name == c.parent.Name {
-		c.cfg.Logger.Warn("lost its parent", "parent", name)
-		c.parent = place{}
-	} else if s := c.search; s != nil && s.asked[len(s.asked)-1].Name == name {
-		c.askNext(now)
+func (sub *Subscriber) Lost(now time.Duration, name string) {
+	if name == sub.parent.Name {
+		sub.cfg.Logger.Warn("lost its parent", "parent", name)
+		sub.parent = place{}
+	} else if s := sub.search; s != nil && s.asked[len(s.asked)-1].Name == name {
+		sub.askNext(now)
 	}
 }
 
 // Tick keeps the branch alive, and looks for another if need be. Slack lengthens the wait for a parent.
-func (c *Subscriber) Tick(now, slack time.Duration) {
-	if c.slack = slack; c.parent.Name != "" && now >= c.renewAt {
-		c.renew(now, false)
+func (sub *Subscriber) Tick(now, slack time.Duration) {
+	if sub.slack = slack; sub.parent.Name != "" && now >= sub.renewAt {
+		sub.renew(now, false)
 	}
-	cost := c.cost(now)
+	cost := sub.cost(now)
 	switch {
-	case c.search != nil:
-		if now >= c.search.askAt {
-			c.askNext(now)
+	case sub.search != nil:
+		if now >= sub.search.askAt {
+			sub.askNext(now)
 		}
 	case cost == noPlace:
-		if c.pause == 0 || now >= c.lookAt {
-			c.pause = min(max(2*c.pause, askEvery/2), longestPause)
-			c.startSearch(now)
+		if sub.pause == 0 || now >= sub.lookAt {
+			sub.pause = min(max(2*sub.pause, askEvery/2), longestPause)
+			sub.startSearch(now)
 		}
-	case c.pause != 0 || c.lookAt == 0 || now >= c.lookAt:
-		due := c.pause == 0 && c.lookAt != 0
-		c.pause, c.lookAt = 0, now+c.around(lookEvery)
-		if due && (cost >= costOfCrossing || c.stock.Vacancy != 0 && c.stock.Vacancy < cost) {
-			c.startSearch(now)
+	case sub.pause != 0 || sub.lookAt == 0 || now >= sub.lookAt:
+		due := sub.pause == 0 && sub.lookAt != 0
+		sub.pause, sub.lookAt = 0, now+sub.around(lookEvery)
+		if due && (cost >= costOfCrossing || sub.stock.Vacancy != 0 && sub.stock.Vacancy < cost) {
+			sub.startSearch(now)
 		}
 	}
 }
 
 // SetVoters says where the next search begins.
-func (c *Subscriber) SetVoters(voters []cluster.Replica) { c.cfg.Voters = voters }
+func (sub *Subscriber) SetVoters(voters []cluster.Replica) { sub.cfg.Voters = voters }
 
-func (c *Subscriber) around(d time.Duration) time.Duration {
-	return d/2 + time.Duration(c.cfg.Rand.Int64N(int64(d)))
+func (sub *Subscriber) around(d time.Duration) time.Duration {
+	return d/2 + time.Duration(sub.cfg.Rand.Int64N(int64(d)))
 }
 
-func (c *Subscriber) startSearch(now time.Duration) {
-	c.search = new(search)
-	for _, voter := range c.cfg.Voters {
-		c.addPlace(place{voter, c.costOf(voter, &Stock{Path: []string{voter.Name}})})
+func (sub *Subscriber) startSearch(now time.Duration) {
+	sub.search = new(search)
+	for _, voter := range sub.cfg.Voters {
+		sub.addPlace(place{voter, sub.costOf(voter, &Stock{Path: []string{voter.Name}})})
 	}
-	if c.stock.Guest != nil {
-		c.addPlace(place{*c.stock.Guest, c.stock.Vacancy})
+	if sub.stock.Guest != nil {
+		sub.addPlace(place{*sub.stock.Guest, sub.stock.Vacancy})
 	}
-	c.askNext(now)
+	sub.askNext(now)
 }
 
 // addPlace keeps the places by cost, and equal ones in a random order.
-func (c *Subscriber) addPlace(p place) {
-	s := c.search
+func (sub *Subscriber) addPlace(p place) {
+	s := sub.search
 	same := func(other place) bool { return other.Name == p.Name }
-	if p.Name == c.cfg.Self.Name || slices.ContainsFunc(s.places, same) || slices.ContainsFunc(s.asked, same) {
+	if p.Name == sub.cfg.Self.Name || slices.ContainsFunc(s.places, same) || slices.ContainsFunc(s.asked, same) {
 		return
 	}
 	from, _ := slices.BinarySearchFunc(s.places, p.cost, func(other place, cost int) int { return other.cost - cost })
 	to, _ := slices.BinarySearchFunc(s.places, p.cost+1, func(other place, cost int) int { return other.cost - cost })
-	s.places = slices.Insert(s.places, from+c.cfg.Rand.IntN(to-from+1), p)
+	s.places = slices.Insert(s.places, from+sub.cfg.Rand.IntN(to-from+1), p)
 }
 
-func (c *Subscriber) askNext(now time.Duration) {
-	s := c.search
-	s.places = slices.DeleteFunc(s.places, func(p place) bool { return p.Name == c.parent.Name })
+func (sub *Subscriber) askNext(now time.Duration) {
+	s := sub.search
+	s.places = slices.DeleteFunc(s.places, func(p place) bool { return p.Name == sub.parent.Name })
 	switch {
-	case len(s.places) > 0 && s.places[0].cost < c.cost(now) && len(s.asked) < mostAsked:
-		s.asked, s.places, s.askAt = append(s.asked, s.places[0]), s.places[1:], now+askEvery+c.slack
-		c.subscribe(now, s.asked[len(s.asked)-1].Replica, true)
+	case len(s.places) > 0 && s.places[0].cost < sub.cost(now) && len(s.asked) < mostAsked:
+		s.asked, s.places, s.askAt = append(s.asked, s.places[0]), s.places[1:], now+askEvery+sub.slack
+		sub.subscribe(now, s.asked[len(s.asked)-1].Replica, true)
 	case now < s.askAt: // an earlier one may yet say yes
 	default:
-		if c.search = nil; c.pause != 0 {
-			c.lookAt = now + c.around(c.pause)
+		if sub.search = nil; sub.pause != 0 {
+			sub.lookAt = now + sub.around(sub.pause)
 		}
 	}
 }
 
-func (c *Subscriber) renew(now time.Duration, rewind bool) {
-	c.renewAt, c.unconfirmed = now+renewEvery, 0
-	c.subscribe(now, c.parent.Replica, rewind)
+func (sub *Subscriber) renew(now time.Duration, rewind bool) {
+	sub.renewAt, sub.unconfirmed = now+renewEvery, 0
+	sub.subscribe(now, sub.parent.Replica, rewind)
 }
 
-func (c *Subscriber) subscribe(now time.Duration, to cluster.Replica, rewind bool) {
-	p := &Subscription{From: c.cfg.Self, Sent: now, Last: c.cfg.Log.Last(), Rewind: rewind}
-	c.cfg.Describe(p)
-	c.room = p.Room
-	c.cfg.Send(to, Up{Subscription: p})
+func (sub *Subscriber) subscribe(now time.Duration, to cluster.Replica, rewind bool) {
+	p := &Subscription{From: sub.cfg.Self, Sent: now, Last: sub.cfg.Log.Last(), Rewind: rewind}
+	sub.cfg.Describe(p)
+	sub.room = p.Room
+	sub.cfg.Send(to, Up{Subscription: p})
 }
