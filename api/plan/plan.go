@@ -1,7 +1,7 @@
-// Package plan holds what a rehearsal found that an upgrade would do.
+// Package plan describes what an upgrade would do, as a rehearsal found it.
 //
-// Each replica that rehearsed gives a [Plan] of its own. [Judge] makes one of
-// them, and says what blocks the upgrade.
+// Each replica that rehearsed reports a [Plan] of its own. [Judge] merges them
+// into one, and says what blocks the upgrade.
 package plan
 
 import (

@@ -6,13 +6,14 @@
 // One goroutine, the loop, calls a Replica's methods. Slow work goes to a lane,
 // and its result comes back to the loop.
 //
-// This package is the wiring. Each part below it owns its own state:
+// docs/glossary.md defines the words used here. This package is the wiring.
+// Each part below it owns its own state:
 //
 //	loop        ticks and lanes
 //	wire        the formats of parcels and batches
 //	govern      admission, the pace of background work, and who should lead
 //	members     the voters, and their reports
-//	consensus   Raft, and how far a disk is trusted, and which history a log belongs to
+//	consensus   Raft, with quorums that allow for old disks
 //	order       commands on their way into the log, and the logged time
 //	attest      when a result may leave
 //	apply       execution, which yields the stream of released batches

@@ -1,4 +1,4 @@
-// Package size knows how large this machine is.
+// Package size reports the cores, memory and open files that this process may use.
 package size
 
 import (

@@ -8,11 +8,13 @@
 //	history-*/   a log and snapshot that the cluster's history contradicted
 //
 // A disk may lose things, since its peers can restore them, but it must not lie.
-// Everything read is checked against a checksum. A log appears only by the rename
-// of a complete one, and it holds the blank mark itself, so whatever is missing,
-// and wherever a crash fell, a disk that has lost its log comes back blank. Only
-// Create and Bootstrap make a log that is not. A log that has lost only its end keeps the rest,
-// and the disk reports a [Disk.Doubt].
+// Everything read is checked against a checksum.
+//
+// A disk is blank if it may have forgotten all its votes and acknowledgements, and
+// package consensus then does not count it. The flag is kept inside the log, and a log
+// appears only by the rename of a complete one. So wherever a crash fell, a disk that has
+// lost its log comes back blank. Only Create and Bootstrap make a log that is not blank.
+// A log that has lost only its end keeps the rest, and the disk reports a [Disk.Doubt].
 package storage
 
 import (

@@ -1,11 +1,11 @@
 // Package sim runs whole clusters of the production replica, state machine and
 // sandbox in one goroutine, over a simulated network, disks and clocks.
 //
-// A seed decides everything: the cluster's size, the weather, each fault and
-// each command. So a failure replays exactly. A run is a storm, with upgrades
-// in it, and then a calm in which the cluster must finish all that it was
-// given. It is judged by what clients were told (check.go), and by what is on
-// the wire and the disks (oracle.go).
+// A seed decides everything: the cluster's size, the network's delays and losses,
+// each fault and each command. So a failure replays exactly. A run has two phases: a
+// storm of faults and upgrades, and then a calm in which the cluster must finish all
+// that it was given. It is judged by what clients were told (check.go), and by what is
+// on the wire and the disks (oracle.go).
 package sim
 
 import (

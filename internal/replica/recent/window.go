@@ -9,7 +9,7 @@
 //  1. A window holds every write after its oldest index, up to its head. Where a snapshot would leave a
 //     hole, it drops all that came before. A reader who is behind the oldest index is told so.
 //  2. A reader takes nothing past the last released index. Writes beyond it may yet be undone.
-//  3. What was released stays as it is. A replica that rebuilds its state runs those commands again unheard.
+//  3. What was released stays as it is. A replica that rebuilds its state runs those commands again, but does not append them.
 //
 // The window never waits for a reader, and keeps nothing for one.
 package recent

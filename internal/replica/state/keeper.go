@@ -1,10 +1,11 @@
-// Package state looks after a replica's copy of the replicated state. It gets one
-// from a snapshot, writes snapshots of it, trims the log behind them, and gives the
-// state up when it proves wrong or too old.
+// Package state manages the life of a replica's copy of the replicated state. It loads
+// the state from a snapshot, fetching one from a peer if need be. It writes new snapshots,
+// and trims the log behind them. It discards the state and starts again when that has
+// diverged from the majority's, or is too far behind to catch up from the log.
 //
 //	Empty --> Fetching --> Empty --> Loading --> Live --> Empty
 //
-// Any of these may lead to Halted, which only a restart or an operator's choice ends.
+// Any of these phases may lead to Halted, which only a restart or an operator ends.
 package state
 
 import (

@@ -4,9 +4,9 @@
 // gRPC or net/http sees them, and given back only once they are known to be gone.
 // So the count errs high, and against whoever sends what is never used.
 //
-// When the accounts pass the limit, the member that holds most loses the connection
-// that holds most. Making it wait would not do: half a message is freed only by
-// reading more. To a client a closed connection is like any other, and it resends.
+// When the total passes the limit, the replica closes the largest connection of the
+// caller that holds the most. Pausing that connection would not help, since half a message
+// is freed only by reading the rest. The client reconnects and resends, as after any break.
 package budget
 
 import (

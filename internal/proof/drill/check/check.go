@@ -1,8 +1,8 @@
-// Package check holds a history to the promises.
+// Package check checks a history, the record of what clients sent and got back.
 //
 // The Checker replays every answered command in order of index through the
-// independent model, at its logged time, and compares the whole answer. That
-// trusts the indexes only as a witness: it also checks that they are distinct and
+// independent model, at its logged time, and compares the whole answer. It
+// does not take the indexes on trust: it also checks that they are distinct and
 // agree with real time, so together the checks prove the history linearizable.
 // Indexes have gaps, since resends and the replicas' own commands take some.
 //
