@@ -17,6 +17,8 @@ var (
 
 	code     = regexp.MustCompile("(?s)```.*?```|`[^`\n]*`")
 	link     = regexp.MustCompile(`\]\(([^)#:]*)(#[^)]*)?\)`) // a colon makes it absolute
+	heading  = regexp.MustCompile(`(?m)^#+ (.*)`)
+	unlinked = regexp.MustCompile(`[^\pL\pN_ -]`) // what a heading loses in its anchor
 	testName = regexp.MustCompile(`(?m)^func (Test\w+)`)
 	evidence = regexp.MustCompile("`(Test\\w+|[\\w-]+\\.(?:txt|txtar|json))`")
 )
@@ -66,6 +68,31 @@ func TestLinksResolve(t *testing.T) {
 			if _, err := fs.Stat(root, path.Join(path.Dir(document), target)); err != nil {
 				t.Errorf("%s links to %s, which does not exist", document, target)
 			}
+		}
+	}
+}
+
+func TestLinksToHeadingsResolve(t *testing.T) {
+	for _, document := range filesEnding(t, ".md") {
+		for _, match := range link.FindAllStringSubmatch(code.ReplaceAllString(text(t, document), ""), -1) {
+			target, anchor := document, strings.TrimPrefix(match[2], "#")
+			if match[1] != "" {
+				target = path.Join(path.Dir(document), match[1])
+			}
+			if anchor != "" && !slices.ContainsFunc(matches(heading, text(t, target)), func(title string) bool {
+				return strings.ReplaceAll(unlinked.ReplaceAllString(strings.ToLower(title), ""), " ", "-") == anchor
+			}) {
+				t.Errorf("%s links to #%s, which is no heading of %s", document, anchor, target)
+			}
+		}
+	}
+}
+
+func TestTheDocumentsAreIndexed(t *testing.T) {
+	listed := append(links(t, "docs/README.md"), "README.md")
+	for _, document := range filesEnding(t, ".md") {
+		if page, ok := strings.CutPrefix(document, "docs/"); ok && !slices.Contains(listed, page) {
+			t.Errorf("add a line for %s to docs/README.md", page)
 		}
 	}
 }
