@@ -88,6 +88,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [The audit's runs](audit.md): every one, and a review of its own corrections.
 - [Attacking our own cluster](attacks.md): what held, what an observer's key could do, one budget for clients' memory, a seat for everyone, replies that wait, the fuzzing, and a second round that found a crash.
 - [Reading it afresh](reading-it-afresh.md): what a newcomer reshaped, and what stayed.
+- [Words for strangers](words.md): why the documents were rewritten, and which names changed or stayed.
 - [The simulator](simulator.md): seeds, stories and planted bugs.
 - [One history, replayed every way](replay-and-its-figures.md): and what a command costs.
 - [An independent model](independent-model.md): Lanterna again, from its specification alone.
