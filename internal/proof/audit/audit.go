@@ -28,6 +28,7 @@ type audit struct {
 	template []byte
 	tokens   atomic.Uint64
 	highest  atomic.Uint64 // index answered
+	fed      uint64        // the feed has been followed through this index
 	stopPoll func()
 	stopLoad func()
 	backup   backup
@@ -36,6 +37,7 @@ type audit struct {
 
 	mu         sync.Mutex
 	history    history.History
+	named      string             // the history of the last answer
 	modules    map[string]*module // by hash
 	rollbacks  []rollback
 	violations []history.Violation
@@ -66,12 +68,18 @@ func (a *audit) launch(binary string) {
 
 // annex starts seven voters of another cluster, made by init or restore with these arguments, on a mesh of its own.
 func (a *audit) annex(args ...string) (b *audit, end func()) {
+	b, end = a.startAnnex(args...)
+	must(b.Run("status", "--wait", patience.String(), "--credentials", b.home+"/operator"))
+	return b, end
+}
+
+// startAnnex is annex without the wait until they serve.
+func (a *audit) startAnnex(args ...string) (b *audit, end func()) {
 	b, home := newAudit(), must(os.MkdirTemp(*dir, "annex-"))
 	b.Mesh, b.random, b.began = must(mesh.New(a.Workshop)), a.random, a.began
 	b.replicas = must(b.Make(home, mesh.Size, args...))
 	b.callers = connect(home)
 	b.start(voters...)
-	must(b.Run("status", "--wait", patience.String(), "--credentials", home+"/operator"))
 	return b, func() {
 		b.kill(voters...)
 		b.close()
@@ -141,6 +149,7 @@ func (a *audit) finish() {
 	a.say("resending old commands, and reading %d records", len(keys))
 	a.resendOld(a.history.Commands)
 	a.checkLayouts(a.readAll(keys))
+	a.drainFeed()
 	a.checkAgreement()
 	a.stopPoll()
 	a.history.Versions = a.checkVersions()
@@ -168,7 +177,12 @@ func (a *audit) checkHistory(prefix string, h *history.History) {
 			a.fail(prefix+v.Check, "%s", v.Detail)
 		}
 	}
-	a.say("%schecked %d commands and %d statuses; violations: %v", prefix, len(h.Commands), len(h.Statuses), counts)
+	fed := 0
+	for _, r := range h.Readings {
+		fed += len(r.Writes)
+	}
+	a.say("%schecked %d commands, %d statuses, %d lines of the feed and %d exports; violations: %v",
+		prefix, len(h.Commands), len(h.Statuses), fed, len(h.Exports), counts)
 }
 
 // save writes the history, with one JSON value on each line.
@@ -185,6 +199,9 @@ func (a *audit) save() {
 	}
 	for _, s := range a.history.Statuses {
 		check(lines.Encode(s))
+	}
+	for _, r := range a.history.Readings {
+		check(lines.Encode(r))
 	}
 	check(out.Flush())
 	check(file.Close())

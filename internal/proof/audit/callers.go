@@ -260,7 +260,12 @@ func (k *callers) metric(replica int, series string) float64 {
 }
 
 // status returns a replica's account of itself, which is empty if it gives none.
-func (k *callers) status(replica int) (s history.Status) {
+func (k *callers) status(replica int) history.Status { return statusAs[history.Status](k, replica) }
+
+// account is status with every field.
+func (k *callers) account(replica int) client.Status { return statusAs[client.Status](k, replica) }
+
+func statusAs[S any](k *callers, replica int) (s S) {
 	response, err := k.peek.Get("https://" + k.places[replica].Address + "/v1/status")
 	if err != nil {
 		return s

@@ -41,6 +41,9 @@ var episodes = map[string]func(*audit){
 	"lifetime": (*audit).lifetime, "quotas": (*audit).quotas, "batch": (*audit).batch,
 	"late": (*audit).late, "twins": (*audit).twins,
 	"treacle": (*audit).treacle, "triangle": (*audit).triangle, "crush": (*audit).crush, "diameter": (*audit).diameter,
+	"restarts": (*audit).restarts, "excusal": (*audit).excusal, "launder": (*audit).launder, "margin": (*audit).margin, "tumult": (*audit).tumult,
+	"eavesdrop": (*audit).eavesdrop, "archive": (*audit).archive, "kafka": (*audit).kafka,
+	"bootstrap": (*audit).bootstrap, "detour": (*audit).detour, "relays": (*audit).relays,
 }
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.

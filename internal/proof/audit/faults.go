@@ -34,9 +34,16 @@ func others(replicas []int) []int {
 	return slices.DeleteFunc(slices.Clone(voters), func(i int) bool { return slices.Contains(replicas, i) })
 }
 
+func (a *audit) shuffled(replicas []int) (order []int) {
+	for _, at := range a.random.Perm(len(replicas)) {
+		order = append(order, replicas[at])
+	}
+	return order
+}
+
 // lineup returns the voters in random order, but with the leader first.
 func (a *audit) lineup() []int {
-	order := a.random.Perm(len(voters))
+	order := a.shuffled(voters)
 	if at := slices.IndexFunc(order, func(i int) bool { return a.status(i).Role == "leader" }); at > 0 {
 		order[0], order[at] = order[at], order[0]
 	}
@@ -67,14 +74,23 @@ func (a *audit) signal(fault string, signal syscall.Signal, replicas ...int) {
 	a.did(fault, replicas...)
 }
 
-// kill cuts the power, so that voters lose their witnesses and cannot tell whether their disks are old. rig.Crash would spare those.
-func (a *audit) kill(replicas ...int) {
-	var processes []*rig.Process
+func (a *audit) processes(replicas []int) (list []*rig.Process) {
 	for _, i := range replicas {
-		processes = append(processes, a.replicas[i])
+		list = append(list, a.replicas[i])
 	}
-	check(rig.PowerCut(processes...))
+	return list
+}
+
+// kill cuts the power, so that voters lose their witnesses and cannot tell whether their disks are old.
+func (a *audit) kill(replicas ...int) {
+	check(rig.PowerCut(a.processes(replicas)...))
 	a.did("kill", replicas...)
+}
+
+// slay kills only the processes. Their machines stay up, so voters keep their witnesses.
+func (a *audit) slay(replicas ...int) {
+	rig.Crash(a.processes(replicas)...)
+	a.did("slay", replicas...)
 }
 
 // terminate stops replicas as an operator would. Their machines stay up, so voters keep their witnesses.
@@ -166,7 +182,7 @@ func (a *audit) showStatus() {
 
 // whole waits until every member answers.
 func (a *audit) whole() bool {
-	waiting := slices.Clone(members)
+	waiting := slices.Concat(voters, observers)
 	return eventually(patience, func() bool {
 		waiting = slices.DeleteFunc(waiting, a.answers)
 		return len(waiting) == 0

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -108,6 +109,7 @@ func (a *audit) keep(c *history.Command, got history.Attempt) int {
 	c.Attempts = append(c.Attempts, got)
 	if got.Answer != nil {
 		a.highest.Store(max(a.highest.Load(), got.Answer.Index))
+		a.named = cmp.Or(got.History, a.named)
 	}
 	return len(c.Attempts)
 }
@@ -125,11 +127,11 @@ func (a *audit) insistOn(replicas []int, c *history.Command, limit time.Duration
 func (a *audit) send(c *history.Command, random *rand.Rand) {
 	var twin sync.WaitGroup
 	defer twin.Wait()
-	if other := random.IntN(len(members)); keyed(c) && random.IntN(20) == 0 && *upgrades == 0 {
+	if other := members[random.IntN(len(members))]; keyed(c) && random.IntN(20) == 0 && *upgrades == 0 {
 		twin.Go(func() { a.attempt(c, other, true) })
 	}
 	for try := range 3 {
-		got := a.attempt(c, random.IntN(len(members)), random.IntN(5) == 0)
+		got := a.attempt(c, members[random.IntN(len(members))], random.IntN(5) == 0)
 		if *upgrades > 0 && keyed(c) && got.Unknown {
 			a.insist(c, patience) // now, since its receipt will be gone by the end
 		}
@@ -144,8 +146,9 @@ func (a *audit) send(c *history.Command, random *rand.Rand) {
 	}
 }
 
-// startLoad sends commands at the rate, whether or not earlier ones were answered, up to a bound.
+// startLoad sends commands at the rate, whether or not earlier ones were answered, up to a bound. It also reads the feed.
 func (a *audit) startLoad() (stop func()) {
+	stopReaders := sync.OnceFunc(a.startReaders())
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -158,7 +161,7 @@ func (a *audit) startLoad() (stop func()) {
 			}
 		}
 	})
-	return func() { cancel(); running.Wait() }
+	return func() { cancel(); running.Wait(); stopReaders() }
 }
 
 // insistAll gets an answer to every command. The run cannot be judged without them.

@@ -21,6 +21,7 @@ var (
 	only     = flag.String("only", "", "run only these episodes, separated by commas")
 	part     = flag.String("part", "1/1", "run only this part of the episodes, so that several runs can share them")
 	upgrades = flag.Int("upgrades", 0, "in place of faults, run this many upgrades in a row")
+	changes  = flag.Int("changes", 0, "in place of the episodes, change the binaries and the level, and then the voters this many times")
 	cluster  = flag.String("cluster", "", "start and harm nothing: audit the running cluster whose caller/ and operator/ are in this folder")
 	rate     = flag.Int("rate", 1500, "commands a second")
 	accounts = flag.Int("accounts", 20_000, "accounts to open")
@@ -41,15 +42,20 @@ func main() {
 	log.Printf("seed %d, in %s", *seed, *dir)
 
 	a, length := newAudit(), time.Duration(*minutes*float64(time.Minute))
-	if *cluster != "" {
+	switch {
+	case *cluster != "":
 		a.attach(*cluster)
-	} else {
+	case *changes > 0:
+		a.found(build())
+	default:
 		a.launch(build())
 	}
 	a.begin()
 	switch {
 	case a.remote():
 		a.operate(length)
+	case *changes > 0:
+		a.reshape(*changes)
 	case *upgrades > 0:
 		a.upgradeForYears(*upgrades)
 	default:
@@ -75,14 +81,22 @@ func source() string {
 func build() string {
 	binary, source := filepath.Join(*dir, "rulebook"), source()
 	if !*tree {
-		check(os.Mkdir(source, 0o755))
-		log.Printf("building commit %s", run(".", "git", "rev-parse", "--short", *commit))
-		run(".", "git", "archive", "-o", filepath.Join(source, "source.tar"), *commit)
-		run(source, "tar", "xf", "source.tar")
+		unpack(*commit, source)
 	}
-	run(source, "go", "build", "-trimpath", "-buildvcs=false", "-tags", "faults", "-o", binary, "./cmd/rulebook")
+	compile(source, binary)
 	run(".", binary, "build", "./internal/proof/audit/rules", "-o", filepath.Join(*dir, "rules.wasm"))
 	return binary
+}
+
+func unpack(commit, source string) {
+	check(os.Mkdir(source, 0o755))
+	log.Printf("building commit %s", run(".", "git", "rev-parse", "--short", commit))
+	run(".", "git", "archive", "-o", filepath.Join(source, "source.tar"), commit)
+	run(source, "tar", "xf", "source.tar")
+}
+
+func compile(source, binary string) {
+	run(source, "go", "build", "-trimpath", "-buildvcs=false", "-tags", "faults", "-o", binary, "./cmd/rulebook")
 }
 
 func run(in, name string, args ...string) string {

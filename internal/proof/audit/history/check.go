@@ -33,6 +33,8 @@ func Check(h *History) []Violation {
 	c.clockAlarms()
 	c.shown(ran)
 	c.replay(ran)
+	c.feed(ran)
+	c.exports(ran)
 	c.schedules(ran)
 	if !h.Partial {
 		c.probations(ran)
@@ -130,12 +132,7 @@ func (c *checker) versionAt(index uint64) Version {
 // replay runs the model in index order, and compares every answer.
 func (c *checker) replay(ran []execution) {
 	m := newModel(c.Versions)
-	doubts := map[string]*Command{}
-	for _, command := range c.Commands {
-		if command.Loose && command.InDoubt() {
-			doubts[command.Args.Account] = command
-		}
-	}
+	doubts := c.looseDoubts()
 	noise := map[uint32]uint64{}
 	for _, e := range ran {
 		got, v := e.answer, c.versionAt(e.answer.Index)

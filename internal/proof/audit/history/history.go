@@ -11,6 +11,8 @@ type History struct {
 	Versions  []Version
 	Statuses  []Status
 	Cuts      []Cut
+	Readings  []Reading
+	Exports   []Export
 	Overrides []Span  // in which an operator vouched or resolved, until the cluster was whole again
 	Remote    *Remote // nil unless someone else dealt the faults
 	Partial   bool    // the list of versions may describe more than the commands do, as after a restore
@@ -65,6 +67,8 @@ type Command struct {
 	Method string
 	Args   Args
 	Made   time.Duration
+	// Caller, if it is set, is the name that the feed must show.
+	Caller string `json:",omitempty"`
 	// Loose is set for a top-up that is never resent. It has an account of its own,
 	// so not knowing its fate leaves every other command checkable.
 	Loose bool `json:",omitempty"`

@@ -29,6 +29,7 @@ type Mesh struct {
 	ports  []int // for clients, and then for peers
 	routes [Members][Size]string
 	doors  [Members]string
+	gates  gates
 }
 
 // New lays out a mesh in a workshop.

@@ -1,16 +1,21 @@
 package mesh
 
 import (
+	"sync"
 	"time"
 
 	"example.com/rulebook/internal/proof/rig/wan"
 )
 
+// places leaves room for every voter that a cluster can have in its life, and an observer.
+const places = 64
+
 // Network is a link from each replica to each voter, and from the Guest to each member. Observers reach one another directly.
 // Bytes that meet a cut wait, as they would in TCP, so they arrive late when it heals.
 type Network struct {
-	ways  [Members + 1][Members + 1]wan.Direction
-	links [Members + 1][]*wan.Link // by who dials them
+	ways  [places][places]wan.Direction
+	mu    sync.Mutex
+	links [places][]*wan.Link // by who dials them
 }
 
 // link returns the address at which from reaches to.
@@ -19,6 +24,8 @@ func (n *Network) link(from, to int, target string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	n.links[from] = append(n.links[from], l)
 	return l.Addr(), nil
 }
@@ -37,6 +44,8 @@ func (n *Network) Mend(from, to int) { n.ways[from][to].Mend() }
 
 // Break closes the connections that these have dialled.
 func (n *Network) Break(dialers ...int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	for _, from := range dialers {
 		for _, l := range n.links[from] {
 			l.Break()

@@ -1,0 +1,157 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/rulebook/internal/proof/audit/history"
+)
+
+// detour makes a voter lag, so that it passes its HTTP calls to a neighbour, and then harms the neighbours.
+// Each call must run at most once, with a key or without, and under its caller's name. A method that the caller lacks must never run.
+func (a *audit) detour() {
+	name, folder := a.admit("--methods", "topup")
+	k := connectAs(a.home, folder)
+	defer k.close()
+	for round := range 3 {
+		i := a.lineup()[1+a.random.IntN(6)]
+		before := a.metric(i, "rulebook_passed_calls_total")
+		var sending sync.WaitGroup
+		stop := a.repeat(func(random *rand.Rand) {
+			c, way, twin := a.loose(), 2*random.IntN(2), voters[random.IntN(len(voters))]
+			switch c.Caller = name; random.IntN(10) {
+			case 0:
+				c.Method = "gift"
+			case 1, 2, 3, 4:
+				c.Loose, c.Foreign, c.Args.Account = false, true, "a3"
+			}
+			sending.Go(func() {
+				got := a.record(c, func() history.Attempt { return k.anyWay(way, i, c) })
+				if c.Method == "gift" && got.Answer != nil {
+					a.fail("access", "%s let credentials for topup call gift", roster[i])
+				}
+				if keyed(c) {
+					eventually(patience, func() bool {
+						return a.record(c, func() history.Attempt { return k.anyWay(way, twin, c) }).Answer != nil
+					})
+				}
+			})
+			time.Sleep(3 * time.Millisecond)
+		})
+		a.did("lag", i)
+		for range 6 {
+			for _, from := range others([]int{i}) {
+				a.Net.Lag(from, i, time.Duration(a.random.IntN(30))*time.Millisecond)
+			}
+			calm := a.stutter(400*time.Millisecond, i)
+			a.linger(2 * time.Second)
+			if round > 0 {
+				neighbours := slices.DeleteFunc(others([]int{i}), func(j int) bool { return roster[j][0] != roster[i][0] })
+				a.slay(neighbours...)
+				a.start(neighbours...)
+			}
+			calm()
+		}
+		between(voters, []int{i}, a.Net.Mend)
+		stop()
+		sending.Wait()
+		a.say("  %s passed on %v calls", roster[i], a.metric(i, "rulebook_passed_calls_total")-before)
+		a.mustRecover("a voter lagged")
+	}
+}
+
+// relays lets observers pass on only one method of a name. No other may run through them, also after a power cut with old and empty disks.
+func (a *audit) relays() {
+	name, folder := a.admit()
+	k := connectAs(a.home, folder)
+	defer k.close()
+	a.did("limit relays")
+	check(a.cli(nil, "relays", "caller", "operator", name+":topup"))
+	for range 2 {
+		var barred []*history.Command
+		for _, i := range slices.Concat(observers, voters[:1]) {
+			for way := range ways - 1 {
+				for _, method := range []string{"topup", "gift"} {
+					var got history.Attempt
+					want := ""
+					if method == "gift" && slices.Contains(observers, i) {
+						want = "not_relayed"
+					}
+					if !eventually(patience/3, func() bool {
+						c := a.loose()
+						if c.Method, c.Caller = method, name; want != "" {
+							barred = append(barred, c)
+						}
+						got = a.record(c, func() history.Attempt { return k.anyWay(way, i, c) })
+						return got.Code == want || got.Answer != nil
+					}) || got.Code != want {
+						a.fail("relays", "%s by way %d at %s got %+v", method, way, roster[i], got)
+					}
+				}
+			}
+		}
+		if found := a.fates(voters, barred); len(found) > 0 {
+			a.fail("relays", "%d calls ran that observers may not pass on", len(found))
+		}
+		a.kill(members...)
+		a.forget(slices.Concat(a.some(voters, 3), observers[:3])...)
+		a.start(members...)
+		a.mustRecover("a power cut")
+	}
+	check(a.cli(nil, "relays", "*"))
+}
+
+// bootstrap starts another cluster on empty volumes, and cuts its power as it gets its first state. Run again, the command must finish that,
+// and then change nothing. Once a majority of the volumes is lost it must refuse, and a stale copy of its folder must not reuse the history's name.
+func (a *audit) bootstrap() {
+	b, end := a.startAnnex("init", "--empty-volumes", "--rules", *dir+"/rules.wasm")
+	defer end()
+	defer func() { a.violations = append(a.violations, b.violations...) }()
+	stale := b.home + ".stale"
+	for _, i := range voters {
+		eventually(patience, func() bool { return b.account(i).Volume != "" })
+	}
+	b.kill(voters...)
+	check(os.CopyFS(stale, os.DirFS(b.home)))
+	b.start(voters...)
+	bootstrap := func(folder string, limit time.Duration) error {
+		return errorOf(b.Run("bootstrap", "--dir", folder, "--timeout", limit.String()))
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var first sync.WaitGroup
+	first.Go(func() { _, _ = b.Workshop.Run(ctx, "bootstrap", "--dir", b.home) }) // it is cut short
+	eventually(patience, func() bool { _, err := os.Stat(b.home + "/first-start.json"); return err == nil })
+	a.linger(300 * time.Millisecond)
+	b.kill(voters...)
+	cancel()
+	first.Wait()
+	b.wipe(b.shuffled(voters)[:a.random.IntN(4)]...)
+	b.start(voters...)
+	if err := bootstrap(b.home, patience); err != nil {
+		a.fail("bootstrap", "it does not finish after a power cut: %v", err)
+		return
+	}
+	paid := []*history.Command{b.loose()}
+	paid[0].Loose = false
+	b.insistAt(voters, paid)
+	name := b.latestHistory()
+	_ = bootstrap(stale, 5*time.Second) // whatever it says, it must do no harm
+	if err := bootstrap(b.home, patience); err != nil || len(b.fates(voters, paid)) != 1 || b.latestHistory() != name {
+		a.fail("bootstrap", "a second run changed something, or failed: %v", err)
+	}
+	for _, lost := range [][]int{b.shuffled(voters)[:4], voters} {
+		b.kill(voters...)
+		b.wipe(lost...)
+		b.start(voters...)
+		if bootstrap(b.home, 10*time.Second) == nil || len(lost) == 4 && bootstrap(stale, 10*time.Second) == nil || slices.ContainsFunc(voters, b.answers) {
+			a.fail("bootstrap", "it began an empty ledger after %d volumes were lost", len(lost))
+		}
+	}
+	if bootstrap(stale, patience/3) == nil && (len(b.fates(voters, paid)) > 0 || b.latestHistory() == name) {
+		a.fail("history", "a second first start kept the name %s", name)
+	}
+}

@@ -1,0 +1,310 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/rulebook/api"
+	membership "example.com/rulebook/api/voters"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/proof/audit/mesh"
+	"example.com/rulebook/internal/proof/rig"
+)
+
+// firstRelease is the commit of the release that has only format level 1.
+const firstRelease = "11f3896"
+
+// seat makes room for a member under a new name, and returns its place in the roster.
+func (a *audit) seat(name string) (int, mesh.Seat) {
+	s := must(a.Seat(filepath.Join(*dir, "cluster", name)))
+	roster, a.replicas = append(roster, name), append(a.replicas, s.Process)
+	return len(roster) - 1, s
+}
+
+// install chooses the program of the replicas' next starts.
+func (a *audit) install(binary string, replicas ...int) {
+	for _, i := range replicas {
+		check(os.RemoveAll(mesh.Binary(a.replicas[i])))
+		check(os.Symlink(binary, mesh.Binary(a.replicas[i])))
+	}
+}
+
+// found starts seven voters and an observer of the first release, in seats, so that more can join them.
+func (a *audit) found(binary string) {
+	shop, home, old := must(rig.Open("")), filepath.Join(*dir, "cluster"), filepath.Join(*dir, "first")
+	unpack(firstRelease, old+".source")
+	compile(old+".source", old)
+	check(os.RemoveAll(old + ".source"))
+	shop.Binary = old
+	a.Mesh, a.template = &mesh.Mesh{Workshop: shop}, must(os.ReadFile(filepath.Join(*dir, "rules.wasm")))
+	roster, observers, members = nil, []int{mesh.Size}, members[:mesh.Size+1]
+	args := []string{"init", "--dir", home, "--rules", a.module(1, "none").file()}
+	for _, name := range mesh.Names[:mesh.Size] {
+		_, s := a.seat(name)
+		args = append(args, "--replica", s.Place)
+	}
+	must(a.Run(args...))
+	_, s := a.seat("do1")
+	must(a.Run("credentials", s.Place, "--role", "observer", "--front-door", "--dir", home))
+	shop.Binary = binary
+	a.callers = connect(home)
+	a.install(old, members...)
+	a.start(members...)
+}
+
+// reshape replaces the binaries, raises the level, and changes the voters some number of times, all under faults and beside two archivers.
+func (a *audit) reshape(times int) {
+	a.say("episode levels")
+	a.levels()
+	shelf := a.startArchive()
+	for round := 0; round < times && len(a.violations) == 0; round++ { // after a violation, we cannot tell who votes
+		c := a.planChange()
+		a.copyDisks(voters...)
+		if round%3 == 2 {
+			a.say("episode haunt: %v, of %v", c.args[1:3], names(voters))
+			a.haunt(c)
+		} else {
+			a.say("episode reshape: %v, of %v", c.args[1:3], names(voters))
+			a.harmChange(c)
+		}
+		a.mustHaveChanged(c)
+		a.checkLogs()
+	}
+	a.checkArchive(shelf)
+	a.regroup(func() { members = slices.Concat(voters, observers) })
+}
+
+// levels mixes the two releases under faults, goes back, and goes forward again. The level may rise only once every voter has the new one.
+func (a *audit) levels() {
+	old, wait := filepath.Join(*dir, "first"), a.rewrite()
+	roll := func(binary string, replicas ...int) {
+		a.did("install "+filepath.Base(binary), replicas...)
+		a.install(binary, replicas...)
+		for _, i := range replicas {
+			[]func(...int){a.terminate, a.slay, a.kill}[a.random.IntN(3)](i)
+			a.start(i)
+			a.mustAnswer("a new binary", i)
+		}
+	}
+	raise, order := func() error { return a.cli(nil, "level", "--raise", "2", "--yes") }, a.shuffled(voters)
+	a.copyDisks(members...)
+	roll(a.Binary, order[:4]...)
+	a.rage(voters, order[2:5], 6)
+	a.mustRecover("faults among two releases")
+	roll(old, order[:2]...)
+	roll(a.Binary, slices.Concat(order[:2], order[4:6], observers)...)
+	a.mustSucceed(wait)
+	_, err := a.operator.RaiseLevel(context.Background(), 2)
+	if err == nil || raise() == nil {
+		a.fail("format", "the level rose while a voter lacked it")
+	}
+	roll(a.Binary, order[6])
+	if _, err := a.operator.ChangeVoters(context.Background(), membership.Change{Step: membership.Remove, Member: membership.Member{Name: roster[0]}, Force: true}); err == nil {
+		a.fail("format", "a voter was removed at level 1")
+	}
+	raised := make(chan bool)
+	go func() { raised <- eventually(patience, func() bool { return raise() == nil }) }()
+	a.linger(300 * time.Millisecond)
+	a.kill(voters...)
+	a.start(voters...)
+	if !<-raised {
+		a.fail("format", "the level does not rise: %v", raise())
+	}
+	a.mustRecover("raising the level")
+
+	three := order[:3] // the old release returns on a disk of each level, and on an empty one
+	a.kill(three...)
+	check(a.replicas[three[0]].ReplaceDisk(a.replicas[three[0]].Dir + ".old"))
+	a.wipe(three[1])
+	a.install(old, three...)
+	a.excuse(exits, three...)
+	end := a.silent(three...)
+	a.start(three...)
+	a.mustServe("three binaries lack the level")
+	for _, i := range three {
+		if !eventually(patience/2, func() bool { return !a.replicas[i].Running() || a.status(i).State == "halted" }) {
+			a.fail("format", "it lacks the level, and has neither halted nor stopped: %+v", a.status(i))
+		}
+	}
+	a.kill(three...)
+	end()
+	a.install(a.Binary, three...)
+	a.start(three...)
+	a.mustRecover("binaries that were too old")
+	a.checkLogs()
+}
+
+// regroup stops all that reads the roster, while that is edited.
+func (a *audit) regroup(edit func()) {
+	a.stopLoad()
+	a.stopPoll()
+	edit()
+	a.stopPoll, a.stopLoad = a.poll(), a.startLoad()
+}
+
+// change is one run of `rulebook voters`. Each of in and out has one replica or none.
+type change struct {
+	args    []string
+	in, out []int
+	fewest  int // voters, at any moment of it
+}
+
+// planChange chooses to add, remove or move a voter, so that there are from three to nine.
+func (a *audit) planChange() (c change) {
+	verb := []string{"add", "remove", "remove", "move", "move"}[a.random.IntN(5)]
+	if len(voters) == 3 && verb == "remove" {
+		verb = "add"
+	} else if len(voters) == 9 && verb == "add" {
+		verb = "remove"
+	}
+	c.args, c.fewest = []string{"voters", verb}, len(voters)
+	if verb != "add" {
+		c.out, c.fewest = a.lineup()[a.random.IntN(2):][:1], len(voters)-1
+		c.args = append(c.args, roster[c.out[0]])
+	}
+	a.regroup(func() {
+		if verb != "remove" {
+			i, s := a.seat(fmt.Sprint("abc"[a.random.IntN(3):][:1], len(roster)))
+			conn := dial(s.Address, tlsConfig(a.home+"/caller", a.home+"/caller"))
+			a.places, a.conns, a.stubs = append(a.places, client.Replica{Address: s.Address}), append(a.conns, conn), append(a.stubs, api.NewRulebookClient(conn))
+			c.in, c.args = []int{i}, append(c.args, s.Place)
+		}
+		members = slices.Concat(voters, c.in, observers)
+	})
+	a.install(a.Binary, c.in...)
+	c.args = append(c.args, "--yes", "--force", "--dir", a.home, "--credentials", a.home+"/operator")
+	return c
+}
+
+// undertake runs the command again and again until it succeeds, and interrupts the first run. It returns once any newcomer has started.
+func (a *audit) undertake(c change) (wait func()) {
+	done, first := make(chan error, 1), time.Duration(a.random.IntN(4000))*time.Millisecond
+	a.did(c.args[1], slices.Concat(c.out, c.in)...)
+	go func() {
+		var err error
+		for limit, until := first, time.Now().Add(3*patience); time.Now().Before(until); limit = patience / 2 {
+			ctx, cancel := context.WithTimeout(context.Background(), limit)
+			_, err = a.Workshop.Run(ctx, c.args...)
+			if cancel(); err == nil {
+				break
+			}
+			a.say("  again, after %.400q", err)
+			time.Sleep(time.Second)
+		}
+		done <- err
+	}()
+	for _, i := range c.in {
+		eventually(patience, func() bool {
+			files, _ := filepath.Glob(a.replicas[i].Dir + "/*.*")
+			return len(files) >= 4
+		})
+		time.Sleep(100 * time.Millisecond)
+		a.start(i)
+	}
+	return func() {
+		if err := <-done; err != nil {
+			a.fail("voters", "%v does not end: %v", c.args[:3], err)
+			a.showStatus()
+		}
+	}
+}
+
+// harmChange slows the links so that a change takes a while, and deals faults from the moment at which it is under way.
+func (a *audit) harmChange(c change) {
+	var waits []func() error
+	if a.random.IntN(2) == 0 {
+		a.sweeping(&waits)
+	}
+	all, lag := slices.Concat(voters, c.in), time.Duration(a.random.IntN(40))*time.Millisecond
+	between(all, all, func(from, to int) { a.Net.Lag(from, to, lag) })
+	a.excuse(exits, c.out...) // it refuses to start, once it knows
+	wait, watcher := a.undertake(c), a.lineup()[0]
+	changes := a.account(watcher).Voters.Changes + uint64(len(c.in)*len(c.out)*2*a.random.IntN(2)) // a move has two steps
+	for until := time.Now().Add(20 * time.Second); time.Now().Before(until); time.Sleep(5 * time.Millisecond) {
+		list := a.account(watcher).Voters
+		if m, number := list.Unsettled(); number != 0 && list.Changes >= changes || list.Changes > changes+1 || len(list.Members) == 0 {
+			a.say("  %s is %s", m.Name, m.Stage)
+			break
+		}
+	}
+	a.linger(4*lag + time.Millisecond)
+	a.rage(all, a.shuffled(voters)[:(c.fewest-1)/2], 1+a.random.IntN(6))
+	wait()
+	a.mustAllSucceed(waits)
+}
+
+// haunt makes a change while some voters are cut off. Then they meet the removed voter and others on disks from before it,
+// which may make a majority of the voters that all of them remember. They must answer nothing.
+func (a *audit) haunt(c change) {
+	order := a.shuffled(without(voters, c.out...))
+	ignorant := order[:(c.fewest-1)/2]
+	ghosts := slices.Concat(c.out, order[len(ignorant):])[:c.fewest/2]
+	side, rest := slices.Concat(ignorant, ghosts), without(slices.Concat(voters, c.in, observers), slices.Concat(ignorant, ghosts)...)
+	between(ignorant, without(members, ignorant...), a.Net.Cut)
+	a.did("isolate", ignorant...)
+	end := a.silent(ignorant...)
+	a.excuse(exits, c.out...)
+	a.undertake(c)()
+	a.mustServe("the voters have changed without a minority")
+	a.linger(2 * time.Second)
+	[]func(...int){a.slay, a.kill}[a.random.IntN(2)](side[a.random.IntN(2)*len(ignorant):]...)
+	a.did("old disk", ghosts...)
+	for _, i := range ghosts {
+		check(a.replicas[i].ReplaceDisk(a.replicas[i].Dir + ".old"))
+	}
+	between(side, rest, a.Net.Cut)
+	a.Net.Break(members...)
+	between(side, side, a.Net.Mend)
+	endGhosts := a.silent(ghosts...)
+	a.start(side...)
+	time.Sleep(8 * time.Second)
+	end()
+	endGhosts()
+	between(side, rest, a.Net.Mend)
+}
+
+// mustHaveChanged requires every member to list exactly the new voters, the removed one to stop for good, and the first clients still to be served.
+func (a *audit) mustHaveChanged(c change) {
+	voters = without(slices.Concat(voters, c.in), c.out...)
+	a.mustRecover("a change of voters")
+	want := slices.Sorted(slices.Values(names(voters)))
+	for _, i := range slices.Concat(voters, observers) {
+		var got []string
+		if !eventually(patience/2, func() bool {
+			got = nil
+			for _, m := range a.account(i).Voters.Members {
+				if m.Stage != membership.Removed {
+					got = append(got, m.Name+string(m.Stage))
+				}
+			}
+			return slices.Equal(slices.Sorted(slices.Values(got)), want)
+		}) {
+			a.fail("voters", "%s lists %v, and should list %v", roster[i], got, want)
+		}
+	}
+	for _, i := range c.out {
+		end := a.silent(i)
+		for range 2 {
+			if a.start(i); !a.replicas[i].Gone(patience / 2) {
+				a.fail("voters", "it was removed, and runs on: %+v", a.status(i))
+				break
+			}
+		}
+		end()
+		if text := must(os.ReadFile(a.replicas[i].Log())); !strings.Contains(string(text), "was removed from the cluster") {
+			a.fail("voters", "%s never says that it was removed", roster[i])
+		}
+		a.kill(i)
+		a.wipe(i)
+	}
+	for _, through := range a.clients {
+		if got := a.await(through, a.probe("topup", 1)); got.Answer == nil {
+			a.fail("client", "it has not followed the voters: %+v", got)
+		}
+	}
+}
