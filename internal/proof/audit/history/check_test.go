@@ -127,3 +127,46 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		}
 	}
 }
+
+// fed adds to the honest history its feed, and an export from between the upgrade and the second charge.
+func fed() *History {
+	h := honest()
+	r := Reading{Through: 40}
+	for _, c := range h.Commands[:3] {
+		r.Writes = append(r.Writes, Write{Answer: *c.Answer(), Caller: "shop", Method: c.Method, Args: c.Args, Keys: []string{"a1"}})
+	}
+	record := Record{Balance: 2 * 74, Spent: 2 * 26, Layout: 2, Chain: link(h.Commands[1].Answer().Reply.Chain, 29)}
+	h.Readings, h.Exports = []Reading{r}, []Export{{Index: 29, Version: 2, Money: 100, Records: map[string]Record{"a1": record}}}
+	return h
+}
+
+func TestPlantedFlawsInFeedsAndExportsAreFound(t *testing.T) {
+	if found := Check(fed()); found != nil {
+		t.Fatal(found)
+	}
+	for _, planted := range []struct {
+		name, check string
+		plant       func(h *History, r *Reading, x *Export)
+	}{
+		{"a hole", "feed", func(_ *History, r *Reading, _ *Export) { r.Writes = slices.Delete(r.Writes, 1, 2) }},
+		{"a mark ahead of its writes", "feed", func(_ *History, r *Reading, _ *Export) { r.Writes = r.Writes[:2] }},
+		{"a repeat", "feed", func(_ *History, r *Reading, _ *Export) { r.Writes = slices.Insert(r.Writes, 1, r.Writes[1]) }},
+		{"a repeat on resuming", "feed", func(_ *History, r *Reading, _ *Export) { r.After = 10 }},
+		{"two writes swapped", "feed", func(_ *History, r *Reading, _ *Export) { slices.Reverse(r.Writes[:2]) }},
+		{"another reply", "feed", func(_ *History, r *Reading, _ *Export) { r.Writes[2].Reply.Fee++ }},
+		{"another caller", "feed", func(h *History, _ *Reading, _ *Export) { h.Commands[0].Caller = "bank" }},
+		{"a read", "feed", func(h *History, r *Reading, _ *Export) {
+			r.Writes = append(r.Writes, Write{Answer: *h.Commands[3].Answer()})
+		}},
+		{"the state of another index", "export", func(_ *History, _ *Reading, x *Export) { x.Index = 30 }},
+		{"a missing record", "export", func(_ *History, _ *Reading, x *Export) { x.Records, x.Money = nil, 0 }},
+		{"a record too many", "export", func(_ *History, _ *Reading, x *Export) { x.Records["a2"] = Record{Layout: 2} }},
+		{"a wrong total", "export", func(_ *History, _ *Reading, x *Export) { x.Money++ }},
+	} {
+		h := fed()
+		planted.plant(h, &h.Readings[0], &h.Exports[0])
+		if found := Check(h); !slices.ContainsFunc(found, func(v Violation) bool { return v.Check == planted.check }) {
+			t.Errorf("%s: want a violation of %s, got %v", planted.name, planted.check, found)
+		}
+	}
+}
