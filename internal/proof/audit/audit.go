@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -125,6 +126,13 @@ func (a *audit) fail(check, format string, args ...any) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.violations = append(a.violations, history.Violation{Check: check, Detail: fmt.Sprintf(format, args...)})
+}
+
+// broke reports whether a check has failed so far.
+func (a *audit) broke(check string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.ContainsFunc(a.violations, func(v history.Violation) bool { return v.Check == check })
 }
 
 // eventually reports whether the condition came true in time.

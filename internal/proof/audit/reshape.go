@@ -62,7 +62,7 @@ func (a *audit) reshape(times int) {
 	a.say("episode levels")
 	a.levels()
 	shelf := a.startArchive()
-	for round := 0; round < times && len(a.violations) == 0; round++ { // after a violation, we cannot tell who votes
+	for round := range times {
 		c := a.planChange()
 		a.copyDisks(voters...)
 		if round%3 == 2 {
@@ -74,6 +74,9 @@ func (a *audit) reshape(times int) {
 		}
 		a.mustHaveChanged(c)
 		a.checkLogs()
+		if a.broke("voters") || a.broke("recovery") {
+			break // since we can no longer tell who votes
+		}
 	}
 	a.checkArchive(shelf)
 	a.regroup(func() { members = slices.Concat(voters, observers) })
