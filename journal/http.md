@@ -105,6 +105,9 @@ The replica passes calls on when the governor would send Go clients away for lag
 **Our first draft let the copy choose its own deadline.** With a key that is kept for one second, a copy sent two seconds later would have run again. It now carries the first try's deadline, until which the receipt is always kept.
 A refusal ends a call only when both tries have ended, and is unknown if either may have run.
 
+**We also passed the neighbour's refusals back, which was a bug.** The audit saw a new voter, not yet promoted, pass calls on. Its neighbour rightly refused it, and callers with sound credentials got a final 403.
+A learner now passes nothing on. But neighbours learn of a change of voters at different moments, so the cure is more general: a neighbour's refusal never reaches the caller, and the replica serves that call itself.
+
 A frozen machine passes nothing on, so [the API's page](../docs/api.md#a-slow-or-frozen-replica-over-http) advises a limit on the first try, and the drill can follow that with `--first-try`.
 These are single runs on one busy machine:
 

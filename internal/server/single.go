@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 // A stream's client leaves a replica that lags, but these callers cannot hear that advice. So the replica follows
 // it for them, and passes their calls to a neighbour. A new call goes only there. One that already waits here
 // goes there as well if a copy is harmless, because it has a key or only reads. The first answer ends it.
+// A neighbour's refusal may be meant for this replica, so it never reaches the caller: the call is then served here.
 type single struct {
 	line    *line
 	name    string // in its credentials
@@ -30,8 +32,9 @@ type single struct {
 	refusal *api.Refusal
 
 	mu      sync.Mutex
-	tries   int  // under way
-	unknown bool // a try that was refused may have run
+	tries   int          // under way
+	refused *api.Refusal // here
+	unknown bool         // a neighbour may have run it, without an answer
 	ended   bool
 }
 
@@ -57,15 +60,30 @@ func (s *Server) submit(from *conn, k *single, encoded []byte) {
 	if !passable { // Only what shapes the answer is kept.
 		*c = api.Command{Tag: c.Tag, Method: c.Method, IntegersAsStrings: c.IntegersAsStrings}
 	}
-	if passable && s.advice.Lags() {
-		s.pass(k)
+	repeatable := passable && (len(c.Id) > 0 || s.onlyReads(c.Method))
+	if !passable || !s.advice.Lags() {
+		if repeatable {
+			s.keepWaiting(k)
+		}
+		s.tryHere(k, encoded)
 		return
 	}
-	if passable && (len(c.Id) > 0 || s.onlyReads(c.Method)) {
-		s.keepWaiting(k)
-	}
+	s.pass(k, func(unknown bool) {
+		if unknown && !repeatable {
+			k.settle(timedOut, nil)
+		} else {
+			s.tryHere(k, encoded)
+		}
+	})
+}
+
+func (s *Server) tryHere(k *single, encoded []byte) {
 	s.backend.Submit(encoded, func(receipt machine.Receipt, err error) {
-		k.settle(refusalOf(&receipt, err), func() { k.receipt = receipt })
+		if refusal := refusalOf(&receipt, err); refusal != nil {
+			k.settle(refusal, nil)
+		} else {
+			k.settle(nil, func() { k.receipt = receipt })
+		}
 	})
 }
 
@@ -78,30 +96,39 @@ func (s *Server) onlyReads(name string) bool {
 	return method != nil && method.ReadOnly
 }
 
-func (s *Server) pass(k *single) {
+// pass tries a neighbour. If that gives no answer, failed must see to it that the try is settled.
+func (s *Server) pass(k *single, failed func(unknown bool)) {
 	s.passed.Add(1)
-	s.neighbours.Pass(k.name, k.command, func(answer *api.Answer, refusal *api.Refusal) {
-		k.settle(refusal, func() { k.answer = answer })
+	s.neighbours.Pass(k.name, k.command, func(answer *api.Answer, unknown bool) {
+		if answer != nil {
+			k.settle(nil, func() { k.answer = answer })
+			return
+		}
+		k.mu.Lock()
+		k.unknown = k.unknown || unknown
+		k.mu.Unlock()
+		failed(unknown)
 	})
 }
 
-// settle ends a try. An answer ends the call, and keep saves it. A refusal ends it only if no other try is under way.
+// settle ends a try, with this replica's refusal, with an answer that keep saves, or with neither.
+// An answer ends the call. Otherwise the last try does, with the refusal.
 func (k *single) settle(refusal *api.Refusal, keep func()) {
 	k.mu.Lock()
 	k.tries--
 	last := k.tries == 0
-	ends := !k.ended && (refusal == nil || last)
-	k.ended, k.unknown = k.ended || ends, k.unknown || refusal.GetUnknown()
+	ends := !k.ended && (keep != nil || last)
+	k.ended, k.refused = k.ended || ends, cmp.Or(refusal, k.refused)
 	if k.mu.Unlock(); last {
 		k.line.leave()
 	}
 	if !ends {
 		return
 	}
-	if k.refusal = refusal; refusal == nil {
+	if keep != nil {
 		keep()
-	} else if k.unknown && !refusal.Unknown {
-		k.refusal = proto.CloneOf(refusal)
+	} else if k.refusal = k.refused; k.unknown {
+		k.refusal = proto.CloneOf(k.refused)
 		k.refusal.Unknown = true
 	}
 	k.done()
@@ -131,7 +158,7 @@ func (s *Server) reviewWaiting() {
 			k.tries++
 		}
 		if k.mu.Unlock(); lags && !ended {
-			s.pass(k)
+			s.pass(k, func(bool) { k.settle(nil, nil) })
 		}
 		return lags || ended
 	})...)

@@ -12,6 +12,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
@@ -93,6 +94,7 @@ func TestAReplicaThatLagsPassesItsHTTPCallsToANeighbour(t *testing.T) {
 		if strings.Contains(got, "kept_until") || len(l.held) > 0 {
 			t.Errorf("a new call without a key got %s, and %d commands were also started here", got, len(l.held))
 		}
+		go func() { l.run(<-l.held) }() // since a refusal is always this replica's own
 		c.want(t, `409 {"code":"id_reused"`, "POST /v1/call/add", `{"account": "ann", "amount": 7}`, "Idempotency-Key", "k")
 		if secure {
 			c.want(t, `403 {"code":"forbidden"`, "POST /v1/call/pad", `{}`)
@@ -144,4 +146,38 @@ func TestOnlyAVoterMayPassOnTheCallOfAnother(t *testing.T) {
 			t.Errorf("%s got %v", name, err)
 		}
 	}
+}
+
+// The neighbours may not yet count a replica as a voter, or no longer. That must not become its callers' fault.
+func TestACallThatTheNeighboursRefuseIsServedHere(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, true, "a", "a", "b")
+	c.Replicas[1].Server.Stop()
+	c.Replicas[2].Server.Stop()
+	for _, r := range c.Replicas[1:] {
+		listener, err := net.Listen("tcp", r.Client)
+		must(t, err)
+		s := server.New(server.Config{Backend: friendless{r.Node}, Credentials: c.Credentials(t, r.Name), Log: slog.New(slog.DiscardHandler)})
+		go s.Serve(listener)
+		t.Cleanup(s.Stop)
+	}
+	l, config := startLaggard(t, c, true)
+	l.advice.SetLags(true)
+	go func() {
+		for range 2 {
+			l.run(<-l.held)
+		}
+	}()
+	caller := speaking(t, 2, l.address, config)
+	caller.want(t, `200 ..."reply":{"balance":1}`, "POST /v1/call/add", `{"account": "ann", "amount": 1}`)
+	caller.want(t, `200 ..."reply":{"balance":2}`, "POST /v1/call/add", `{"account": "ann", "amount": 1}`, "Idempotency-Key", "k")
+}
+
+// friendless is a replica that knows of no other voter.
+type friendless struct{ server.Backend }
+
+func (f friendless) Status() status.Status {
+	own := f.Backend.Status()
+	own.Peers = nil
+	return own
 }

@@ -48,7 +48,7 @@ func (v *Voters) Review(own *status.Status) {
 	}
 }
 
-// HangUp closes the connections, which refuses any call that is under way.
+// HangUp closes the connections, which fails any call that is under way.
 func (v *Voters) HangUp() {
 	v.mu.Lock()
 	c := v.client
@@ -78,11 +78,12 @@ func (v *Voters) connect() (_ *client.Client, err error) {
 	return v.client, err
 }
 
-// Pass sends on a caller's call, whose arguments are JSON. It never blocks, and calls done once.
-func (v *Voters) Pass(caller string, call *api.Command, done func(*api.Answer, *api.Refusal)) {
+// Pass sends on a caller's call, whose arguments are JSON. It never blocks, and calls done once:
+// with the answer, or with nil and whether the call may have run all the same.
+func (v *Voters) Pass(caller string, call *api.Command, done func(answer *api.Answer, unknown bool)) {
 	c, err := v.connect()
 	if err != nil {
-		done(nil, &api.Refusal{Code: api.CodeNoMajority, Message: "the replica lags, and knows no other voter", Retryable: true})
+		done(nil, false)
 		return
 	}
 	command := client.Command{
@@ -91,19 +92,12 @@ func (v *Voters) Pass(caller string, call *api.Command, done func(*api.Answer, *
 	}
 	copy(command.ID[:], call.Id)
 	c.Go(command, func(a client.Answer, err error) {
-		if failure, failed := err.(*client.Error); failed {
-			done(nil, refusalOf(failure))
+		if err != nil {
+			done(nil, client.Unknown(err))
 		} else {
-			done(answerOf(call, &a))
+			done(answerOf(call, &a), true)
 		}
 	})
-}
-
-func refusalOf(e *client.Error) *api.Refusal {
-	if e.Code == client.CodeClosed {
-		return &api.Refusal{Code: api.CodeStopping, Message: "the replica is stopping: use another", Retryable: true, Unknown: e.Unknown}
-	}
-	return &api.Refusal{Code: e.Code, Message: e.Message, Retryable: e.Retryable, Unknown: e.Unknown, Index: e.Index}
 }
 
 var outcomes = map[client.Outcome]api.Outcome{
@@ -111,13 +105,14 @@ var outcomes = map[client.Outcome]api.Outcome{
 }
 
 // answerOf describes the reply as the neighbour did, since the replica that lags may not know its version yet.
-func answerOf(call *api.Command, a *client.Answer) (*api.Answer, *api.Refusal) {
+// It returns nil if the reply cannot be read.
+func answerOf(call *api.Command, a *client.Answer) *api.Answer {
 	reply, err := a.JSON()
 	if err == nil && call.IntegersAsStrings && a.Outcome != client.Failed {
 		reply, err = a.Description().Find(call.Method).Reply.ToQuotedJSON(nil, a.Wire())
 	}
 	if err != nil {
-		return nil, &api.Refusal{Code: api.CodeJoining, Message: "the command ran, but its reply cannot be read here: " + err.Error(), Retryable: true, Unknown: true}
+		return nil
 	}
 	answer := &api.Answer{
 		Tag: call.Tag, Index: a.Index, History: a.History, Version: a.Version, Time: a.Time.UnixNano(),
@@ -126,5 +121,5 @@ func answerOf(call *api.Command, a *client.Answer) (*api.Answer, *api.Refusal) {
 	if len(call.Id) > 0 { // otherwise the id was the client's own
 		answer.KeptUntil = a.KeptUntil.UnixNano()
 	}
-	return answer, nil
+	return answer
 }
