@@ -44,8 +44,15 @@ func (c *Client) flee(s *search) {
 
 // heedPulse moves a fleeing client to the first replica with the majority that answers, which is the nearest.
 func (c *Client) heedPulse(l *link, pulse *api.Pulse) {
-	switch s := c.search; {
-	case s == nil:
+	s := c.search
+	if s == nil {
+		return
+	}
+	// The cluster is then merely slow. If all its clients dialled more replicas, the handshakes would keep it so.
+	if pulse.InMajority && len(c.links) > mostStandbys {
+		s.dialAt = time.Now().Add(dialAfter)
+	}
+	switch {
 	case l != c.current:
 		if s.fleeing && pulse.InMajority {
 			c.moveTo(l)

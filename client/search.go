@@ -112,10 +112,9 @@ func (c *Client) race(s *search, candidates []Replica, wait, gap time.Duration) 
 func (c *Client) court(s *search, turns []Replica, failed chan<- struct{}) {
 	for began := time.Now(); s.Err() == nil; {
 		replica := turns[int(time.Since(began)/courtFor)%len(turns)]
-		if !c.connectedTo(replica) {
-			if sleep(s, time.Until(s.dialAt)); s.Err() != nil {
-				return
-			}
+		if wait := c.untilAllowed(s, replica); wait > 0 {
+			sleep(s, wait)
+			continue
 		}
 		asked := time.Now()
 		l, err := c.ask(s, replica, c.justPing)
@@ -140,10 +139,14 @@ func (c *Client) court(s *search, turns []Replica, failed chan<- struct{}) {
 	}
 }
 
-func (c *Client) connectedTo(replica Replica) bool {
+// untilAllowed returns how long a search must wait before it may ping a replica.
+func (c *Client) untilAllowed(s *search, replica Replica) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.links[replica.Name] != nil
+	if c.links[replica.Name] != nil {
+		return 0
+	}
+	return time.Until(s.dialAt)
 }
 
 // moveTo makes a link that has just served the current one.

@@ -89,6 +89,25 @@ func TestAClientFleesOnlyAReplicaThatIsOutOfAction(t *testing.T) {
 	}
 }
 
+func TestASearchDialsNobodyWhileAStandbyIsWithTheMajority(t *testing.T) {
+	for _, inMajority := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDesk(t)
+			for _, name := range []string{"a2", "b1", "c1"} {
+				d.links[name] = &link{replica: Replica{Name: name}}
+			}
+			d.startSearch()
+			for range 50 {
+				time.Sleep(watchEvery)
+				d.hear(d.links["b1"], &api.Answers{Pulse: &api.Pulse{InMajority: inMajority}})
+			}
+			if wait := d.untilAllowed(d.search, Replica{Name: "c2"}); wait > 0 != inMajority {
+				t.Errorf("after 5 s with a standby in the majority (%v), it may dial in %v", inMajority, wait)
+			}
+		})
+	}
+}
+
 // A search goes on for a minute. A replica that sends pulses keeps its connection and the commands on it.
 func TestOnlyASilentConnectionIsGivenUp(t *testing.T) {
 	for _, pulses := range []bool{false, true} {
