@@ -217,7 +217,7 @@ Commit c34b0c1 changes how `drill --via http` fails over, and so `TestFailoverOv
 It now does so only if the replica is silent or does not serve. No workload, limit or check changed, and that test passed before and after.
 The change was made after an overload run missed its targets, and the next run met them: [http.md](http.md#callers-who-never-slow-down) has both.
 **Review:** the checks are as strict, but the load is gentler, since a replica that sends callers elsewhere no longer causes a wave of resends.
-So the second overload run does not show that the first one's miss was mended. A balancer that cancels calls whenever `/readyz` fails is now untested.
+So the second overload run does not show that the first one's miss was mended. A balancer that cancels calls whenever `/readyz` fails is now untested, except in [these measurements](overload-again.md).
 
 ## Keys in the audit and in `quotas.txtar` ask for a long life
 

@@ -1,5 +1,7 @@
 # One governor
 
+[Later measurements](overload-again.md) changed how it treats a voter that falls behind, and explain most of the misses in overload below.
+
 **The problem.** With a site cut off in mid-rewrite at 120,000 commands a second, some callers waited 26 s. In plain overload, a window with a p50 of 236 ms had a p99 of 30 s.
 One follower that stopped for 30 ms in every 200 doubled the p99. The controls had grown one patch at a time, and each looked only at its own replica.
 

@@ -135,7 +135,7 @@ The same five voters, pinned to two cores each, were offered 170,000 calls a sec
 
 In the first run the replicas executed about 450,000 more commands than there were calls answered. The drill's balancer cancelled and resent every call at a replica whose `/readyz` failed,
 even when that replica was only sending new callers elsewhere. No real balancer does that, and it now leaves those calls alone. Other commits landed between the two runs too, so we cannot credit all of the gain to that.
-Two and three times capacity are not measured.
+Two and three times capacity were [measured later](overload-again.md), with the first balancer.
 
 ## What a refusal costs
 
