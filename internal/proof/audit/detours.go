@@ -11,15 +11,18 @@ import (
 	"example.com/rulebook/internal/proof/audit/history"
 )
 
-// detour makes a voter lag, so that it passes its HTTP calls to a neighbour, and then harms the neighbours.
+// detour gives a voter a fifth of one thread and costly commands, so that it passes its HTTP calls to a neighbour, and then harms the neighbours.
 // Each call must run at most once, with a key or without, and under its caller's name. A method that the caller lacks must never run.
 func (a *audit) detour() {
 	name, folder := a.admit("--methods", "topup")
 	k := connectAs(a.home, folder)
 	defer k.close()
+	passed := 0.0
 	for round := range 3 {
 		i := a.lineup()[1+a.random.IntN(6)]
-		before := a.metric(i, "rulebook_passed_calls_total")
+		a.slay(i)
+		check(a.replicas[i].Start(1))
+		a.mustAnswer("a voter has restarted", i)
 		var sending sync.WaitGroup
 		stop := a.repeat(func(random *rand.Rand) {
 			c, way, twin := a.loose(), 2*random.IntN(2), voters[random.IntN(len(voters))]
@@ -31,8 +34,8 @@ func (a *audit) detour() {
 			}
 			sending.Go(func() {
 				got := a.record(c, func() history.Attempt { return k.anyWay(way, i, c) })
-				if c.Method == "gift" && got.Answer != nil {
-					a.fail("access", "%s let credentials for topup call gift", roster[i])
+				if !got.Retryable && (got.Answer != nil) != (c.Method == "topup") {
+					a.fail("access", "credentials for topup called %s, and got %+v", c.Method, got)
 				}
 				if keyed(c) {
 					eventually(patience, func() bool {
@@ -42,25 +45,30 @@ func (a *audit) detour() {
 			})
 			time.Sleep(3 * time.Millisecond)
 		})
+		calm := a.repeat(func(*rand.Rand) {
+			c := a.command("spin", history.Args{Account: "a1", To: "a2"})
+			sending.Go(func() { a.attempt(c, i, false) })
+			time.Sleep(4 * time.Millisecond)
+		})
 		a.did("lag", i)
-		for range 6 {
-			for _, from := range others([]int{i}) {
-				a.Net.Lag(from, i, time.Duration(a.random.IntN(30))*time.Millisecond)
-			}
-			calm := a.stutter(400*time.Millisecond, i)
-			a.linger(2 * time.Second)
-			if round > 0 {
-				neighbours := slices.DeleteFunc(others([]int{i}), func(j int) bool { return roster[j][0] != roster[i][0] })
-				a.slay(neighbours...)
-				a.start(neighbours...)
-			}
-			calm()
+		steady := a.stutter(30*time.Millisecond, i)
+		for range 4 {
+			a.linger(4 * time.Second)
+			neighbours := slices.DeleteFunc(others([]int{i}), func(j int) bool { return roster[j][0] != roster[i][0] })
+			a.slay(neighbours[:min(round, len(neighbours))]...)
+			a.start(neighbours...)
 		}
-		between(voters, []int{i}, a.Net.Mend)
+		steady()
+		calm()
 		stop()
 		sending.Wait()
-		a.say("  %s passed on %v calls", roster[i], a.metric(i, "rulebook_passed_calls_total")-before)
+		count := a.metric(i, "rulebook_passed_calls_total")
+		a.say("  %s passed on %v calls", roster[i], count)
+		passed += count
 		a.mustRecover("a voter lagged")
+	}
+	if passed == 0 {
+		a.fail("detour", "no voter that lagged passed on any call")
 	}
 }
 
