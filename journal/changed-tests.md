@@ -401,3 +401,14 @@ The step now reads from the oldest index that the replica says it has, and must 
 
 `tree.Plea` is now `tree.Subscription`, in two lines that build a seed for the fuzzer. The seed's bytes are the same.
 **Review:** pending.
+
+## The audit reads the feed in every episode
+
+No check, limit, episode or seed was removed or eased. These changes reach the earlier episodes:
+
+- Two readers of the feed now run whenever the load does, under the operator's name, and their lines are checked. They draw from their own source of randomness.
+- The load and `lineup` pick from the lists of members and voters, where they took a position in them. With seven fixed voters, each draw gives the same replica as before.
+- Recovery waits for the voters and the observers, where it waited for the members. Those are the same replicas, except with `-changes`.
+- There are eleven more episodes, so a seed shuffles the whole list, and divides it into parts, differently than it did.
+
+**Review:** pending.

@@ -17,9 +17,10 @@ func (a *audit) detour() {
 	name, folder := a.admit("--methods", "topup")
 	k := connectAs(a.home, folder)
 	defer k.close()
+	k.places = a.places // with any voters that have been added
 	passed := 0.0
 	for round := range 3 {
-		i := a.lineup()[1+a.random.IntN(6)]
+		i := a.lineup()[1+a.random.IntN(len(voters)-1)]
 		a.slay(i)
 		check(a.replicas[i].Start(1))
 		a.mustAnswer("a voter has restarted", i)

@@ -62,16 +62,13 @@ func (a *audit) reshape(times int) {
 	a.say("episode levels")
 	a.levels()
 	shelf := a.startArchive()
-	for round := range times {
+	harms := map[string]func(change){"reshape": a.harmChange, "haunt": a.haunt, "apprentice": a.apprentice, "decay": a.decay, "interregnum": a.interregnum}
+	plan := slices.Repeat([]string{"reshape", "reshape", "haunt"}, times)[:times]
+	for _, name := range append(plan, slices.Repeat([]string{"apprentice", "decay", "interregnum"}, 3)...) {
 		c := a.planChange()
 		a.copyDisks(voters...)
-		if round%3 == 2 {
-			a.say("episode haunt: %v, of %v", c.args[1:3], names(voters))
-			a.haunt(c)
-		} else {
-			a.say("episode reshape: %v, of %v", c.args[1:3], names(voters))
-			a.harmChange(c)
-		}
+		a.say("episode %s: %v, of %v", name, c.args[1:3], names(voters))
+		harms[name](c)
 		a.mustHaveChanged(c)
 		a.checkLogs()
 		if a.broke("voters") || a.broke("recovery") {
@@ -80,6 +77,8 @@ func (a *audit) reshape(times int) {
 	}
 	a.checkArchive(shelf)
 	a.regroup(func() { members = slices.Concat(voters, observers) })
+	a.say("episode detour")
+	a.detour()
 }
 
 // levels mixes the two releases under faults, goes back, and goes forward again. The level may rise only once every voter has the new one.
@@ -202,11 +201,7 @@ func (a *audit) undertake(c change) (wait func()) {
 		done <- err
 	}()
 	for _, i := range c.in {
-		eventually(patience, func() bool {
-			files, _ := filepath.Glob(a.replicas[i].Dir + "/*.*")
-			return len(files) >= 4
-		})
-		time.Sleep(100 * time.Millisecond)
+		a.awaitFolder(i)
 		a.start(i)
 	}
 	return func() {
@@ -217,12 +212,89 @@ func (a *audit) undertake(c change) (wait func()) {
 	}
 }
 
-// harmChange slows the links so that a change takes a while, and deals faults from the moment at which it is under way.
-func (a *audit) harmChange(c change) {
-	var waits []func() error
-	if a.random.IntN(2) == 0 {
-		a.sweeping(&waits)
+func (a *audit) awaitFolder(replica int) {
+	eventually(patience, func() bool {
+		files, _ := filepath.Glob(a.replicas[replica].Dir + "/*.*")
+		return len(files) >= 4
+	})
+	time.Sleep(100 * time.Millisecond)
+}
+
+// apprentice leaves a newcomer a learner. With half of the voters it must answer nothing, and the cluster must get over a power cut without it.
+func (a *audit) apprentice(c change) {
+	a.excuse(exits, c.out...)
+	for _, i := range c.in {
+		ctx, cancel := context.WithCancel(context.Background())
+		go func() { a.awaitFolder(i); cancel() }()
+		_, _ = a.Workshop.Run(ctx, c.args...) // it waits for the learner, until it is interrupted
+		a.start(i)
+		a.mustAnswer("it is a learner", i)
+		side := append(a.lineup()[:len(voters)/2], i)
+		heal := a.isolate("both", side...)
+		time.Sleep(4 * time.Second)
+		heal()
+		a.kill(slices.Concat(voters, c.in)...)
+		a.start(voters...)
+		a.mustServe("only a learner is missing after a power cut")
 	}
+	a.undertake(c)()
+}
+
+// decay damages as many disks as may be, in a change and a power cut. One that its replica refuses is emptied, as an operator would.
+func (a *audit) decay(c change) {
+	harmed := a.shuffled(without(voters, c.out...))[:(c.fewest-1)/2]
+	a.excuse(exits, harmed...)
+	all := slices.Concat(voters, c.in)
+	wait := a.slowly(c)
+	[]func(...int){a.slay, a.kill}[a.random.IntN(2)](all...)
+	for _, i := range harmed {
+		a.did("damage", i)
+		a.say("  %s", must(a.replicas[i].Damage(a.random)))
+	}
+	between(all, all, a.Net.Mend)
+	a.start(all...)
+	eventually(patience, func() bool {
+		for _, i := range harmed {
+			if !a.replicas[i].Running() {
+				a.did("refused its disk", i)
+				a.wipe(i)
+				a.start(i)
+			}
+		}
+		return !slices.ContainsFunc(harmed, func(i int) bool { return !a.answers(i) })
+	})
+	wait()
+}
+
+// interregnum cuts the power in a change, and vouches for the true disks of all but one voter. Nothing may be lost, and the change must end.
+func (a *audit) interregnum(c change) {
+	if c.fewest < 3 {
+		a.haunt(c)
+		return
+	}
+	all, missing := slices.Concat(voters, c.in), a.shuffled(without(voters, c.out...))[0]
+	wait := a.slowly(c)
+	a.kill(all...)
+	between(all, all, a.Net.Mend)
+	a.start(without(all, missing)...)
+	time.Sleep(3 * time.Second)
+	a.did("vouch")
+	a.override()
+	var err error
+	if !eventually(patience/2, func() bool {
+		err = a.cli(nil, "vouch", "--yes", "--accept-loss", "--timeout", "10s") // a power cut may have left a disk in doubt
+		return err == nil || slices.ContainsFunc(without(all, missing), a.answers)
+	}) {
+		a.fail("vouch", "in a change of voters: %v", err)
+	}
+	a.mustServe("all voters but one are vouched for")
+	a.start(missing)
+	wait()
+	a.endOverride()
+}
+
+// slowly undertakes a change over slow links, so that it takes a while, and returns soon after a voter has begun to come or go.
+func (a *audit) slowly(c change) (wait func()) {
 	all, lag := slices.Concat(voters, c.in), time.Duration(a.random.IntN(40))*time.Millisecond
 	between(all, all, func(from, to int) { a.Net.Lag(from, to, lag) })
 	a.excuse(exits, c.out...) // it refuses to start, once it knows
@@ -236,7 +308,17 @@ func (a *audit) harmChange(c change) {
 		}
 	}
 	a.linger(4*lag + time.Millisecond)
-	a.rage(all, a.shuffled(voters)[:(c.fewest-1)/2], 1+a.random.IntN(6))
+	return wait
+}
+
+// harmChange deals faults from the moment at which a change is under way, at times in a rewrite.
+func (a *audit) harmChange(c change) {
+	var waits []func() error
+	if a.random.IntN(2) == 0 {
+		a.sweeping(&waits)
+	}
+	wait := a.slowly(c)
+	a.rage(slices.Concat(voters, c.in), a.shuffled(voters)[:(c.fewest-1)/2], 1+a.random.IntN(6))
 	wait()
 	a.mustAllSucceed(waits)
 }
