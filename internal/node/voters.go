@@ -15,9 +15,6 @@ import (
 // heard of. It lets a replica find its peers while it is still loading its state. Losing it costs only time.
 const votersName = "voters.json"
 
-// ErrRemoved is the cause of the error with which a removed voter refuses to start.
-var ErrRemoved = errors.New("was removed from the cluster")
-
 // LatestFile returns a cluster file with the changes of voters that the replica in a data folder has heard of.
 func LatestFile(f cluster.File, data string) (cluster.File, error) {
 	saved, err := cluster.Load(filepath.Join(data, votersName))
@@ -36,8 +33,8 @@ func openBook(cfg Config) (*cluster.Book, error) {
 		cfg.Log.Warn("cannot read the latest voters, so they must be learned again from the others", "error", err)
 	}
 	if cfg.removedFrom(f) {
-		return nil, fmt.Errorf("replica %s %w, and its name is never used again. Its folder can be deleted. "+
-			"To use this machine again, see `rulebook voters add --help`", cfg.Who().Name, ErrRemoved)
+		return nil, fmt.Errorf("replica %s was removed from the cluster, and its name is never used again. Its folder can be deleted. "+
+			"To use this machine again, see `rulebook voters add --help`", cfg.Who().Name)
 	}
 	return cluster.NewBook(f), nil
 }
