@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/release"
@@ -44,6 +45,10 @@ func (r *voting) followVoters() { r.roster.SetMembers(r.File, r.raft.Quorum().Vo
 // departing reports whether this voter is being removed, and should send its clients and the lead elsewhere.
 func (r *Replica) departing() bool {
 	return r.Self != 0 && (r.File.Voter(r.Self).Stage == voters.Leaving || r.File.Voter(r.Self).Stage == voters.Removed)
+}
+
+func (r *Replica) departed() *Unserved {
+	return r.unserved(protocol.Stopping, "is being removed from the cluster; try another replica")
 }
 
 // changeVoters is the leader's part. It waits until it has released a batch of its own term,
