@@ -26,6 +26,8 @@ const (
 	MaxMessageBytes = 1 << 20
 	// MaxMessageCommands bounds the commands in one message of a stream.
 	MaxMessageCommands = 8192
+	// MaxPings bounds the unanswered pings on a stream.
+	MaxPings = 64
 	// WindowBytes is the flow-control window of both ends. A static window turns
 	// off bandwidth probing, which follows nearly every message with a ping.
 	WindowBytes = 1 << 20

@@ -478,7 +478,9 @@ type Commands struct {
 	// At most 8,192.
 	Commands []*Command `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Asks for a pulse at once, which tells a silent replica from a slow cluster.
-	WantPulse     bool `protobuf:"varint,2,opt,name=want_pulse,json=wantPulse,proto3" json:"want_pulse,omitempty"`
+	WantPulse bool `protobuf:"varint,2,opt,name=want_pulse,json=wantPulse,proto3" json:"want_pulse,omitempty"`
+	// Unless it is 0, this asks for what Ping does, and is the tag of the pong. At most 64 may be unanswered.
+	Ping          uint64 `protobuf:"varint,3,opt,name=ping,proto3" json:"ping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +529,13 @@ func (x *Commands) GetWantPulse() bool {
 	return false
 }
 
+func (x *Commands) GetPing() uint64 {
+	if x != nil {
+		return x.Ping
+	}
+	return 0
+}
+
 type Answers struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -548,7 +557,11 @@ type Answers struct {
 	GapMicroseconds uint32 `protobuf:"varint,9,opt,name=gap_microseconds,json=gapMicroseconds,proto3" json:"gap_microseconds,omitempty"`
 	// The list of voters in JSON, as in a status. Once they have changed, it comes
 	// at the start of a stream and after each change, so that the client can follow.
-	Voters        string `protobuf:"bytes,14,opt,name=voters,proto3" json:"voters,omitempty"`
+	Voters string `protobuf:"bytes,14,opt,name=voters,proto3" json:"voters,omitempty"`
+	// The index, version and time of a ping, or its refusal. It comes with nothing but that version's description.
+	Pong *Answer `protobuf:"bytes,12,opt,name=pong,proto3" json:"pong,omitempty"`
+	// Only in the framed protocol, which has no status: why the stream ends. It comes alone, and last.
+	End           *Refusal `protobuf:"bytes,13,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +657,20 @@ func (x *Answers) GetVoters() string {
 		return x.Voters
 	}
 	return ""
+}
+
+func (x *Answers) GetPong() *Answer {
+	if x != nil {
+		return x.Pong
+	}
+	return nil
+}
+
+func (x *Answers) GetEnd() *Refusal {
+	if x != nil {
+		return x.End
+	}
+	return nil
 }
 
 // Pulse is a sign of life from a replica.
@@ -4761,11 +4788,12 @@ const file_rulebook_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\x18\n" +
 	"\aunknown\x18\x04 \x01(\bR\aunknown\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"[\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\"o\n" +
 	"\bCommands\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.rulebook.v1.CommandR\bcommands\x12\x1d\n" +
 	"\n" +
-	"want_pulse\x18\x02 \x01(\bR\twantPulse\"\x94\x03\n" +
+	"want_pulse\x18\x02 \x01(\bR\twantPulse\x12\x12\n" +
+	"\x04ping\x18\x03 \x01(\x04R\x04ping\"\xe5\x03\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.rulebook.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12J\n" +
@@ -4775,7 +4803,9 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1c\n" +
 	"\telsewhere\x18\x06 \x03(\tR\telsewhere\x12)\n" +
 	"\x10gap_microseconds\x18\t \x01(\rR\x0fgapMicroseconds\x12\x16\n" +
-	"\x06voters\x18\x0e \x01(\tR\x06voters\x1a?\n" +
+	"\x06voters\x18\x0e \x01(\tR\x06voters\x12'\n" +
+	"\x04pong\x18\f \x01(\v2\x13.rulebook.v1.AnswerR\x04pong\x12&\n" +
+	"\x03end\x18\r \x01(\v2\x14.rulebook.v1.RefusalR\x03end\x1a?\n" +
 	"\x11DescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"W\n" +
@@ -5213,93 +5243,95 @@ var file_rulebook_proto_depIdxs = []int32{
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
 	71, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
-	14, // 6: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	72, // 7: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
-	0,  // 8: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
-	17, // 9: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
-	20, // 10: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
-	21, // 11: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
-	20, // 12: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
-	29, // 13: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
-	31, // 14: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
-	28, // 15: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
-	20, // 16: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
-	30, // 17: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
-	21, // 18: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
-	1,  // 19: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	50, // 20: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	60, // 21: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	60, // 22: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	63, // 23: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	60, // 24: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	60, // 25: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
-	60, // 26: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
-	63, // 27: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
-	2,  // 28: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	5,  // 29: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	8,  // 30: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
-	10, // 31: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	12, // 32: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
-	15, // 33: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	18, // 34: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	22, // 35: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	24, // 36: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	26, // 37: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	32, // 38: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	34, // 39: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	35, // 40: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	41, // 41: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	43, // 42: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	45, // 43: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
-	47, // 44: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	37, // 45: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	39, // 46: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	48, // 47: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	51, // 48: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	50, // 49: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	64, // 50: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	66, // 51: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	54, // 52: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	56, // 53: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	58, // 54: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	61, // 55: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	69, // 56: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	67, // 57: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	3,  // 58: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 59: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 60: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 61: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 62: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	16, // 63: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	19, // 64: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	23, // 65: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	25, // 66: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	27, // 67: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	33, // 68: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	33, // 69: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	36, // 70: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	42, // 71: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	44, // 72: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	46, // 73: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	24, // 74: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	38, // 75: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	40, // 76: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	49, // 77: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	52, // 78: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	53, // 79: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	65, // 80: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	65, // 81: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	55, // 82: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	57, // 83: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	59, // 84: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	62, // 85: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	70, // 86: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	68, // 87: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	58, // [58:88] is the sub-list for method output_type
-	28, // [28:58] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	3,  // 6: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
+	4,  // 7: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
+	14, // 8: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
+	72, // 9: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	0,  // 10: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
+	17, // 11: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
+	20, // 12: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
+	21, // 13: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
+	20, // 14: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
+	29, // 15: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
+	31, // 16: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
+	28, // 17: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
+	20, // 18: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
+	30, // 19: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
+	21, // 20: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
+	1,  // 21: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
+	50, // 22: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	60, // 23: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	60, // 24: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	63, // 25: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	60, // 26: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	60, // 27: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	60, // 28: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	63, // 29: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	2,  // 30: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	5,  // 31: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	8,  // 32: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
+	10, // 33: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	12, // 34: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
+	15, // 35: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	18, // 36: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	22, // 37: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	24, // 38: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	26, // 39: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	32, // 40: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	34, // 41: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	35, // 42: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	41, // 43: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	43, // 44: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	45, // 45: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	47, // 46: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	37, // 47: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	39, // 48: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	48, // 49: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	51, // 50: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	50, // 51: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	64, // 52: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	66, // 53: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	54, // 54: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	56, // 55: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	58, // 56: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	61, // 57: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	69, // 58: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	67, // 59: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	3,  // 60: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 61: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 62: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 63: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 64: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	16, // 65: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	19, // 66: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	23, // 67: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	25, // 68: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	27, // 69: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	33, // 70: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	33, // 71: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	36, // 72: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	42, // 73: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	44, // 74: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	46, // 75: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	24, // 76: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	38, // 77: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	40, // 78: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	49, // 79: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	52, // 80: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	53, // 81: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	65, // 82: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	65, // 83: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	55, // 84: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	57, // 85: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	59, // 86: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	62, // 87: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	70, // 88: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	68, // 89: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	60, // [60:90] is the sub-list for method output_type
+	30, // [30:60] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }

@@ -41,7 +41,8 @@ type Config struct {
 	MaxOutstanding int
 	// MaxConnections bounds the open connections, for a program that holds thousands of clients.
 	// Fewer mean fewer standbys, and so a slower move to another site. The default is 7, and the
-	// least 3. Only commands and requests that name their replica can open more.
+	// least 3. Only commands and requests that name their replica can open more, and a client
+	// that makes requests such as Status or Upgrade has a second connection to each replica that it asks.
 	MaxConnections int
 	// Dial replaces the plain TCP dialler.
 	Dial func(ctx context.Context, to Replica) (net.Conn, error)

@@ -124,7 +124,7 @@ func (f *follower) run(ctx context.Context) *Error {
 
 // readFrom returns nil once the feed has ended, or the caller wants no more.
 func (f *follower) readFrom(ctx context.Context, replica Replica, patience time.Duration) *Error {
-	conn := f.newConn(replica, nil)
+	conn := f.newConn(replica)
 	defer conn.Close()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -162,7 +162,7 @@ func (c *Client) candidates(ctx context.Context) (list []Replica, voters int, er
 func (t *troupe) assemble(ctx context.Context, candidates []Replica) {
 	for len(t.actors) < mostRehearsers && len(candidates) > 0 {
 		for len(t.actors) < mostRehearsers && len(candidates) > 0 {
-			t.actors = append(t.actors, &actor{Replica: candidates[0], conn: t.client.newConn(candidates[0], nil)})
+			t.actors = append(t.actors, &actor{Replica: candidates[0], conn: t.client.newConn(candidates[0])})
 			candidates = candidates[1:]
 		}
 		t.each(func(a *actor) error {
@@ -283,7 +283,7 @@ func (c *Client) post(ctx context.Context, replicas []Replica, plan *Plan) {
 	var all sync.WaitGroup
 	for _, r := range replicas {
 		all.Go(func() {
-			conn := c.newConn(r, nil)
+			conn := c.newConn(r)
 			defer conn.Close()
 			api.NewRulebookClient(conn).PostPlan(ctx, &api.Plan{Json: string(text)})
 		})

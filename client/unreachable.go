@@ -11,12 +11,15 @@ import (
 // causes put the usual mistakes in plain words. gRPC keeps only the text of a connection's error.
 var causes = []struct{ symptom, cause string }{
 	{"connection refused", "nothing listens there"},
-	{"a frame has kind 72", "it wants credentials, or that is not a replica's client port"}, // the H of a refusal in HTTP
+	{"frame too large", "it wants credentials, or that is not a replica's client port"}, // a refusal in HTTP/1, read as HTTP/2
 	{"does not look like a TLS handshake", "it takes no credentials, as in a dev cluster, or that is not a replica's client port"},
 	{"signed by unknown authority", "it belongs to another cluster than these credentials, or they have been rotated"},
 	{"missing selected ALPN", "that is not a replica's client port, but perhaps its peer port"},
-	{"reading server preface", "it hung up, so it has just ended or is full, or that is not a client port"},
+	{"reading server preface", hungUp},
+	{"EOF", hungUp},
 }
+
+const hungUp = "it hung up, so it has just ended or is full, or that is not a client port"
 
 var wrapping = regexp.MustCompile(`^connection error: desc = "(?:transport: )?(?:Error while dialing: )?(.*)"$`)
 

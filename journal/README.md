@@ -87,6 +87,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [Changed tests](changed-tests.md): each change to a fault test, and its review.
 - [The audit's runs](audit.md): every one, and a review of its own corrections.
 - [Attacking our own cluster](attacks.md): what held, what an observer's key could do, one budget for clients' memory, a seat for everyone, replies that wait, the fuzzing, and a second round that found a crash.
+- [Less to carry](less-to-carry.md): one rig for the drill and the audit, a plain protocol in place of the tunnel around gRPC, and the size of the code.
 - [Reading it afresh](reading-it-afresh.md): what a newcomer reshaped, and what stayed.
 - [Words for strangers](words.md): why the documents were rewritten, and which names changed or stayed.
 - [The simulator](simulator.md): seeds, stories and planted bugs.

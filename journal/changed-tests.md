@@ -395,6 +395,10 @@ Its cuts still let connections open, and deliver the bytes of abandoned ones lat
 
 Its last step read the new history from an index before all the replicas were killed, and failed once under load. A replica that restarts has only what follows its snapshot, so `gone` is a right answer there.
 The step now reads from the oldest index that the replica says it has, and must still find the new history's write.
+## The server's tests cover the framed protocol
+
+`FuzzBypass` is now `FuzzTunnel`, and the hoard "half a bypass" is "half a tunnelled message". Both send the same bytes as before, as a client of release 1.0 would.
+`TestACallerCannotExhaustMemory` gains a hoard in the framed protocol. `TestAnIdleConnectionKeepsLittle` allows 4 KiB for one buffer, where it allowed 8 KiB for two: the tunnel no longer keeps one for writing.
 **Review:** pending.
 
 ## `intruder_test.go` follows a renamed type

@@ -105,7 +105,7 @@ func TestACallerCanDoOnlyWhatItWasGiven(t *testing.T) {
 			t.Errorf("got %v", answers)
 		}
 	})
-	t.Run("the Go client's bypass", func(t *testing.T) {
+	t.Run("the framed protocol", func(t *testing.T) {
 		reader, account := clientAs(t, c, "reader"), servertest.Account{Balance: -1}
 		_, err := reader.Call(t.Context(), "add", servertest.Change{Account: "ann", Amount: 5}, nil)
 		wantCode(t, err, api.CodeForbidden)

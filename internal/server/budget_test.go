@@ -24,7 +24,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/bypass"
+	"example.com/rulebook/internal/framed"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/server/budget"
@@ -68,14 +68,14 @@ func (r *rude) call(method string, data []byte, frameSize int, end bool) {
 	}
 }
 
-// framed puts a kind and a length in front, as gRPC and the bypass both do.
-func framed(kind byte, payload []byte) []byte {
+// withHeader puts a kind and a length in front, as gRPC and the tunnel both do.
+func withHeader(kind byte, payload []byte) []byte {
 	return append(binary.BigEndian.AppendUint32([]byte{kind}, uint32(len(payload))), payload...)
 }
 
 func encoded(m proto.Message) []byte {
 	payload, _ := proto.Marshal(m)
-	return framed(0, payload)
+	return withHeader(0, payload)
 }
 
 func calls(n int, method string, data []byte, frameSize int, end bool) func(io.Writer) {
@@ -92,15 +92,15 @@ const fullFrame = 16 << 10
 // hoards are the ways of making a replica hold memory. Each takes at least a MiB, and is within the limits for one connection.
 func hoards() map[string]func(io.Writer) {
 	large := make([]byte, api.MaxMessageBytes)
-	most := framed(0, large)[:1_000_000]
+	most := withHeader(0, large)[:1_000_000]
 	unknown := &api.Commands{Commands: slices.Repeat([]*api.Command{{Method: "nope", Json: "{}"}}, api.MaxMessageCommands)}
 	return map[string]func(io.Writer){
-		"half messages":   calls(128, "Call", most, fullFrame, false),
-		"crumbs":          calls(1, "Call", most[:100_000], 1, false),
-		"empty calls":     calls(128, "Call", nil, fullFrame, false),
-		"unknown methods": calls(8, "Stream", bytes.Repeat(encoded(unknown), 3), fullFrame, false),
-		"unread replies":  calls(32, "Call", encoded(&api.Command{Method: "pad", Json: `{"amount": 100000}`}), fullFrame, true),
-		"half a bypass":   func(w io.Writer) { w.Write(append([]byte(bypass.Preface), framed(1, large)[:1_000_000]...)) },
+		"half messages":            calls(128, "Call", most, fullFrame, false),
+		"crumbs":                   calls(1, "Call", most[:100_000], 1, false),
+		"empty calls":              calls(128, "Call", nil, fullFrame, false),
+		"unknown methods":          calls(8, "Stream", bytes.Repeat(encoded(unknown), 3), fullFrame, false),
+		"unread replies":           calls(32, "Call", encoded(&api.Command{Method: "pad", Json: `{"amount": 100000}`}), fullFrame, true),
+		"half a tunnelled message": func(w io.Writer) { w.Write(append([]byte(framed.TunnelPreface), withHeader(1, large)[:1_000_000]...)) },
 		"calls after their resets": func(w io.Writer) {
 			r := newRude(w)
 			r.AllowIllegalWrites = true
@@ -149,9 +149,14 @@ const oneRequest = 1 << 10
 func TestACallerCannotExhaustMemory(t *testing.T) {
 	const limit, connections, fit = 4 << 20, 12, 4
 	cluster := servertest.Start(t, true, "a")
-	config := cluster.Credentials(t, "caller").ClientTLS("")
-	for name, send := range hoards() {
+	all := hoards()
+	all[framed.Protocol] = func(w io.Writer) { w.Write(withHeader(0, make([]byte, api.MaxMessageBytes))[1:1_000_000]) }
+	for name, send := range all {
 		t.Run(name, func(t *testing.T) {
+			config := cluster.Credentials(t, "caller").ClientTLS("")
+			if name == framed.Protocol {
+				config.NextProtos = []string{name}
+			}
 			address := cluster.Frugal(t, cluster.Replicas[0], limit)
 			operator := newCurl(t, address, cluster.Credentials(t, "operator").ClientTLS(""))
 			var conns []net.Conn
@@ -193,7 +198,7 @@ func TestHalfMessagesTakeAboutWhatTheyAreCharged(t *testing.T) {
 	conn, err := tls.Dial("tcp", address, cluster.Credentials(t, "caller").ClientTLS(""))
 	must(t, err)
 	defer conn.Close()
-	hoard(conn, calls(messages, "Call", framed(0, make([]byte, api.MaxMessageBytes))[:each], awkwardFrame, false))
+	hoard(conn, calls(messages, "Call", withHeader(0, make([]byte, api.MaxMessageBytes))[:each], awkwardFrame, false))
 	servertest.Eventually(t, "all have come", func() bool { return metric(t, operator, "rulebook_client_bytes") > messages*each })
 	if taken := heap() - before; taken > 2*messages*each {
 		t.Errorf("%d bytes take %d", messages*each, taken)

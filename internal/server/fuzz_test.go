@@ -22,7 +22,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/bypass"
+	"example.com/rulebook/internal/framed"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -121,8 +121,8 @@ func FuzzHTTP2(f *testing.F) {
 	reset := []byte{0, 0, 4, byte(http2.FrameRSTStream), 0, 0, 0, 0, 1, 0, 0, 0, 8}
 	f.Add("/rulebook.v1.Rulebook/Call", "grpc-timeout", "1n", add, []byte{0, 0, 0, byte(http2.FrameData), 1, 0, 0, 0, 1})
 	f.Add("/rulebook.v1.Rulebook/Stream", "grpc-encoding", "gzip", []byte{1, 0, 0, 0, 0}, reset)
-	f.Add("/grpc.health.v1.Health/Watch", "trace-bin", "AA", framed(0, nil), []byte{0, 0, 4, byte(http2.FrameWindowUpdate), 0, 0, 0, 0, 1, 0, 0, 1, 0})
-	f.Add("/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", "host", "b", framed(0, []byte{58, 0}), []byte{})
+	f.Add("/grpc.health.v1.Health/Watch", "trace-bin", "AA", withHeader(0, nil), []byte{0, 0, 4, byte(http2.FrameWindowUpdate), 0, 0, 0, 0, 1, 0, 0, 1, 0})
+	f.Add("/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", "host", "b", withHeader(0, []byte{58, 0}), []byte{})
 	f.Add("Call", "te", "trailers", add, []byte{})
 	r := servertest.Start(f, false, "a").Replicas[0]
 	honest := api.NewRulebookClient(plainClient(f, r))
@@ -146,9 +146,9 @@ func FuzzHTTP2(f *testing.F) {
 	})
 }
 
-// FuzzBypass sends one message past gRPC. If it is well formed, each of its commands gets just one answer.
+// FuzzTunnel sends one message through the tunnel of release 1.0. If it is well formed, each of its commands gets just one answer.
 // If not, none does, and the connection ends.
-func FuzzBypass(f *testing.F) {
+func FuzzTunnel(f *testing.F) {
 	add := &api.Command{Tag: 1, Method: "add", Json: `{"account": "ann", "amount": 5}`, Id: []byte("0123456789abcdef")}
 	f.Add(encoded(&api.Commands{Commands: []*api.Command{add, add, {Tag: 2, Method: "get", Arguments: []byte{10, 1, 'a'}}, {Tag: 3}}, WantPulse: true})[5:])
 	f.Add([]byte{10, 9})
@@ -166,7 +166,7 @@ func FuzzBypass(f *testing.F) {
 			}
 		}
 		c, paid := dialRaw(t, r), errors.New("all are answered")
-		conn := bypass.New(c, 64<<20, func(b []byte) error {
+		conn := framed.NewTunnel(c, 64<<20, func(b []byte) error {
 			answers := new(api.Answers)
 			must(t, proto.Unmarshal(b, answers))
 			for _, a := range answers.Answers {
@@ -181,14 +181,14 @@ func FuzzBypass(f *testing.F) {
 			}
 			return nil
 		})
-		io.WriteString(c, bypass.Preface)
+		io.WriteString(c, framed.TunnelPreface)
 		newRude(conn).call("Stream", nil, fullFrame, false)
 		for frames, ready := http2.NewFramer(nil, conn), false; !ready; {
 			frame, err := frames.ReadFrame()
 			must(t, err)
 			ready = frame.Header().Type == http2.FrameHeaders
 		}
-		c.Write(framed(1, message))
+		c.Write(withHeader(1, message))
 		conn.Send(&api.Commands{WantPulse: true}) // so that even a message without commands is followed by something
 		if _, err := io.Copy(io.Discard, conn); (err == paid) != wellFormed {
 			t.Fatalf("it ended with %v, and these unanswered: %v", err, owed)

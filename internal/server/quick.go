@@ -21,8 +21,8 @@ var http2Limits = h2.Limits{
 
 // serveHTTP2 returns when the connection has ended.
 func (s *Server) serveHTTP2(c *conn) {
-	s.servingHTTP2.RLock()
-	defer s.servingHTTP2.RUnlock()
+	s.servingDirectly.RLock()
+	defer s.servingDirectly.RUnlock()
 	defer context.AfterFunc(s.stopped, func() { c.raw.Close() })()
 	service := h2.Service{
 		Limits: http2Limits, Announced: true,

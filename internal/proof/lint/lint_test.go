@@ -21,7 +21,7 @@ var layers = []string{
 	"internal/replica/loop", "internal/replica/wire", "internal/replica/govern", "internal/replica/members", "internal/replica/order",
 	"internal/replica/recent", "internal/replica/apply", "internal/replica/upgrade", "internal/replica/state", "internal/replica",
 	"internal/node/storage", "internal/node/transport", "internal/node",
-	"api", "internal/bypass", "client", "internal/kafka",
+	"api", "internal/framed", "client", "internal/kafka",
 	"internal/server/budget", "internal/server/traffic", "internal/server/console", "internal/server/openapi", "internal/server/h2", "internal/server/neighbour", "internal/server/readers", "internal/server",
 	"internal/archive/store", "internal/archive", "internal/export",
 	"internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
@@ -196,7 +196,7 @@ func rulebookKnowsNoRules(files []file) (faults []string) {
 
 // clientIsLight keeps the replica, and all that it needs, out of a caller's binary.
 func clientIsLight(files []file) (faults []string) {
-	allowed := []string{"api", "internal/bypass", "internal/schema", "internal/cluster", "google.golang.org", "golang.org/x/sync"}
+	allowed := []string{"api", "internal/framed", "internal/schema", "internal/cluster", "google.golang.org", "golang.org/x/sync"}
 	reached := reach(files, "client")
 	for _, f := range files {
 		for _, pkg := range f.imports {

@@ -1,4 +1,4 @@
-package bypass
+package framed
 
 import (
 	"bytes"
@@ -26,7 +26,7 @@ func (t *tape) Write(b []byte) (int, error) { return t.bytes.Write(b) }
 
 func TestMessagesAndBytesShareAConnection(t *testing.T) {
 	var got []string
-	conn := New(new(tape), 4*keptBytes, func(b []byte) error {
+	conn := NewTunnel(new(tape), 4*keptBytes, func(b []byte) error {
 		var m wrapperspb.StringValue
 		err := proto.Unmarshal(b, &m)
 		got = append(got, m.Value)
@@ -46,12 +46,12 @@ func TestMessagesAndBytesShareAConnection(t *testing.T) {
 }
 
 func TestAnIdleConnectionKeepsLittle(t *testing.T) {
-	conn := New(new(tape), 1<<20, func([]byte) error { return nil })
+	conn := NewTunnel(new(tape), 1<<20, func([]byte) error { return nil })
 	for size := 1; size < 1<<20; size *= 2 {
 		conn.Send(wrapperspb.Bytes(make([]byte, size)))
 		io.Copy(io.Discard, conn)
 	}
-	if kept := cap(conn.in) + cap(conn.out); kept > 8<<10 {
+	if kept := cap(conn.room); kept > 4<<10 {
 		t.Errorf("it keeps %d bytes", kept)
 	}
 }
@@ -95,7 +95,7 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, wire []byte, wireCut uint16, readCut uint8) {
 		var got []byte
 		held := 0
-		conn := New(cutUp{wire: bytes.NewBuffer(wire), size: 1 + int(wireCut)}, limit, func(b []byte) error {
+		conn := NewTunnel(cutUp{wire: bytes.NewBuffer(wire), size: 1 + int(wireCut)}, limit, func(b []byte) error {
 			if got = fmt.Appendf(got, "%q", b); held != len(b) {
 				t.Errorf("%d bytes are held for a message of %d", held, len(b))
 			}

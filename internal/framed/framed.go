@@ -1,0 +1,104 @@
+// Package framed is the framed protocol: the messages of the gRPC method Stream, on a connection of their own.
+//
+// gRPC passes each message between goroutines at both ends, and a client that sends one command
+// at a time pays more for that than for the command. So a client may ask for Protocol in its TLS
+// handshake. Each end then sends nothing but protobuf messages, each after its length in 4 bytes,
+// big-endian: api.Commands one way, and api.Answers the other. docs/api.md has the rest.
+package framed
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Protocol is its name in ALPN.
+const Protocol = "rulebook/1"
+
+const (
+	lengthBytes = 4
+	keptBytes   = 4 << 10 // A larger buffer serves only one message, since no budget counts an idle one.
+)
+
+// Reader reads one end's messages.
+type Reader struct {
+	// Hold, if it is set, is told a message's size before room
+	// is made for it, and the opposite once the message has been taken.
+	Hold func(bytes int)
+
+	from  *bufio.Reader
+	limit int
+	room  []byte
+}
+
+// NewReader returns a Reader of messages of at most limit bytes.
+func NewReader(from io.Reader, limit int) *Reader {
+	return &Reader{from: bufio.NewReaderSize(from, 1<<10), limit: limit}
+}
+
+// Each calls take with every message, which is valid until take returns. It returns the first error of either.
+func (r *Reader) Each(take func([]byte) error) (err error) {
+	for err == nil {
+		err = r.next(take)
+	}
+	return err
+}
+
+func (r *Reader) next(take func([]byte) error) error {
+	length, err := r.length()
+	if err != nil {
+		return err
+	}
+	if r.Hold != nil {
+		r.Hold(length)
+		defer r.Hold(-length)
+	}
+	message := slices.Grow(r.room[:0], length)[:length]
+	if cap(message) <= keptBytes {
+		r.room = message
+	}
+	if _, err := io.ReadFull(r.from, message); err != nil {
+		return err
+	}
+	return take(message)
+}
+
+func (r *Reader) length() (int, error) {
+	header, err := r.from.Peek(lengthBytes)
+	if err != nil {
+		return 0, err
+	}
+	length := binary.BigEndian.Uint32(header)
+	if int64(length) > int64(r.limit) {
+		return 0, fmt.Errorf("a message has %d bytes, and the limit is %d", length, r.limit)
+	}
+	r.from.Discard(lengthBytes)
+	return int(length), nil
+}
+
+// Writer sends one end's messages, each in one write. One goroutine uses it at a time.
+type Writer struct {
+	to   io.Writer
+	room []byte
+}
+
+// NewWriter returns a Writer.
+func NewWriter(to io.Writer) *Writer { return &Writer{to: to} }
+
+// Send sends a message.
+func (w *Writer) Send(m proto.Message) error {
+	frame, err := proto.MarshalOptions{}.MarshalAppend(append(w.room[:0], 0, 0, 0, 0), m)
+	if err != nil {
+		return err
+	}
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
+	if cap(frame) <= keptBytes {
+		w.room = frame
+	}
+	_, err = w.to.Write(frame)
+	return err
+}

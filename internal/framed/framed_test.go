@@ -1,0 +1,45 @@
+package framed
+
+import (
+	"io"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+func TestMessagesArriveWholeAndLeaveLittleBehind(t *testing.T) {
+	wire, held := new(tape), 0
+	w, r := NewWriter(wire), NewReader(wire, 1<<20)
+	r.Hold = func(bytes int) { held += bytes }
+	want := []int{1, 0, 3 * keptBytes, 2}
+	for _, size := range want {
+		if err := w.Send(wrapperspb.Bytes(make([]byte, size))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var got []int
+	err := r.Each(func(message []byte) error {
+		if held != len(message) {
+			t.Errorf("%d bytes are held for a message of %d", held, len(message))
+		}
+		var m wrapperspb.BytesValue
+		err := proto.Unmarshal(message, &m)
+		got = append(got, len(m.Value))
+		return err
+	})
+	if err != io.EOF || !slices.Equal(got, want) || held != 0 || max(cap(w.room), cap(r.room)) > keptBytes {
+		t.Errorf("got sizes %v and %v, with %d bytes held, and buffers of %d and %d", got, err, held, cap(w.room), cap(r.room))
+	}
+}
+
+func TestAMessageOverTheLimitTakesNoRoom(t *testing.T) {
+	wire := new(tape)
+	wire.Write([]byte{255, 255, 255, 255})
+	r := NewReader(wire, 1<<20)
+	r.Hold = func(bytes int) { t.Errorf("%d bytes are held", bytes) }
+	if err := r.Each(nil); err == io.EOF {
+		t.Error("it was not refused")
+	}
+}
