@@ -46,6 +46,26 @@ After the first four fixes, 6,000 seeds passed, with 13,462 promotions, 16,451 r
 Those storms leave out wrong clocks, wrong results, old hosts and observers, whose budgets assume one membership.
 The library's rule and the rule of Raft's thesis are both planted as bugs, and each loses to a story with three old disks of six.
 
+## On real processes
+
+All of this ran on one machine, with no delay between the sites, and on 20 cores that other work kept at a load of 100 or more. So the waits are upper bounds, and no measure of the system.
+
+The scripts in `cmd/rulebook/testdata/scripts/changing` send 500 to 600 top-ups a second and check every answer. Over three runs, the longest wait was 175 ms from three voters to seven and back,
+185 ms for the client of a site that moved, 230 ms with two leaders killed in mid-change, and 133 ms in the roll between releases. Their rewrites are of 5,000 accounts, and soon over.
+
+So we also ran the drill's checker against such a cluster, with 500,000 accounts and 5,000 commands a second. We paused and resumed one rewrite so that it lasted through ten changes:
+three voters to seven, both voters of a site moved, and back to three.
+
+| Run | Host's load | Wrong or missing answers, of 450,000 | Longest gap | Slowest command | |
+|--:|--:|--:|--:|--:|-|
+| 1 | 110 to 120 | 0 | 186 ms | 434 ms | The kill of the leader missed its moment |
+| 2 | Up to 700 | 0 | 590 ms | 1,174 ms | The leader was killed as it appended a removal. The slowest command came after the last change. The drill also reported the alarms of slow disks as violations |
+| 3 | 240 to 310 | Void | | | Our script started a newcomer before its folder existed. The run did show a false alarm from a voter on its way out, which is mended (`no-alarm-on-the-way-out.txt`) |
+| 4 | 400 | Void | | | The load ended before the changes did, so the checker waited for a voter that was removed after that |
+
+Runs 1 and 2 had 75 and 32 refusals, all of which were retried and answered. A leaving voter refuses new commands at once, as one that gets SIGTERM does.
+Changes of voters have not been run at full size or on separate machines.
+
 ## A wrong guess
 
 We expected a learner never to need to campaign. But the voters may need a leaving voter's vote for a change that they do not know to be committed, and it refuses if its log is longer.
