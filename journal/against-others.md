@@ -3,7 +3,7 @@
 **The question.** Is Rulebook worth having, beside a stored function in a replicated database? We aimed at three times the rate of
 batched PostgreSQL, and a rewrite five times as fast at a lower p99. **We met only the lower p99.**
 
-[The second round](#the-second-round) has the latest figures. [compare/](../internal/proof/compare/README.md) gives the method, the tuning, and how the clients and the work differ. We ran PostgreSQL 15 and etcd 3.7.4 on two
+[The third round](#the-third-round) has the latest figures. [compare/](../internal/proof/compare/README.md) gives the method, the tuning, and how the clients and the work differ. We ran PostgreSQL 15 and etcd 3.7.4 on two
 quiet machines of 32 cores. The *new* figures are of one run, with Rulebook at **9a812c0** (`--systems rulebook,postgres --styles few,many,batched,gateway`).
 The *older* are from the other machine, with f80f9cd, and of one to three runs. The money added up in every trial.
 
@@ -73,3 +73,29 @@ at its second trial, of 480,000 a second, and we did not repeat it. So we do not
 
 On 1,000 connections Rulebook sustains twice what it did, though not on the same machine. [The front door](front-door.md) and [execution](using-every-core.md) both changed.
 At 240,000 a second its p99 on 24 connections fell from 241 ms to 39. Its rewrite includes about a second of staging and compiling, and a sweep that gathers speed slowly to protect the p99.
+
+## The third round
+
+Single runs had differed by more than the two systems did, so this time they took turns, three times each, on a quiet machine of 32 cores. In place of a search, both were given the same two rates (`--rates 285400,339400`).
+PostgreSQL's setup did not change. **Rulebook has the lower p99 at 285,400 a second and during a rewrite. The highest rates are level, and PostgreSQL can still rewrite faster.**
+
+| p99 of each run, ms (commit 6eb64e5) | 285,400/s | 339,400/s |
+|---|--:|--:|
+| Rulebook, 24 connections | 163, 63, 47 | 2,982, 463, 199 |
+| PostgreSQL, gateway | 520, 224, 156 | 2,097, 364, 401 |
+
+So Rulebook sustained the lower rate three times and the higher once. PostgreSQL sustained the lower twice and the higher never, but its median p99 there is the better one.
+The first run of each was the worst, and the host kept Rulebook's processors waiting most in that one. We did not repeat this on 1,000 connections.
+
+| Rewriting a million records at 30,000/s (commit 29cb3ff, another such machine) | Time, s | p99, ms |
+|---|--:|--:|
+| Rulebook, 24 connections | 4.6, 5.1, 4.6 | 33, 33, 36 |
+| Rulebook, 1,000 connections | 4.3, 5.0, 4.4 | 34, 37, 35 |
+| PostgreSQL, gateway, one worker | 6.2, 4.5, 5.2 | 336, 75, 72 |
+| The same, four workers | 4.7, 2.3, 2.4 | 2,376, 741, 608 |
+
+Against one worker the times overlap. Rulebook's have not changed since the last round, and PostgreSQL's were slower here, so that is no gain of ours.
+
+We looked for a gain and took none. A profile of one replica under this traffic is flat: the sandbox takes a sixth and the front door an eighth.
+Rulebook runs every command seven times, and used 2.6 times PostgreSQL's processor time over these trials, including its setup and checks. The sweep could start faster, but its slow start protects the p99 of a full-size rewrite,
+which matters more than a second here.
