@@ -69,16 +69,16 @@ func (u *upgrade) prepareRehearsal(ctx context.Context) error {
 	}
 }
 
-// A troupe is the replicas of one try at a rehearsal. Any of them may drop out.
-type troupe struct {
+// A rehearsalGroup is the replicas of one try at a rehearsal. Any of them may drop out.
+type rehearsalGroup struct {
 	*upgrade
-	cue     ID
-	actors  []*actor
-	dropped []string // why
-	refusal *Error   // what the activation would meet
+	cue        ID
+	rehearsers []*rehearser
+	dropped    []string // why
+	refusal    *Error   // what the activation would meet
 }
 
-type actor struct {
+type rehearser struct {
 	Replica
 	conn   *grpc.ClientConn
 	stream grpc.BidiStreamingClient[api.Direction, api.RehearsalReport]
@@ -92,29 +92,29 @@ func (u *upgrade) rehearse(ctx context.Context) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &troupe{upgrade: u, cue: NewID()}
+	g := &rehearsalGroup{upgrade: u, cue: NewID()}
 	defer func() {
-		for _, a := range t.actors {
-			a.conn.Close()
+		for _, r := range g.rehearsers {
+			r.conn.Close()
 		}
 	}()
 	u.Total, u.Converted = 0, 0
 	u.enter(Rehearsing)
-	t.assemble(ctx, candidates)
-	if err := t.pin(ctx); err != nil {
+	g.assemble(ctx, candidates)
+	if err := g.pin(ctx); err != nil {
 		return nil, err
 	}
-	t.perform()
+	g.perform()
 	switch {
 	case ctx.Err() != nil:
 		return nil, u.client.interruption(ctx)
-	case t.refusal != nil:
-		return nil, t.refusal
-	case len(t.actors) < min(fewestRehearsers, voters):
-		message := strings.Join(append([]string{"too few replicas could rehearse"}, t.dropped...), "; ")
+	case g.refusal != nil:
+		return nil, g.refusal
+	case len(g.rehearsers) < min(fewestRehearsers, voters):
+		message := strings.Join(append([]string{"too few replicas could rehearse"}, g.dropped...), "; ")
 		return nil, &Error{Code: CodeNotRehearsed, Message: message, Retryable: true}
 	}
-	plan := t.judge()
+	plan := g.judge()
 	plan.Seconds = time.Since(began).Seconds()
 	u.client.post(ctx, candidates, plan)
 	return plan, nil
@@ -159,116 +159,116 @@ func (c *Client) candidates(ctx context.Context) (list []Replica, voters int, er
 }
 
 // assemble asks candidates to wait for the cue, until enough do.
-func (t *troupe) assemble(ctx context.Context, candidates []Replica) {
-	for len(t.actors) < mostRehearsers && len(candidates) > 0 {
-		for len(t.actors) < mostRehearsers && len(candidates) > 0 {
-			t.actors = append(t.actors, &actor{Replica: candidates[0], conn: t.client.newConn(candidates[0])})
+func (g *rehearsalGroup) assemble(ctx context.Context, candidates []Replica) {
+	for len(g.rehearsers) < mostRehearsers && len(candidates) > 0 {
+		for len(g.rehearsers) < mostRehearsers && len(candidates) > 0 {
+			g.rehearsers = append(g.rehearsers, &rehearser{Replica: candidates[0], conn: g.client.newConn(candidates[0])})
 			candidates = candidates[1:]
 		}
-		t.each(func(a *actor) error {
-			if a.stream != nil {
+		g.each(func(r *rehearser) error {
+			if r.stream != nil {
 				return nil
 			}
-			return a.join(ctx, t.cue)
+			return r.join(ctx, g.cue)
 		})
 	}
 }
 
-// pin orders the cue, and learns how far back each actor remembers.
-func (t *troupe) pin(ctx context.Context) error {
-	err := t.client.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
-		_, err := rpc.Cue(ctx, &api.CueRequest{Cue: t.cue[:]})
+// pin orders the cue, and learns how far back each rehearser remembers.
+func (g *rehearsalGroup) pin(ctx context.Context) error {
+	err := g.client.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
+		_, err := rpc.Cue(ctx, &api.CueRequest{Cue: g.cue[:]})
 		return err
 	})
 	if err == nil {
-		t.each(func(a *actor) error {
-			report, err := a.receive()
-			a.since = report.GetSince()
+		g.each(func(r *rehearser) error {
+			report, err := r.receive()
+			r.since = report.GetSince()
 			return err
 		})
 	}
 	return err
 }
 
-// perform has every actor rehearse the calls that all of them remember.
-func (t *troupe) perform() {
+// perform has every rehearser rehearse the calls that all of them remember.
+func (g *rehearsalGroup) perform() {
 	var since uint64
-	for _, a := range t.actors {
-		since = max(since, a.since)
+	for _, r := range g.rehearsers {
+		since = max(since, r.since)
 	}
 	var mu sync.Mutex
-	t.each(func(a *actor) error {
-		a.stream.Send(&api.Direction{ // If this fails, receive says why.
-			Module: t.Module, Replaces: t.options.Replaces, Repair: t.options.Repair, Since: since, Interpret: a == t.actors[0],
+	g.each(func(r *rehearser) error {
+		r.stream.Send(&api.Direction{ // If this fails, receive says why.
+			Module: g.Module, Replaces: g.options.Replaces, Repair: g.options.Repair, Since: since, Interpret: r == g.rehearsers[0],
 		})
 		for {
-			report, err := a.receive()
+			report, err := r.receive()
 			if err != nil {
 				return err
 			}
 			if report.Plan != nil {
-				return json.Unmarshal([]byte(report.Plan.Json), &a.plan)
+				return json.Unmarshal([]byte(report.Plan.Json), &r.plan)
 			}
-			if mu.Lock(); report.Tried >= t.Converted {
-				t.Converted, t.Total = report.Tried, max(report.Sample, report.Tried)
-				t.enter(Rehearsing)
+			if mu.Lock(); report.Tried >= g.Converted {
+				g.Converted, g.Total = report.Tried, max(report.Sample, report.Tried)
+				g.enter(Rehearsing)
 			}
 			mu.Unlock()
 		}
 	})
 }
 
-func (t *troupe) judge() *Plan {
+func (g *rehearsalGroup) judge() *Plan {
 	var accounts []*Plan
-	for _, a := range t.actors {
-		accounts = append(accounts, &a.plan)
+	for _, r := range g.rehearsers {
+		accounts = append(accounts, &r.plan)
 	}
 	p := plan.Judge(accounts)
-	for _, why := range t.dropped {
+	for _, why := range g.dropped {
 		p.Warnings = append(p.Warnings, "the rehearsal went on without "+why)
 	}
-	t.Converted, t.Total = p.Records.Sampled, p.Records.Sampled
-	t.enter(Rehearsing)
+	g.Converted, g.Total = p.Records.Sampled, p.Records.Sampled
+	g.enter(Rehearsing)
 	return p
 }
 
-// each takes a step with all the actors at once, and drops those for whom it fails.
-func (t *troupe) each(step func(*actor) error) {
-	failures := make([]error, len(t.actors))
+// each takes a step with all the rehearsers at once, and drops those for whom it fails.
+func (g *rehearsalGroup) each(step func(*rehearser) error) {
+	failures := make([]error, len(g.rehearsers))
 	var all sync.WaitGroup
-	for i, a := range t.actors {
-		all.Go(func() { failures[i] = step(a) })
+	for i, r := range g.rehearsers {
+		all.Go(func() { failures[i] = step(r) })
 	}
 	all.Wait()
-	var left []*actor
-	for i, a := range t.actors {
+	var left []*rehearser
+	for i, r := range g.rehearsers {
 		if failures[i] == nil {
-			left = append(left, a)
+			left = append(left, r)
 			continue
 		}
-		a.conn.Close()
+		r.conn.Close()
 		refusal := api.RefusalOf(failures[i])
 		if refusal.GetIndex() != 0 || refusal.GetCode() == api.CodeForbidden {
-			t.refusal = refused(refusal)
+			g.refusal = refused(refusal)
 		}
-		t.dropped = append(t.dropped, fmt.Sprintf("%s: %s", a.Name, cmp.Or(refusal.GetMessage(), plainly(failures[i]))))
+		g.dropped = append(g.dropped, fmt.Sprintf("%s: %s", r.Name, cmp.Or(refusal.GetMessage(), plainly(failures[i]))))
 	}
-	t.actors = left
+	g.rehearsers = left
 }
 
-func (a *actor) join(ctx context.Context, cue ID) (err error) {
-	silence := time.AfterFunc(reportWithin, func() { a.conn.Close() })
+func (r *rehearser) join(ctx context.Context, cue ID) (err error) {
+	silence := time.AfterFunc(reportWithin, func() { r.conn.Close() })
 	defer silence.Stop()
-	if a.stream, err = api.NewRulebookClient(a.conn).Rehearse(ctx); err == nil {
-		a.stream.Send(&api.Direction{Cue: cue[:]}) // If this fails, receive says why.
-		_, err = a.receive()
+	if r.stream, err = api.NewRulebookClient(r.conn).Rehearse(ctx); err == nil {
+		r.stream.Send(&api.Direction{Cue: cue[:]}) // If this fails, receive says why.
+		_, err = r.receive()
 	}
 	return err
 }
 
-func (a *actor) receive() (*api.RehearsalReport, error) {
-	silence := time.AfterFunc(reportWithin, func() { a.conn.Close() })
-	report, err := a.stream.Recv()
+func (r *rehearser) receive() (*api.RehearsalReport, error) {
+	silence := time.AfterFunc(reportWithin, func() { r.conn.Close() })
+	report, err := r.stream.Recv()
 	if !silence.Stop() {
 		err = errors.New("it fell silent")
 	}
