@@ -401,9 +401,10 @@ The step now reads from the oldest index that the replica says it has, and must 
 `TestACallerCannotExhaustMemory` gains a hoard in the framed protocol. `TestAnIdleConnectionKeepsLittle` allows 4 KiB for one buffer, where it allowed 8 KiB for two: the tunnel no longer keeps one for writing.
 **Review:** pending.
 
-## `intruder_test.go` follows a renamed type
+## Two tests follow renamed types
 
 `tree.Plea` is now `tree.Subscription`, in two lines that build a seed for the fuzzer. The seed's bytes are the same.
+Likewise `room_test.go` is now `connlimit_test.go`, and `TestStrangersCannotFillARoom` is `TestStrangersCannotTakeEverySlot`. Only names and messages changed there.
 **Review:** pending.
 
 ## The audit reads the feed in every episode
