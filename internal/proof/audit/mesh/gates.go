@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"example.com/rulebook/internal/proof/rig"
 )
@@ -64,11 +65,17 @@ func procOf(pidFile string) string {
 
 // linkFor returns the link from whoever dialled a connection. It is empty if that process has gone.
 func (m *Mesh) linkFor(c net.Conn, to int, target string) string {
-	m.gates.mu.Lock()
-	pidFiles := m.gates.pidFiles
-	m.gates.mu.Unlock()
+	arrived := time.Now()
+	m.gates.mu.Lock() // one search at a time, and none for a dialler that has given up, or redials would swamp a busy machine
+	defer m.gates.mu.Unlock()
+	if time.Since(arrived) > time.Second {
+		return ""
+	}
 	socket := farSocket(c)
-	from := slices.IndexFunc(pidFiles, func(pidFile string) bool {
+	if socket == "" {
+		return ""
+	}
+	from := slices.IndexFunc(m.gates.pidFiles, func(pidFile string) bool {
 		folder := procOf(pidFile)
 		files, _ := os.ReadDir(folder)
 		return slices.ContainsFunc(files, func(file os.DirEntry) bool {
@@ -79,8 +86,6 @@ func (m *Mesh) linkFor(c net.Conn, to int, target string) string {
 	if from < 0 {
 		return ""
 	}
-	m.gates.mu.Lock()
-	defer m.gates.mu.Unlock()
 	ends := [2]int{from, to}
 	if m.gates.links == nil {
 		m.gates.links = map[[2]int]string{}
@@ -91,16 +96,16 @@ func (m *Mesh) linkFor(c net.Conn, to int, target string) string {
 	return m.gates.links[ends]
 }
 
-// farSocket names the other end of a loopback connection, as it appears among a process's files.
+// farSocket names the other end of a loopback connection, as it appears among a process's files. It is empty if that end is closed.
 func farSocket(c net.Conn) string {
 	table, _ := os.ReadFile("/proc/net/tcp")
 	ends := fmt.Sprintf("0100007F:%04X 0100007F:%04X ", c.RemoteAddr().(*net.TCPAddr).Port, c.LocalAddr().(*net.TCPAddr).Port)
 	_, rest, _ := strings.Cut(string(table), ends)
 	row, _, _ := strings.Cut(rest, "\n")
-	if fields := strings.Fields(row); len(fields) > 6 {
+	if fields := strings.Fields(row); len(fields) > 6 && fields[6] != "0" {
 		return "socket:[" + fields[6] + "]"
 	}
-	return "none"
+	return ""
 }
 
 // gate passes each connection at a port to the address that choose gives for it, or closes it if there is none.
