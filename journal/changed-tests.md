@@ -416,4 +416,9 @@ No check, limit, episode or seed was removed or eased. These changes reach the e
 - Recovery waits for the voters and the observers, where it waited for the members. Those are the same replicas, except with `-changes`.
 - There are eleven more episodes, so a seed shuffles the whole list, and divides it into parts, differently than it did.
 
+Two corrections followed failed runs of the new checks:
+
+- Seed 221 failed `feed` on the declined charges that `lifetime` and `quotas` send outside the history. Those are now recorded. Each that was answered must be in the feed, which may have no more than were left in doubt.
+- In seed 209 the gates of `-changes` searched for so many diallers at once that the audit itself stalled. They now search for one at a time, and close a connection that has waited a second.
+
 **Review:** pending.

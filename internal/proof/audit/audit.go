@@ -202,6 +202,7 @@ func (a *audit) save() {
 	check(lines.Encode(a.history.Cuts))
 	check(lines.Encode(a.history.Remote))
 	check(lines.Encode(a.history.Overrides))
+	check(lines.Encode(a.history.Knocks))
 	for _, c := range a.history.Commands {
 		check(lines.Encode(c))
 	}

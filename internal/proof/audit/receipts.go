@@ -19,15 +19,19 @@ import (
 	"example.com/rulebook/internal/proof/audit/history"
 )
 
-// knock sends a keyed charge that is always declined. It changes no record, so it may run twice and stay out of the history.
-func (k *callers) knock(replica int, key uint64, lifetime time.Duration) history.Attempt {
-	url := "https://" + k.places[replica].Address + "/v1/call/charge"
+// knock sends a keyed charge that is always declined. It changes no record, so it may run twice and stay out of the replay. Only the feed shows it.
+func (a *audit) knock(replica int, key uint64, lifetime time.Duration) history.Attempt {
+	url := "https://" + a.places[replica].Address + "/v1/call/charge"
 	request := must(http.NewRequest("POST", url, strings.NewReader(`{"account": "nobody", "amount": 1}`)))
 	request.Header.Set("Idempotency-Key", fmt.Sprint("knock-", key))
 	if lifetime > 0 {
 		request.Header.Set("Idempotency-Lifetime", fmt.Sprint(lifetime.Seconds()))
 	}
-	return fromHTTP(k.peek, request)
+	got := fromHTTP(a.peek, request)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.history.Knocks = append(a.history.Knocks, got)
+	return got
 }
 
 // lifetime keeps resending keys that live from a second to a day, across their ends, a blackout and another fault.

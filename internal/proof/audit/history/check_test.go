@@ -153,6 +153,7 @@ func TestPlantedFlawsInFeedsAndExportsAreFound(t *testing.T) {
 		{"a repeat", "feed", func(_ *History, r *Reading, _ *Export) { r.Writes = slices.Insert(r.Writes, 1, r.Writes[1]) }},
 		{"a repeat on resuming", "feed", func(_ *History, r *Reading, _ *Export) { r.After = 10 }},
 		{"two writes swapped", "feed", func(_ *History, r *Reading, _ *Export) { slices.Reverse(r.Writes[:2]) }},
+		{"a knock that was answered is missing", "feed", func(h *History, _ *Reading, _ *Export) { h.Knocks = []Attempt{{Answer: &Answer{Index: 35}}} }},
 		{"another reply", "feed", func(_ *History, r *Reading, _ *Export) { r.Writes[2].Reply.Fee++ }},
 		{"another caller", "feed", func(h *History, _ *Reading, _ *Export) { h.Commands[0].Caller = "bank" }},
 		{"a read", "feed", func(h *History, r *Reading, _ *Export) {

@@ -11,6 +11,7 @@ type History struct {
 	Versions  []Version
 	Statuses  []Status
 	Cuts      []Cut
+	Knocks    []Attempt // at a charge that is always declined, under keys that may expire
 	Readings  []Reading
 	Exports   []Export
 	Overrides []Span  // in which an operator vouched or resolved, until the cluster was whole again

@@ -56,6 +56,7 @@ func (c *checker) feed(ran []execution) {
 		}
 	}
 	writes := slices.DeleteFunc(slices.Clone(ran), execution.Reads)
+	writes = append(writes, c.knocks()...)
 	for _, r := range c.Readings {
 		for _, w := range r.Writes {
 			if doubt := doubts[w.Args.Account]; doubt != nil && absent[w.Args.Account] < w.Index {
@@ -75,6 +76,26 @@ func (c *checker) feed(ran []execution) {
 		}
 		c.reading(r, writes[upTo(r.After):upTo(r.Through)])
 	}
+}
+
+// knocks returns those that ran: each that was answered, and no more from the feed than were left in doubt.
+func (c *checker) knocks() (ran []execution) {
+	knock, seen, doubts := &Command{Method: "charge", Args: Args{Account: "nobody", Amount: 1}}, map[uint64]bool{}, 0
+	for _, a := range c.Knocks {
+		if a.Unknown {
+			doubts++
+		} else if a.Answer != nil && !seen[a.Answer.Index] {
+			seen[a.Answer.Index], ran = true, append(ran, execution{Command: knock, answer: *a.Answer})
+		}
+	}
+	for _, r := range c.Readings {
+		for _, w := range r.Writes {
+			if w.Args == knock.Args && w.Outcome == "declined" && !seen[w.Index] && doubts > 0 {
+				seen[w.Index], ran, doubts = true, append(ran, execution{Command: knock, answer: w.Answer}), doubts-1
+			}
+		}
+	}
+	return ran
 }
 
 func (c *checker) reading(r Reading, want []execution) {
