@@ -75,6 +75,24 @@ A client now dials nobody while a replica that it is connected to says that it i
 
 We also tried having clients send fewer messages once their waits pass 80 ms. The host's noise hid any gain, so we left it out.
 
+## On two cores each
+
+On a machine that ran nothing else, each replica had two cores of its own, and 1,000 Go clients had the rest. **We misjudged its capacity,** by measuring it while its memory was fresh.
+It answered about 118,000 a second in the first pair of runs, and over 200,000 in the other two. So only the first pair lost its leader near 90% of capacity, and the HTTP runs were never overloaded.
+
+| The leader is frozen at 106,000 a second, and later the load rises to 147,000 and 353,000 | Before | After |
+|---|--:|--:|
+| First pair: waits return to normal after the leader's loss | Not within 9 s | In 3 s |
+| First pair: worst rate against the best | **67%** | 95% |
+| First pair: p99 over p50 | **4.2** | **3.8** |
+| The other two, which had one overloaded window: p99 over p50 | 2.3 and 1.9 | 2.0 and 1.8 |
+| Least served, in all three | 0.69, 0.72 and 0.92 | 0.78, 0.86 and 0.81 |
+| Commands that met a refusal as `overloaded` | 30,272, 13,549 and 5,161 | 73, 0 and 0 |
+
+The host took nearly three times as much from the first run before as from the first run after, so that pair proves little.
+The runs after also had a trial change, which we have not kept for want of evidence: no advice to move to a voter that is three quarters busy, unless the lag is over 80 ms.
+In earlier runs at 90% of capacity, that advice had passed from voter to voter every second, with a p99 of 300 to 500 ms at a p50 of 60 to 80. **That is not mended.**
+
 ## `overload.json` still misses here
 
 These ran on two shared cores while the machine's other cores had a load of about 100, and others wrote to the same disk. Nothing was left unanswered after the change.
