@@ -7,7 +7,7 @@ Below, *before* is commit 3b05668 and *after* is that with this page's changes. 
 
 ## How much was the host?
 
-Most of the missing rate. We recorded each voter's plan ten times a second, and profiled the two cores that seven replicas share in `overload.json`.
+Much of the missing rate, though we cannot say how much. We recorded each voter's plan ten times a second, and profiled the two cores that seven replicas share in `overload.json`.
 
 - The cores were not idle during the overload, and the leader's queue did not run empty. So the governor was not holding work back.
 - In a bad run, over a fifth of all samples were the kernel zeroing new pages. This virtual machine gives unused memory back to its host, and gets it again slowly.
@@ -26,7 +26,7 @@ The processes, sockets and clients were real, and the cluster answered about 15,
 | HTTP without retries, after | 92 to 98% | 1.9 to 2.1 | 0.54 to 0.56 | 15,100 to 15,300 |
 
 The HTTP runs used the balancer as it was before c34b0c1, which cancels a replica's calls whenever its `/readyz` fails.
-So with a steady capacity the rate was already steady. The real fault was in the waits and shares of callers who cannot move.
+So with a steady capacity the rate was already steady. That does not show that real work would be, and the runs on real cores below still miss. The real fault was in the waits and shares of callers who cannot move.
 
 ## The sixth and seventh voters drifted
 
@@ -92,6 +92,19 @@ It answered about 118,000 a second in the first pair of runs, and over 200,000 i
 The host took nearly three times as much from the first run before as from the first run after, so that pair proves little.
 The runs after also had a trial change, which we have not kept for want of evidence: no advice to move to a voter that is three quarters busy, unless the lag is over 80 ms.
 In earlier runs at 90% of capacity, that advice had passed from voter to voter every second, with a p99 of 300 to 500 ms at a p50 of 60 to 80. **That is not mended.**
+
+A second set of runs erred the other way. It offered 200,000 a second, which is just over what the cluster sustained, and froze the leader for 7 s.
+Its HTTP callers, behind the first balancer, offered 125,000 and then 187,000 a second to seven replicas on four shared cores. That is four to eight times what was answered.
+
+| Three runs each | Worst rate against the best | p99 over p50 | Least served | Answers a second, at best |
+|---|--:|--:|--:|--:|
+| The leader is lost at full capacity, before | **79, 81 and 82%** | 2.3, **3.7** and 2.1 | 0.66, 0.81 and 0.98 | 193,000 to 204,000 |
+| After | **88, 79 and 82%** | 1.9, **4.1** and **4.0** | 0.84, 0.73 and 0.97 | 204,000 to 207,000 |
+| HTTP without retries, before | **78, 79 and 80%** | 2.6, 2.3 and 2.7 | **0.34, 0.31 and 0.43** | 24,000 to 32,000 |
+| After | **80, 82 and 83%** | 2.0, 2.1 and 1.9 | **0.27, 0.49 and 0.38** | 26,000 to 35,000 |
+
+Nothing was unanswered. **These show no clear gain,** except in the p99 over HTTP, and the p99 of an overload that has only just begun may be worse. The Go runs' windows include the outage, and one run after had a second election.
+With a lost leader, the targets are still missed.
 
 ## `overload.json` still misses here
 
