@@ -15,9 +15,19 @@ import (
 
 // cutoff holds the flags that choose one of an archive's states. With none it is the last.
 type cutoff struct {
-	UntilIndex    *uint64    `xor:"cutoff" placeholder:"I" help:"Take an archive's state as of this command."`
-	UntilTime     *time.Time `xor:"cutoff" placeholder:"TIME" help:"Take it as of this logged time, such as 2027-01-31T23:59:59Z."`
-	BeforeVersion *uint32    `xor:"cutoff" placeholder:"N" help:"Take it as it was just before this version was activated."`
+	UntilIndex    *uint64  `xor:"cutoff" placeholder:"I" help:"Take an archive's state as of this command."`
+	UntilTime     *instant `xor:"cutoff" placeholder:"TIME" help:"Take it as of this logged time, such as 2027-01-31T23:59:59Z."`
+	BeforeVersion *uint32  `xor:"cutoff" placeholder:"N" help:"Take it as it was just before this version was activated."`
+}
+
+// instant is a time with its zone. One without is refused, since a wrong guess would restore another hour's state.
+type instant struct{ time.Time }
+
+func (i *instant) UnmarshalText(text []byte) error {
+	if i.Time.UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is not a time with a zone: write it as 2027-01-31T23:59:59Z, where Z means UTC", text)
+	}
+	return nil
 }
 
 func (c *cutoff) chosen() bool { return *c != cutoff{} }
@@ -28,7 +38,7 @@ func (c *cutoff) until() (node.Until, error) {
 	case c.UntilIndex != nil:
 		until.Index = *c.UntilIndex
 	case c.UntilTime != nil:
-		if until.Time = c.UntilTime.UnixNano(); !time.Unix(0, until.Time).Equal(*c.UntilTime) {
+		if until.Time = c.UntilTime.UnixNano(); !time.Unix(0, until.Time).Equal(c.UntilTime.Time) {
 			return until, errors.New("--until-time is centuries away")
 		}
 	case c.BeforeVersion != nil && *c.BeforeVersion < 2:
@@ -129,5 +139,8 @@ func advance(ctx context.Context, state *archive.State, until node.Until, emit n
 }
 
 func pointText(p archive.Point) string {
+	if p.Index == 0 { // no command has brought a time yet
+		return fmt.Sprintf("index 0, before the first command, under version %d", p.Version)
+	}
 	return fmt.Sprintf("index %s, logged at %s, under version %d", count(p.Index), p.Time.Format(time.RFC3339Nano), p.Version)
 }

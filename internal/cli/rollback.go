@@ -56,7 +56,11 @@ func (c *rollbackCommand) Run(ctx context.Context, out *output) error {
 	case c.Replaces != 0 && c.Replaces != o.Active.Number:
 		return &client.Error{Code: protocol.WrongPredecessor, Message: fmt.Sprintf("version %d is active, not %d, and nothing was changed", o.Active.Number, c.Replaces)}
 	case o.Fallback == nil:
-		return &client.Error{Code: protocol.CannotRollBack, Message: fmt.Sprintf("cannot roll back: %s.\nNothing was changed. Upgrade to corrected rules instead.", o.Obstacle)}
+		message := fmt.Sprintf("cannot roll back: %s.\nNothing was changed. Upgrade to corrected rules instead.", o.Obstacle)
+		if o.Active.Number > 1 {
+			message += fmt.Sprintf("\nAs a last resort, `rulebook restore ARCHIVE --before-version %d` makes a new cluster without any of this version's commands.", o.Active.Number)
+		}
+		return &client.Error{Code: protocol.CannotRollBack, Message: message}
 	}
 	next, old := o.Active.Number+1, o.Fallback
 	out.say("Active  version %d: %s %s, module %.12s", o.Active.Number, o.Active.Name, o.Active.Label, o.Active.Module)

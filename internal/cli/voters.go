@@ -40,7 +40,7 @@ func (c *listVotersCommand) Run(ctx context.Context, out *output) error {
 	}
 	listing := members.where(func(m member) bool { return m.Status != nil && len(m.Status.Voters.Members) > 0 })
 	if len(listing) == 0 {
-		return errors.New("the replicas run an older rulebook, whose voters are fixed: see `rulebook status`")
+		return errors.New("the replicas run an older rulebook, whose voters are fixed. `rulebook status` lists them, and `rulebook level --help` says how to upgrade")
 	}
 	return showVoters(out, listing.lead().Status.Voters)
 }
@@ -96,6 +96,9 @@ type addVoterCommand struct {
 func (*addVoterCommand) Help() string {
 	return `It admits the newcomer as a learner, which follows the log and counts in no quorum, and writes its folder. Move that to its machine, and run "rulebook serve" there. The command waits until the learner has caught up, and then makes it a voter.
 
+To go from three voters to five at three sites, add two, one after the other. The first needs --force, because four voters at three sites cannot survive the loss of the site that has two.
+
+	rulebook voters add a2@A=10.0.1.2:7100:7200 --dir prod --force
 	rulebook voters add b2@B=10.0.2.2:7100:7200 --dir prod`
 }
 

@@ -128,7 +128,7 @@ func awaitCluster(ctx context.Context, g *gateway.Gateway, log *slog.Logger) err
 		if failure, ok := errors.AsType[*client.Error](err); !ok || !failure.Retryable {
 			return err
 		}
-		log.Warn("waiting for the cluster", "error", err)
+		log.Warn("waiting for the cluster, and answering no peer until it serves", "error", err)
 		select {
 		case <-time.After(time.Second):
 		case <-ctx.Done():

@@ -109,7 +109,7 @@ func (rs *Readers) Open(name string, request *api.FeedRequest) (*Reader, *api.Re
 
 func (r *Reader) gone(oldest uint64) *api.Refusal {
 	return &api.Refusal{Code: api.CodeGone, Message: fmt.Sprintf("this replica does not have what follows index %d: its feed begins after index %d. "+
-		"Another replica may have more. Older writes are in the archive: read them with `rulebook feed --archive FOLDER --after %[1]d`", r.cursor.After, oldest)}
+		"Another replica may have more: see feed.oldest in its status. Older writes are in the archive: read them with `rulebook feed --archive FOLDER --after %[1]d`", r.cursor.After, oldest)}
 }
 
 func (r *Reader) otherHistory() *api.Refusal {
