@@ -67,7 +67,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [The command line](command-line.md): `dev`, `init`, `vouch` and their tests.
 - [A first start on empty volumes](first-start.md): telling it from the loss of them all.
 - [Building a release](releases.md): the same bytes from any folder, with no registry.
-- [A new user's first hour](new-user.md): every stumble, twice over, and tests that failed on two cores.
+- [A new user's first hour](new-user.md): every stumble of three newcomers, and tests that failed on two cores.
 - [The console, and what operators see](console.md): a survey on demand, liveness, and rotating credentials.
 
 **Speed**

@@ -84,3 +84,29 @@ The test had passed only because they happened to burn different fuel there, unt
 
 Left as it is: a million fuel is little for the standard library. Sorting 1,000 integers does not fit, nor does checking one Ed25519 signature. The figure is part of the host level, and bounds how long one command holds up the rest.
 Fuel is traced only for a call in the kit, and not for a conversion. And `go test` does not see a change to the SDK's `_wasm.go` files in tests that build rules without the kit, so it may show a cached pass.
+
+## A third newcomer, as an operator
+
+A third trial, at a54a579, used only the documents and `--help`, on real processes with mutual TLS: three voters and two accounts. Its author read no code until the list below was written.
+It began on release 1.0.0 (11f3896), with an archiver. One Diameter session stayed open across a change of prices and a rewrite. Then it read the feed, exported, and restored to before the rewrite.
+It rolled the binary forward, took one replica back and forward again, raised the format level, and added two voters, interrupting the first addition on purpose.
+
+No answer was wrong. From the roll to the fifth voter, 306 messages were charged through the gateway, one at a time. All succeeded, the archive's feed listed 306, and the balance fell by 306 times the price.
+The restored cluster had the balance from before the rewrite. What went wrong lay where two features meet, since each page describes only its own.
+
+| What happened | What we did |
+|---|---|
+| After the voters changed, 1.0.0 called the operator's folder "not a credentials folder", because `cluster.json` had a new field. The page on voters says to hand that file to every client | The page says to upgrade them first. The old release cannot be mended |
+| With its old file, the `status --wait` of 1.0.0 said "3 of 3" and succeeded, while one of five voters was down. The new one fails, even with that file | The runbook says to upgrade the operators' own binary |
+| The page said that the copies of `cluster.json` in `--dir` are kept up to date, but `caller/` still named three voters | It says which two copies are. We did not update more, since that would break a 1.0.0 client that reads its folder in place |
+| The level was raised without a word while the archiver was old, and an alarm followed. Only the page on levels had warned of it | The question, the help and the runbook say so too |
+| After the roll, no replica had the feed from before it. The runbook did not mention that | It says to let readers catch up first |
+| That refusal named index 500, the limit of the last replica tried, although others had started from index 158 | It says where to find each replica's limit |
+| A gateway with the credentials from before a restore accepted a connection and said nothing, until the peer timed out | Its log and its page say that it answers no peer until it has reached the cluster |
+| A refused rollback did not mention `restore --before-version` | It does, and says what that loses |
+| `--until-time`, given a time as `versions` prints it, answered with Go's parsing error | It shows the form to use. It does not guess the zone, since a wrong guess would restore the wrong hour |
+| The first of two additions was refused without `--force`, and the help did not say that this is usual | The help has that example |
+| `rulebook voters` on a cluster of 1.0.0 did not say how to upgrade, and `verify` dated the first state to 1970 | Mended |
+| A restore to before the raise came back at level 1 | The page on restoring says so |
+
+Left as it is: an archiver does not report its levels, so a raise cannot check them. A gateway that is waiting for the cluster would do better to refuse connections, so that its peers fail over at once.
