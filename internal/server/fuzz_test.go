@@ -146,6 +146,23 @@ func FuzzHTTP2(f *testing.F) {
 	})
 }
 
+// openTunnel begins a stream as a client of release 1.0 does. Reading the tunnel hands its answers to take.
+func openTunnel(t *testing.T, c net.Conn, take func(*api.Answers) error) *framed.Tunnel {
+	conn := framed.NewTunnel(c, 64<<20, func(b []byte) error {
+		answers := new(api.Answers)
+		must(t, proto.Unmarshal(b, answers))
+		return take(answers)
+	})
+	io.WriteString(c, framed.TunnelPreface)
+	newRude(conn).call("Stream", nil, fullFrame, false)
+	for frames, ready := http2.NewFramer(nil, conn), false; !ready; {
+		frame, err := frames.ReadFrame()
+		must(t, err)
+		ready = frame.Header().Type == http2.FrameHeaders
+	}
+	return conn
+}
+
 // FuzzTunnel sends one message through the tunnel of release 1.0. If it is well formed, each of its commands gets just one answer.
 // If not, none does, and the connection ends.
 func FuzzTunnel(f *testing.F) {
@@ -166,9 +183,7 @@ func FuzzTunnel(f *testing.F) {
 			}
 		}
 		c, paid := dialRaw(t, r), errors.New("all are answered")
-		conn := framed.NewTunnel(c, 64<<20, func(b []byte) error {
-			answers := new(api.Answers)
-			must(t, proto.Unmarshal(b, answers))
+		conn := openTunnel(t, c, func(answers *api.Answers) error {
 			for _, a := range answers.Answers {
 				if owed[a.Tag]--; owed[a.Tag] < 0 || (a.Refusal == nil) == (a.Outcome == api.Outcome_OUTCOME_UNSPECIFIED) {
 					t.Fatalf("got %v", a)
@@ -181,13 +196,6 @@ func FuzzTunnel(f *testing.F) {
 			}
 			return nil
 		})
-		io.WriteString(c, framed.TunnelPreface)
-		newRude(conn).call("Stream", nil, fullFrame, false)
-		for frames, ready := http2.NewFramer(nil, conn), false; !ready; {
-			frame, err := frames.ReadFrame()
-			must(t, err)
-			ready = frame.Header().Type == http2.FrameHeaders
-		}
 		c.Write(withHeader(1, message))
 		conn.Send(&api.Commands{WantPulse: true}) // so that even a message without commands is followed by something
 		if _, err := io.Copy(io.Discard, conn); (err == paid) != wellFormed {

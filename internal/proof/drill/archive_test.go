@@ -40,7 +40,6 @@ func TestAClusterIsDestroyedAndRestored(t *testing.T) {
 	}
 	file := drilltest.Read(t, "../../../workloads/smoke.json")
 	file.Accounts, file.Duration, file.Events = file.Accounts/5, 10, []workload.Event{{At: 1, Upgrade: "v3"}}
-	file.ResendShare = 0 // a copy waits as long again for an answer that never comes
 	shop, old, listener := startElsewhere(t, file, false)
 	vault, restored, faults := filepath.Join(shop.Dir, "vault"), filepath.Join(shop.Dir, "restored"), filepath.Join(shop.Dir, "faults")
 	rulebook := func(args ...string) *exec.Cmd {
