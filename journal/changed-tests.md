@@ -266,37 +266,39 @@ The ten about damage and recovery now have a package of their own. No script cha
 ## The simulator's disks can be damaged
 
 A simulated disk can now report a doubt, and stories have the verbs `lose-log`, `lose-end` and `vouch R accepting`. No existing story uses them, and no seed's draws changed.
-**Review:** pending.
+**Review:** as strict. The new verbs are used only by new stories, and a disk's doubt draws no random number.
 
 ## A founder that lost its log learns the earlier histories from its snapshot
 
 `TestAFounderThatLostItsLogKeepsWhatEarlierHistoriesKept` gave the founder that list in another voter's packet. Snapshots now carry it, and no voter is asked.
 So the test puts the list in the snapshot, and its other voter has none. Its assertions are the same.
-**Review:** pending.
+**Review:** as strict. The assertions are the same, and the snapshot is now the only place from which the founder can learn the list.
 
 ## The machine's scenarios can set relays, and the model of receipts checks shares
 
 The scenarios have the verb `relays`, and a `ping` can come `via` observers. `kept.TestAgainstAModel` also checks what each caller holds. No existing scenario, draw or assertion changed.
+**Review:** stricter. The model gains two checks, and no earlier scenario gives a `ping` any observers.
+
 ## On separate machines, final accounts are compared by a hash
 
 The load's machines now send each final account's money and a 128-bit hash of all its fields, where they sent the whole reply. The checker hashes the model's account in the same way.
 Every account is still read, and the checks of order, money and linearizability are the same. New tests show that every field changes the hash, and that a wrong one is caught.
 A drill on one machine still compares whole replies. No workload, limit or seed changed.
-**Review:** pending.
+**Review:** as strict, short of a collision in 128 bits. The hash walks every field by reflection, and an account that no machine read still fails the run.
 
 ## The drill's HTTP callers can limit their first try
 
 With the new flag `--first-try`, a caller gives up its first try after that long, and sends the call to the next replica under the same key, as docs/api.md advises.
 That shortens the waits that a frozen replica causes without any change to the system, so figures with the flag must say so, and stand beside those without it.
 Waits still count from when the command was due. The default is unchanged, and so is every existing test.
-**Review:** pending.
+**Review:** as strict, since the flag is off unless it is asked for, and no test asks for it. The one figure that was taken with it says so, and stands beside the figure without it.
 
 ## The drill's HTTP calls end in callbacks
 
 `TestFailoverOverHTTP`, `TestFailoverThroughDiameter` and `drill --via http` send through code that was reshaped to need no goroutine for each call. The rules for retrying, backing off and choosing a replica are meant to be the same.
 With `--lean`, a call is now given up as much as 20 ms late, and its answer is decoded by another JSON library. No workload, limit or seed changed.
 Also, `TestAnHTTP2ConnectionMayIdleBeforeItsFirstRequest` now forbids the second settings frame that it used to expect.
-**Review:** pending.
+**Review:** as strict. The conditions for retrying, for backing off and for calling a fate unknown are the same, line for line, and the tests do not use `--lean`. The test of HTTP/2 still rejects every frame that it does not expect.
 
 ## Further changes that had not been recorded
 
@@ -319,39 +321,48 @@ A voter now keeps a witness in its machine's memory, which lets it count as soon
 So the simulator's `crash`, `restart`, `roll-back` and `wipe`, the drill's `kill`, `wipe` and `rewind`, and the scripts' `signal KILL` and `kill-replica` now delete the witness too.
 No story, script or workload changed. Six planted bugs plant the same bug where its code now is, and two tests of quorums ask the same questions of the new `Quorum` type.
 Packets and rolls are longer, and a roll's commit takes a sync of its own, so each seed draws a different run than before.
-**Review:** pending.
+**Review:** as strict for the simulator, the drill and the scripts that kill a replica. The audit was left out, and was weaker until 0c1db27 mended it.
+A graceful stop keeps the witness, as it does in production, and so does killing `rulebook dev` in `dev.txtar`, where all three voters return together. Those steps now test the witness, and no longer a restart without one.
 
 ## The drill's cut links no longer deliver connections that were given up
 
 A cut link is a proxy, so it accepted every attempt to connect, and passed them all on when it was mended. After a cut of 30 s, sites B and C met about 1,200 TLS handshakes at once,
 nearly all from diallers that had closed long before, and answered nothing for 300 ms. A real cut loses those requests. The link now drops a connection that waited for over a second and whose dialler has closed it.
 Attempts that are still alive, and all bytes of established connections, arrive as before. No workload, limit or seed changed, but figures for a site's return on one machine are not comparable across this change.
+**Review:** easier on the system, and rightly so, since a real network does not deliver a request to connect after its sender has given up.
+With the old behaviour put back, `TestFailover` still passes, though its cuts last only 3 s. The audit's cuts still deliver abandoned connections. No test holds the system to a time limit under 1,200 handshakes at once.
+
 ## The simulator's storms are shared with `TestOutages`, and the alert for no voter to spare has a new source
 
 `calm` was split in two, and `kill` can spare a machine's memory or move a voter, by chances that are zero in `TestSeeds` and so draw nothing. `describe` says more of a status, and a story may ask for three voters.
 `RulebookNoVoterToSpare` now reads `rulebook_spare_voters`, so its test gains that series and expects the same alerts at the same times. `console.txtar` gains three checks.
-**Review:** pending.
+**Review:** as strict. A chance of zero draws nothing, so every crash in `TestSeeds` still destroys the witness, and `calm` takes the same steps in the same order. The alert's test expects what it did.
 
 ## `slow-disk-refuses-nobody.txt` now shows the fault that it was written for
 
 As first committed, it passed without its fix too: the sync took a whole number of report periods, so the news always came in the harmless order.
 The sync now takes 3,013 ms, and two voters hear of it late where one did. Without the fix 3,037 commands are refused, and with it none. Its limit, of none, is the same.
+**Review:** stricter. The sync is slower, one more voter is harmed, and the limit is the same. With the fix taken out, the review too saw 3,037 refusals.
+
 ## The simulator reads the feed
 
 Whenever the simulator looks at a replica's status it now reads that replica's feed too, and its audit requires all feeds and all answers to agree at every index. Three planted bugs were added for this check.
 It draws no random number, so every story and seed runs as before. The drill's test of separate machines now also follows the feed.
-**Review:** pending.
+**Review:** stricter. It only adds checks.
 
 ## Three tests follow the new format level
 
 `FuzzIdentity` now wants a claimed disk to have our name and a level that this binary supports, where it wanted our name and the one format. `FuzzRestore` skips a snapshot's first line by its end, and not by its length.
 `mistakes.txtar` expects the release's number from `rulebook version`. The simulator's disk keeps a level, which draws nothing.
-**Review:** pending.
+**Review:** as strict. A claimed disk must still have our name, and the set of levels is the new rule itself. The pattern for the version is longer, and still requires the binary's hash.
 
 ## A new story about the archive's hold on the log
 
 `log-waits-for-the-archive.txt` and its two verbs are new, and no other story changed. Its first draft failed its own last check, that the log then shrinks below 100,000 bytes: trimming has always spared the
 last batch or two, and the story's flood had put 144,000 bytes in one. The story now ends its flood with two small batches, and the limit is the same. It fails if replicas ignore the archive.
+**Review:** the draft was wrong, and the system was not: the rule that spares the last batches is older than the archive, and did not change.
+Nothing kept the story's teeth, so the review added the planted bug `trim-before-archived`, which it catches.
+
 ## Tests that follow the changes of voters
 
 - **The simulator** has a new kind of run, `TestChangesOfVoters`. Its hooks in the network, the hosts and the faults act only once a run has allowed changes, and draw nothing otherwise. No existing story or seed changed.
@@ -360,18 +371,22 @@ last batch or two, and the story's flood had put 144,000 bytes in one. The story
 - **`backup.txtar`** expected a restore to another number of voters to be refused. That is now promised, and `changing/dev.txtar` checks it.
 - **`grow-and-shrink.txtar`** has since gained a check that `status` names a learner.
 
+**Review:** as strict. The two refusals became promises, and `changing/dev.txtar` checks both. The hooks do nothing while the voters are fixed.
+The new kind of run leaves out wrong clocks, wrong results, old hosts and damaged snapshots, so the simulator never mixes those with a change of voters.
+
 ## The governor's scenarios follow a change of rule
 
 `2-limits.txt` expects a voter that lags to have the same limit as the others,
 where it expected twice that. The change is [deliberate](overload-again.md), and `3-straggler.txt` is new. The simulator's stories, which bound the time to catch up, did not change.
 With `--cores`, the drill now keeps its own processes off the replicas' cores if half of the machine is left, so figures with that flag are not comparable across this change.
-**Review:** pending.
+**Review:** as strict. It requires exact limits under the new rule. The line also lost `Largest=120`, which only the old rule could bring about.
+No test passes `--cores`. It gives the replicas quieter cores, so it must not be read as a gain of the system.
 
 ## `failed-log.txtar` now makes its full disk fail
 
 The script filled a voter's disk and waited for its log to fail, but sent nothing. An idle cluster saves nothing, so the script passed only if some save was still to come,
 and once waited for two minutes while the voter rightly went on serving. It now sends commands through that voter until the log fails. No check, limit or timeout was changed or removed.
-**Review:** pending.
+**Review:** the test was wrong, and is now stricter. A voter that saves nothing has no reason to halt. Every old line remains, and a caller must now also be told that the log failed.
 
 ## The drill and the audit share one rig and one proxy
 
@@ -389,23 +404,26 @@ These are all the differences that we know of:
 
 The audit's one-way cuts, its lag for each read, and its broken connections are the same code as before, in `wan.Direction` and `Link.Break`.
 Its cuts still let connections open, and deliver the bytes of abandoned ones late: the drill's rule of dropping those applies only to a cut of a whole link.
-**Review:** pending.
+**Review:** as strict, and stricter for kills and gateways. The old and new proxies, signals and copies of disks were compared, and no other difference was found that touches a fault.
 
 ## `feed.txtar` assumed that a restarted replica still holds an old index
 
 Its last step read the new history from an index before all the replicas were killed, and failed once under load. A replica that restarts has only what follows its snapshot, so `gone` is a right answer there.
 The step now reads from the oldest index that the replica says it has, and must still find the new history's write.
+**Review:** the test was wrong, since docs/feed.md promises `gone` there. It is as strict: the write must be found, and now at one named replica.
+
 ## The server's tests cover the framed protocol
 
 `FuzzBypass` is now `FuzzTunnel`, and the hoard "half a bypass" is "half a tunnelled message". Both send the same bytes as before, as a client of release 1.0 would.
 `TestACallerCannotExhaustMemory` gains a hoard in the framed protocol. `TestAnIdleConnectionKeepsLittle` allows 4 KiB for one buffer, where it allowed 8 KiB for two: the tunnel no longer keeps one for writing.
-**Review:** pending.
+**Review:** weaker in one way, and now mended. The Go client left the tunnel, and so the test of what a caller may do stopped covering it, although replicas still accept it.
+`TestACallerCanDoOnlyWhatItWasGiven` now tries the tunnel too. The rest is as strict. But no real client uses the tunnel in any fault test now.
 
 ## Two tests follow renamed types
 
 `tree.Plea` is now `tree.Subscription`, in two lines that build a seed for the fuzzer. The seed's bytes are the same.
 Likewise `room_test.go` is now `connlimit_test.go`, and `TestStrangersCannotFillARoom` is `TestStrangersCannotTakeEverySlot`. Only names and messages changed there.
-**Review:** pending.
+**Review:** as strict. Only names and messages differ.
 
 ## The audit reads the feed in every episode
 
@@ -421,4 +439,28 @@ Two corrections followed failed runs of the new checks:
 - Seed 221 failed `feed` on the declined charges that `lifetime` and `quotas` send outside the history. Those are now recorded. Each that was answered must be in the feed, which may have no more than were left in doubt.
 - In seed 209 the gates of `-changes` searched for so many diallers at once that the audit itself stalled. They now search for one at a time, and close a connection that has waited a second.
 
-**Review:** pending.
+**Review:** stricter. Both corrections mend the audit, and excuse nothing in the system. The declined charges were real writes that the checker had not been told of, and one that is missing from the feed now fails.
+A gate that closes a waiting connection only adds to the faults.
+
+## The planted bug `snapshot-without-roll` once escaped
+
+The first form of `away-and-all-lose-power.txt` never caught it. 2c106f3 rewrote the story's second half, without a record here.
+**Review:** stricter. Each form was told 40 times with the bug planted, where the tests tell a story three times. The first form caught it in none, and the present one in all 40. Without the bug, all 40 pass.
+
+## Edits in passing that the third review found
+
+A third reviewer, who wrote none of these changes, read every commit from 68267a2 to 9e7e59f, and gave the verdicts on them.
+The system passes every check that was restored. No existing workload file, and no story older than 68267a2, was edited.
+
+| Change | Review |
+|---|---|
+| `TestAClusterIsDestroyedAndRestored` stopped resending commands, to save a minute (c038f00) | Weaker, and restored |
+| `archive.txtar` held back the third voter of a restored cluster until the second had its snapshot (8d54ea3) | Weaker, and restored. It now tries both orders of starting |
+| `kafka.txtar` stopped using `--reset` to go on past a gap (396dafe) | Weaker, and restored beside the new steps |
+| `permissions.txtar` matched only the start of the list of topics (80da241) | Weaker, and restored. It requires the whole list |
+| `4-no-spare.txt` expects a slower sweep, after a longer wait (d4731ac) | It follows a [deliberate change of rule](a-shorter-gap.md), and still requires an exact rate. The system has changed: with no voter to spare, a rewrite may take twelve minutes |
+| The test of passing calls on expects a refusal from the replica itself (29cb3ff) | As strict. It follows the mended rule, and requires the same answer |
+| `excused.txtar` expects a new warning, and `console-feed.txtar` lists an archive (e0a7106, 05a7043) | As strict. The warning is as specific, and the reader that left must still vanish from the list |
+| The drill excuses a restart after its new fault `stop`, and pins the client that asks each replica for its versions | As strict. The excuse holds only for the replica that was stopped, and the pin keeps another from answering in its place |
+| The Spin search with two changes of voters must now also fail without a rule (6d802c3) | Stricter. It must still hold with the same bounds |
+| `serve.txtar`, `feed.txtar`, and the tests of the archive, the client, the tally and spaced reads | Stricter. They gain cases. `TestAnArchiverGetsPastAFlaw` also sends its traffic more often |
