@@ -43,6 +43,22 @@ Old and new ran alternately. A killed replica's time counts from regaining its o
 The wiped replica gains only in its worst case: twice its neighbour happened to have just written. The old code's first run, before these, took 39 s for it on a quiet host.
 **We have not shown that the waits are better.** The bad windows came with a busy host, on both sides.
 
+## Shortcuts that never ended
+
+In an audit on a starved host, a returning voter skipped ahead five times in 32 s. The last four times it had executed nothing since its load.
+Its first turn outlasted the half second after which it judges its pace, so the replay looked hopeless, and by then a voter had written a newer snapshot.
+It did catch up, but nothing in the design said that it would. The leader slows down only for a voter that is replaying, so that was little help.
+In the story `shortcuts-end`, where a turn takes 3 s, the old code loaded a snapshot every 9 s until the story ended, and executed nothing.
+
+| Option | In that story |
+|---|---|
+| Judge the pace only once a turn has ended | It still skipped every 12 s. A shortcut took 9 s, and it reckoned on 0.2 s |
+| Also double the reckoned cost at each shortcut | That must end, but it had skipped seven times after 80 s |
+| **Add the time that earlier shortcuts really took to the cost of the next** | It skips three times, and from then on replays |
+
+A replica waits a quarter of the cost before it judges its pace, so the same sum also lets a slow turn end. It starts again from zero once the replica has caught up.
+The first shortcut is weighed as before. We have not measured a second one at full size.
+
 ## What is left
 
 In the run of 26 s, the replica's own snapshot was recent, and it replayed the whole sweep, rightly or not: its pace so far says nothing of a sweep ahead.

@@ -12,6 +12,8 @@ type shortcut struct {
 	from, head uint64 // batches; 0 unless the replica is catching up
 	took       time.Duration
 	tried      bool // a copy that proved no use would not be of more the next time
+	// spent is the time that shortcuts have left the replica without a state, since it was last caught up.
+	spent time.Duration
 }
 
 // pace is in batches a second.
@@ -25,24 +27,33 @@ func (s *shortcut) reaches(after time.Duration) uint64 {
 // WeighShortcut leaves the log for a snapshot, where that is the quicker way to catch up. Call it at every tick.
 func (k *Keeper) WeighShortcut(caughtUp bool) {
 	s := &k.shortcut
-	if caughtUp || !k.Live() {
+	if caughtUp {
 		*s = shortcut{}
+		return
+	}
+	if !k.Live() {
+		if *s = (shortcut{spent: s.spent}); s.spent > 0 {
+			s.spent += consensus.TickInterval
+		}
 		return
 	}
 	head := k.cfg.Applier.Head()
 	if s.from == 0 || s.from > head.Index {
-		*s = shortcut{from: head.Index}
+		*s = shortcut{from: head.Index, spent: s.spent}
 	}
 	if s.head = head.Index; k.cfg.Applier.Working() {
 		s.took += consensus.TickInterval
 	}
 	loading := time.Duration(float64(head.Usage.Bytes+head.Usage.ReceiptBytes) / k.cfg.Sizes.LoadRate * float64(time.Second))
-	cost := k.cfg.Sizes.Shortcut + 2*loading
+	// The pace and the cost are guesses, and after each load there may be a newer snapshot. So a shortcut
+	// must also save all that the earlier ones have spent, or a replica that guesses wrong would skip ahead for ever.
+	cost := k.cfg.Sizes.Shortcut + 2*loading + s.spent
 	if k.Snapshots.copying || s.took <= cost/4 {
 		return // one slow batch says little of the rest
 	}
 	// The replay goes on during the copy, so a snapshot may no longer be worth loading.
 	if k.Snapshots.onDisk.Index > s.reaches(k.cfg.Sizes.Shortcut+loading) {
+		s.spent += consensus.TickInterval
 		k.SkipAhead()
 		return
 	}
