@@ -59,6 +59,9 @@ In the story `shortcuts-end`, where a turn takes 3 s, the old code loaded a snap
 A replica waits a quarter of the cost before it judges its pace, so the same sum also lets a slow turn end. It starts again from zero once the replica has caught up.
 The first shortcut is weighed as before. We have not measured a second one at full size.
 
+The audit also found the opposite fault. A replica tried only one copy in each replay, since a network that was too slow once would be so again. But it took a copy that broke off for one that was too slow,
+and replayed for 55 s beside six fresh snapshots. Now only a copy that loses the race ends the attempts. After any other failure it resumes once, and then asks the next voter.
+
 ## What is left
 
 In the run of 26 s, the replica's own snapshot was recent, and it replayed the whole sweep, rightly or not: its pace so far says nothing of a sweep ahead.

@@ -134,7 +134,7 @@ func (d *disk) FetchSnapshot(from cluster.Replica, within time.Duration) (err er
 	defer cancel()
 	conn, err := d.mesh.Dial(dialling, from, snapshotStream)
 	if err != nil {
-		return err
+		return errors.New(err.Error()) // or a peer that does not answer would pass for a copy that is too slow
 	}
 	defer conn.Close()
 	_, err = d.Disk.FetchSnapshot(ctx, conn)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,7 +36,7 @@ const (
 
 var (
 	validSum   = regexp.MustCompile(`^[0-9a-f]{16}$`)
-	errTooSlow = errors.New("at this pace it would come too late")
+	errTooSlow = fmt.Errorf("at this pace it would come too late (%w)", context.DeadlineExceeded)
 )
 
 // ServeSnapshot sends the latest snapshot to a peer's FetchSnapshot, at the disk's
@@ -108,7 +109,7 @@ func (d *Disk) FetchSnapshot(ctx context.Context, stream io.ReadWriter) (Snapsho
 	defer closeAtEnd(ctx, stream)()
 	snapshot, err := d.shelf.fetch(ctx, &patientStream{stream, stallLimit})
 	if errors.Is(err, ErrDamaged) {
-		err = fmt.Errorf("the transfer broke off (%v)", err)
+		err = fmt.Errorf("the transfer broke off (%s)", strings.TrimPrefix(err.Error(), ErrDamaged.Error()+": "))
 	}
 	if err != nil {
 		return Snapshot{}, fmt.Errorf("fetch a snapshot: %w", cmp.Or(context.Cause(ctx), err))

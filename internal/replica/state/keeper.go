@@ -45,7 +45,7 @@ type Disk interface {
 	ReadSnapshot() (io.ReadCloser, error)
 	WriteSnapshot(consensus.SnapshotMeta, io.WriterTo) error
 	// FetchSnapshot replaces the snapshot with a copy of another replica's. Unless
-	// within is 0, it gives up as soon as it is plain that it would take longer.
+	// within is 0, it gives up as soon as it is plain that it would take longer, with context.DeadlineExceeded.
 	FetchSnapshot(from cluster.Replica, within time.Duration) error
 	DiscardSnapshot() error
 

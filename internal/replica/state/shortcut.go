@@ -1,6 +1,8 @@
 package state
 
 import (
+	"context"
+	"errors"
 	"time"
 
 	"example.com/rulebook/internal/cluster"
@@ -58,7 +60,7 @@ func (k *Keeper) WeighShortcut(caughtUp bool) {
 		return
 	}
 	// A snapshot of our own would have to wait for the whole copy, and keep all that the replay changes meanwhile.
-	if s.tried || k.Snapshots.held != nil || k.Snapshots.due {
+	if s.tried || k.cfg.Loop.Ticks() < k.fetchAt || k.Snapshots.held != nil || k.Snapshots.due {
 		return
 	}
 	if from, offered := k.source(s.reaches(cost) + 1); offered != 0 {
@@ -68,13 +70,20 @@ func (k *Keeper) WeighShortcut(caughtUp bool) {
 }
 
 // race copies a snapshot that the replay will reach within some time. Only trying shows
-// how fast the network is, so a copy that would lose is given up.
+// how fast the network is, so a copy that would lose is given up. One that merely breaks off is tried again.
 func (k *Keeper) race(from cluster.Replica, within time.Duration) {
 	log := k.cfg.Loop.Log
 	log.Info("fetching a snapshot", "from", from.Name, "within", within.Round(time.Millisecond))
 	k.Snapshots.copy(func() error { return k.cfg.Disk.FetchSnapshot(from, within) }, func(err error) {
-		if err != nil {
+		switch {
+		case errors.Is(err, context.DeadlineExceeded):
 			log.Info("gave up a snapshot, and goes on replaying", "why", err)
+		case err != nil:
+			log.Warn("fetching a snapshot failed", "from", from.Name, "error", err)
+			k.shortcut.tried, k.fetchAt = false, k.cfg.Loop.Ticks()+fetchRetryTicks
+			k.fetchFailures++
+		default:
+			k.fetchFailures = 0
 		}
 	})
 }
