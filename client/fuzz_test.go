@@ -23,6 +23,7 @@ func FuzzAnswers(f *testing.F) {
 	for _, m := range []*api.Answers{
 		{Answers: []*api.Answer{ok, {Tag: 1}, {Tag: 2, Version: 9, Outcome: -1}}, Time: 1, Descriptions: map[uint32][]byte{1: description}},
 		{Answers: []*api.Answer{{Tag: 1, Refusal: away}, {Tag: 2, Refusal: away}, {Tag: 3}}, Pulse: &api.Pulse{Index: 1}},
+		{Voters: `{"changes": 1, "members": [{"name": "a:1", "stage": "removed"}, {"name": "b1", "site": "B", "client": "b:1"}]}`},
 	} {
 		seed, _ := proto.Marshal(m)
 		f.Add(seed)
@@ -54,6 +55,9 @@ func FuzzAnswers(f *testing.F) {
 			message := new(api.Answers)
 			if c.receive(l, encoded) == nil && proto.Unmarshal(encoded, message) != nil {
 				t.Error("a malformed message was taken")
+			}
+			if message.Voters != "" { // it comes alone, and anything beside it is ignored
+				message.Answers = nil
 			}
 			c.Close()
 			synctest.Wait()
@@ -89,4 +93,30 @@ func checkEnd(t *testing.T, k *call, end ending, answers []*api.Answer) {
 	if text, err := end.answer.JSON(); err == nil && !json.Valid(text) {
 		t.Errorf("the reply is %q", text)
 	}
+}
+
+// FuzzFeed hands a reader any part of the feed. Every write that it accepts prints as JSON, or gives an error.
+func FuzzFeed(f *testing.F) {
+	description := []byte(`{"name": "bank", "layout": 1, "record": {"kind": "struct"}, "methods": [{"name": "add", "args": {"kind": "struct"},
+		"reply": {"kind": "struct", "size": 8, "fields": [{"name": "balance", "type": {"kind": "int64"}}]}}]}`)
+	write := &api.Write{Index: 7, Version: 1, Caller: "shop", Method: "add", Keys: [][]byte{{0xff}}, Outcome: api.Outcome_OUTCOME_OK, Reply: []byte{8, 2}}
+	seed, _ := proto.Marshal(&api.FeedPart{Writes: []*api.Write{write}, Through: 7, History: "h", Descriptions: map[uint32][]byte{1: description}})
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		defer parsed.Clear()
+		message := new(api.FeedPart)
+		if proto.Unmarshal(encoded, message) != nil {
+			return
+		}
+		part, _ := (&follower{Client: new(Client)}).decode(message, Replica{})
+		for _, w := range part.Writes {
+			w.Reply.Decode(new(struct{ Balance int64 }))
+			if line, err := w.AppendLine(nil, false); err == nil && !json.Valid(line) {
+				t.Errorf("the write is %q", line)
+			}
+		}
+		if line := part.Mark.AppendLine(nil); !json.Valid(line) {
+			t.Errorf("the mark is %q", line)
+		}
+	})
 }

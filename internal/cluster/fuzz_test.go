@@ -1,10 +1,15 @@
 package cluster
 
 import (
+	"crypto/x509"
+	"encoding/json"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"example.com/rulebook/api/voters"
 )
 
 // FuzzFile reads its input as a cluster file, as certificates and as a --replica.
@@ -32,6 +37,52 @@ func FuzzFile(f *testing.F) {
 		for _, r := range file.All() {
 			if !filepath.IsLocal(r.Name) || filepath.Base(r.Name) != r.Name {
 				t.Fatalf("%q cannot name a folder", r.Name)
+			}
+		}
+	})
+}
+
+// FuzzNews gives a book any list of voters, as a peer's handshake can. The book never goes back,
+// never drops a number that a replica may look up, and never has more members than a set of them can hold.
+func FuzzNews(f *testing.F) {
+	f.Add([]byte(`{"changes": 2, "members": [{"name": "a1", "site": "A", "client": "h:1", "peer": "h:2", "stage": "removed"},
+		{"name": "b1", "site": "B", "client": "h:3", "peer": "h:4"}]}`))
+	f.Add([]byte(`{"era": 1, "members": [{"name": "../x", "stage": "?"}, {}]}`))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		var list voters.List
+		if json.Unmarshal(input, &list) != nil {
+			return
+		}
+		first, err := parse("a1@A=h:1:2")
+		check(t, err)
+		book := NewBook(first)
+		book.Follow(list)
+		later := book.File()
+		if n := len(later.Replicas); first.After(later.Revision) || n == 0 || n > MaxVoters || len(later.FirstVoters().Members) != 1 {
+			t.Fatalf("the book holds %+v", later)
+		}
+	})
+}
+
+// FuzzAccess reads its input as a replica's file of revoked names, with a sound checksum, and as a permission in a certificate.
+func FuzzAccess(f *testing.F) {
+	f.Add("gy\nshop\n")
+	f.Add("rulebook:call:topup")
+	f.Add("rulebook:read:feed")
+	path := filepath.Join(f.TempDir(), "revoked")
+	f.Fuzz(func(t *testing.T, input string) {
+		var revoked Revocations
+		check(t, os.WriteFile(path, []byte(checksum(input)+"\n"+input), 0o600))
+		check(t, revoked.Load(path))
+		for _, name := range revoked.Saved() {
+			if !revoked.Has(name) || revoked.Has("") {
+				t.Fatalf("%q gave %q", input, revoked.Saved())
+			}
+		}
+		if uri, err := url.Parse(input); err == nil {
+			grant := GrantOf(Caller, &x509.Certificate{URIs: []*url.URL{uri}})
+			if grant.MayRead(Feed) && uri.Opaque != "read:feed" || grant.MayCall("topup") && uri.Opaque != "call:topup" && uri.Opaque != "call:*" {
+				t.Fatalf("%q may %v", input, grant)
 			}
 		}
 	})

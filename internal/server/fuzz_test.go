@@ -39,6 +39,10 @@ func FuzzHTTP(f *testing.F) {
 	for _, path := range []string{"/", "/console/main.js", "/console/%87", "/readyz", "/v1/describe?version=1&index=2", "/v1/survey?seconds=9", "/v1/versions", "/v1/rehearsal"} {
 		f.Add("GET "+path, "Range: bytes=1-9", "")
 	}
+	f.Add("GET /v1/feed?after=0&until=1&method=add&key=ann&history=&integers=strings", "Accept: */*", "")
+	f.Add("GET /v1/record?key=ann", "Accept: */*", "")
+	f.Add("POST /v1/call/add?integers=strings", "Idempotency-Key: k\r\nIdempotency-Lifetime: 9", `{"account": "ann", "amount": "5"}`)
+	f.Add("GET /v1/openapi.json?version=1&integers=strings", "Accept: */*", "")
 	f.Add("HEAD /v1/status", "Connection: close", "")
 	r := servertest.Start(f, false, "a").Replicas[0]
 	f.Fuzz(func(t *testing.T, line, header, body string) {

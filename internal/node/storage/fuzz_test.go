@@ -111,3 +111,36 @@ func FuzzTransfer(f *testing.F) {
 		}
 	})
 }
+
+// FuzzTail reads its input as the end of a write-ahead file, after some sound records if asked, and as a mark and a doubt.
+// The part that is kept for Pebble holds those records, and ends cleanly.
+func FuzzTail(f *testing.F) {
+	fs := vfs.NewMem()
+	d := openTiny(f, fs)
+	appendTo(f, d, model{}, 1, 10)
+	check(f, d.Close())
+	sound, err := newestWAL(d.log.dir)
+	check(f, err)
+	sound.data = sound.data[:sound.replayable()]
+	f.Add(sound.data, true)
+	f.Add(mark{9, 1}.encode(), false)
+	f.Add([]byte(`{"Damaged": true, "After": 7}`), false)
+	f.Fuzz(func(t *testing.T, input []byte, afterSound bool) {
+		w, least := walFile{number: sound.number, data: input}, 0
+		if afterSound {
+			w.data, least = slices.Concat(sound.data, input), len(sound.data)
+		}
+		w.ending()
+		if w.data = w.data[:w.replayable()]; len(w.data) < least || w.ending() != endsCleanly {
+			t.Fatalf("%d bytes are kept, and end in way %d", len(w.data), w.ending())
+		}
+		if m, ok := parseMark(input); ok && !slices.Equal(m.encode(), input) {
+			t.Fatalf("%x passes for %+v", input, m)
+		}
+		root := d.log.dir
+		check(t, root.write(doubtName, sealLine(input)))
+		if doubt, err := readDoubt(root); doubt == nil && err == nil {
+			t.Fatalf("%q passes for no doubt", input)
+		}
+	})
+}
