@@ -464,3 +464,15 @@ The system passes every check that was restored. No existing workload file, and 
 | The drill excuses a restart after its new fault `stop`, and pins the client that asks each replica for its versions | As strict. The excuse holds only for the replica that was stopped, and the pin keeps another from answering in its place |
 | The Spin search with two changes of voters must now also fail without a rule (6d802c3) | Stricter. It must still hold with the same bounds |
 | `serve.txtar`, `feed.txtar`, and the tests of the archive, the client, the tally and spaced reads | Stricter. They gain cases. `TestAnArchiverGetsPastAFlaw` also sends its traffic more often |
+**Review:** pending.
+
+## `FuzzCommand` did not know that a raise can halt a replica
+
+It required that every command which parses is applied without a halt, and failed after six seconds of fuzzing, on a raise to format level 48. That halt is promised in [the page on levels](../docs/levels.md).
+The target now requires a halt for a raise beyond this binary's levels, unless the command was refused, and forbids one for any other command that parses. Both inputs that it found on the way are kept as seeds.
+**Review:** pending.
+
+## `FuzzAnswers` has a seed with a list of voters
+
+A client ignores any answers in a message that has such a list, since a replica always sends the list alone. The target now expects those commands to end as unknown, where it would have expected their answers. `FuzzHTTP` only gained seeds.
+**Review:** pending.

@@ -9,6 +9,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -27,6 +28,7 @@ func loadAny(t testing.TB, name string) anyLoader {
 }
 
 // FuzzCommand checks that whatever parses also round-trips, and is applied without a halt.
+// The one command that must halt raises the cluster to a level that this binary lacks, and is not refused.
 func FuzzCommand(f *testing.F) {
 	for _, c := range everyKind {
 		f.Add(c.Append(nil))
@@ -40,7 +42,10 @@ func FuzzCommand(f *testing.F) {
 		defer m.Close()
 		var c, again Command
 		invalid := c.Parse(encoded)
-		if halt := m.Apply(0, [][]byte{encoded}, nil); (halt == nil) != (invalid == nil) {
+		refused := false
+		halt := m.Apply(0, [][]byte{encoded}, func(_ int, r *Receipt) { refused = r.Outcome == Refused })
+		lacked := c.Kind == RaiseLevel && c.Level > release.Highest && !refused
+		if (halt == nil) != (invalid == nil && !lacked) {
 			t.Fatalf("Parse = %v, but Apply = %v", invalid, halt)
 		}
 		if invalid == nil && (again.Parse(c.Append(nil)) != nil || !reflect.DeepEqual(c, again)) {
@@ -108,6 +113,33 @@ func FuzzRestore(f *testing.F) {
 		defer again.Close()
 		if observe(again) != observe(m) {
 			t.Fatalf("%+v came back as %+v", observe(m), observe(again))
+		}
+	})
+}
+
+// FuzzListing requires that an export, which streams a snapshot's records, accepts whatever a replica would load.
+// Like FuzzRestore, it seals the header itself.
+func FuzzListing(f *testing.F) {
+	saved, options := smallSnapshot(f)
+	d := decoder{rest: saved[bytes.IndexByte(saved, '\n')+1:]}
+	for d.bytes() != nil {
+	}
+	blobs := saved[:len(saved)-len(d.rest)]
+	header := d.bytes()
+	f.Add(header[:len(header)-table.SumBytes], d.rest)
+	f.Fuzz(func(t *testing.T, header, rest []byte) {
+		header = table.Hash(header, 0).Append(slices.Clone(header))
+		input := slices.Concat(blobs, binary.AppendUvarint(nil, uint64(len(header))), header, rest)
+		listing, err := OpenListing(bytes.NewReader(input))
+		if err == nil {
+			defer listing.Close()
+			err = listing.Read(func([]table.Record) error { return nil })
+		}
+		if m, failure := Restore(bytes.NewReader(input), options); failure == nil {
+			defer m.Close()
+			if err != nil || listing.Digest != m.Digest() {
+				t.Fatalf("a snapshot that loads is listed as %+v, %v", listing, err)
+			}
 		}
 	})
 }
