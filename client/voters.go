@@ -26,12 +26,18 @@ func (c *Client) ChangeVoters(ctx context.Context, change voters.Change) (list v
 }
 
 // follow takes a list of voters, which a replica sends at the start of a stream and after each change.
-func (c *Client) follow(text string) {
+// It takes none from an observer, whose key could otherwise turn the client away from the voters for good.
+func (c *Client) follow(from Replica, text string) {
 	var list voters.List
-	if c.config.Pinned || json.Unmarshal([]byte(text), &list) != nil || !list.After(c.revision) {
+	if c.config.Pinned || from.Observer || json.Unmarshal([]byte(text), &list) != nil || !list.After(c.revision) {
 		return
 	}
 	c.revision = list.Revision
+	if own := c.credentials.Load(); own != nil {
+		later := *own
+		later.File = own.File.Following(list)
+		c.credentials.Store(&later)
+	}
 	listed, preferred := c.Replicas(), slices.Clone(c.preferred) // a search may be reading the old ones
 	for _, m := range list.Members {
 		known := func(r Replica) bool { return r.Name == m.Name }
