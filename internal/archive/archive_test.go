@@ -225,6 +225,35 @@ func TestEveryFlawIsNamed(t *testing.T) {
 		})
 	}
 
+	for name, rename := range map[string]func(*Snapshot){
+		"index":   func(s *Snapshot) { s.Index++ },
+		"time":    func(s *Snapshot) { s.Time = s.Time.Add(-time.Hour) },
+		"version": func(s *Snapshot) { s.Version++ },
+	} {
+		t.Run("a snapshot under another "+name, func(t *testing.T) {
+			dir := t.TempDir()
+			must(t, os.CopyFS(dir, os.DirFS(l.dir)))
+			s, _ := parseSnapshotName(own)
+			rename(&s)
+			must(t, os.Rename(filepath.Join(dir, own), filepath.Join(dir, s.Name())))
+			if flaws := verify(t, dir).Flaws; len(flaws) != 1 || flaws[0].Kind != Foreign || flaws[0].Object != s.Name() {
+				t.Errorf("verify found %v", flaws)
+			}
+			if state, err := stateAt(t, dir, node.Until{Index: s.Index, Time: s.Time.UnixNano(), Version: s.Version}); err == nil {
+				t.Errorf("%s restored %+v", s.Name(), PointOf(state.Replay))
+			}
+		})
+	}
+
+	t.Run("a stray segment far ahead", func(t *testing.T) {
+		dir, stray := t.TempDir(), segmentName(20_000)
+		must(t, os.CopyFS(dir, os.DirFS(l.dir)))
+		must(t, folder(t, dir).Create(t.Context(), stray, []byte("x")))
+		if v := verify(t, dir); len(v.Flaws) != 2 || v.Flaws[0].Kind != Missing || v.Flaws[1].Object != stray || v.Stretches[0].Last != last {
+			t.Errorf("verify found %d flaws, and the stretches %+v", len(v.Flaws), v.Stretches)
+		}
+	})
+
 	t.Run("a forged command", func(t *testing.T) {
 		a := open(t, l.dir)
 		state, err := a.Load(t.Context(), node.End)

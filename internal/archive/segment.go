@@ -59,7 +59,7 @@ func parseSegmentName(name string) (number uint64, ok bool) {
 	var thousands uint64
 	fmt.Sscanf(name, logFolder+"/%d/%d", &thousands, &number)
 	number += 1000 * thousands
-	return number, segmentName(number) == name
+	return number, thousands < 1e9 && segmentName(number) == name
 }
 
 func (s *segment) name() string { return segmentName(s.Number) }

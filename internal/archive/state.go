@@ -71,11 +71,11 @@ func (a *Archive) Load(ctx context.Context, until node.Until) (*State, error) {
 // load reads a snapshot, at so many bytes a second unless that is 0.
 func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, error) {
 	var replay *node.Replay
-	err := a.readSnapshot(ctx, s, rate, func(file io.Reader) (digest string, err error) {
+	err := a.readSnapshot(ctx, s, rate, func(file io.Reader) (held Point, err error) {
 		if replay, err = node.OpenReplay(file); err != nil {
-			return "", err
+			return held, err
 		}
-		return replay.Machine().Digest().String(), nil
+		return PointOf(replay), nil
 	})
 	if err != nil {
 		if replay != nil {
@@ -88,22 +88,23 @@ func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, err
 
 // check is load for a snapshot that is only to be verified. It keeps no record in memory.
 func (a *Archive) check(ctx context.Context, s Snapshot, rate int64) error {
-	return a.readSnapshot(ctx, s, rate, func(file io.Reader) (digest string, err error) {
+	return a.readSnapshot(ctx, s, rate, func(file io.Reader) (held Point, err error) {
 		_, state, err := storage.ReadSnapshotFile(file)
 		if err != nil {
-			return "", err
+			return held, err
 		}
 		listing, err := machine.OpenListing(state)
 		if err != nil {
-			return "", err
+			return held, err
 		}
 		defer listing.Close()
-		return listing.Digest.String(), listing.Read(func([]table.Record) error { return nil })
+		held = Point{listing.Index, time.Unix(0, listing.Time).UTC(), listing.Catalog.Active().Number, listing.Digest.String()}
+		return held, listing.Read(func([]table.Record) error { return nil })
 	})
 }
 
 // readSnapshot tells a flaw in the snapshot from a failure of the store, or of this host.
-func (a *Archive) readSnapshot(ctx context.Context, s Snapshot, rate int64, read func(io.Reader) (digest string, err error)) error {
+func (a *Archive) readSnapshot(ctx context.Context, s Snapshot, rate int64, read func(io.Reader) (held Point, err error)) error {
 	object, err := a.store.Open(ctx, s.Name())
 	if errors.Is(err, fs.ErrNotExist) {
 		return flaw(Missing, s.Name(), "it was removed a moment ago")
@@ -111,13 +112,14 @@ func (a *Archive) readSnapshot(ctx context.Context, s Snapshot, rate int64, read
 		return err
 	}
 	defer object.Close()
-	switch digest, err := read(Paced(ctx, object, rate)); {
+	switch held, err := read(Paced(ctx, object, rate)); {
 	case errors.Is(err, storage.ErrDamaged):
 		return flaw(Damaged, s.Name(), "%v", err)
 	case err != nil:
 		return fmt.Errorf("%s: %w", s.Name(), err)
-	case digest != s.Digest:
-		return flaw(Foreign, s.Name(), "it holds a state with the digest %s", digest)
+	case held != Point{s.Index, s.Time, s.Version, s.Digest}: // a restore chooses a snapshot by its name
+		return flaw(Foreign, s.Name(), "it holds the state at index %d, logged at %s, under version %d, with the digest %s",
+			held.Index, held.Time.Format(time.RFC3339Nano), held.Version, held.Digest)
 	}
 	return nil
 }

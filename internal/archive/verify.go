@@ -60,13 +60,8 @@ func (a *Archive) Verify(ctx context.Context, age time.Duration) (*Verdict, erro
 		Cluster: a.cluster, Snapshots: len(snapshots), Stretches: []Stretch{}, Flaws: append([]*Flaw{}, strangers...),
 	}}
 	defer v.endStretch()
-	for next, err := range a.segments(ctx, firstNeeded(snapshots), last) {
-		if v.Segments++; err == nil {
-			err = v.follow(ctx, next)
-		} else {
-			v.endStretch()
-		}
-		if err = v.note(err); err != nil {
+	for first := firstNeeded(snapshots); first <= last; {
+		if first, err = v.read(ctx, first, last); err != nil {
 			return nil, err
 		}
 	}
@@ -84,6 +79,46 @@ type verifier struct {
 	archive *Archive
 	ahead   []Snapshot // not yet reached
 	state   *State     // nil between a flaw and the next snapshot
+}
+
+// read follows the segments from first to last, or to one that is missing, and returns the number at which to go on.
+// It makes one flaw of a run of missing segments, which a single stray file could make billions long.
+func (v *verifier) read(ctx context.Context, first, last uint64) (number uint64, _ error) {
+	number = first
+	for next, err := range v.archive.segments(ctx, first, last) {
+		if f, flawed := errors.AsType[*Flaw](err); flawed && f.Kind == Missing {
+			v.endStretch()
+			return v.skip(ctx, f, number, last)
+		}
+		if v.Segments++; err == nil {
+			err = v.follow(ctx, next)
+		} else {
+			v.endStretch()
+		}
+		if err = v.note(err); err != nil {
+			return 0, err
+		}
+		number++
+	}
+	return number, nil
+}
+
+// skip notes that a segment is missing, with all that are missing after it, and returns the number of the next.
+func (v *verifier) skip(ctx context.Context, f *Flaw, missing, last uint64) (next uint64, _ error) {
+	next = last + 1
+	for name, err := range v.archive.store.List(ctx, logFolder, segmentName(missing)) {
+		if err != nil {
+			return 0, err
+		}
+		if number, ok := parseSegmentName(name); ok && number > missing {
+			next = number
+			break
+		}
+	}
+	if next > missing+1 {
+		f.Detail = fmt.Sprintf("so is every segment after it through %s", segmentName(next-1))
+	}
+	return next, v.note(f)
 }
 
 // note keeps a flaw, and returns any other error.
