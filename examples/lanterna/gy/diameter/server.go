@@ -27,6 +27,7 @@ type Server struct {
 	Handle func(from *Conn, request *diam.Message)
 	Log    *slog.Logger
 
+	lobby     lobby
 	connected atomic.Int64
 }
 
@@ -42,6 +43,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	for {
 		switch socket, err := listener.Accept(); {
 		case err == nil:
+			s.lobby.enter(socket)
 			connections.Go(func() { s.serve(ctx, socket) })
 		case errors.Is(err, net.ErrClosed):
 			return
@@ -74,6 +76,7 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 
 func (s *Server) admit(ctx context.Context, c *Conn) (err error) {
 	defer context.AfterFunc(ctx, c.Close)()
+	defer s.lobby.leave(c.socket)
 	defer survive(&err)
 	from := addressOf(c.socket.RemoteAddr())
 	if !s.expects(from) {

@@ -216,3 +216,19 @@ func TestOnePeerCannotHarmAnother(t *testing.T) {
 	}
 	good.ask(ccr("s"), diam.Success)
 }
+
+func TestStrangersCannotKeepAPeerOut(t *testing.T) {
+	address, _ := serve(t, &Server{}, nil)
+	peer, oldest := connect(t, address), dial(t, address)
+	began := time.Now()
+	for range mostStrangers {
+		dial(t, address)
+	}
+	connect(t, address).ask(ccr("new"), diam.Success)
+	peer.ask(ccr("old"), diam.Success)
+	// On a machine so slow that the greeting's time has run out, this shows nothing, and passes.
+	if time.Since(began) < greetingTime/2 {
+		oldest.SetDeadline(began.Add(greetingTime * 3 / 4))
+		oldest.isClosed()
+	}
+}
