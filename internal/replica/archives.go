@@ -14,18 +14,19 @@ import (
 
 // An archiver reads the released log from one replica, and tells all of them how far it has saved it.
 // Each keeps the log that the archive lacks, as it would for a voter that is catching up, and shows the lag.
+// Reports are kept apart by the name in their credentials, so that nobody can hide another's lag, or release the log that another needs.
 
 const (
 	releasedBytes = 256 << 10
 	// An archive that nobody reports on is an alarm for this long, and then forgotten.
 	forgetArchiveAfter = time.Hour
-	mostArchives       = 8
+	mostArchives       = 8 // for each name that reports
 )
 
 // ArchiveReport says what an archive holds: the log through Batch, and the commands through Index,
 // which were all that had been released by the cluster's Time.
 type ArchiveReport struct {
-	Name         string
+	Name, By     string // By is the name in the archiver's credentials
 	Batch, Index uint64
 	Time         int64
 	AlarmAfter   time.Duration
@@ -69,7 +70,7 @@ func (r *Replica) ReadReleased(after consensus.Position) (part ReleasedLog, err 
 
 // ReportArchive takes an archiver's word, and returns what ReadReleased would without any batches.
 func (r *Replica) ReportArchive(report ArchiveReport) ReleasedLog {
-	r.archives.note(report, r.loop.Elapsed())
+	r.archives = r.currentArchives().note(report, r.loop.Elapsed())
 	return r.releasedLog()
 }
 
@@ -89,7 +90,19 @@ func (r *Replica) releasedLog() ReleasedLog {
 
 // logWanted returns the first batch that a child or an archive may still need.
 func (r *Replica) logWanted() uint64 {
-	return min(r.feeder.Wanted(), r.archives.current(r.loop.Elapsed()).wanted(r.ordered.Base()))
+	return min(r.feeder.Wanted(), r.currentArchives().wanted(r.ordered.Base()))
+}
+
+// currentArchives forgets the reports that are old, or were made by a name that is now revoked.
+func (r *Replica) currentArchives() archives {
+	now, catalog := r.loop.Elapsed(), r.Catalog()
+	r.archives = slices.DeleteFunc(r.archives, func(a archive) (revoked bool) {
+		if catalog != nil {
+			_, revoked = catalog.Revoked[a.By]
+		}
+		return revoked || now-a.heardAt > forgetArchiveAfter
+	})
+	return r.archives
 }
 
 // archives are those that have been reported on lately.
@@ -101,27 +114,32 @@ type archive struct {
 }
 
 // note never goes back, and lets trouble linger for a moment, since two archivers may speak of one archive.
-func (as *archives) note(report ArchiveReport, now time.Duration) {
-	at := slices.IndexFunc(as.current(now), func(a archive) bool { return a.Name == report.Name })
+func (as archives) note(report ArchiveReport, now time.Duration) archives {
+	at := slices.IndexFunc(as, func(a archive) bool { return a.Name == report.Name && a.By == report.By })
 	if at < 0 {
-		if report.Time == 0 && report.Trouble == "" || len(*as) == mostArchives {
-			return // it has only just started
+		if justStarted := report.Time == 0 && report.Trouble == ""; justStarted || as.countBy(report.By) == mostArchives {
+			return as
 		}
-		at, *as = len(*as), append(*as, archive{})
+		at, as = len(as), append(as, archive{})
 	}
-	a := &(*as)[at]
+	a := &as[at]
 	if report.Trouble != "" || now-a.troubledAt > time.Second {
 		a.Trouble, a.troubledAt = report.Trouble, now
 	}
 	if report.Time >= a.Time {
 		a.Batch, a.Index, a.Time = report.Batch, report.Index, report.Time
 	}
-	a.Name, a.AlarmAfter, a.heardAt = report.Name, report.AlarmAfter, now
+	a.Name, a.By, a.AlarmAfter, a.heardAt = report.Name, report.By, report.AlarmAfter, now
+	return as
 }
 
-func (as *archives) current(now time.Duration) archives {
-	*as = slices.DeleteFunc(*as, func(a archive) bool { return now-a.heardAt > forgetArchiveAfter })
-	return *as
+func (as archives) countBy(name string) (n int) {
+	for _, a := range as {
+		if a.By == name {
+			n++
+		}
+	}
+	return n
 }
 
 // wanted leaves out an archive for which it is too late.
@@ -135,14 +153,19 @@ func (as archives) wanted(base uint64) uint64 {
 	return wanted
 }
 
-// describe adds the archives to a status, with their alarms.
+// describe adds the archives to a status, with their alarms. An archive that several names report on is shown once, with the longest lag.
 func (as archives) describe(s *status.Status) {
 	for _, a := range as {
 		var lag time.Duration
 		if a.Time != 0 {
 			lag = max(s.Time.Sub(time.Unix(0, a.Time)), 0)
 		}
-		s.Archives = append(s.Archives, status.Archive{Name: a.Name, Index: a.Index, LagSeconds: lag.Round(time.Millisecond).Seconds(), Trouble: a.Trouble})
+		shown := status.Archive{Name: a.Name, By: a.By, Index: a.Index, LagSeconds: lag.Round(time.Millisecond).Seconds(), Trouble: a.Trouble}
+		if at := slices.IndexFunc(s.Archives, func(other status.Archive) bool { return other.Name == a.Name }); at < 0 {
+			s.Archives = append(s.Archives, shown)
+		} else if shown.LagSeconds > s.Archives[at].LagSeconds {
+			s.Archives[at] = shown
+		}
 		switch {
 		case lag > a.AlarmAfter && a.Trouble != "":
 			s.Alarms = append(s.Alarms, fmt.Sprintf("the archive %s is over %v behind, at index %d: %s", a.Name, a.AlarmAfter, a.Index, a.Trouble))

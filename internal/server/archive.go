@@ -20,13 +20,13 @@ func (s *service) ReadReleased(_ context.Context, request *api.ReleasedRequest) 
 	return releasedLog(s.recovery.ReadReleased(consensus.Position{Term: request.After.GetTerm(), Index: request.After.GetIndex()}))
 }
 
-func (s *service) ReportArchive(_ context.Context, r *api.ArchiveReport) (*api.ReleasedLog, error) {
+func (s *service) ReportArchive(ctx context.Context, r *api.ArchiveReport) (*api.ReleasedLog, error) {
 	if s.recovery == nil {
 		return nil, notOffered("its log")
 	}
 	clip := func(text string, bytes int) string { return strings.ToValidUTF8(text[:min(len(text), bytes)], "") }
 	return releasedLog(s.recovery.ReportArchive(replica.ArchiveReport{
-		Name: clip(r.Name, archiveNameBytes), Batch: r.Batch, Index: r.Index, Time: r.Time,
+		Name: clip(r.Name, archiveNameBytes), By: connOf(ctx).member.Name, Batch: r.Batch, Index: r.Index, Time: r.Time,
 		AlarmAfter: time.Duration(r.AlarmAfterMilliseconds) * time.Millisecond, Trouble: clip(r.Trouble, archiveTroubleBytes),
 	}))
 }

@@ -69,8 +69,9 @@ type Reader struct {
 	until         uint64
 	cursor        recent.Cursor
 
-	through atomic.Uint64
-	current atomic.Int64 // the cluster's time up to which it has been sent everything
+	displaced atomic.Bool // by a reader whose name had fewer
+	through   atomic.Uint64
+	current   atomic.Int64 // the cluster's time up to which it has been sent everything
 }
 
 // Open admits a reader, or says why this replica cannot give it what it asks for. Close must follow.
@@ -100,11 +101,30 @@ func (rs *Readers) Open(name string, request *api.FeedRequest) (*Reader, *api.Re
 	r.reached(rs.replica.Now())
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if len(rs.all) == Most {
-		return nil, &api.Refusal{Code: api.CodeOverloaded, Message: fmt.Sprintf("this replica has %d readers of the feed already: use another, or an observer", Most), Retryable: true}
+	if len(rs.all) == Most && !rs.makeWayFor(name) {
+		return nil, full
 	}
 	rs.all = append(rs.all, r)
 	return r, nil
+}
+
+var full = &api.Refusal{Code: api.CodeOverloaded, Message: fmt.Sprintf("this replica has %d readers of the feed already: use another, or an observer", Most), Retryable: true}
+
+// makeWayFor ends the newest reader of the name that has most. It does so only for
+// a name that will still have no more, so that two cannot pass a place back and forth.
+func (rs *Readers) makeWayFor(name string) bool {
+	counts, newest := map[string]int{}, 0
+	for i, r := range rs.all {
+		if counts[r.name]++; counts[r.name] >= counts[rs.all[newest].name] {
+			newest = i
+		}
+	}
+	if counts[rs.all[newest].name] < counts[name]+2 {
+		return false
+	}
+	rs.all[newest].displaced.Store(true)
+	rs.all = slices.Delete(rs.all, newest, newest+1)
+	return true
 }
 
 func (r *Reader) gone(oldest uint64) *api.Refusal {
@@ -134,6 +154,9 @@ func (r *Reader) Follow(ctx context.Context, sink Sink) error {
 	poll := time.NewTicker(pollEvery)
 	defer poll.Stop()
 	for sentAt := (time.Time{}); ctx.Err() == nil; {
+		if r.displaced.Load() {
+			return full
+		}
 		// The history is read after the index, so it holds all that is released.
 		now, released := r.replica.Now(), min(r.replica.Index(), r.until)
 		if r.replica.History() != r.history {
