@@ -33,7 +33,7 @@ func openBook(cfg Config) (*cluster.Book, error) {
 		cfg.Log.Warn("cannot read the latest voters, so they must be learned again from the others", "error", err)
 	}
 	if cfg.removedFrom(f) {
-		return nil, fmt.Errorf("replica %s was removed from the cluster, and its name is never used again. Its folder can be deleted. "+
+		return nil, fmt.Errorf("replica %s was removed from the cluster, and its name is never used again. Once `rulebook voters` confirms that, its folder can be deleted. "+
 			"To use this machine again, see `rulebook voters add --help`", cfg.Who().Name)
 	}
 	return cluster.NewBook(f), nil

@@ -63,13 +63,15 @@ func news(f cluster.File) *voters.List {
 	return new(f.Voters())
 }
 
-// hearNews takes the list from a handshake. It believes only a voter's credentials, and not those of one that it knows to be removed.
+// hearNews takes the list from a handshake. It believes only a voter's credentials, and not those of one that it knows as removed
+// or as a learner. If that learner has become a voter meanwhile, the two have a link already, and the log brings the news.
 func (m *Mesh) hearNews(c *conn, l *voters.List) {
 	if l == nil {
 		return
 	}
 	member := m.memberAt(c)
-	if member.Role == cluster.Voter && !m.config.Book.File().Removed(member.Name) || m.config.Credentials == nil && isLoopback(c) {
+	known, _ := m.config.Book.File().Voters().Find(member.Name)
+	if member.Role == cluster.Voter && known.Stage != voters.Removed && known.Stage != voters.Learner || m.config.Credentials == nil && isLoopback(c) {
 		m.config.Book.Follow(*l)
 	}
 }

@@ -55,3 +55,15 @@ func TestARemovedVoterIsToldSoAndNotBelieved(t *testing.T) {
 		}
 	}
 }
+
+// One message under a learner's key could otherwise make every voter take itself for removed.
+func TestALearnerIsNotBelieved(t *testing.T) {
+	w := newWorld(t, 2, true)
+	one, admitted, forged := w.start(1), w.stages(1), w.stages(2)
+	admitted.Members[1].Stage, forged.Members[0].Stage = voters.Learner, voters.Removed
+	one.config.Book.Follow(admitted)
+	_, err := w.introduce(w.credentials("r2", cluster.Voter), introduction{greeting{protocol, w.file.ID, 2, 1, knockPurpose}, &forged}, 1)
+	if f := one.config.Book.File(); err != nil || f.Changes != 1 {
+		t.Errorf("it got %v, and left the voters as %v", err, f.Voters())
+	}
+}
