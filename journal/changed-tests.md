@@ -469,7 +469,7 @@ The system passes every check that was restored. No existing workload file, and 
 ## `FuzzCommand` did not know that a raise can halt a replica
 
 It required that every command which parses is applied without a halt, and failed after six seconds of fuzzing, on a raise to format level 48. That halt is promised in [the page on levels](../docs/levels.md).
-The target now requires a halt for a raise beyond this binary's levels, unless the command was refused, and forbids one for any other command that parses. Both inputs that it found on the way are kept as seeds.
+The target now requires a halt for a raise beyond this binary's levels, unless the command was refused, and forbids one for any other command that parses. Our first two repairs forgot that a raise can be refused, or come after its deadline, and the fuzzer showed each. All three inputs are kept as seeds.
 **Review:** pending.
 
 ## `FuzzAnswers` has a seed with a list of voters

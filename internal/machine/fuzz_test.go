@@ -43,7 +43,7 @@ func FuzzCommand(f *testing.F) {
 		var c, again Command
 		invalid := c.Parse(encoded)
 		refused := false
-		halt := m.Apply(0, [][]byte{encoded}, func(_ int, r *Receipt) { refused = r.Outcome == Refused })
+		halt := m.Apply(0, [][]byte{encoded}, func(_ int, r *Receipt) { refused = r.Outcome == Refused || r.Outcome == Expired })
 		lacked := c.Kind == RaiseLevel && c.Level > release.Highest && !refused
 		if (halt == nil) != (invalid == nil && !lacked) {
 			t.Fatalf("Parse = %v, but Apply = %v", invalid, halt)
