@@ -70,7 +70,7 @@ func (r *Replica) ReadReleased(after consensus.Position) (part ReleasedLog, err 
 
 // ReportArchive takes an archiver's word, and returns what ReadReleased would without any batches.
 func (r *Replica) ReportArchive(report ArchiveReport) ReleasedLog {
-	r.archives = r.currentArchives().note(report, r.loop.Elapsed())
+	r.archives.note(report, r.loop.Elapsed())
 	return r.releasedLog()
 }
 
@@ -95,14 +95,13 @@ func (r *Replica) logWanted() uint64 {
 
 // currentArchives forgets the reports that are old, or were made by a name that is now revoked.
 func (r *Replica) currentArchives() archives {
-	now, catalog := r.loop.Elapsed(), r.Catalog()
-	r.archives = slices.DeleteFunc(r.archives, func(a archive) (revoked bool) {
-		if catalog != nil {
-			_, revoked = catalog.Revoked[a.By]
-		}
-		return revoked || now-a.heardAt > forgetArchiveAfter
-	})
-	return r.archives
+	if catalog := r.Catalog(); catalog != nil {
+		r.archives = slices.DeleteFunc(r.archives, func(a archive) bool {
+			_, revoked := catalog.Revoked[a.By]
+			return revoked
+		})
+	}
+	return r.archives.current(r.loop.Elapsed())
 }
 
 // archives are those that have been reported on lately.
@@ -114,15 +113,15 @@ type archive struct {
 }
 
 // note never goes back, and lets trouble linger for a moment, since two archivers may speak of one archive.
-func (as archives) note(report ArchiveReport, now time.Duration) archives {
-	at := slices.IndexFunc(as, func(a archive) bool { return a.Name == report.Name && a.By == report.By })
+func (as *archives) note(report ArchiveReport, now time.Duration) {
+	at := slices.IndexFunc(as.current(now), func(a archive) bool { return a.Name == report.Name && a.By == report.By })
 	if at < 0 {
 		if justStarted := report.Time == 0 && report.Trouble == ""; justStarted || as.countBy(report.By) == mostArchives {
-			return as
+			return
 		}
-		at, as = len(as), append(as, archive{})
+		at, *as = len(*as), append(*as, archive{})
 	}
-	a := &as[at]
+	a := &(*as)[at]
 	if report.Trouble != "" || now-a.troubledAt > time.Second {
 		a.Trouble, a.troubledAt = report.Trouble, now
 	}
@@ -130,7 +129,11 @@ func (as archives) note(report ArchiveReport, now time.Duration) archives {
 		a.Batch, a.Index, a.Time = report.Batch, report.Index, report.Time
 	}
 	a.Name, a.By, a.AlarmAfter, a.heardAt = report.Name, report.By, report.AlarmAfter, now
-	return as
+}
+
+func (as *archives) current(now time.Duration) archives {
+	*as = slices.DeleteFunc(*as, func(a archive) bool { return now-a.heardAt > forgetArchiveAfter })
+	return *as
 }
 
 func (as archives) countBy(name string) (n int) {
