@@ -186,12 +186,12 @@ type Reader struct {
 
 // Archive is how far an archive has got.
 type Archive struct {
-	Name  string `json:"name"`         // its folder or bucket
-	By    string `json:"by,omitempty"` // the name in the archiver's credentials
-	Index uint64 `json:"index"`        // of the last command that it holds
+	Name  string `json:"name"`  // its folder or bucket
+	Index uint64 `json:"index"` // of the last command that it holds
 	// LagSeconds is how long ago it was last known to hold every command that had been answered.
 	LagSeconds float64 `json:"lag_seconds"`
 	Trouble    string  `json:"trouble,omitempty"`
+	By         string  `json:"by,omitempty"` // the name in the archiver's credentials
 }
 
 // Agreement is the outcome of comparing two replicas' digests.
