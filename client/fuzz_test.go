@@ -56,7 +56,7 @@ func FuzzAnswers(f *testing.F) {
 			if c.receive(l, encoded) == nil && proto.Unmarshal(encoded, message) != nil {
 				t.Error("a malformed message was taken")
 			}
-			if message.Voters != "" { // it comes alone, and anything beside it is ignored
+			if message.Voters != "" || message.Pong != nil { // each comes alone, and anything beside it is ignored
 				message.Answers = nil
 			}
 			c.Close()

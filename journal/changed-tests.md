@@ -474,5 +474,5 @@ The target now requires a halt for a raise beyond this binary's levels, unless t
 
 ## `FuzzAnswers` has a seed with a list of voters
 
-A client ignores any answers in a message that has such a list, since a replica always sends the list alone. The target now expects those commands to end as unknown, where it would have expected their answers. `FuzzHTTP` only gained seeds.
+A client ignores any answers in a message that has such a list or a pong, since a replica always sends those alone. The fuzzer met the pong after six minutes, and that input is kept as a seed. The target now expects those commands to end as unknown, where it would have expected their answers. `FuzzHTTP` only gained seeds.
 **Review:** pending.
