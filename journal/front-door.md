@@ -47,7 +47,7 @@ Each figure is the median p99 of 12 to 20 seconds, in ms, on seven separate mach
 | The time that they queue, as the client sees it (third run) | 62 | 37 | 55 | 59 |
 | **Twice that** | 64 | 37 | 52 | 57 |
 
-Our first guess was to let the replica judge (commit "Ask for no longer a gap between messages than commands spend in queues"). But we think that the queue which collapses is on the client's own machine, whose network carries 80,000 messages a second each way.
+Our first guess was to let the replica judge (commit 97c3ae1). But we think that the queue which collapses is on the client's own machine, whose network carries 80,000 messages a second each way.
 Only the client sees that one. Its bound gains about 7 ms with a site lost, and costs about 3 ms at 240,000 a second.
 
 ## Fewer bytes
