@@ -68,14 +68,18 @@ func makeFolder(ctx context.Context, path string, write func(draft string) error
 		return err
 	}
 	defer f.close()
-	entries, err := os.ReadDir(path)
-	if err != nil {
+	if occupied, err := isOccupied(path); err != nil {
 		return err
-	}
-	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != unfinished }) {
+	} else if occupied {
 		return fmt.Errorf("%s is not empty, and nothing in it was changed: choose a new folder", path)
 	}
 	return f.fill(ctx, write)
+}
+
+// isOccupied reports whether a folder holds more than the draft that a killed command left.
+func isOccupied(path string) (bool, error) {
+	entries, err := os.ReadDir(path)
+	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != unfinished }), err
 }
 
 // fill lets write put a cluster or a project together in a draft, and then moves it into

@@ -166,8 +166,8 @@ func (n *newcomer) prepare(dir string) (voters.Member, issuer, error) {
 	folder := cmp.Or(n.Output, filepath.Join(dir, r.Name))
 	earlier, err := cluster.LoadCredentials(folder)
 	issued := err == nil && earlier.File.ID == file.ID && earlier.Member == cluster.Member{Name: r.Name, Role: cluster.Voter}
-	if entries, _ := os.ReadDir(folder); len(entries) > 0 && !issued { // any other trouble shows when it is written
-		return voters.Member{}, nil, fmt.Errorf("%s is not empty, and nothing was changed: choose another name, or another folder with -o", folder)
+	if occupied, _ := isOccupied(folder); occupied && !issued { // any other trouble shows when it is written
+		return voters.Member{}, nil, fmt.Errorf("%s is not empty, and nothing was changed: choose another folder with -o, or another name", folder)
 	}
 	return voters.Member(r), func(ctx context.Context, out *output, list voters.List) error {
 		if !issued {
