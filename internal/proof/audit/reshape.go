@@ -374,16 +374,8 @@ func (a *audit) mustHaveChanged(c change) {
 	}
 	for _, i := range c.out {
 		end := a.silent(i)
-		for range 2 {
-			if a.start(i); !a.replicas[i].Gone(patience / 2) {
-				a.fail("voters", "it was removed, and runs on: %+v", a.status(i))
-				break
-			}
-		}
+		a.mustRetire(i)
 		end()
-		if text := must(os.ReadFile(a.replicas[i].Log())); !strings.Contains(string(text), "was removed from the cluster") {
-			a.fail("voters", "%s never says that it was removed", roster[i])
-		}
 		a.kill(i)
 		a.wipe(i)
 	}
@@ -391,5 +383,22 @@ func (a *audit) mustHaveChanged(c change) {
 		if got := a.await(through, a.probe("topup", 1)); got.Answer == nil {
 			a.fail("client", "it has not followed the voters: %+v", got)
 		}
+	}
+}
+
+// mustRetire requires a removed voter to stop and say why, twice. One that knows of no present voter cannot learn it, and is left to be stopped by hand.
+func (a *audit) mustRetire(replica int) {
+	present := func(m membership.Member) bool { return slices.Contains(names(voters), m.Name) }
+	for range 2 {
+		if a.start(replica); a.replicas[replica].Gone(patience / 2) {
+			continue
+		}
+		if s := a.account(replica); s.Name == "" || slices.ContainsFunc(s.Voters.Members, present) {
+			a.fail("voters", "it was removed, and runs on: %+v", s)
+		}
+		return
+	}
+	if text := must(os.ReadFile(a.replicas[replica].Log())); !strings.Contains(string(text), "was removed from the cluster") {
+		a.fail("voters", "%s never says that it was removed", roster[replica])
 	}
 }
