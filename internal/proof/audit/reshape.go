@@ -212,11 +212,15 @@ func (a *audit) undertake(c change) (wait func()) {
 	}
 }
 
+// awaitFolder waits for a newcomer's folder. If none comes, it clears what is there, so that the run can go on.
 func (a *audit) awaitFolder(replica int) {
-	eventually(patience, func() bool {
-		files, _ := filepath.Glob(a.replicas[replica].Dir + "/*.*")
-		return len(files) >= 4
-	})
+	folder := a.replicas[replica].Dir
+	written := func() bool { return len(must(filepath.Glob(folder+"/[^.]*.*"))) >= 4 }
+	if !eventually(patience, written) {
+		a.fail("voters", "%s is never written", folder)
+		check(os.RemoveAll(folder))
+		eventually(patience, written)
+	}
 	time.Sleep(100 * time.Millisecond)
 }
 
