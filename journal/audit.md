@@ -390,3 +390,42 @@ No episode covers live changes of voters or binaries, the feed, or exports and a
 
 Afterwards the author of those two fixes ran `-seed 9117 -only vouch,rewind,bitflip,amnesia,survivors -minutes 2` on 4dd01d1's code: 220,638 commands and 32 vouches passed.
 `TestAFounderThatLostItsLogKeepsWhatEarlierHistoriesKept` plays the case that the seed does not fix, and fails without 1d04537. A reviewer who wrote neither found that cure sound, by reading.
+
+## The tenth auditor's runs
+
+Since the last audit the documents had come to promise service through restarts, a true margin, changes of voters, format levels, the feed, Kafka, archives, exports,
+first starts on empty volumes, forwarded calls and relays. Listing those added [numbers 95 to 111](../internal/proof/audit/README.md#promises), 11 episodes, and a run of its own, `-changes`.
+Every episode now reads the feed too. All runs shared one machine, at load averages of 110 to 680 on 32 cores, so most used 600 or 800 commands a second.
+**No history that was checked has a lost, repeated or wrong answer, a hole in the feed, or a wrong export.**
+
+| Seed | Commit | What | Commands | Verdict |
+|--:|---|---|--:|---|
+| 200 | 9721d16 | 22 earlier episodes, mostly of disks and overrides, unchanged | 744,383 | Passed |
+| 201 | 8d289e3 | `-changes 9`, which ended after the fifth | 112,744 | **Failed** `retryable`: finding 1 |
+| 202, 203 | 8d289e3 | The 11 new episodes | 162,287 and 110,786 | Passed, but `detour` had forwarded no call |
+| 204 | Just after | `-cluster` on loopback | 58,739 | Passed. Its first start never served, and one restart failed, both by mistakes in our script |
+| 205, 206 | 142b0a8 | `-changes 30` | 599,261 and 623,063 | **Failed** `retryable` 58 and 60 times: finding 1. Every other check passed |
+| 207, 208 | 9f13fbc | `detour`, to learn what makes a voter lag | 87,399 and 58,404 | Passed. Slow links and disks do not, and costly commands do. It now fails if nothing is forwarded |
+| 209 | 9f13fbc | `-changes 1` | | **Void:** our gates stalled the audit itself. Before that, it showed finding 1 again |
+| 210 | 9f13fbc | All episodes, in four parts | | **Failed** `recovery` in `bare` and `door` in `snatch`: findings 2 and 3. We stopped it after 33 had begun, since it could not end in time, so its histories were not checked |
+| 220 | c104fb4 | `-changes 1`, and so ten changes | 124,279 | Passed |
+| 221 | c104fb4 | 14 earlier episodes, now with the feed | 276,237 | **Failed** `feed`, by our own mistake |
+| 221 | c104fb4 | The same, with that mended | 299,097 | Passed |
+| 222 | c104fb4 | 12 earlier episodes, now with the feed | 361,089 | Passed |
+| 223 | c104fb4 | `-changes 24`, which ended after the ninth | 199,984 | **Failed** `voters`, by our own mistake |
+| 223 | 9e7e59f | `-changes 9`, with that mended | | **Failed** in its twelfth change: finding 4. The audit could not go on, so its history was not checked |
+| 224 | c104fb4 | The 11 new episodes | 403,744 | Passed |
+| 225 | c104fb4 | `bare` and `snatch` | 401,298 | **Failed** `door` twice: finding 3 |
+| 226 | 3772336 | `bare`, five times, after the cure of finding 2 | 655,513 | **Failed** `recovery` once, at a load average of 500: finding 3, whose cure it lacked |
+| 225 | ad7d5ab | `bare` and `snatch` once each, after both cures, on six cores of their own | 227,231 | Passed. That is one run, on quieter cores, so it does not prove the cures |
+
+[changed-tests.md](changed-tests.md#the-audit-reads-the-feed-in-every-episode) has our three mistakes and their corrections.
+
+1. **A valid call was refused for good.** A voter or a learner that lagged forwarded a call while the voters were changing, and handed its neighbour's `403 forbidden` to the caller. The cure is 29cb3ff.
+2. **Returning voters did not catch up with an overloaded bare majority.** One loaded a snapshot and at once skipped to the next, five times. The cure is 3772336.
+3. **A replica whose copy broke off never asked another source.** It replayed 280,000 commands instead, for 55 s, although six voters had fresh snapshots. The cure is 0893377.
+4. **An interrupted change of voters could not be run again.** Killed as it wrote the newcomer's folder, the command left `.unfinished` there, and then refused that folder as not empty.
+
+Thirteen violations are planted in made-up feeds and exports, and all are caught. Nothing was planted for the other new checks.
+
+**Not checked:** about half of the earlier episodes on this code, and `-upgrades`; real power loss and wrong clocks, which need separate machines; and row 56 of the audit's list.
