@@ -27,7 +27,7 @@ archives:
     wrap_in_directory: true
     builds_info: {owner: root, group: root, mode: 0755}
     files:
-      - src: "{CHANGELOG.md,LICENSE*,deploy/alerts.yml,deploy/rulebook.service}"
+      - src: "{CHANGELOG.md,LICENSE*,deploy/alerts.yml,deploy/rulebook.service,deploy/rulebook-archive.service}"
         info: {owner: root, group: root, mode: 0644, mtime: "2000-01-01T00:00:00Z"}
 
 checksum:
