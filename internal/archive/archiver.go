@@ -45,9 +45,9 @@ type archiver struct {
 	mu       sync.Mutex
 	archive  *Archive // nil until it has been claimed
 	saved    progress
-	troubles [2]string // of the shipper, and of the keeper
-	flaw     string    // the latest that the keeper has met. It stays an alarm until a restart
-	based    bool      // a snapshot leads to the end of the log
+	troubles [2]error // of the shipper, and of the keeper
+	flaw     string   // the latest that the keeper has met. It stays an alarm until a restart
+	based    bool     // a snapshot leads to the end of the log
 	caughtUp bool
 	grown    chan struct{} // holds a token once saved has changed
 }
@@ -84,13 +84,21 @@ func Run(ctx context.Context, cfg Config) error {
 	return group.Wait()
 }
 
-// report returns what the replicas are told.
+// report returns what the replicas are told. That none of them serves is their own alarm, and stale by the time
+// that one can hear of it. So it is told only to explain a lag that is an alarm anyway.
 func (a *archiver) report() client.ArchiveReport {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	behind := a.saved.time != 0 && time.Since(time.Unix(0, a.saved.time)) > a.AlarmAfter
+	var trouble string
+	for _, err := range a.troubles {
+		if err != nil && (behind || !errors.Is(err, errNoneServes)) {
+			trouble = cmp.Or(trouble, err.Error())
+		}
+	}
 	return client.ArchiveReport{
 		Name: a.Store.String(), Batch: a.saved.batch, Index: a.saved.index, Time: a.saved.time,
-		AlarmAfter: a.AlarmAfter, Trouble: cmp.Or(a.troubles[shipping], a.troubles[keeping], a.flaw),
+		AlarmAfter: a.AlarmAfter, Trouble: cmp.Or(trouble, a.flaw),
 	}
 }
 
@@ -125,17 +133,14 @@ func (a *archiver) isBased() bool {
 func (a *archiver) troubled(part int, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	var text string
 	if errors.Is(err, context.Canceled) {
 		return
-	} else if err != nil {
-		text = err.Error()
 	}
 	switch task := [...]string{"saving the log", "keeping snapshots"}[part]; {
-	case text == "" && a.troubles[part] != "":
+	case err == nil && a.troubles[part] != nil:
 		a.Log.Info(task + " works again")
-	case text != "" && a.troubles[part] == "":
-		a.Log.Warn(task+" failed, and will be tried again", "error", text)
+	case err != nil && a.troubles[part] == nil:
+		a.Log.Warn(task+" failed, and will be tried again", "error", err)
 	}
-	a.troubles[part] = text
+	a.troubles[part] = err
 }

@@ -166,12 +166,15 @@ func (s *sources) serving() (best []source, all bool, err error) {
 	case !all:
 		err = errWaiting
 	case failure != nil:
-		err = fmt.Errorf("no replica serves: %w", failure)
+		err = fmt.Errorf("%w: %w", errNoneServes, failure)
 	default:
-		err = errors.New("no replica serves")
+		err = errNoneServes
 	}
 	return best, all, err
 }
 
-// errWaiting is no trouble: it passes by itself.
-var errWaiting = errors.New("waiting for the cluster")
+var (
+	// errWaiting is no trouble: it passes by itself.
+	errWaiting    = errors.New("waiting for the cluster")
+	errNoneServes = errors.New("no replica serves")
+)
