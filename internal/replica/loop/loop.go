@@ -46,7 +46,7 @@ type Loop struct {
 	leastSlack   int
 	ticks, slack int
 	tickedAt     time.Duration
-	delay        time.Duration
+	gap, delay   time.Duration
 }
 
 // New returns a loop whose slack never wears off below leastSlack ticks.
@@ -59,7 +59,7 @@ func (l *Loop) Tick() (gap time.Duration) {
 	now := l.Elapsed()
 	gap, l.tickedAt = now-l.tickedAt, now
 	if l.delay -= l.delay / mostSlack; l.ticks > 0 {
-		l.delay = max(l.delay, min(gap, Late)-consensus.TickInterval)
+		l.gap, l.delay = gap, max(l.delay, min(gap, Late)-consensus.TickInterval)
 	}
 	if l.ticks++; gap > Late && l.ticks > 1 {
 		l.slack = min(l.slack+int(2*(gap-Late)/consensus.TickInterval), mostSlack)
@@ -71,6 +71,9 @@ func (l *Loop) Tick() (gap time.Duration) {
 
 // Ticks returns how many there have been.
 func (l *Loop) Ticks() int { return l.ticks }
+
+// Gap returns the time between the last two.
+func (l *Loop) Gap() time.Duration { return l.gap }
 
 // Slack is how many ticks longer to wait for other replicas. It grows while this one is
 // short of processor time, since they may share its machine or its fate, and then wears off.

@@ -68,6 +68,7 @@ type Peer struct {
 	Checkpoints [2]machine.Checkpoint // its last two, in case it is just ahead of us
 
 	heardAt    int              // tick, plus one; 0 if it is lost
+	heardUsAt  int              // the tick, plus one, of its last report that said so
 	severedFor int              // ticks
 	reportedBy uint64           // its boot
 	roundTrips [2]time.Duration // this spell's shortest, and the last one's
@@ -89,6 +90,7 @@ type Roster struct {
 	peers            []Peer // by voter
 	own              Report // the last one sent
 	began            uint64 // of the history that this replica follows
+	heldUpAt         int    // tick, plus one
 }
 
 // NewRoster takes this replica's number, which is 0 for an observer.
@@ -181,9 +183,15 @@ func (r *Roster) those(among consensus.Set, wanted func(voter int) bool) iter.Se
 }
 
 // Reachable reports whether packets pass both ways between us and another voter.
+// One that stopped hearing us while this process was held up gets the time to hear us again.
 func (r *Roster) Reachable(voter int) bool {
-	return r.heardWithin(voter, SilenceTicks+r.loop.Slack()) && r.peers[voter].Report.RoundTrips[r.self] != 0
+	p := &r.peers[voter]
+	return r.heardWithin(voter, SilenceTicks+r.loop.Slack()) &&
+		(p.Report.RoundTrips[r.self] != 0 || r.WasHeldUp() && r.within(p.heardUsAt, SilenceTicks))
 }
+
+// WasHeldUp reports whether this process has lately stood still for so long that the others may have given it up.
+func (r *Roster) WasHeldUp() bool { return r.within(r.heldUpAt, SilenceTicks+r.loop.Slack()) }
 
 // Present is like Reachable, but ends after a shorter silence.
 func (r *Roster) Present(voter int) bool {
@@ -211,8 +219,11 @@ func (r *Roster) SiteSilent(voter int) bool {
 
 func (r *Roster) heardWithin(voter, ticks int) bool {
 	p := &r.peers[voter]
-	return p.heardAt != 0 && r.loop.Ticks()+1-p.heardAt <= ticks && p.Report != nil
+	return r.within(p.heardAt, ticks) && p.Report != nil
 }
+
+// within takes a tick plus one, or 0 for never.
+func (r *Roster) within(at, ticks int) bool { return at != 0 && r.loop.Ticks()+1-at <= ticks }
 
 // Informed reports whether a majority has reported lately. When a partition heals, any packet
 // makes a voter reachable again, by an old report that says neither whom it hears nor how far it is.
@@ -286,6 +297,9 @@ func (r *Roster) Lost(voter int) { r.peers[voter].heardAt = 0 }
 // Tick gives up the voters that have been silent for too long. Otherwise slack
 // that grew later would bring them back, although nothing had come from them.
 func (r *Roster) Tick() {
+	if r.loop.Gap() > (SilenceTicks-ReportTicks)*consensus.TickInterval {
+		r.heldUpAt = r.loop.Ticks() + 1
+	}
 	for voter, p := range r.Everyone() {
 		if p.Report != nil && !r.heardWithin(voter, SilenceTicks+r.loop.Slack()) {
 			r.Lost(voter)
@@ -328,6 +342,9 @@ func (r *Roster) Take(envelope consensus.Packet, report *Report) {
 	}
 	p, now := &r.peers[envelope.From], r.loop.Elapsed()
 	p.Voice, p.Base, p.Report, p.ReportedAt, p.reportedBy = envelope.Voice(), envelope.Base, report, now, envelope.FromBoot
+	if report.RoundTrips[r.self] != 0 {
+		p.heardUsAt = r.loop.Ticks() + 1
+	}
 	if report.Checkpoint != p.Checkpoints[1] {
 		p.Checkpoints = [2]machine.Checkpoint{p.Checkpoints[1], report.Checkpoint}
 	}

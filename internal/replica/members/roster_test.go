@@ -37,3 +37,33 @@ func TestOnlyAPacketBringsASilentVoterBack(t *testing.T) {
 		t.Error("a packet did not bring it back")
 	}
 }
+
+func TestAVoterDoesNotBlameOthersForItsOwnSilence(t *testing.T) {
+	clock := new(stopwatch)
+	l := loop.New(clock, nil, 0)
+	r := NewRoster(l, cluster.File{Replicas: make([]cluster.Replica, 3)}, 1, 1)
+	// tick takes a report from voter 2, which hears us or not, and one from voter 3, which never has.
+	tick := func(after, roundTrip time.Duration) {
+		clock.now += after
+		r.Take(consensus.Packet{From: 2}, &Report{RoundTrips: []time.Duration{0, roundTrip}})
+		r.Take(consensus.Packet{From: 3}, &Report{})
+		r.Heard(2)
+		r.Heard(3)
+		l.Tick()
+		r.Tick()
+	}
+	tick(consensus.TickInterval, 1)
+	if tick(consensus.TickInterval, 0); r.Reachable(2) {
+		t.Error("without a hold-up, a voter that does not hear us is in reach")
+	}
+	tick(consensus.TickInterval, 1)
+	if tick(700*time.Millisecond, 0); !r.Reachable(2) || r.Reachable(3) {
+		t.Errorf("after a hold-up, %v are out of reach", r.Silent())
+	}
+	for range SilenceTicks {
+		tick(700*time.Millisecond, 0)
+	}
+	if r.Reachable(2) {
+		t.Error("a voter that never hears us again stays in reach")
+	}
+}
