@@ -78,6 +78,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [Making it fast on one machine](one-machine.md): sharing 32 cores, a tail that was the drill's own, a way past gRPC, and the targets that we miss.
 - [What a command costs outside the state machine](front-door.md): a gap between messages, ids that compress, and decoding without garbage.
 - [Catching up](catching-up.md): the newest snapshot, and a copy that races the replay.
+- [What a voter believes after an absence](after-an-absence.md): its own stall is no minority, and it makes up a partition before it serves.
 - [Making it fast on machines of one core](one-core.md): packets, slow hosts, a shared connection, and seven attempts that gained nothing.
 - [Against PostgreSQL and etcd](against-others.md): lower waits, and where batched PostgreSQL is faster.
 
