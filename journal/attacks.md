@@ -232,6 +232,72 @@ Both targets of that name then passed 300,000 executions. Give the fuzzer a coun
 
 Someone else read the two tests that this round rewrote, `TestStrangersCannotFillARoom` and `TestEnginesThatDisagreeBlock`, beside the old ones. Each checks all that it did, and more.
 
+## A third round
+
+Someone who had written none of it attacked what was added after commit 6f13989, at commit 142b0a8: three voters and an observer under TLS, with an archiver and the Diameter gateway.
+The first attacks used only the documents and the API. The machine was shared and very busy, so the times below show only whether a caller was served.
+
+| What held | Outcome |
+|---|---|
+| Seven kinds of credentials at every RPC, and at 19 paths over HTTP/1.1 and HTTP/2, some disguised with escapes or `..`, on a voter and on an observer | None got more than it was given |
+| A caller, an observer or a learner names another caller in a command. A voter gives a malformed name | Refused. Only a voter may pass on a call |
+| A reader of the feed is revoked while it reads, at a voter and at the observer | It got none of the 20 writes that followed, and no other request of its was served |
+| Calls through an observer that are not on the list of relays, or after it is revoked | Refused |
+| A removed learner's key, an observer's or an operator's offers the voters a false list of voters | Ignored |
+| Changes of voters with malformed, revoked or clashing names and addresses; raises to levels 0, 1, 3 and 2^32 - 1; `Bootstrap` at a live voter | Refused |
+| Absurd positions for the feed and the log, filters of 450,000 keys, and reports of 800 kB or with terminal escapes | Refused, clipped or printed harmlessly |
+| Swapped segments, swapped snapshots, and a segment with a false position and a sound checksum | `verify` named each |
+| Eleven kinds of HTTP/2 flood, on 24 connections each | No crash, and a peak of 748 MiB with `GOMEMLIMIT` at 683. But see [what is left](#what-is-left) |
+| Diameter groups nested 8,000 deep, or with false lengths | Answered in 10 to 25 ms |
+
+| What got through | Outcome | Now |
+|---|---|---|
+| **A learner's key** sends each voter one handshake, with a list in which all are removed. The learner had never started | **Every voter stopped, refused to start again, and said that its folder could be deleted** | A replica ignores the list of one that it knows as a learner. The message says to check with `rulebook voters` first |
+| **An observer's key** sends a Go client such a list, with the highest revision | The client dropped its voters, and would have ignored every later list | Clients take lists only from voters |
+| **Any replica's key,** even a removed voter's, answers at the address of a voter that a client has learned of | The client accepted it, since it checked only the names in its `cluster.json` | The client's copy of that file follows the changes |
+| **`--read archive`** reports on the real archive, with a time far in the future | Its lag showed as zero for good, and the replica no longer kept the log for it | Reports are kept apart by the name that made them, and the longest lag is shown |
+| It reports on eight made-up archives | The real one was silently ignored, and the false alarms outlived a revocation | Eight for each name, and a revocation drops them |
+| It opens 2,400 backups, and stops reading | The replica grew from 160 to 710 MiB | Four for each name: 155 MiB |
+| **`--read feed`** opens 64 readers | Nobody else could read the feed there, not even an operator | The name that has most makes way, as it does for connections |
+| **A stranger** opens 4,300 connections to the gateway, which may have 4,096 files | No peer could connect | 256 may wait to greet. A peer was served during the same flood |
+| **A snapshot in an archive is renamed** to another index, time or version | `verify` found no flaw, and a restore to a time gave a later state than was asked for | The whole name is compared with the contents, and not only the digest |
+| A stray file is named as segment 999,999,999,999 | `verify` began to list every number before it as missing, and had 270 MiB after six seconds | A run of missing segments is one flaw |
+
+We found the first three, the false time and the two in archives once we read the code. We showed the second, the third and the false time only in tests. Our attempt at the second from outside had failed, so it had seemed to hold.
+Each fix has a test that fails without it.
+
+**A false list of voters cannot be ruled out altogether.** A voter that was away may know none of the present voters, so it must believe a voter's certificate whose name is new to it.
+Believing only a majority of the voters that it knows would strand it when those have all been replaced. A list that is signed by an operator would close the hole, but it needs a new format level, so we did not build it.
+After the attack we deleted each voter's `data/voters.json`, and the cluster served again from the same index.
+
+### The new decoders
+
+Each target ran for ten minutes with one worker, unless another time is given, on 20 cores with a load of 100 to 600. So the targets that drive a real replica got few executions. A star marks those that we added.
+
+| Decoder | Target | Executions |
+|---|---|--:|
+| Diameter messages; credit-control requests and answers | `diameter.FuzzSieve`; `gateway.FuzzRequest` | 918,662; 312,016 |
+| HTTP/2 frames; the choice between gRPC and JSON | `h2.FuzzFrames`; `server.FuzzHTTP2` | 312,312; 11,646 (in 8m0s) |
+| HTTP calls, and the queries of the feed and the look-up | `server.FuzzHTTP` | 106,115 (in 8m21s) |
+| The framed protocol; its commands and answers | `server.FuzzFramed`; `framed.FuzzDecode` | 11,744; 681,457 |
+| Answers and lists of voters in the client; parts of the feed | `client.FuzzAnswers`; `client.FuzzFeed`* | 237,836; 243,211 |
+| Flat JSON; packed records | `schema.FuzzFlatJSON`; `schema.FuzzPacked` | 1,903,248; 447,149 |
+| Commands, with their stamps, sequences, relays, levels and voters | `machine.FuzzCommand` | 1,776,617 |
+| A snapshot's new sections; its records as an export streams them | `machine.FuzzRestore`; `machine.FuzzListing`* | 28,897; 83,987 |
+| Segments; names in an archive, its manifest and a backup's header | `archive.FuzzSegment`*; `archive.FuzzNames`* | 417,264; 190,387 |
+| Voters' packets; rolls and histories | `replica.FuzzPacket`; `consensus.FuzzRollsAndHistory`* | 4,699,430; 2,070,071 |
+| A handshake's list of voters; permissions and the file of revoked names | `cluster.FuzzNews`*; `cluster.FuzzAccess`* | 2,506,630; 412,290 |
+| The log's head; its tail, mark and doubt; the witness | `storage.FuzzLogRecords`; `storage.FuzzTail`*; `witness.FuzzWitness`* | 22,223; 1,154,911; 444,969 |
+| A file of calls | `batch.FuzzFile`* | 413,708 |
+
+`framed.FuzzDecode` ran before its package was renamed from `bypass`. Three new decoders have no target of their own. Kafka's cursor and `first-start.json` are plain `json.Unmarshal` into a struct,
+and the feed's window reads only what the same process wrote, which `FuzzHTTP` reaches.
+
+No decoder panicked, and we did not meet the race at the fuzzer's deadline. Four targets stopped early, and the figures are of their last runs:
+
+- `FuzzCommand` and `FuzzAnswers` expected things that are no longer true, and [we corrected them](changed-tests.md). `FuzzCommand` failed within ten seconds, so nobody had run it since format levels were added. It also lost one run to a seed file that we moved.
+- `FuzzHTTP`, twice, and `FuzzHTTP2` fail on any alarm, and the shared disk raised the one for slow syncs. We then ran both unchanged, with their replicas' folders in memory.
+
 ## What is left
 
 - **Kept receipts** are bounded only by [their quota](kept-receipts.md), 4.5 GiB unless `init --receipts` sets less, as a small machine needs. With ids, 16,000 calls for 100 kB each took *every* replica to 1.0–1.7 GiB.
@@ -241,3 +307,10 @@ Someone else read the two tests that this round rewrote, `TestStrangersCannotFil
 - **An observer that lies** can still call any method that [it may pass on](access.md#what-an-observers-key-can-forge), and read every record. By our reading it can also mislead the observers that it feeds, pass for another observer,
   hold a snapshot open, fill a voter's log with warnings, and fail `rulebook status` by giving a malformed address. We did not try those, nor a voter that lies in well-formed packets.
 - **A module that misses the cache** still holds a replica for [30 to 35 ms](sandbox.md#fuel). A dearer load or a smaller memory would cost every honest rule.
+- **A flood of HTTP/2 requests** can starve a replica of processor time. With 24 connections that never paused, another caller waited 0.4 to 2.2 s in nine kinds of flood.
+  In the other two, of surveys that were reset at once and of record look-ups, it was refused with `no_majority`. The replica had four threads on a busy machine, and served normally afterwards.
+  Frames and refused requests are not rate-limited, so the remedy is to revoke the name.
+- **A removed voter's key** can still stop the cluster [through one replica that has not heard of the removal](../docs/voters.md#limits). We read that from the code, and did not try it.
+- **A client that is given an observer's address by hand,** as with `--addr`, does not know it for an observer, and takes its list of voters.
+- **A caller whose name is later given to a voter** cannot be revoked, even after that voter is removed. An observer whose name is given to one can no longer save the list of voters.
+- **The gateway's peers** share one limit on pending requests, and its log has a line for every connection that it refuses.
