@@ -30,7 +30,9 @@ Shipping is a separate goroutine that executes nothing, so neither a snapshot no
 | Numbered segments, each created only if absent | Chosen. It is a compare-and-swap on the end of the log. The loser reads the winner's segment, and goes on from there. A missing segment is a missing number |
 
 Retention makes a number free again, so an archiver that was frozen for long could start a chain in the past. After each write it therefore checks that the segment before still exists.
-The S3 library drops the condition from an upload in parts, so only segments rely on it. Two snapshots with one name hold the same state, and either may win.
+The S3 library drops the condition from an upload in parts, so only segments rely on it. Two snapshots with one name hold the same state, and either may win, but only once it has been read back.
+At first a snapshot was uploaded under its final name, so a corrupt upload could replace a sound one, and was then deleted. Now each upload has its own name, and is moved into place after the check.
+Keeping the unique names would have spared S3 a copy, but earlier releases would not have recognised them.
 A snapshot's name carries its index, time, version and digest. That replaced a manifest for each, and with it the state in which one was written and the other not.
 
 ## While the store is down

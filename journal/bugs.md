@@ -28,6 +28,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | An observer's key [could call any method in any name](access.md#what-an-observers-key-can-forge) | Attacking it | Bounded by `rulebook relays`, and not ended |
 | Saves just before a power cut [can vanish with no trace](log-tail.md#can-the-marks-lag-lose-an-answer), so `vouch` may not warn of their loss | Review | Not mended. `vouch` says so before it asks, and the guarantees state the limit |
 | `vouch` [counted a voter whose log had failed while it ran](histories.md#review-of-the-vouch-that-can-be-run-again), and did not know of damage found that way | Review | `failed-log.txtar`, `log-rots-while-running.txt` |
+| With `--keep 0` and two archivers, a corrupt upload could [replace the only snapshot](archive.md#two-archivers), and then delete it | Review | `TestACorruptUploadLeavesAnotherArchiversSnapshot` |
 | **Stopped or slowed a replica, or the cluster** | | |
 | An observer's key [could halt every voter](attacks.md#what-got-through), or silence one | Attacking it | 7a75414 |
 | Strangers could use up a replica's connections and files, and empty commands its memory | Attacking it | 7044822 |

@@ -4,6 +4,7 @@
 //	archive.json                 the format, and which cluster this is
 //	log/000000001/234            segment 1,234: about half a second of released batches
 //	snapshots/SEGMENT_INDEX_...  an ordinary backup, and the segment from which the log carries it on
+//	unchecked/RANDOM_SEGMENT_... a snapshot that has not been read back yet
 //
 // Why it can be trusted:
 //
@@ -21,14 +22,17 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.com/rulebook/internal/archive/store"
@@ -38,7 +42,7 @@ const (
 	manifestName = "archive.json"
 	format       = "rulebook archive 1"
 
-	logFolder, snapshotFolder = "log", "snapshots"
+	logFolder, snapshotFolder, uncheckedFolder = "log", "snapshots", "unchecked"
 )
 
 type manifest struct {
@@ -153,6 +157,16 @@ func (s Snapshot) Name() string {
 		name += "_copied"
 	}
 	return name + ".backup"
+}
+
+// uncheckedName returns a name to upload the snapshot under, which no other upload shares.
+func (s Snapshot) uncheckedName() string {
+	return uncheckedFolder + "/" + rand.Text() + "_" + path.Base(s.Name())
+}
+
+func parseUncheckedName(name string) (s Snapshot, ok bool) {
+	_, base, _ := strings.Cut(name, "_")
+	return parseSnapshotName(snapshotFolder + "/" + base)
 }
 
 func parseSnapshotName(name string) (s Snapshot, ok bool) {

@@ -489,3 +489,49 @@ func TestAReplicaThatFailsForAMomentMakesNoGap(t *testing.T) {
 		t.Errorf("long after, it is at %v, with %v", s.draft.After, err)
 	}
 }
+
+// garbling is a store that flips a bit of each upload.
+type garbling struct{ store.Store }
+
+func (g garbling) Upload(ctx context.Context, name string, content io.Reader) error {
+	data, err := io.ReadAll(content)
+	if err != nil {
+		return err
+	}
+	data[len(data)/2] ^= 1
+	return g.Store.Upload(ctx, name, strings.NewReader(string(data)))
+}
+
+func TestACorruptUploadLeavesAnotherArchiversSnapshot(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	stop := l.archive(t, folder(t, l.dir), time.Nanosecond, 0)
+	index := l.addAndAwait(t)
+	stop()
+	// Both archivers replay one log, so they come to save the same state under the same name.
+	state, err := stateAt(t, l.dir, node.End)
+	must(t, err)
+	save := func(s store.Store) error {
+		k := &keeper{archiver: &archiver{Config: Config{Store: s, Log: slog.New(slog.DiscardHandler)}}, state: state}
+		return k.save(t.Context(), open(t, l.dir), state.next-1)
+	}
+	must(t, save(folder(t, l.dir)))
+	if save(garbling{folder(t, l.dir)}) == nil {
+		t.Error("a corrupt upload passed")
+	}
+	wantSound(t, l.dir, index)
+}
+
+func TestOnlyAbandonedUploadsAreRemoved(t *testing.T) {
+	a := &Archive{store: folder(t, t.TempDir())}
+	at := func(age time.Duration) Snapshot {
+		return Snapshot{Time: time.Unix(1e9, 0).UTC().Add(-age), Digest: strings.Repeat("0", 32), cluster: a.tag()}
+	}
+	for name, want := range map[string]bool{at(time.Minute).uncheckedName(): true, at(2 * abandonedAfter).uncheckedName(): false} {
+		must(t, a.store.Create(t.Context(), name, nil))
+		must(t, a.removeAbandoned(t.Context(), at(0)))
+		if there, err := a.store.Has(t.Context(), name); there != want || err != nil {
+			t.Errorf("has %s: %v, %v", name, there, err)
+		}
+	}
+}

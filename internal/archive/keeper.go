@@ -145,23 +145,26 @@ func (k *keeper) obtain(ctx context.Context, archive *Archive) error {
 }
 
 // save writes the state as a snapshot that starts from a segment, reads it back, and only then removes what it replaces.
+// Another archiver may save the same snapshot, so it gets its name only once it is known to be sound.
 func (k *keeper) save(ctx context.Context, archive *Archive, segment uint64) error {
 	began, at := time.Now(), PointOf(k.state.Replay)
 	s := Snapshot{segment, at.Index, at.Time, at.Version, at.Digest, k.copied, archive.tag()}
 	var writing error
 	file := Pipe(func(w io.Writer) error { writing = k.state.WriteBackup(w); return writing })
-	err := k.Store.Upload(ctx, s.Name(), Paced(ctx, file, k.SnapshotRate))
+	unchecked := s.uncheckedName()
+	err := k.Store.Upload(ctx, unchecked, Paced(ctx, file, k.SnapshotRate))
 	if file.Close(); errors.As(writing, new(*machine.Damage)) {
 		k.drop() // its memory has gone wrong, so it starts again from the archive
 	}
 	if err != nil {
 		return fmt.Errorf("writing a snapshot: %w", err)
 	}
-	if err := archive.check(ctx, s, k.SnapshotRate); err != nil {
-		if _, flawed := errors.AsType[*Flaw](err); flawed {
-			k.Store.Remove(ctx, s.Name()) // if that fails too, a restore passes over it
-		}
-		return fmt.Errorf("reading a snapshot back: %v", err)
+	if err = archive.check(ctx, unchecked, s, k.SnapshotRate); err == nil {
+		err = k.Store.Move(ctx, unchecked, s.Name())
+	}
+	if err != nil {
+		k.Store.Remove(ctx, unchecked) // if that fails too, a later prune removes it
+		return fmt.Errorf("reading a snapshot back and naming it: %v", err)
 	}
 	k.newest, k.copied = s.Time, false
 	k.Log.Info("snapshot saved", "index", s.Index, "version", s.Version, "took", time.Since(began))

@@ -9,6 +9,8 @@ import (
 const (
 	// The latest few snapshots all stay. Of the older ones, one stays for each period: the log fills in between.
 	latestKept, keptEvery = 2, time.Hour
+	// An unchecked snapshot that is this much older than a verified one was left by an archiver that died.
+	abandonedAfter = time.Hour
 	// removeAtOnce is as many names as S3 takes in one request.
 	removeAtOnce = 1000
 )
@@ -77,6 +79,18 @@ func (a *Archive) prune(ctx context.Context, verified Snapshot, keep time.Durati
 	}
 	for some := range slices.Chunk(names, removeAtOnce) {
 		if err := a.store.Remove(ctx, some...); err != nil {
+			return err
+		}
+	}
+	return a.removeAbandoned(ctx, verified)
+}
+
+func (a *Archive) removeAbandoned(ctx context.Context, verified Snapshot) error {
+	for name, err := range a.store.List(ctx, uncheckedFolder, "") {
+		if s, ours := parseUncheckedName(name); ours && verified.Time.Sub(s.Time) > abandonedAfter {
+			err = a.store.Remove(ctx, name)
+		}
+		if err != nil {
 			return err
 		}
 	}

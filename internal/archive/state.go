@@ -71,7 +71,7 @@ func (a *Archive) Load(ctx context.Context, until node.Until) (*State, error) {
 // load reads a snapshot, at so many bytes a second unless that is 0.
 func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, error) {
 	var replay *node.Replay
-	err := a.readSnapshot(ctx, s, rate, func(file io.Reader) (held Point, err error) {
+	err := a.readSnapshot(ctx, s.Name(), s, rate, func(file io.Reader) (held Point, err error) {
 		if replay, err = node.OpenReplay(file); err != nil {
 			return held, err
 		}
@@ -87,8 +87,8 @@ func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, err
 }
 
 // check is load for a snapshot that is only to be verified. It keeps no record in memory.
-func (a *Archive) check(ctx context.Context, s Snapshot, rate int64) error {
-	return a.readSnapshot(ctx, s, rate, func(file io.Reader) (held Point, err error) {
+func (a *Archive) check(ctx context.Context, name string, s Snapshot, rate int64) error {
+	return a.readSnapshot(ctx, name, s, rate, func(file io.Reader) (held Point, err error) {
 		_, state, err := storage.ReadSnapshotFile(file)
 		if err != nil {
 			return held, err
@@ -104,21 +104,21 @@ func (a *Archive) check(ctx context.Context, s Snapshot, rate int64) error {
 }
 
 // readSnapshot tells a flaw in the snapshot from a failure of the store, or of this host.
-func (a *Archive) readSnapshot(ctx context.Context, s Snapshot, rate int64, read func(io.Reader) (held Point, err error)) error {
-	object, err := a.store.Open(ctx, s.Name())
+func (a *Archive) readSnapshot(ctx context.Context, name string, s Snapshot, rate int64, read func(io.Reader) (held Point, err error)) error {
+	object, err := a.store.Open(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return flaw(Missing, s.Name(), "it was removed a moment ago")
+		return flaw(Missing, name, "it was removed a moment ago")
 	} else if err != nil {
 		return err
 	}
 	defer object.Close()
 	switch held, err := read(Paced(ctx, object, rate)); {
 	case errors.Is(err, storage.ErrDamaged):
-		return flaw(Damaged, s.Name(), "%v", err)
+		return flaw(Damaged, name, "%v", err)
 	case err != nil:
-		return fmt.Errorf("%s: %w", s.Name(), err)
+		return fmt.Errorf("%s: %w", name, err)
 	case held != Point{s.Index, s.Time, s.Version, s.Digest}: // a restore chooses a snapshot by its name
-		return flaw(Foreign, s.Name(), "it holds the state at index %d, logged at %s, under version %d, with the digest %s",
+		return flaw(Foreign, name, "it holds the state at index %d, logged at %s, under version %d, with the digest %s",
 			held.Index, held.Time.Format(time.RFC3339Nano), held.Version, held.Digest)
 	}
 	return nil

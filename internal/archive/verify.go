@@ -168,7 +168,7 @@ func (v *verifier) compare(ctx context.Context) error {
 	if digest := PointOf(v.state.Replay).Digest; digest != s.Digest {
 		return v.note(flaw(Foreign, s.Name(), "replaying the log gives the digest %s at that index", digest))
 	}
-	err := v.archive.check(ctx, s, 0)
+	err := v.archive.check(ctx, s.Name(), s, 0)
 	if err == nil {
 		v.Compared++
 	}

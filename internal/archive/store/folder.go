@@ -81,6 +81,20 @@ func (f folder) write(ctx context.Context, name string, content io.Reader, publi
 	return published
 }
 
+func (f folder) Move(_ context.Context, from, to string) error {
+	dir := filepath.Dir(f.path(to))
+	if _, err := os.Stat(f.path(from)); err != nil {
+		return err // before any folder is made, since the store may have vanished
+	}
+	if err := makeFolders(dir); err != nil {
+		return err
+	}
+	if err := os.Rename(f.path(from), f.path(to)); err != nil {
+		return err
+	}
+	return syncFolder(dir)
+}
+
 // makeFolders is a durable os.MkdirAll.
 func makeFolders(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {

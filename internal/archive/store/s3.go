@@ -82,6 +82,15 @@ func (b *bucket) Upload(ctx context.Context, name string, content io.Reader) err
 	return b.explain(name, err)
 }
 
+// Move has the server copy the object, in parts if it is large, since S3 cannot rename.
+func (b *bucket) Move(ctx context.Context, from, to string) error {
+	_, err := b.client.ComposeObject(ctx, minio.CopyDestOptions{Bucket: b.name, Object: b.prefix + to}, minio.CopySrcOptions{Bucket: b.name, Object: b.prefix + from})
+	if err != nil {
+		return b.explain(from, err)
+	}
+	return b.Remove(ctx, from)
+}
+
 func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
 	if err != nil {

@@ -19,6 +19,8 @@ type Store interface {
 	Create(ctx context.Context, name string, data []byte) error
 	// Upload adds an object of any size. It may replace one of the same name.
 	Upload(ctx context.Context, name string, content io.Reader) error
+	// Move gives an object another name. It may replace one of that name.
+	Move(ctx context.Context, from, to string) error
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	Has(ctx context.Context, name string) (bool, error)
 	// List yields, in order, the names in a folder and all below it that sort after a given name.

@@ -69,6 +69,11 @@ func conforms(t *testing.T, s Store) {
 	if data, err := Read(ctx, s, "large/a"); err != nil || !bytes.Equal(data, large) {
 		t.Errorf("got %d bytes back, and %v", len(data), err)
 	}
+	must(t, s.Upload(ctx, "moved/a", bytes.NewReader([]byte("earlier"))))
+	must(t, s.Move(ctx, "large/a", "moved/a"))
+	if data, err := Read(ctx, s, "moved/a"); err != nil || !bytes.Equal(data, large) || list(t, s, "large", "") != nil {
+		t.Errorf("a move gave %d bytes and %v, and left %q", len(data), err, list(t, s, "large", ""))
+	}
 
 	must(t, s.Remove(ctx, "log/0/1", "log/0/2", "log/0/3"))
 	for name, want := range map[string]bool{"log/0/2": false, "log/1/0": true} {
