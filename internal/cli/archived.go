@@ -70,8 +70,8 @@ func (a *archivedFeed) replay(ctx context.Context, fail func(error), q client.Fe
 		if r.Index <= q.After || ctx.Err() != nil {
 			return
 		}
-		if q.History != "" && q.History != a.state.History {
-			fail(fmt.Errorf("after index %d the archive holds history %s, and not %s", q.After, a.state.History, q.History))
+		if err := a.checkHistory(q); err != nil {
+			fail(err)
 			return
 		}
 		q.History = "" // Any later history in one archive has kept all before it.
@@ -92,9 +92,20 @@ func (a *archivedFeed) replay(ctx context.Context, fail func(error), q client.Fe
 	case a.state.Index() < q.After:
 		err = fmt.Errorf("the archive ends at index %d, before %d", a.state.Index(), q.After)
 	default:
-		send(client.FeedPart{Mark: feed.Mark{Through: a.state.Index(), History: a.state.History}})
+		if err = a.checkHistory(q); err == nil { // there may have been no write to check it at
+			send(client.FeedPart{Mark: feed.Mark{Through: a.state.Index(), History: a.state.History}})
+		}
 	}
 	return err
+}
+
+// checkHistory refuses a query whose index counts in another history than the state's.
+// A state has none until it runs a segment, which it need not if the query ends at its snapshot.
+func (a *archivedFeed) checkHistory(q client.FeedQuery) error {
+	if q.History != "" && a.state.History != "" && q.History != a.state.History {
+		return fmt.Errorf("after index %d the archive holds history %s, and not %s", q.After, a.state.History, q.History)
+	}
+	return nil
 }
 
 // load makes sure of a state at or before the query's index.
