@@ -8,7 +8,6 @@
 package cluster
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/hex"
@@ -64,16 +63,14 @@ func New(replicas []Replica) (File, error) {
 	return f, f.Validate()
 }
 
-// Load reads and validates a cluster file.
+// Load reads and validates a cluster file. It ignores the fields that later releases add.
 func Load(path string) (File, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return File{}, fmt.Errorf("read the cluster file: %w", err)
 	}
 	var f File
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&f); err != nil {
+	if err := cmp.Or(json.Unmarshal(data, &f), checkSpelling(data)); err != nil {
 		return File{}, fmt.Errorf("%s is not a cluster file: %w", path, err)
 	}
 	if err := f.Validate(); err != nil {

@@ -1,0 +1,30 @@
+package cluster
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestALaterReleasesFieldsAreIgnoredAndTyposAreNot(t *testing.T) {
+	const later = `{"id": "c", "quorums": {"nmae": 1}, "replicas": [{"name": "a1", "site": "A", "size": 3, "zone": "z", "client": "h:1", "peer": "h:2"}]}`
+	load := func(text string) (File, error) {
+		path := filepath.Join(t.TempDir(), FileName)
+		check(t, os.WriteFile(path, []byte(text), 0o600))
+		return Load(path)
+	}
+	if f, err := load(later); err != nil || f.Voter(1).Site != "A" {
+		t.Errorf("got %+v, %v", f, err)
+	}
+	for _, c := range []struct{ field, typo, meant string }{
+		{"quorums", "observer", "observers"},
+		{"quorums", "empty-volumes", "empty_volumes"},
+		{"quorums", "chnages", "changes"},
+		{"zone", "stgae", "stage"},
+		{"peer", "Peers", "peer"},
+	} {
+		_, err := load(strings.Replace(later, c.field, c.typo, 1))
+		mustMention(t, err, `unknown field "`+c.typo+`": did you mean "`+c.meant+`"?`)
+	}
+}
