@@ -75,6 +75,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | A replica that was catching up [could skip ahead to snapshots for ever](catching-up.md#shortcuts-that-never-ended), and replay nothing | The audit, `bare` | `shortcuts-end.txt` |
 | A replica whose copy of a snapshot broke off [never tried another](catching-up.md#shortcuts-that-never-ended), and replayed the whole log. It also blamed a damaged disk | The audit, `snatch` | `shortcut-breaks-off.txt` |
 | A program could not read a `cluster.json` in which a later release had added a field. Now only a likely typo is refused. 1.0.0 [still cannot](../docs/voters.md) | A new user | `TestALaterReleasesFieldsAreIgnoredAndTyposAreNot` |
+| The Diameter gateway accepted connections before it had reached the cluster, and left peers to time out | A new user | `starting.txtar` |
 | **Said something untrue or unclear** | | |
 | [A vouch for a damaged disk began no new history](histories.md#a-vouch-that-began-no-history), if every voter was present | The story `damaged-logs`, on a busy machine | e13f824 |
 | [Old disks halted as contradicted](histories.md#a-founder-that-had-forgotten-earlier-histories), after an override by a voter that had lost its log | The audit, `relay` | `TestAFounderThatLostItsLogKeepsWhatEarlierHistoriesKept` |

@@ -102,7 +102,7 @@ The restored cluster had the balance from before the rewrite. What went wrong la
 | The level was raised without a word while the archiver was old, and an alarm followed. Only the page on levels had warned of it | The question, the help and the runbook say so too |
 | After the roll, no replica had the feed from before it. The runbook did not mention that | It says to let readers catch up first |
 | That refusal named index 500, the limit of the last replica tried, although others had started from index 158 | It says where to find each replica's limit |
-| A gateway with the credentials from before a restore accepted a connection and said nothing, until the peer timed out | Its log and its page say that it answers no peer until it has reached the cluster |
+| A gateway with the credentials from before a restore accepted a connection and said nothing, until the peer timed out | It refuses connections until it has reached the cluster, and its log says so |
 | A refused rollback did not mention `restore --before-version` | It does, and says what that loses |
 | `--until-time`, given a time as `versions` prints it, answered with Go's parsing error | It shows the form to use. It does not guess the zone, since a wrong guess would restore the wrong hour |
 | The first of two additions was refused without `--force`, and the help did not say that this is usual | The help has that example |

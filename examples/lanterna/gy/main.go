@@ -97,6 +97,9 @@ func (o *options) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// That has shown any mistake in the options. Until it can answer, the gateway refuses connections, so that peers try another at once.
+	listener.Close()
+	o.Listen = listener.Addr().String() // the system may have chosen the port
 	node := o.node(listener.Addr().(*net.TCPAddr).Port)
 	g := gateway.New(cluster, gateway.Config{Node: node, Home: o.HomeMCC, Limits: gateway.Limits{Pending: o.MaxPending, Wait: o.MaxWait}, KeepEvents: o.KeepEvents, Log: log})
 	server := &diameter.Server{Node: node, Peers: o.Peer, Watchdog: o.Watchdog, Handle: g.Handle, Log: log}
@@ -106,6 +109,9 @@ func (o *options) run(ctx context.Context) error {
 		}
 	}
 	if err := awaitCluster(ctx, g, log); err != nil || ctx.Err() != nil {
+		return err
+	}
+	if listener, err = o.listen(); err != nil {
 		return err
 	}
 	fmt.Printf("ready: %s listens on %v\n", node.Host, listener.Addr())
@@ -128,7 +134,7 @@ func awaitCluster(ctx context.Context, g *gateway.Gateway, log *slog.Logger) err
 		if failure, ok := errors.AsType[*client.Error](err); !ok || !failure.Retryable {
 			return err
 		}
-		log.Warn("waiting for the cluster, and answering no peer until it serves", "error", err)
+		log.Warn("waiting for the cluster, and refusing connections until it serves", "error", err)
 		select {
 		case <-time.After(time.Second):
 		case <-ctx.Done():
