@@ -478,3 +478,8 @@ The target now requires a halt for a raise beyond this binary's levels, unless t
 
 A client ignores any answers in a message that has such a list or a pong, since a replica always sends those alone. The fuzzer met the pong after six minutes, and that input is kept as a seed. The target now expects those commands to end as unknown, where it would have expected their answers. `FuzzHTTP` only gained seeds.
 **Review:** pending.
+
+## `new-history.txtar` also refuses a reader at the archive's end
+
+Five lines were added after its last step, which failed until `feed --archive` checked the history where no write follows. Nothing before them changed.
+**Review:** pending.
