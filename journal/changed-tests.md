@@ -483,3 +483,9 @@ A client ignores any answers in a message that has such a list or a pong, since 
 
 Five lines were added after its last step, which failed until `feed --archive` checked the history where no write follows. Nothing before them changed.
 **Review:** pending.
+
+## `s3.txtar` expects the reporter's name
+
+It twice waits for an archive whose status ends with a lag under two seconds, and so has no trouble. Since the status gained `by` after the lag, neither pattern could match.
+Both now require `by` there, and still allow no trouble. No limit, timing or load changed.
+**Review:** pending.
