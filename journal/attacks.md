@@ -277,8 +277,8 @@ Each target ran for ten minutes with one worker, unless another time is given, o
 | Decoder | Target | Executions |
 |---|---|--:|
 | Diameter messages; credit-control requests and answers | `diameter.FuzzSieve`; `gateway.FuzzRequest` | 918,662; 312,016 |
-| HTTP/2 frames; the choice between gRPC and JSON | `h2.FuzzFrames`; `server.FuzzHTTP2` | 312,312; 11,646 (in 8m0s) |
-| HTTP calls, and the queries of the feed and the look-up | `server.FuzzHTTP` | 106,115 (in 8m21s) |
+| HTTP/2 frames; the choice between gRPC and JSON | `h2.FuzzFrames`; `server.FuzzHTTP2` | 312,312; 16,287 |
+| HTTP calls, and the queries of the feed and the look-up | `server.FuzzHTTP` | 126,809 |
 | The framed protocol; its commands and answers | `server.FuzzFramed`; `framed.FuzzDecode` | 11,744; 681,457 |
 | Answers and lists of voters in the client; parts of the feed | `client.FuzzAnswers`; `client.FuzzFeed`* | 237,836; 243,211 |
 | Flat JSON; packed records | `schema.FuzzFlatJSON`; `schema.FuzzPacked` | 1,903,248; 447,149 |
