@@ -441,8 +441,10 @@ Three corrections followed failed runs of the new checks:
 - Seed 223 failed `voters` on a removed voter that ran on. Its disk had been emptied, and its `cluster.json` named only removed voters, which [the limits](../docs/voters.md#limits) say must be stopped by hand.
   That one case is now allowed, going by the voters that its own status lists. It must still answer nothing.
 
-**Review:** stricter. Both corrections mend the audit, and excuse nothing in the system. The declined charges were real writes that the checker had not been told of, and one that is missing from the feed now fails.
+**Review:** stricter. The first two corrections mend the audit, and excuse nothing in the system. The declined charges were real writes that the checker had not been told of, and one that is missing from the feed now fails.
 A gate that closes a waiting connection only adds to the faults.
+The third is looser, and was made after a failure. It stands, because the check asked for more than is promised: that limit was written with the feature (9f46a58), before the run.
+It takes the replica's word for its list of voters, so it would miss a removed voter that wrongly forgot the present ones. Such a voter would still fail the audit if it answered anything.
 
 ## The planted bug `snapshot-without-roll` once escaped
 
@@ -451,7 +453,7 @@ The first form of `away-and-all-lose-power.txt` never caught it. 2c106f3 rewrote
 
 ## Edits in passing that the third review found
 
-A third reviewer, who wrote none of these changes, read every commit from 68267a2 to 9e7e59f, and gave the verdicts on them.
+A third reviewer, who wrote none of these changes, read the changes to tests from 68267a2 to 6df270e, and gave the verdicts on them.
 The system passes every check that was restored. No existing workload file, and no story older than 68267a2, was edited.
 
 | Change | Review |
@@ -466,26 +468,26 @@ The system passes every check that was restored. No existing workload file, and 
 | The drill excuses a restart after its new fault `stop`, and pins the client that asks each replica for its versions | As strict. The excuse holds only for the replica that was stopped, and the pin keeps another from answering in its place |
 | The Spin search with two changes of voters must now also fail without a rule (6d802c3) | Stricter. It must still hold with the same bounds |
 | `serve.txtar`, `feed.txtar`, and the tests of the archive, the client, the tally and spaced reads | Stricter. They gain cases. `TestAnArchiverGetsPastAFlaw` also sends its traffic more often |
-**Review:** pending.
+| The audit fails if a newcomer's folder never comes, where it went on in silence (f89480e) | Stricter |
 
 ## `FuzzCommand` did not know that a raise can halt a replica
 
 It required that every command which parses is applied without a halt, and failed after six seconds of fuzzing, on a raise to format level 48. That halt is promised in [the page on levels](../docs/levels.md).
 The target now requires a halt for a raise beyond this binary's levels, unless the command was refused, and forbids one for any other command that parses. Our first two repairs forgot that a raise can be refused, or come after its deadline, and the fuzzer showed each. All three inputs are kept as seeds.
-**Review:** pending.
+**Review:** the test was wrong, and is as strict. It requires the promised halt in just that case, and forbids a halt in every other.
 
 ## `FuzzAnswers` has a seed with a list of voters
 
 A client ignores any answers in a message that has such a list or a pong, since a replica always sends those alone. The fuzzer met the pong after six minutes, and that input is kept as a seed. The target now expects those commands to end as unknown, where it would have expected their answers. `FuzzHTTP` only gained seeds.
-**Review:** pending.
+**Review:** the test was wrong, and is as strict. The server builds each of those messages with no answers in it. A command must still end exactly once, and a message of answers is judged as before.
 
 ## `new-history.txtar` also refuses a reader at the archive's end
 
 Five lines were added after its last step, which failed until `feed --archive` checked the history where no write follows. Nothing before them changed.
-**Review:** pending.
+**Review:** stricter. It only gains steps.
 
 ## `s3.txtar` expects the reporter's name
 
 It twice waits for an archive whose status ends with a lag under two seconds, and so has no trouble. Since the status gained `by` after the lag, neither pattern could match.
 Both now require `by` there, and still allow no trouble. No limit, timing or load changed.
-**Review:** pending.
+**Review:** as strict. The bound on the lag is the same, and `trouble`, which stands between the two fields, still prevents a match.
