@@ -75,6 +75,8 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [The baseline](baseline.md): what the first working cluster did.
 - [Making it fast on separate machines](separate-machines.md): executing on append, a relay that lost, stalls, and the sweep's pace.
 - [Four times the peak](four-times-the-peak.md): the full-size runs of the new state machine and governor, and what they do not show.
+- [The tail, and the hosts](the-tail-and-the-hosts.md): no regression, three changes that gained nothing, and how much other tenants decide.
+- [Earlier figures](earlier-figures.md): what the page on performance said before, with the fleet and the baseline.
 - [Making it fast on one machine](one-machine.md): sharing 32 cores, a tail that was the drill's own, a way past gRPC, and the targets that we miss.
 - [What a command costs outside the state machine](front-door.md): a gap between messages, ids that compress, and decoding without garbage.
 - [Catching up](catching-up.md): the newest snapshot, and a copy that races the replay.

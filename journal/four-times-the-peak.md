@@ -2,7 +2,7 @@
 
 At 6f13989 one goroutine limited a full-size replica to about 150,000 commands a second in a rewrite. We changed [the state machine](using-every-core.md),
 [the sandbox](a-cheaper-command.md), [the front door](front-door.md) and [the controls](governor.md) at once. This page is about measuring them together.
-The results are in [docs/performance.md](../docs/performance.md).
+The results are in [the earlier figures](earlier-figures.md).
 
 ## How we measured
 

@@ -79,7 +79,7 @@ Seven replicas and the generator shared a quiet machine of 32 cores, with 1,000 
 
 The lag shows that nearly all of this was the generator's. It is a better instrument, and not a faster system.
 
-On separate machines, commit a3dda2a then had seven voters of 8 cores, 5 million accounts and three load machines with `--lean`. The rate rose every 10 s, in one run.
+On separate machines, commit 8d54ea3 then had seven voters of 8 cores, 5 million accounts and three load machines with `--lean`. The rate rose every 10 s, in one run.
 
 | Offered a second | 120,000 | 180,000 | 240,000 | 280,000 | 320,000 to 400,000 |
 |---|--:|--:|--:|--:|--:|
@@ -118,7 +118,7 @@ These are single runs on one busy machine:
 | `--first-try 120ms`: one voter is frozen for 3 s, at 6,000 calls a second | 633 ms | 178 ms |
 
 The first two rows gain little, because that voter's front door starved with the rest of it, and its balancer left it after half a second either way.
-At full size on separate machines, one run of 190 s through a rewrite at 60,000 calls a second, without `--first-try`, then had a slowest call of 116 ms and a worst window of 46 ms (commit a3dda2a).
+At full size on separate machines, one run of 190 s through a rewrite at 60,000 calls a second, without `--first-try`, then had a slowest call of 116 ms and a worst window of 46 ms (commit 8d54ea3).
 We do not know that any host stalled in it, so it shows that the target can be met, and not that the 2.2 s is cured.
 
 With one voter stopped for 30 ms in every 200, the slowest call took 73 ms, against 69 ms before the fault. Its `/readyz` answered 503 from 0.7 s after the first stall until 0.7 s after the last.

@@ -1,7 +1,7 @@
 # Making it fast on machines of one core
 
 **The problem.** The fleet's replicas have one core each, and must keep a rewrite's worst window within 100 ms. In our first long trial, with 7 voters,
-30 observers and 5 million accounts at 10,000 commands a second, some commands waited **4.6 s.** The final figures are in [docs/performance.md](../docs/performance.md#the-fleet).
+30 observers and 5 million accounts at 10,000 commands a second, some commands waited **4.6 s.** The final figures are in [the earlier figures](earlier-figures.md#the-fleet).
 
 We logged every wait above 100 ms with the replica that answered it, and sampled each machine. Four things stood out.
 

@@ -1,7 +1,7 @@
 # Making it fast on one machine
 
 **The problem.** Seven replicas, 1,000 clients and the network share 32 cores. [The baseline](baseline.md) collapsed there at 60,000
-commands a second. That no longer happens, but **we still miss part of this column of [the targets](../docs/targets.md):** see [the figures](../docs/performance.md#one-machine).
+commands a second. That no longer happens, but **we still miss part of this column of [the targets](../docs/targets.md):** see [the figures](earlier-figures.md#one-machine).
 
 All figures are from virtual machines with 32 AMD cores and nothing else to run. Their hosts took up to 7 cores away at times, and that moved the waits
 more than many of our changes did. The *short workload* is `rewrite-5m.json` with a million accounts, for 15 or 20 s. Its figures are single runs unless we list several.
@@ -171,7 +171,7 @@ With one that was 8 s old, and no upgrade before, a wiped replica took 13 s. [No
 
 ## Before the last figures
 
-[The last figures](../docs/performance.md#one-machine), of 9a812c0, replaced these. Each is from another machine, so they show the spread, and neither a gain nor a loss.
+[The last figures](earlier-figures.md#one-machine), of 9a812c0, replaced these. Each is from another machine, so they show the spread, and neither a gain nor a loss.
 
 - `rewrite-5m.json`, median and worst (a6f26fe): worst window 42 and 51 ms, slowest command 80 and 124 ms, rewrite 31 and 35 s, price change 0.89 and 1.002 s. The control's p99 was 31 ms.
 - The same at 120,000 a second (112ea12): worst window 21 s, 286,358 refused, rewrite 82 s.

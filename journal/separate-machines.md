@@ -3,7 +3,7 @@
 Seven virtual machines of 8 cores at three sites, with a load machine at each. Their network is a tunnel that costs each machine most of a core,
 and one machine can be twice as slow as another. Unless it says otherwise, a figure is **one run** of 45 s: 3 million accounts, 1,000 clients,
 the usual mix, and a rewrite from 20 s. Single runs there are noisy, so we trusted only large or well-explained differences.
-The final figures are in [docs/performance.md](../docs/performance.md).
+The final figures are in [the earlier figures](earlier-figures.md).
 
 ## Where we began
 

@@ -1,12 +1,12 @@
-# Performance
+# Earlier figures
 
-What we measured, beside [the targets](targets.md). **Bold marks a miss.** Every answer and every final account matched the independent model, unless we say otherwise.
+[docs/performance.md](../docs/performance.md) has the current figures. These are of commit a6b95cd and before, and some have not been measured since. They stand beside [the targets](../docs/targets.md). **Bold marks a miss.** Every answer and every final account matched the independent model, unless we say otherwise.
 
 ## Full size
 
 Seven virtual machines of 8 cores and 32 GiB, at three sites, hold 30 million accounts. Their hosts are shared and take up to half of a machine's time,
-so runs differ a lot. **Each row is one run,** of a6b95cd unless it says otherwise. [The journal](../journal/four-times-the-peak.md) has the other runs, and those that were lost.
-[The drill](drill.md#on-other-machines) runs on three more machines:
+so runs differ a lot. **Each row is one run,** of a6b95cd unless it says otherwise. [The journal](four-times-the-peak.md) has the other runs, and those that were lost.
+[The drill](../docs/drill.md#on-other-machines) runs on three more machines:
 
     drill check workloads/rewrite-30m.json --credentials operator/ --site B --shares 3 --listen :7100 --json
     drill load  workloads/rewrite-30m.json --credentials caller/ --site A --shares 3 --share 0 --checker HOST:7100    # and likewise at B and C
@@ -28,8 +28,6 @@ so runs differ a lot. **Each row is one run,** of a6b95cd unless it says otherwi
 **The headline is missed at both rates.** The control's p99 was 32 ms, and the first row's 48 ms over its whole run. The older 8920103 had 47, 42 and 52 ms at 60,000 a second on other machines,
 with rewrites of 100 to 129 s. We did not run the two alternately at that rate, so we cannot rule out that the faster sweep costs some of the difference.
 
-![The waits of a full-size rewrite by 8920103, second by second](rewrite.svg)
-
 Opening the accounts takes about 60 s. Checking a run takes **114 to 191 s,** where we aim at 120.
 
 ## The highest rate
@@ -44,7 +42,7 @@ The load rises from 120,000 to 450,000 commands a second on cold keys, in steps 
 
 In the first row the p99 stayed within 59 ms up to 360,000 a second. At 450,000 it reached 170 ms, and 651 commands met a refusal.
 Through Diameter we reached about 240,000 a second on 5 million accounts, and over HTTP 231,000 with five voters. The machines of the load ran out first in both.
-[PostgreSQL and etcd](../journal/against-others.md) have a page of their own.
+[PostgreSQL and etcd](against-others.md) have a page of their own.
 
 ## Losing machines
 
@@ -58,10 +56,10 @@ Full size, in mid-rewrite, with the faults dealt by hand.
 | A follower is frozen for 36 s and two upgrades, at 60,000/s | 257 ms | **91 ms** | 6 s of 30, from 2 million behind |
 | A Diameter gateway is killed for 20 s, at 60,000/s | 91 ms | 47 ms | |
 
-These runs gave a new leader more time to hear from a majority, which we have [since taken back](../journal/governor.md). Without it, one run on a starved host had a gap of **2.5 s.**
-[The governor's page](../journal/governor.md#figures) has overloads, stalls and slow disks, with their misses, and [a later page](../journal/overload-again.md) has more on overload.
+These runs gave a new leader more time to hear from a majority, which we have [since taken back](governor.md). Without it, one run on a starved host had a gap of **2.5 s.**
+[The governor's page](governor.md#figures) has overloads, stalls and slow disks, with their misses, and [a later page](overload-again.md) has more on overload.
 
-**Everything below is of older code,** before [the state machine used every core](../journal/using-every-core.md), and has not been measured again.
+**Everything below is of older code,** before [the state machine used every core](using-every-core.md), and has not been measured again.
 At 8920103 a replica with an empty disk caught up in 189 s, of 300 allowed, and the cluster answered 45 s after all seven were killed, of 120.
 
 Real power cuts, which drop what was not synced, hit machines of 4 cores with 5 million accounts, at 30,000 a second. Each came during a migration, and no answer was lost or wrong.
@@ -77,7 +75,7 @@ Real power cuts, which drop what was not synced, hit machines of 4 cores with 5 
 
 On separate machines, with runs of 45 s at 60,000 a second (8d886c5). First 3 million accounts, old and new alternately, with three seeds:
 
-| | [Baseline](../journal/baseline.md) | 8d886c5 |
+| | [Baseline](baseline.md) | 8d886c5 |
 |---|--:|--:|
 | p50, ms | 25.3, 24.7, 24.9 | 15.8, 15.3, 15.2 |
 | Worst-window p99, ms | 65, 52, 52 | 42, 42, 78 |
@@ -85,7 +83,7 @@ On separate machines, with runs of 45 s at 60,000 a second (8d886c5). First 3 mi
 | Refused | 0, 0, 0 | 0, 0, 2 |
 | Rewrite, s | 31, 32, 32 | 13, 11, 11 |
 
-Then one run of each size. These too are from 8d886c5, before [the sweep converted ahead](../journal/converting-ahead.md).
+Then one run of each size. These too are from 8d886c5, before [the sweep converted ahead](converting-ahead.md).
 
 | Accounts | Cores | p50 | Worst-window p99 | Rewrite | Memory |
 |--:|--:|--:|--:|--:|--:|
@@ -101,11 +99,11 @@ a core of its own, so two cores are too few even for 30,000 a second (651 ms), a
 ## One machine
 
 Seven replicas, the clients and the delays share a virtual machine of 32 AMD EPYC cores, with 5 million accounts. The code is 9a812c0, just before the last fix to the clock.
-The first table is from one such machine, and the rest from another. [Newer single runs](../journal/governor.md#figures) of `failover.json` kept every gap under 0.7 s.
+The first table is from one such machine, and the rest from another. [Newer single runs](governor.md#figures) of `failover.json` kept every gap under 0.7 s.
 
     go run ./cmd/drill workloads/rewrite-5m.json --seed 41    # and 42 and 43; add --no-events for the control
 
-| Alternately with [the baseline](../journal/baseline.md) | Median of three | Worst | Target | The baseline's median (81eb110) |
+| Alternately with [the baseline](baseline.md) | Median of three | Worst | Target | The baseline's median (81eb110) |
 |---|--:|--:|--:|--:|
 | Worst-window p99 | 46 ms | **107 ms** | 70 ms | infinite |
 | p50 | 20 ms | 26 ms | | 6.1 s |
@@ -119,10 +117,10 @@ The first table is from one such machine, and the rest from another. [Newer sing
 | Memory, and disk | 3.0 GiB, 2.7 GiB | 3.1 GiB, 2.7 GiB | 4 GiB, 6 GiB | 3.3 GiB, 2.8 GiB |
 | The generator's lag, p99 | 2.6 ms | 5.8 ms | | 2.3 s |
 
-The baseline collapsed in every rewrite, and a fifth of its commands could not be checked. It ran its own drill, so some of the difference is [the drill's](../journal/one-machine.md#the-tail-was-the-drills-own).
+The baseline collapsed in every rewrite, and a fifth of its commands could not be checked. It ran its own drill, so some of the difference is [the drill's](one-machine.md#the-tail-was-the-drills-own).
 The worst windows were **107,** 42 and 46 ms. The host took 0.9 cores away in the first run, and about 0.2 or less in every other.
 
-**Most medians are worse than [a6f26fe's](../journal/one-machine.md#before-the-last-figures)** on another machine: its worst window was 42 ms, and its slowest command 80.
+**Most medians are worse than [a6f26fe's](one-machine.md#before-the-last-figures)** on another machine: its worst window was 42 ms, and its slowest command 80.
 The baseline was slower here too. We have not run the two alternately, so we cannot rule out our own changes, such as the server's buffers.
 
     go run ./cmd/drill workloads/catch-up.json
@@ -133,7 +131,7 @@ The baseline was slower here too. We have not run the two alternately, so we can
 | A replica with an empty disk | 20 s | 30 s | 41 ms |
 | All seven killed, from their restart until they regain their index | 19.7 s | 20 s | |
 
-All 12 million commands were answered, 606,683 of them after a refusal and the slowest after 21 s. A replica took at most 3.8 GiB. [Earlier runs](../journal/one-machine.md#catching-up), on busier hosts, missed the first two.
+All 12 million commands were answered, 606,683 of them after a refusal and the slowest after 21 s. A replica took at most 3.8 GiB. [Earlier runs](one-machine.md#catching-up), on busier hosts, missed the first two.
 
     go run ./cmd/drill workloads/failover.json
 
@@ -143,10 +141,10 @@ All 12 million commands were answered, 606,683 of them after a refusal and the s
 | Worst window while degraded | **34 s** | **34 s** | **6.9 s** | 120 ms |
 
 **This run was overloaded before its first fault,** with windows of 5 s. All 20.4 million commands were answered, 361,668 after a refusal and the slowest after 43 s. The first rewrite took **163 s,** and a replica **4.4 GiB.**
-On other machines, [older code](../journal/one-machine.md#before-the-last-figures) twice kept every gap under 0.75 s, and once was overloaded likewise. In three alternate runs of a shorter version, fe10d1c and af02848 were overloaded alike, so the changes between them are not the cause.
+On other machines, [older code](one-machine.md#before-the-last-figures) twice kept every gap under 0.75 s, and once was overloaded likewise. In three alternate runs of a shorter version, fe10d1c and af02848 were overloaded alike, so the changes between them are not the cause.
 
 **Even with no fault, a rewrite at 120,000 a second overloaded this machine.** With `rewrite-5m.json --rate-scale 2`, once, every command was answered, but the worst window was **1.4 s,** the slowest command **3.2 s,**
-and **6,950** of 12 million met a refusal. The price change took **1.05 s,** and the rewrite **85 s.** Before any upgrade, windows were 54 and 63 ms. [We found no large part to avoid](../journal/one-machine.md#where-a-rewrites-time-goes).
+and **6,950** of 12 million met a refusal. The price change took **1.05 s,** and the rewrite **85 s.** Before any upgrade, windows were 54 and 63 ms. [We found no large part to avoid](one-machine.md#where-a-rewrites-time-goes).
 
 ## The fleet
 
@@ -176,7 +174,7 @@ All 100 replicas agreed on every activation and digest, but for the killed voter
 No leader was deposed without cause. At 10,000, one fell behind at the activation and handed over.
 
 **These machines miss 100 ms before any upgrade:** their windows were 143 to 175 ms then. The leader's is full, mostly with packets, and every machine stands still for some 40 ms every two seconds.
-The 200 did worse than the 133, though their code was [faster side by side](../journal/one-core.md#one-connection-for-two-voters). The journal has all the trials.
+The 200 did worse than the 133, though their code was [faster side by side](one-core.md#one-connection-for-two-voters). The journal has all the trials.
 
 **A cut-off site, and the highest rate** (200 machines, 300,000 accounts, no upgrade, 0c9491c). With the leader's site silently cut off for 25 s at 10,000 a second, the longest wait was 1.4 s.
 The worst window was 142 ms while it was away, and **315 ms** while its 34 replicas caught up. Then we raised the rate, for 10 s a step:
