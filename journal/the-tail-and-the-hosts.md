@@ -77,3 +77,34 @@ In the last run, the windows while the site was away were 69 to 85 ms. The 142 m
 That hand-over is ours to make cheaper, and we have not.
 
 A run of `failover-30m.json`, cut to 200 s (a0dff2e), had gaps of 702, 785 and 499 ms and degraded windows of at most 78 ms. A replica's machine was lost during its check, so it is unchecked.
+
+A fourth run of `site-loss-30m.json`, at a324507, had a gap of 542 ms and caught up in 19 s. Ten of its thirteen degraded windows were within 81 ms, and three were 105 or 106 ms. The last of those was again the site's return.
+
+## The last runs
+
+These are of commit a324507 and of the whole workload file. Fixes for stalls, the archive and the gateway came after it.
+
+| Run | Machines | Steal on the worst replica, and the median one | Worst window (and sliding) | p99 of the rewrite | Slowest command | Rewrite |
+|---|---|--:|--:|--:|--:|--:|
+| 60,000/s, seed 81 | Third set | 3.0, 0.7 | 68 ms (69) | 52 ms | 285 ms | 104 s |
+| Its control, for 190 s | Third | not recorded | 91 ms | 52 ms, of the whole run | 146 ms | |
+| 60,000/s, seed 82 | Third | 2.0, 0.4 | 78 ms (80) | 63 ms | 184 ms | 56 s |
+| 60,000/s, seed 83 | Fourth | 1.1, 0.5 | 44 ms (75) | 40 ms | 170 ms | 48 s |
+| 120,000/s on cold keys, for 180 s | Fourth | not recorded | 86 ms | 61 ms | 177 ms | 123 s |
+| `peak-30m.json`, 240,000/s on cold keys | Fourth | not recorded | 81 ms | 53 ms | 163 ms | 70 s |
+
+**The control, with no upgrade at all, had a worse window than either rewrite on its machines.** Seed 82 had windows of 54 to 82 ms before its first upgrade.
+So we cannot show the 50 ms on these hosts, and neither can we show that the rewrite is what misses it. That needs machines whose cores are their own.
+One thing here is ours: the rewrite took longer at 120,000 a second than at 240,000. The sweep gives way to any voter that keeps its clients waiting, even when its host is the cause and giving way cannot help.
+
+## Restoring, and getting the data out
+
+One run of 19 minutes at 60,000 a second (8d54ea3) had all three readers. We killed the voters and deleted their disks 13 s before the archive's next snapshot was due, with a second rewrite in the log to replay.
+One voter's machine had been lost by accident a few minutes earlier. A majority of the new cluster served after 259 s, and no answered command was missing.
+The 29,987,741 accounts that had no write in flight all matched the model. Checking its 68 million commands took over 8 minutes and nearly all of a machine's 32 GiB.
+
+| | Lag, p99 | Catching up after 30 s away | The same, with 2.3 cores stolen from the replica that they read |
+|---|--:|--:|--:|
+| A reader of the feed | 46 ms | 560,000 to 650,000 writes/s | about 175,000 |
+| The Kafka exporter | up to 72 ms in a second | 430,000 to 500,000 | about 130,000 |
+| The archiver | 0.6 s | not recorded | about 600,000 commands/s |
