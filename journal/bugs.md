@@ -110,6 +110,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | An observer whose disk had once been damaged warned of it at every start | Review | `TestAnObserverEndsItsDoubtWithItsFirstSave` |
 | `voters add`, killed while it wrote the newcomer's folder, refused that folder when it was run again | The audit | `TestAChangeThatWasKilledMayReuseItsFolder` |
 | `feed --archive` accepted a reader of another history if no write followed its index | Review | `new-history.txtar` |
+| `voters add` and `move` gave up if the newcomer served for a moment and then fell behind again. They now go on waiting | `move-a-site.txtar`, once, under the race detector | No test forces that moment |
 | **In the checks themselves** | | |
 | `TestEnginesThatDisagreeBlock` [passed by an accident of fuel](new-user.md#a-second-newcomer) | A change to the SDK | 3050706 |
 | `TestReplayRepeatsHistory` had to compile within a seat's 30 s, which it missed under the race detector on busy cores | All of CI, beside the audit | Its seat no longer expires |

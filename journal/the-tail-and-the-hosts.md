@@ -91,6 +91,7 @@ These are of commit a324507 and of the whole workload file. Fixes for stalls, th
 | 60,000/s, seed 82 | Third | 2.0, 0.4 | 78 ms (80) | 63 ms | 184 ms | 56 s |
 | 60,000/s, seed 83 | Fourth | 1.1, 0.5 | 44 ms (75) | 40 ms | 170 ms | 48 s |
 | 120,000/s on cold keys, for 180 s | Fourth | not recorded | 86 ms | 61 ms | 177 ms | 123 s |
+| 60,000/s over Diameter, for 190 s, with a window of 209 ms before any upgrade | Fourth | not recorded | 173 ms | 66 ms | 314 ms | 51 s |
 | `peak-30m.json`, 240,000/s on cold keys | Fourth | not recorded | 81 ms | 53 ms | 163 ms | 70 s |
 
 **The control, with no upgrade at all, had a worse window than either rewrite on its machines.** Seed 82 had windows of 54 to 82 ms before its first upgrade.

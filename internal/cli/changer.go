@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
@@ -72,12 +73,7 @@ type changer struct {
 // step returns the list once a step has been carried out.
 func (c changer) step(ctx context.Context, change voters.Change) (list voters.List, err error) {
 	name := change.Member.Name
-	if change.Step == voters.Promote {
-		if err := c.awaitLearner(ctx, name); err != nil {
-			return list, err
-		}
-	}
-	if list, err = c.cluster.ChangeVoters(ctx, change); err != nil {
+	if list, err = c.request(ctx, change); err != nil {
 		return list, err
 	}
 	if m, _ := list.Unsettled(); m.Name == name && change.Step != voters.Admit {
@@ -87,6 +83,22 @@ func (c changer) step(ctx context.Context, change voters.Change) (list voters.Li
 		c.out.say("%s: %v", name, m.Stage)
 	}
 	return list, err
+}
+
+// request asks for a step. It waits for a learner to catch up, and again if that has fallen behind by the time it asks.
+func (c changer) request(ctx context.Context, change voters.Change) (voters.List, error) {
+	if change.Step != voters.Promote {
+		return c.cluster.ChangeVoters(ctx, change)
+	}
+	for {
+		if err := c.awaitLearner(ctx, change.Member.Name); err != nil {
+			return voters.List{}, err
+		}
+		list, err := c.cluster.ChangeVoters(ctx, change)
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != protocol.NotReady || pause(ctx, pollEvery) != nil {
+			return list, err
+		}
+	}
 }
 
 func (c changer) awaitLearner(ctx context.Context, name string) error {
