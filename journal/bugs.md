@@ -13,6 +13,7 @@ and the flaws of the first protocol in [trusting-a-disk.md](trusting-a-disk.md).
 | So could a late report that was meant for the receiver's earlier boot | The simulator, seed 503319 | d1f8d26 |
 | When voters returned, their old reports counted until new ones came. So clocks that had been set right meanwhile could join a wrong one, and move logged time | Review of a failed audit, and then `clocks-set-right-while-away.txt` | 3f75344 |
 | [Three in `resolve`](simulator.md#bugs-in-the-replica-and-what-found-them), such as a chosen replica that contradicted an answer | Review | a589859 |
+| A voter that was cut off from all others trimmed its log behind its own snapshot, which no other voter had reached. That snapshot was damaged, and so was the only other log with those batches, so answered commands were lost and the cluster stopped. A voter that hears no majority now keeps its log, up to the usual limit | The simulator, seed 284843 | `alone-with-the-log.txt` |
 | A deposed leader could seal a batch that its log lacked | Review | a589859 |
 | Another product's rules were accepted as an upgrade, if the records matched | The audit, `hostile` | 332c8a0 |
 | An observer's key [could change the rules](attacks.md#what-got-through), and a web page could call a `dev` cluster | Attacking it | 7a75414, 7044822 |

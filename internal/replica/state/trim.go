@@ -77,8 +77,12 @@ func (t *Trimmer) Tick(readersWant func() uint64) {
 }
 
 // wantedFrom lowers a batch to the first that a voter may still need: to catch
-// up itself, or for whoever copies its snapshot.
+// up itself, or for whoever copies its snapshot. A voter that hears no majority wants
+// its whole log, since its own snapshot may be the only other copy, and may be damaged.
 func (t *Trimmer) wantedFrom(wanted uint64) uint64 {
+	if t.cfg.Roster.VotesHere() && !t.cfg.Roster.Informed() {
+		return 0
+	}
 	for _, p := range t.cfg.Roster.Following() {
 		if wanted = min(wanted, p.Report.Last); p.Report.State != status.Halted {
 			wanted = min(wanted, p.Report.Snapshot)
