@@ -429,3 +429,28 @@ Every episode now reads the feed too. All runs shared one machine, at load avera
 Thirteen violations are planted in made-up feeds and exports, and all are caught. Nothing was planted for the other new checks.
 
 **Not checked:** about half of the earlier episodes on this code, and `-upgrades`; real power loss and wrong clocks, which need separate machines; and row 56 of the audit's list.
+
+## After those cures
+
+The audit ran again once its four findings and the attacks' ten were mended. Someone who had written parts of the system started these runs, with the auditor's checks and schedule unchanged.
+
+| Seed | Commit | What | Commands | Result |
+|--:|---|---|--:|---|
+| 211 | a324507 | Ten separate machines, with 38 steps of real power cuts, restarts, partitions and old disks | 1,148,849 | Passed. With site A lost, restarts of the other four cost at most 2.9 s. With one voter excused, a power cut of all cost 4.3 s |
+| 230 | 71d4fbb | `-changes 24` | 369,491 | Passed |
+| 231 | 71d4fbb | All episodes, in eight parts on eight machines | | Parts 2, 4, 6 and 7 passed. In the others a replica could not start, because those machines give the rig's ports to outgoing connections. Part 3 also **failed** `minority` |
+| 231 | 71d4fbb | Parts 3, 5 and 8 again, with the usual range of ports | | Parts 3 and 5 passed. Part 8 **failed** `majority` |
+FINALROW
+
+**Two findings are open,** and neither check has been changed.
+
+- **`minority`.** A voter that had been made deaf to its peers answered six calls. It was lagging, and so forwarding single calls to a neighbour's client port, which the rig does not cut.
+  Its answers came at the moment when the majority resumed, and before it heard of the new leader, so we take them to be the majority's. They matched the model. That is still an exception to promise 4, and [the guarantees](../docs/guarantees.md) now state it.
+  The second run of that part passed only because the timing differed.
+- **`majority`, in the episode `leap`.** A voter is paused for half a minute, and three others are killed 300 ms after it resumes. It had been excused, so the cluster waited for one of the three.
+  That is [the price of excusal](a-majority-that-serves.md), which came after this episode was written. The episode needs a reviewed replacement.
+
+The simulator ran 101,000 new seeds at 71d4fbb, and two failed, both by not answering.
+
+- Seed 284843 was a bug, and [is mended](bugs.md). A voter that heard nobody trimmed the only copy of some batches, behind its own damaged snapshot, while two of three disks were bad.
+- Seed 230412 is the price of excusal again, and **still fails.** The simulator's last kills do not know of excusals. We did not find why an election stalled just before them.
