@@ -440,17 +440,23 @@ The audit ran again once its four findings and the attacks' ten were mended. Som
 | 230 | 71d4fbb | `-changes 24` | 369,491 | Passed |
 | 231 | 71d4fbb | All episodes, in eight parts on eight machines | | Parts 2, 4, 6 and 7 passed. In the others a replica could not start, because those machines give the rig's ports to outgoing connections. Part 3 also **failed** `minority` |
 | 231 | 71d4fbb | Parts 3, 5 and 8 again, with the usual range of ports | | Parts 3 and 5 passed. Part 8 **failed** `majority` |
-FINALROW
+| 231 | ff6422b | All eight parts, with the usual range of ports | 4,412,767 | Parts 2, 4, 5 and 6 passed. Parts 1, 3 and 7 **failed** `minority`, for four calls in all, and part 8 `majority` again. No answer was lost or wrong |
 
 **Two findings are open,** and neither check has been changed.
 
 - **`minority`.** A voter that had been made deaf to its peers answered six calls. It was lagging, and so forwarding single calls to a neighbour's client port, which the rig does not cut.
   Its answers came at the moment when the majority resumed, and before it heard of the new leader, so we take them to be the majority's. They matched the model. That is still an exception to promise 4, and [the guarantees](../docs/guarantees.md) now state it.
-  The second run of that part passed only because the timing differed.
+  At ff6422b four more single calls were answered within 150 ms of a cut. Each replica had lately advised its clients to leave, which fits forwarding, but we traced none of these calls.
+  Forwarding is new, so this is a step back from the promise. Either it must go, or a voter must hear from a majority before it hands back a forwarded answer.
 - **`majority`, in the episode `leap`.** A voter is paused for half a minute, and three others are killed 300 ms after it resumes. It had been excused, so the cluster waited for one of the three.
   That is [the price of excusal](a-majority-that-serves.md), which came after this episode was written. The episode needs a reviewed replacement.
 
 The simulator ran 101,000 new seeds at 71d4fbb, and two failed, both by not answering.
 
 - Seed 284843 was a bug, and [is mended](bugs.md). A voter that heard nobody trimmed the only copy of some batches, behind its own damaged snapshot, while two of three disks were bad.
-- Seed 230412 is the price of excusal again, and **still fails.** The simulator's last kills do not know of excusals. We did not find why an election stalled just before them.
+- Seed 230412 is the price of excusal again, since the simulator's last kills do not know of excusals. We did not find why an election stalled just before them.
+
+At ff6422b all 101,000 passed. That changed the course of seed 230412 by accident, and cured nothing in it.
+
+**On two cores, the tests no longer pass.** At 71d4fbb, on three shared machines of two cores, `cmd/rulebook/recovering` and `internal/proof/drill` ran into Go's limit of ten minutes for a package.
+Nine other tests failed there, most or all because those machines had vendored sources and could fetch no modules.
