@@ -15,7 +15,7 @@ import (
 )
 
 // Version is this release's number.
-const Version = "1.1.0"
+const Version = "1.2.0"
 
 // The levels.
 const (
@@ -23,10 +23,12 @@ const (
 	First = 1
 	// ChangingVoters keeps the list of voters in the state, and lets it change.
 	ChangingVoters = 2
+	// Mended corrects results, hashes and formats that the levels before it got wrong. docs/levels.md lists them.
+	Mended = 3
 )
 
 // Lowest and Highest are the levels that this binary supports. A new cluster starts at the highest.
-const Lowest, Highest = First, ChangingVoters
+const Lowest, Highest = First, Mended
 
 // Levels returns the range that this binary supports.
 func Levels() status.Levels { return status.Levels{Lowest: Lowest, Highest: Highest} }

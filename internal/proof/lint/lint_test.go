@@ -11,6 +11,7 @@ import (
 // layers lists the packages from the bottom up, each folder's parts before the folder itself.
 // Each may import only those before it. A package that is not listed belongs to the folder above it.
 var layers = []string{
+	"internal/proof/known",
 	"internal/schema/snake", "sdk", "api/protocol", "api/voters", "api/status", "api/plan", "internal/release", "internal/schema", "api/feed",
 	"internal/sandbox/meter", "internal/sandbox",
 	"internal/machine/crew", "internal/machine/pages", "internal/machine/table", "internal/machine/kept", "internal/machine",
@@ -25,7 +26,7 @@ var layers = []string{
 	"internal/server/budget", "internal/server/traffic", "internal/server/console", "internal/server/openapi", "internal/server/h2", "internal/server/neighbour", "internal/server/readers", "internal/server",
 	"internal/archive/store", "internal/archive", "internal/export",
 	"internal/cli/project", "internal/cli/batch", "internal/cli", "cmd/rulebook",
-	"examples", "workloads", "internal/proof/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "cmd/rulebook/changing", "cmd/rulebook/archiving", "examples/lanterna/gy",
+	"examples", "workloads", "internal/proof/story", "cmd/rulebook/running", "cmd/rulebook/recovering", "cmd/rulebook/changing", "cmd/rulebook/archiving", "cmd/rulebook/long", "examples/lanterna/gy",
 	"internal/proof/levels", "internal/proof/replay", "internal/proof/sim", "internal/proof/rig", "internal/proof/drill", "internal/proof/trials", "cmd/drill",
 	"internal/proof/audit", "internal/proof/compare", "internal/proof/spec", "packaging",
 	"internal/proof/lint",

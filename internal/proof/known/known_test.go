@@ -1,0 +1,24 @@
+package known
+
+import (
+	"os/exec"
+	"testing"
+)
+
+func TestAKnownFailureIsExpected(t *testing.T) {
+	t.Run("even a panic (in a subtest)", func(t *testing.T) {
+		if Bug(t, "panic: as known") {
+			return
+		}
+		panic("as known")
+	})
+}
+
+func TestAnythingElseBreaksTheBuild(t *testing.T) {
+	if judge([]byte("as known"), nil, "as known") == nil {
+		t.Error("a test that passes was accepted")
+	}
+	if judge([]byte("otherwise"), new(exec.ExitError), "as known") == nil {
+		t.Error("another failure was accepted")
+	}
+}
