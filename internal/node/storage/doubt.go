@@ -82,23 +82,19 @@ func inspect(root folder) (in inspection, err error) {
 	}
 	var marked bool
 	in.mark, marked = parseMark(data)
-	switch ending := in.wal.ending(); {
+	ending := in.wal.ending()
+	switch {
 	case ending == endsDamaged:
 		in.doubt = &consensus.Doubt{Damaged: true, Cause: "a write near the end of its log was synced, and now fails its checksum"}
 	case !marked:
 		in.doubt = &consensus.Doubt{Cause: "its count of synced writes fails its checksum"}
 	case ending == endsTorn && !in.mark.exact(root.fs):
 		in.doubt = &consensus.Doubt{Cause: "the last write to its log is unreadable, and may have been torn by a power cut or damaged after it was synced"}
-	default:
-		return in, nil
 	}
-	if err := writeDoubt(root, in.earlier, *in.doubt); err != nil || !in.doubt.Damaged {
+	if err := in.record(); err != nil || ending == endsCleanly {
 		return in, err
 	}
-	// Pebble may refuse the whole log for this damage, so it is given only the sound part.
-	if err := in.keepTail(); err != nil {
-		return in, err
-	}
+	// Pebble may refuse the whole log for what follows, so it is given only the sound part.
 	return in, root.sub(logName).write(in.wal.name, in.wal.data[:in.wal.replayable()])
 }
 
@@ -107,18 +103,21 @@ func (in inspection) conclude(h head) error {
 	if h.saves < in.mark.saves {
 		in.doubt = &consensus.Doubt{Damaged: true, Cause: fmt.Sprintf("its log has lost the last %d or more of the writes that were synced", in.mark.saves-h.saves)}
 	}
+	if in.doubt != nil {
+		// A lost write may have replaced any batch that was not yet committed.
+		in.doubt.After = h.Commit
+	}
+	return in.record()
+}
+
+// record writes the doubt, if there is one, and keeps a copy of a file that is damaged.
+func (in inspection) record() error {
 	if in.doubt == nil {
 		return nil
 	}
-	// A lost write may have replaced any batch that was not yet committed.
-	in.doubt.After = h.Commit
 	if err := writeDoubt(in.root, in.earlier, *in.doubt); err != nil || !in.doubt.Damaged {
 		return err
 	}
-	return in.keepTail()
-}
-
-func (in inspection) keepTail() error {
 	aside := in.root.sub(asideName)
 	if err := aside.make(); err != nil {
 		return err

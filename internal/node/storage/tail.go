@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"strconv"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // Pebble replays its newest write-ahead file up to the first record that it cannot
@@ -17,14 +19,19 @@ import (
 //
 //	checksum (4 bytes), length (2), kind (1), file number (4), synced offset (8), payload
 //
-// A file may be reused, so what follows its last record may be left from another number.
+// Releases before 1.2.0 reused files, so what follows the last record may be left from another number.
+//
+// A payload holds bytes that callers chose, which may look like records. So each record begins with
+// a stamp, which is drawn when the log is opened and never leaves the disk. Pebble replays nothing of it.
 const (
 	walSuffix      = ".log"
 	walBlockSize   = 32 << 10
 	fragmentHeader = 19
 	kindAt         = 6
 	fileNumberAt   = 7
-	trailerSize    = 11 // what Pebble appends as it closes a file, under the next file number
+	trailerSize    = 11                  // what Pebble appends as it closes a file, under the next file number
+	stampAt        = fragmentHeader + 12 // after the header of Pebble's batch
+	stampSize      = 8
 )
 
 // The kinds of fragment.
@@ -87,14 +94,23 @@ func (w walFile) ending() ending {
 			break
 		}
 		at += skip
-		switch kind, _ := w.fragment(at); kind {
-		case wholeRecord, recordStart:
+		switch kind, _ := w.fragment(at); {
+		case (kind == wholeRecord || kind == recordStart) && w.stamped(at):
 			return endsDamaged
-		case recordMiddle, recordEnd:
+		case kind != 0:
 			found = endsTorn
 		}
 	}
 	return found
+}
+
+// stamped reports whether the record at an offset has the stamp of the file's first record.
+func (w walFile) stamped(at int) bool {
+	const end = stampAt + 2 + stampSize // after a kind and a length
+	if at+end > len(w.data) || w.data[stampAt] != byte(pebble.InternalKeyKindLogData) || allZero(w.data[stampAt+2:end]) {
+		return false
+	}
+	return bytes.Equal(w.data[stampAt:end], w.data[at+stampAt:at+end])
 }
 
 // replayable returns the offset of the first record that is not all there.
