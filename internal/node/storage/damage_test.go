@@ -53,6 +53,8 @@ func (u usedDisk) judge(t *testing.T, fs vfs.FS) string {
 	switch err := errors.Join(m.readBack(t, d), snapshotErr); {
 	case m.blank:
 		return "blank"
+	case m.last() < u.whole().last() && d.Doubt() != nil && d.Doubt().Damaged:
+		return "older, and damaged"
 	case m.last() < u.whole().last():
 		return "older"
 	case errors.Is(err, ErrDamaged), errors.Is(err, ErrNoSnapshot):
@@ -81,7 +83,7 @@ func TestDamageNeverYieldsWrongData(t *testing.T) {
 					outcome := u.judge(t, fs)
 					outcomes[outcome]++
 					// Only the end of a file being written can pass for a torn write.
-					if outcome == "older" && (closed || !strings.HasSuffix(path, ".log")) {
+					if outcome == "older" && closed || strings.HasPrefix(outcome, "older") && !strings.HasSuffix(path, ".log") {
 						t.Errorf("%s at byte %d of %s lost saves in silence", harm, at, path)
 					}
 				}

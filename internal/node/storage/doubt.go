@@ -98,10 +98,10 @@ func inspect(root folder) (in inspection, err error) {
 	return in, root.sub(logName).write(in.wal.name, in.wal.data[:in.wal.replayable()])
 }
 
-// conclude compares the mark with what Pebble replayed, and records where the doubt begins.
-func (in inspection) conclude(h head) error {
-	if h.saves < in.mark.saves {
-		in.doubt = &consensus.Doubt{Damaged: true, Cause: fmt.Sprintf("its log has lost the last %d or more of the writes that were synced", in.mark.saves-h.saves)}
+// conclude compares the mark and the floor with what Pebble replayed, and records where the doubt begins.
+func (in inspection) conclude(h head, floor uint64) error {
+	if synced := max(in.mark.saves, floor); h.saves < synced {
+		in.doubt = &consensus.Doubt{Damaged: true, Cause: fmt.Sprintf("its log has lost the last %d or more of the writes that were synced", synced-h.saves)}
 	}
 	if in.doubt != nil {
 		// A lost write may have replaced any batch that was not yet committed.

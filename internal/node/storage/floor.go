@@ -8,7 +8,8 @@ import (
 // The floor is an empty file whose name says how many saves the log holds at
 // least. Pebble cannot tell that its newest files are gone: it opens as an
 // earlier log. So the floor rises with the first save into each new file, and at
-// a clean close. A log below its floor, or without one, is damaged.
+// a clean close. A log below its floor has lost files, or the end of its newest one.
+// A log without a floor is damaged.
 const floorPrefix = "floor."
 
 func floorName(saves uint64) string { return floorPrefix + strconv.FormatUint(saves, 10) }
@@ -35,6 +36,19 @@ func (l *batchLog) raiseFloor() {
 		l.floor = l.head.saves
 		l.raising.Go(func() { l.fuse.change(l.dir.sync) })
 	}
+}
+
+// lowerFloor fits the floors to a log that has lost its end, once that loss is on record.
+func (l *batchLog) lowerFloor(found []uint64) error {
+	l.floor = min(l.floor, l.head.saves)
+	for _, saves := range found {
+		if saves > l.floor {
+			if err := l.dir.rename(floorName(saves), floorName(l.floor)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // condemn removes the floor, which needs no space on a full disk.

@@ -113,6 +113,12 @@ func (w walFile) stamped(at int) bool {
 	return bytes.Equal(w.data[stampAt:end], w.data[at+stampAt:at+end])
 }
 
+// unfinished reports whether there is a file, and its sound records do not lead to a trailer.
+func (w walFile) unfinished() bool {
+	end := w.replayable()
+	return w.name != "" && (end+trailerSize > len(w.data) || w.numberAt(end) != w.number+1)
+}
+
 // replayable returns the offset of the first record that is not all there.
 func (w walFile) replayable() (end int) {
 	for at := 0; ; {
