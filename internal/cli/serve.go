@@ -26,7 +26,7 @@ const loopback = "127.0.0.1"
 
 type serveCommand struct {
 	Dir     string `required:"" placeholder:"DIR" help:"The replica's folder, made by init or restore, or an observer's, made by credentials."`
-	Data    string `placeholder:"DIR" help:"Where its disk is, if not in DIR/data. An empty one is filled from the other replicas."`
+	Data    string `placeholder:"DIR" help:"Where its disk is, if not in DIR/data. An empty one is filled from the other replicas. One with a log or snapshots that no replica wrote is refused."`
 	Listen  string `placeholder:"HOST" help:"The host to listen on, such as 0.0.0.0, if not the one in the cluster file."`
 	Monitor string `placeholder:"HOST:PORT" help:"Also serve /metrics, /livez and /readyz here, without TLS or credentials."`
 	FeedMiB uint16 `name:"feed-mib" placeholder:"N" help:"Keep this many MiB of the latest writes, for readers of the feed. The default is 256, or 64 on one core."`
