@@ -232,6 +232,14 @@ func (l *lineage) checkKept(p Position) bool {
 	return EraOf(p.Term) > EraOf(l.history.Began) || l.join(l.history, p)
 }
 
+// checkWriter parts if a snapshot comes from a later history that has lost the log's last final batch.
+// That log would otherwise be replayed on it, under the later history's name.
+func (l *lineage) checkWriter(snapshot SnapshotMeta, final Position) {
+	if h := snapshot.History.unpack(); EraOf(h.Began) > EraOf(l.history.Began) && !h.Keeps(final) {
+		l.parted = &h
+	}
+}
+
 func fromLeader(m *raftpb.Message) bool {
 	return m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgSnap
 }
