@@ -4,7 +4,7 @@
  * that fits the event, and every set of voters that an entry in flight has reached.
  *
  * Sites A, B and C have three, two and two voters. README.md lists events 1 to 8. Event 8 needs -DN=3.
- *    9: a voter is cut off and excused, then site A is lost, and the voter returns.
+ *    9: a voter is wrongly taken for ended, and excused, then site A is lost, and the voter returns.
  *   10: a voter is lost at the very moment that site A loses power.
  *   11: a voter is cut off, excused, back and readmitted, and then site A is lost.
  *
