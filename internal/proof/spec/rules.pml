@@ -269,8 +269,15 @@ inline takeOffice() {
 	}
 }
 
+/* A majority that rests on an operator's word must begin a history, even if all are present. OUTLIVED vouches for voters 1 and 2. */
+#if defined(OUTLIVED) && !defined(NO_OUTRANK)
+#define Overridden(m) (2 * Size((trusted | present & (Bit(1) | Bit(2))) & (m)) > Size(m))
+#else
+#define Overridden(m) false
+#endif
+
 /* Rule 3, in one membership. */
-#define Quorum(m) (2 * Size(trusted & (m)) > Size(m) || ((m) & ~present) == 0)
+#define Quorum(m) (2 * Size(trusted & (m)) > Size(m) || ((m) & ~present) == 0 && !Overridden(m))
 
 /* Rule 14, while the log holds a change. AS_LIBRARY is the Raft library's rule: the former membership, until the counter applies the change. */
 #define Joint (Quorum(members[last]) && (Settled || Quorum(former[last])))

@@ -126,6 +126,12 @@ active proctype cluster() {
 		shutDown(1, POWER_CUT); copyDisk(v[1].disk, found.saved); v[1].old = true; boot(1);
 		beginEra(2, 2); vote(1, 2);
 #endif
+#ifdef OUTLIVED /* a head start: voter 0 still leads term 1, while the others commit in term 2, and come back on old disks */
+		stand(1, 2); vote(2, 1); count();
+		append(1, 0, NOBODY, NOBODY); replicate(2, 2, 2); count();
+		for (total : 1 .. 2) { shutDown(total, POWER_CUT); copyDisk(v[total].disk, found.saved); v[total].old = true; boot(total) }
+		doubtful = 6;
+#endif
 		skip
 	}
 end:
