@@ -20,6 +20,24 @@ const handOverTicks = 100
 // lastRank has a learner campaign only after every voter has had a second to win.
 const lastRank = 32
 
+// standstillTicks is several times the longest pause that the governor asks of a leader.
+const standstillTicks = 1000
+
+// standstill notices a leader that has commands waiting and nothing else to do, and orders none.
+// No known cause is left, but whatever it is, the next term starts afresh.
+type standstill struct {
+	last  uint64 // batch
+	ticks int
+}
+
+func (s *standstill) tick(idleWithWork bool, last uint64) {
+	if s.ticks++; !idleWithWork || last != s.last {
+		*s = standstill{last: last}
+	}
+}
+
+func (s *standstill) lasts() bool { return s.ticks >= standstillTicks }
+
 // Advice returns what the front door should tell clients. Any goroutine may call it.
 func (r *Replica) Advice() *govern.Advice { return &r.advice }
 
@@ -35,8 +53,10 @@ func (r *voting) condition(v *govern.Vitals, grace int) {
 		v.Ending = "it is stopping"
 	case r.departing():
 		v.Ending = "it is being removed"
+	case r.standstill.lasts():
+		v.Unfit = "it orders none of the commands that wait"
 	case r.compiler.Incapable(grace):
-		v.Ending = "it cannot run a staged module"
+		v.Ending = govern.Outdated
 	case !r.roster.VotesHere():
 		v.Unfit = "it does not vote"
 	case r.queue.Crowded():
