@@ -1,0 +1,11 @@
+# `status --may-restart` approved a voter that every answer needed
+
+**How it showed.** With a site lost and one link cut, two of the four remaining voters showed as `joining`, yet their attestations were needed. Restarting one was approved, and stopped the cluster.
+
+**Cause.** The margin took any voter that does not serve its own clients for dispensable.
+
+**Fix.** A voter is dispensable only if it is out of reach, or a majority serves without it.
+
+**Test.** `may-restart-a-needed-voter.txt`, which fails without the fix.
+
+**Cost.** It may now warn about a halted voter that could be restarted, while fewer than a majority of the others serve their own clients.
