@@ -151,6 +151,9 @@ func (k *Keeper) WhyHalted() string { return k.halt }
 // Sourceless reports whether nobody within reach had the snapshot that it last wanted.
 func (k *Keeper) Sourceless() bool { return k.sourceless }
 
+// FailedCopies counts the attempts to copy a snapshot that have failed in a row.
+func (k *Keeper) FailedCopies() int { return k.fetchFailures }
+
 // Withholds reports whether others should not copy its snapshot, because it could not
 // be loaded or is still being tried. A copy in an unknown format would halt them too.
 func (k *Keeper) Withholds() bool {
