@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 )
 
 // request is a unary call, or a few of them, to be made at one replica.
@@ -20,8 +21,9 @@ func (c *Client) invoke(ctx context.Context, writes bool, r request) error {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
 	unknown := false
+	var unlisted *Error
 	for tries := 1; ; tries++ {
-		l, err := c.awaitCurrent(ctx)
+		l, err := c.awaitLink(ctx, unlisted)
 		if err == nil {
 			if err = c.try(ctx, l, r); err == nil {
 				return nil
@@ -31,6 +33,9 @@ func (c *Client) invoke(ctx context.Context, writes bool, r request) error {
 		if l == nil || !err.unserved() {
 			err.Unknown = unknown
 			return err
+		}
+		if err.Code == protocol.NotRelayed {
+			unlisted = err
 		}
 		if tries > 1 {
 			sleep(ctx, backoff(tries-1))

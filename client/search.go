@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 )
 
 const (
@@ -60,7 +61,7 @@ func (c *Client) startSearch() {
 
 // turnedAway holds all commands until a search has ended, if it is the current replica that broke or refused.
 func (c *Client) turnedAway(by *link, why *Error) {
-	if by == c.current {
+	if c.detours.note(by.replica, why); by == c.current && why.Code != protocol.NotRelayed { // it still serves the other calls
 		c.trouble = why
 		c.startSearch()
 		c.search.despair()
