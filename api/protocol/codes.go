@@ -37,6 +37,9 @@ const BadQuota = "bad_quota"
 // WrongLevel refuses a format level that is lower than the cluster's, or that a replica may not support.
 const WrongLevel = "wrong_level"
 
+// NoRelays is the entry in the list of relays that allows nothing. It is a new cluster's whole list.
+const NoRelays = "-"
+
 // VotersChanged refuses a list of voters that does not follow the present one. It is retryable.
 const VotersChanged = "voters_changed"
 

@@ -105,7 +105,7 @@ type Status struct {
 	Authorities []string `json:"authorities,omitempty"`
 	// Revoked are the names that it turns away, and would after a restart.
 	Revoked []string `json:"revoked,omitempty"`
-	// Relays are the calls that observers may pass on. It is empty if they may pass on any.
+	// Relays are the calls that observers may pass on. It is empty in an old cluster that has no list, where they may pass on any.
 	Relays []string `json:"relays,omitempty"`
 	// Connections counts those of its clients and observers, by the name in their credentials.
 	Connections map[string]int `json:"connections,omitempty"`

@@ -74,6 +74,9 @@ func (c *credentialsCommand) Run(ctx context.Context, out *output) error {
 		if credentials.Role == cluster.Caller {
 			fmt.Fprintf(w, "It may %v.\n", credentials.Grant)
 		}
+		if credentials.Role == cluster.Observer {
+			fmt.Fprintln(w, "Observers pass on only the calls that `rulebook relays` lists, which in a new cluster is none.")
+		}
 	})
 }
 

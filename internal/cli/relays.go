@@ -15,7 +15,7 @@ type relaysCommand struct {
 func (*relaysCommand) Help() string {
 	return `An observer tells the voters who sent each call, so whoever holds its key can send calls in any name. With a list, the cluster refuses every other call that comes through an observer, from one index on. Calls that are sent to a voter are not affected, and no caller gains a method that its credentials lack.
 
-Each run replaces the list, and ` + "`rulebook status`" + ` shows it. A new cluster's is '*', which allows everything.
+Each run replaces the list, and ` + "`rulebook status`" + ` shows it. A new cluster's is '-', which allows nothing, and '*' allows everything.
 
 	rulebook relays gateway shop:topup '*:balance' --credentials prod/operator`
 }

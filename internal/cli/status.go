@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 )
@@ -106,7 +107,12 @@ func (r roster) show(w io.Writer) {
 	}
 	showProbation(w, lead.Probation)
 	showSchedule(w, lead.Schedule)
-	if len(lead.Relays) > 0 {
+	switch {
+	case slices.Equal(lead.Relays, []string{protocol.NoRelays}):
+		if len(voters) < len(r) {
+			fmt.Fprintln(w, "Observers may pass on no calls: see `rulebook relays --help`")
+		}
+	case len(lead.Relays) > 0 && !slices.Contains(lead.Relays, "*"):
 		fmt.Fprintf(w, "Observers may pass on only: %s\n", strings.Join(lead.Relays, ", "))
 	}
 	if len(lead.Revoked) > 0 {

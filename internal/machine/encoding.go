@@ -158,7 +158,7 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
 	}
 	d.require(u.limits.complete() == nil)
 	var err error
-	u.relays, err = newRelays(d.strings())
+	u.relays, err = newRelays(d.strings(), u.level)
 	d.require(err == nil)
 	for n := d.count(); n > 0 && !d.bad; n-- {
 		u.staged = append(u.staged, decodeStaged(d, b, u.highestVoter(founders)))

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/release"
 )
 
 // Only an observer sees its clients' certificates, so whoever holds its key can send a call in any name.
@@ -18,12 +19,13 @@ const (
 )
 
 // relays is that list. It is immutable, like the upgrades that hold it. An empty one allows everything.
+// From level 3 on, a list is empty only if it is from an earlier level, and no operator has set it since.
 type relays struct {
 	list    []string            // each is CALLER or CALLER:METHOD, where either may be anything
 	methods map[string][]string // by caller
 }
 
-func newRelays(list []string) (relays, error) {
+func newRelays(list []string, level int) (relays, error) {
 	if len(list) > mostRelays {
 		return relays{}, fmt.Errorf("the list may have at most %d entries", mostRelays)
 	}
@@ -38,16 +40,19 @@ func newRelays(list []string) (relays, error) {
 		}
 		r.methods[caller] = append(r.methods[caller], method)
 	}
-	if !slices.Contains(r.methods[anything], anything) {
+	if level >= release.Mended || !slices.Contains(r.methods[anything], anything) {
 		r.list = list
 	}
 	return r, nil
 }
 
 // allow reports whether an observer may pass on a call or a ping. A ping with no id leaves no trace.
-func (r *relays) allow(e *envelope) bool {
+func (r *relays) allow(e *envelope, level int) bool {
 	if len(r.list) == 0 || e.Kind == Ping && e.ID == (ID{}) {
 		return true
+	}
+	if level >= release.Mended && string(e.by) == protocol.NoRelays { // which is nobody's name, but an observer can claim any
+		return false
 	}
 	covers := func(method string) bool { return method == anything || method == string(e.method) || e.Kind == Ping }
 	return slices.ContainsFunc(r.methods[string(e.by)], covers) || slices.ContainsFunc(r.methods[anything], covers)
@@ -56,7 +61,7 @@ func (r *relays) allow(e *envelope) bool {
 func (m *Machine) setRelays(list []string) {
 	u := *m.upgrades
 	var err error
-	if u.relays, err = newRelays(list); err != nil {
+	if u.relays, err = newRelays(list, u.level); err != nil {
 		m.refuse(protocol.BadRelays, "%v; nothing was changed", err)
 		return
 	}
@@ -66,7 +71,7 @@ func (m *Machine) setRelays(list []string) {
 // refuseUnlisted answers a command that came through an observer which may not pass it on, and reports
 // whether it was one. Its sender may be innocent, and can go to a voter.
 func (m *Machine) refuseUnlisted(e *envelope) bool {
-	unlisted := len(e.stamps) > 0 && !m.upgrades.relays.allow(e)
+	unlisted := len(e.stamps) > 0 && !m.upgrades.relays.allow(e, m.upgrades.level)
 	if unlisted {
 		m.refuseForNow(protocol.NotRelayed, "observers may not pass on this %v for %.64q; send it to a voter, or have an operator run `rulebook relays`", e.Kind, e.by)
 	}

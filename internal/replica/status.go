@@ -122,6 +122,9 @@ func (r *Replica) alarms() []string {
 	}
 	if c := r.Catalog(); c != nil {
 		alarms = append(alarms, probationAlarm(c, r.Now()), scheduleAlarm(c))
+		if c.Level >= release.Mended && len(c.Relays) == 0 && r.Self != 0 && !r.feeder.Idle() {
+			alarms = append(alarms, "it feeds observers, and their keys can call any method in any name; say what they may pass on with `rulebook relays`")
+		}
 	}
 	return slices.DeleteFunc(alarms, func(a string) bool { return a == "" })
 }

@@ -100,7 +100,7 @@ func (a *audit) cli(result any, args ...string) error {
 // begin opens the accounts, and starts the load.
 func (a *audit) begin() {
 	a.stopPoll = a.poll()
-	if !a.whole() {
+	if !eventually(patience, func() bool { return a.cli(nil, "relays", "*") == nil }) || !a.whole() {
 		log.Fatal("the cluster never served")
 	}
 	a.openAccounts()

@@ -15,6 +15,20 @@ import (
 // replicas returns the voters, and then the observers.
 func (d *drill) replicas() []client.Replica { return slices.Concat(d.direct.Replicas, d.observers) }
 
+// allowRelays lets any observers pass on the load's calls.
+func (d *drill) allowRelays(ctx context.Context) error {
+	if len(d.observers) == 0 {
+		return nil
+	}
+	operator, err := client.New(d.direct)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	_, err = operator.SetRelays(ctx, []string{"*"})
+	return err
+}
+
 // followObservers notes how they keep up, until ctx ends.
 func (d *drill) followObservers(ctx context.Context) {
 	if len(d.observers) == 0 {

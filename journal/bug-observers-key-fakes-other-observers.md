@@ -1,0 +1,15 @@
+# One observer's key made another answer `ok` for a call that never ran, or crashed it
+
+**How it showed.** This was found twice, as `observers-key-fakes-other-observers` and `forged-parcel-answers-anothers-clients`. The key sent one ping under the boot and next parcel number of another observer, which it read in the log.
+That observer gave the ping's receipt to a caller's top-up, or panicked if it had sent more commands than the forger.
+
+**Cause.** A parcel is known by its boot and number alone, and its owner took whatever the log had under them.
+
+**Fix.** An observer compares the logged commands, without their stamps, byte for byte with those that it sent. If they differ, it fails its own as unknown, and logs a warning. Voters' boots were guarded already.
+
+**What is still open.** The leader drops the true parcel as a copy, so the key can make other observers' calls fail until it is revoked. The leader cannot tell the two apart by their stamps, since a parcel may be sent again through another parent.
+That needs parcels that are signed, which we have not built. `TestAnObserverCannotFailAnothersCalls` is expected to fail.
+
+**Test.** `TestAnObserverCannotAnswerAnothersClients` and `TestAnObserverCannotCrashAnother` in the simulator, and `TestAnObserverCannotPassForAnother` on real processes. All fail without the fix.
+
+**Cost.** An observer copies its own commands once more. We have not measured that. No format changes.

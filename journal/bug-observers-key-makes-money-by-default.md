@@ -1,0 +1,12 @@
+# In a new cluster, any observer's key could call any method in any name
+
+**How it showed.** The key of an observer that was never started topped up an account, and the feed blamed the operator.
+
+**Cause.** An empty list of relays allows everything, and that was a new cluster's list.
+
+**Fix.** A new cluster's list is `-`, which allows nothing. `rulebook credentials` and `rulebook status` say so when there are observers.
+An old cluster must keep its results, so it keeps its empty list. From level 3 on, `*` is stored as an entry, so voters can raise an alarm while they feed observers and no operator has chosen.
+
+**Test.** `TestAnObserverMayPassOnNothingByDefault`, which fails without the fix, and `relays.txtar` and `relays-of-an-old-cluster.txtar`. The scripts, the drill and the audit that call through observers now run `rulebook relays '*'` first.
+
+**Cost.** One more step when the first observer is added. It is part of level 3. A listed call can still be forged, which only signatures by callers would end.
