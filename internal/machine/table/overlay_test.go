@@ -73,12 +73,12 @@ func TestValidatingIsRunningInOrder(t *testing.T) {
 			want.check(t, table)
 			overlays[0].Reset()
 			overlays[1].Reset()
-			r.Reset(0, 0)
+			r.Reset()
 		}
 	})
 }
 
-// A recorder's copies of old records last until they are settled. After that it lets go of nearly all of their memory.
+// An undo log's copies of old records outlast their blocks, and a long log has few of each. The recorder lets go of nearly all its memory.
 func TestOldRecordsLastUntilSettled(t *testing.T) {
 	const blocks, calls = 50, 500
 	table := New(seed, 0)
@@ -94,12 +94,15 @@ func TestOldRecordsLastUntilSettled(t *testing.T) {
 			table.Accept(r.End(), &u)
 		}
 		commit(table)
-		r.Reset(1+block, 0)
+		r.Reset()
+	}
+	if most := shortLog + 2*int(table.Bytes()); u.Bytes() > most {
+		t.Errorf("the log holds %d bytes, and may hold %d", u.Bytes(), most)
 	}
 	if table.Revert(&u); table.Sum() != before {
 		t.Error("reverting did not bring back the first records")
 	}
-	if r.Reset(blocks, blocks); len(r.old.full) > 0 || len(r.old.spare) > spareChunks {
-		t.Errorf("the recorder holds %d full chunks and %d spare ones", len(r.old.full), len(r.old.spare))
+	if len(r.held.full) > 0 || len(r.held.spare) > spareChunks {
+		t.Errorf("the recorder holds %d full chunks and %d spare ones", len(r.held.full), len(r.held.spare))
 	}
 }

@@ -204,7 +204,7 @@ func (tr *trial) write(key string, write func(number int)) {
 
 func (tr *trial) commit(*rapid.T) {
 	commit(tr.table)
-	tr.recorder.Reset(1, 0)
+	tr.recorder.Reset()
 }
 
 var errStuck, errTrouble = errors.New("stuck"), errors.New("trouble")
