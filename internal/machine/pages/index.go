@@ -1,9 +1,6 @@
 package pages
 
-import (
-	"fmt"
-	"slices"
-)
+import "slices"
 
 // Slot pairs a hash with a reference, which is not zero. The zero Slot is empty.
 type Slot uint64
@@ -18,9 +15,11 @@ func (s Slot) Hash() uint32 { return uint32(s >> 32) }
 func (s Slot) Ref() uint32 { return uint32(s) }
 
 const (
-	slots    = 502 // leaves 56 bytes of the page to the Index's owner
-	fullness = 400
-	// MaxDepth bounds splitting. Seeded hashes that fill a pool stay well short of it.
+	slots = 502 // leaves 56 bytes of the page to the Index's owner
+	// Fullness is the most slots that an Index has in use.
+	Fullness = 400
+	// MaxDepth bounds splitting. Hashes that fill a pool by chance stay well short of it. Chosen or repeated
+	// ones do not, so the owner of an index must refuse, or hold elsewhere, what a full one of this depth cannot take.
 	MaxDepth = 22
 )
 
@@ -36,11 +35,8 @@ func (s Span) Last() uint32 { return s.First | ^uint32(0)>>s.Depth }
 // Size returns the number of hashes in the span.
 func (s Span) Size() uint64 { return 1 << (32 - s.Depth) }
 
-// Halves returns the span's lower and upper half.
+// Halves returns the lower and upper half of a span that is short of MaxDepth.
 func (s Span) Halves() (Span, Span) {
-	if s.Depth == MaxDepth {
-		panic(fmt.Sprintf("pages: too many keys hash to %08x-%08x", s.First, s.Last()))
-	}
 	return Span{s.First, s.Depth + 1}, Span{s.First | 1<<(31-s.Depth), s.Depth + 1}
 }
 
@@ -65,7 +61,7 @@ func (x *Index) Span() Span { return Span{x.first, x.depth} }
 func (x *Index) Len() int { return int(x.count) }
 
 // Full reports whether the index must be split before the next Insert.
-func (x *Index) Full() bool { return x.count >= fullness }
+func (x *Index) Full() bool { return x.count >= Fullness }
 
 // Home returns the position at which the search for a hash starts. It goes on,
 // by Next, up to the first empty slot.

@@ -1,0 +1,50 @@
+package table
+
+import "example.com/rulebook/internal/machine/pages"
+
+// A crowd is the keys whose hashes share their top MaxDepth bits. No split can part them, so a table holds
+// at most MaxCrowd of each. A full table's crowds average under 200 of the smallest records, so only keys that were
+// chosen to collide come near that. The count follows from the keys alone, and not from the partitions.
+const MaxCrowd = pages.Fullness
+
+func crowdOf(hash uint32) uint32 { return hash >> (32 - pages.MaxDepth) }
+
+// arrivals returns 1 for a write that adds a key, -1 for one that removes it, and otherwise 0.
+func (a *Access) arrivals() int {
+	switch {
+	case !a.wrote || a.existed == a.exists:
+		return 0
+	case a.exists:
+		return 1
+	}
+	return -1
+}
+
+// Crowded returns a key that a call's writes, after the pending ones, would add to a full crowd. It returns nil if they fit.
+func (t *Table) Crowded(accesses []Access) []byte {
+	for i := range accesses {
+		a := &accesses[i]
+		if a.arrivals() <= 0 {
+			continue
+		}
+		p, crowd := t.partition(a.hash), crowdOf(a.hash)
+		size := t.arrivals[crowd]
+		if p.Len()+size+len(accesses) <= MaxCrowd {
+			continue
+		}
+		for j := range accesses {
+			if crowdOf(accesses[j].hash) == crowd {
+				size += accesses[j].arrivals()
+			}
+		}
+		for _, s := range &p.Slots {
+			if s != 0 && crowdOf(s.Hash()) == crowd {
+				size++
+			}
+		}
+		if size > MaxCrowd {
+			return a.Key()
+		}
+	}
+	return nil
+}
