@@ -1,0 +1,22 @@
+package machine
+
+import "testing"
+
+// A schedule that is due takes effect at a restored cluster's first command, though its voters have yet to vote.
+func TestARefoundedClusterKeepsItsSchedule(t *testing.T) {
+	m := startBank(t)
+	scheduled, other := chunksOf(variant(t, "dearer")), chunksOf(variant(t, "fee"))
+	apply(t, m, append(other, Command{Kind: Ready, Module: other[0].Module, Voter: 1})...)
+	hash := scheduled[0].Module
+	apply(t, m, append(scheduled, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: 1, At: second})...)
+	if err := m.Refound(3); err != nil {
+		t.Fatal(err)
+	}
+	var version uint32
+	if err := m.Apply(second, [][]byte{(&Command{Kind: Ping}).Append(nil)}, func(_ int, r *Receipt) { version = r.Version }); err != nil || version != 2 {
+		t.Errorf("the first command ran under version %d, with %v; the schedule is %+v", version, err, m.Catalog().Schedule)
+	}
+	if votes := m.Catalog().Find(other[0].Module).Votes; votes[0].Cast() {
+		t.Errorf("a module that is not scheduled has the votes %+v", votes)
+	}
+}

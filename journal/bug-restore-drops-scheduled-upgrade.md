@@ -1,0 +1,14 @@
+# A restore let a scheduled upgrade lapse, and the cluster charged by the old rules
+
+This covers `restore-drops-scheduled-upgrade` and `restore-lets-a-schedule-lapse`.
+
+**How it showed.** A backup with a schedule was restored after that was due. If the voters had ever changed, or their number differed, the schedule lapsed as `not_ready` at the first command.
+
+**Cause.** `Refound` cleared all votes on staged modules, and the schedule is judged before any new voter can vote.
+
+**Fix.** `Refound` gives the scheduled module a vote of ready from each founder. A majority was ready for it when it was scheduled. Other staged modules still lose their votes.
+Waiting for votes instead would have run commands under the old rules after their time. `Refound` runs once, before the new cluster's first snapshot, so this needs no level.
+
+**Test.** The scripts `restored-schedule` and `restore-keeps-schedule` failed before the fix. They wait for a real schedule, so they are among the long ones, and their schedules now lie further ahead, for a busy machine. `TestARefoundedClusterKeepsItsSchedule` holds the same on the state machine.
+
+**Cost.** A new voter that cannot run the scheduled module halts at the first command, as it already did when the voters matched.
