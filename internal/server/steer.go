@@ -6,6 +6,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 )
 
 // downloadBytes of a module go in one reply.
@@ -34,6 +35,10 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 	}
 	if p := a.Probation; p != nil {
 		command.Probation = protocol.Terms{Window: p.Window, Allowed: p.Allowed}
+	}
+	if c := s.backend.Catalog(); c != nil && c.Level < release.Mended && !a.Repair && a.Replaces > 1 && c.Repeats(a.Replaces, module) {
+		return nil, grpcError(refuse(protocol.WrongLevel, "version %d has these rules already, and at format level %d a rollback from a second copy "+
+			"would only return to the first; nothing was changed. To give them a new number, raise the level to %d", a.Replaces, c.Level, release.Mended))
 	}
 	receipt, refusal := s.decide(ctx, command, a.Id, a.Deadline)
 	if refusal != nil {
