@@ -24,9 +24,9 @@ type Receipt struct {
 // the rest, the id, the fingerprint and the outcome; then as varints the index,
 // the version, the time left until its bucket ends and the length of the reason;
 // then the reason and the reply. In memory it is padded to a whole number of
-// units, so its length never lies across pages.
+// units, so its length never lies across pages, and a slot's 32 bits reach all of a pool.
 const (
-	unit       = 8
+	unit       = pages.MaxBytes >> 32
 	fixedBytes = 16 + 4 + 1
 	maxEntry   = 1 << 20
 )
