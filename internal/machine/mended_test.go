@@ -2,8 +2,12 @@ package machine
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/release"
 )
 
@@ -35,6 +39,37 @@ func TestARollbackPassesOverARepeatedUpgrade(t *testing.T) {
 		upgrade(t, m, variant(t, "dearer"))
 		if r := receiptOf(t, m, Command{Kind: Rollback, Replaces: 3}); m.Catalog().Active().Restores != want {
 			t.Errorf("at level %d, the rollback got %+v and restores version %d; want %d", level, r, m.Catalog().Active().Restores, want)
+		}
+	}
+}
+
+// Two commands whose fingerprints share their low half are told apart from level 3 on. An older receipt still answers its resend.
+func TestAReusedKeyIsToldFromAResend(t *testing.T) {
+	m := startAt(t, release.ChangingVoters)
+	var first, second Command
+	for seen, amount := map[uint32]Command{}, 1; first.Kind == 0; amount++ {
+		second = call(t, m, "add", `{"key": "a", "amount": %d}`, amount)
+		low := uint32(xxh3.HashSeed(second.Append(nil)[1:], m.seed+uint64(Call)))
+		first, seen[low] = seen[low], second
+	}
+	send := func(c Command, id byte) Receipt {
+		c.ID[0], c.Deadline = id, 60e9
+		return receiptOf(t, m, c)
+	}
+	narrow := send(first, 1)
+	if r := send(second, 1); r.Index != narrow.Index {
+		t.Errorf("at level 2 the other command got %+v, and must get the first one's receipt as it always has", r)
+	}
+	apply(t, m, Command{Kind: RaiseLevel, Level: release.Mended})
+	wide := send(first, 2)
+	m = restore(t, save(t, m.Snapshot()), m.options)
+	defer m.Close()
+	if r := send(second, 2); r.Reason != protocol.IDReused {
+		t.Errorf("at level 3 the other command got %+v", r)
+	}
+	for i, want := range []Receipt{narrow, wide} {
+		if r := send(first, byte(i+1)); !reflect.DeepEqual(r, want) {
+			t.Errorf("a resend got %+v, want %+v", r, want)
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 // Receipt is what is kept of a command's answer.
 type Receipt struct {
 	ID [16]byte
-	// Fingerprint tells a resend from another command that reuses the id.
-	Fingerprint   uint32
+	// Fingerprint tells a resend from another command that reuses the id. Before level 3 its high half is zero.
+	Fingerprint   uint64
 	Outcome       uint8
 	Index         uint64
 	Version       uint32
@@ -21,18 +21,29 @@ type Receipt struct {
 }
 
 // An entry is a receipt as it is stored, hashed and written out: the length of
-// the rest, the id, the fingerprint and the outcome; then as varints the index,
-// the version, the time left until its bucket ends and the length of the reason;
+// the rest, the id, the low half of the fingerprint and the outcome; the high half, if the
+// outcome is marked wide; then as varints the index, the version, the time left until its bucket ends and the length of the reason;
 // then the reason and the reply. In memory it is padded to a whole number of
 // units, so its length never lies across pages, and a slot's 32 bits reach all of a pool.
 const (
 	unit       = pages.MaxBytes >> 32
 	fixedBytes = 16 + 4 + 1
 	maxEntry   = 1 << 20
+	wide       = 0x80
 )
 
+// Matches reports whether a command's whole fingerprint agrees with as much as the receipt has kept of its own.
+func (r *Receipt) Matches(fingerprint uint64) bool {
+	return r.Fingerprint == fingerprint || r.Fingerprint == fingerprint&math.MaxUint32
+}
+
 func appendFields(dst []byte, r *Receipt) []byte {
-	dst = append(binary.LittleEndian.AppendUint32(append(dst, r.ID[:]...), r.Fingerprint), r.Outcome)
+	dst = binary.LittleEndian.AppendUint32(append(dst, r.ID[:]...), uint32(r.Fingerprint))
+	if high := uint32(r.Fingerprint >> 32); high == 0 {
+		dst = append(dst, r.Outcome)
+	} else {
+		dst = binary.LittleEndian.AppendUint32(append(dst, r.Outcome|wide), high)
+	}
 	dst = binary.AppendUvarint(dst, r.Index)
 	dst = binary.AppendUvarint(dst, uint64(r.Version))
 	dst = binary.AppendUvarint(dst, uint64(r.Until-r.Time))
@@ -45,8 +56,13 @@ func parseFields(b []byte, end int64) (r Receipt, ok bool) {
 	if len(b) < fixedBytes {
 		return r, false
 	}
-	r = Receipt{ID: [16]byte(b), Fingerprint: binary.LittleEndian.Uint32(b[16:]), Outcome: b[20], Until: end}
-	b = b[fixedBytes:]
+	r = Receipt{ID: [16]byte(b), Fingerprint: uint64(binary.LittleEndian.Uint32(b[16:])), Outcome: b[20], Until: end}
+	if b = b[fixedBytes:]; r.Outcome&wide != 0 {
+		if len(b) < 4 {
+			return r, false
+		}
+		r.Fingerprint, r.Outcome, b = r.Fingerprint|uint64(binary.LittleEndian.Uint32(b))<<32, r.Outcome&^wide, b[4:]
+	}
 	var numbers [4]uint64
 	for i := range numbers {
 		v, n := binary.Uvarint(b)

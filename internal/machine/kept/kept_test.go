@@ -114,7 +114,7 @@ func (tr *trial) apply(t *rapid.T) {
 			continue
 		}
 		deadline := m.now + life + int64(n%3)*1e9
-		r := Receipt{idOf(n), uint32(n), uint8(n % 3), uint64(m.now), uint32(from), m.now, Until(deadline, class), []byte("why")[:n%4], reply}
+		r := Receipt{idOf(n), uint64(n) << (n % 2 * 32), uint8(n % 3), uint64(m.now), uint32(from), m.now, Until(deadline, class), []byte("why")[:n%4], reply}
 		tr.set.Keep(&r, class, &b.undo)
 		m.receipts[r.ID] = expiring{r, deadline - deadline%grain[class] + grain[class]}
 	}
