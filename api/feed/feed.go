@@ -6,6 +6,7 @@
 package feed
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -35,8 +36,8 @@ type Write struct {
 	Keys    [][]byte // of the records that it read or wrote, in the order in which it first did
 	Outcome Outcome
 	Reason  string // why it was declined, or failed
-	Args    Value
-	Reply   Value // the zero Value if it failed
+	Args    Value  // if it failed, these may be malformed, since it can fail before they have all been read
+	Reply   Value  // the zero Value if it failed
 }
 
 // Value is a write's arguments or its reply, in the types of the version that ran it.
@@ -79,8 +80,11 @@ func (w *Write) AppendLine(dst []byte, quoted bool) (_ []byte, err error) {
 		}
 		dst = schema.AppendString(dst, key)
 	}
-	if dst, err = w.Args.AppendJSON(append(dst, `],"args":`...), quoted); err != nil {
-		return nil, fmt.Errorf("the arguments of command %d cannot be decoded: %w", w.Index, err)
+	dst = append(dst, `],"args":`...)
+	if decoded, malformed := w.Args.AppendJSON(dst, quoted); malformed == nil {
+		dst = decoded
+	} else {
+		dst = append(base64.StdEncoding.AppendEncode(append(dst, `{},"args_base64":"`...), w.Args.Wire), '"')
 	}
 	dst = append(append(append(dst, `,"outcome":"`...), w.Outcome...), '"')
 	if w.Reason != "" {

@@ -72,13 +72,15 @@ func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodHead {
 		return
 	}
-	sink := &lines{to: w, control: http.NewResponseController(w), quoted: request.IntegersAsStrings}
+	sink := &lines{to: w, control: http.NewResponseController(w), quoted: request.IntegersAsStrings, sent: reader.Mark()}
 	sink.control.SetWriteDeadline(time.Time{}) // HTTP/2 has none to lift.
 	err := s.follow(r.Context(), from, reader, sink)
 	sink.control.SetWriteDeadline(time.Now().Add(readWithin))
 	if refusal, ok := errors.AsType[*api.Refusal](err); ok {
 		w.Write(lastLine(reader.Mark(), refusal))
-	} else if err == nil && !sink.marked {
+	} else if err != nil {
+		w.Write(lastLine(sink.sent, refuse(api.CodeCannot, "%v", err)))
+	} else if !sink.marked {
 		w.Write(reader.Mark().AppendLine(nil))
 	}
 }
@@ -118,6 +120,7 @@ type lines struct {
 	control  *http.ResponseController
 	quoted   bool
 	text     []byte
+	sent     feed.Mark // follows the last line
 	markedAt time.Time
 	marked   bool // the last line sent was a mark
 }
@@ -133,7 +136,7 @@ func (l *lines) Send(m feed.Mark) error {
 		l.text, l.markedAt = m.AppendLine(l.text), time.Now()
 	}
 	_, err := l.to.Write(l.text)
-	l.text = l.text[:0]
+	l.text, l.sent = l.text[:0], m
 	return cmp.Or(err, l.control.Flush())
 }
 
@@ -177,9 +180,11 @@ func (p *parts) Add(w *feed.Write) (_ int, err error) {
 	to.Index, to.Version, to.Time, to.Caller, to.Method = w.Index, w.Version, w.Time.UnixNano(), text(w.Caller), w.Method
 	to.Keys, to.Outcome, to.Reason = append(to.Keys[:0], w.Keys...), feedOutcomes[w.Outcome], text(w.Reason)
 	if p.request.Json {
-		if to.ArgumentsJson, err = p.asJSON(w.Args); err == nil {
-			to.ReplyJson, err = p.asJSON(w.Reply)
+		to.Arguments = nil
+		if to.ArgumentsJson, err = p.asJSON(w.Args); err != nil {
+			to.ArgumentsJson, to.Arguments = "{}", w.Args.Wire // as in its line
 		}
+		to.ReplyJson, err = p.asJSON(w.Reply)
 	} else if to.Arguments, to.Reply = w.Args.Wire, w.Reply.Wire; w.Version != p.described {
 		p.describe(w.Version)
 	}
