@@ -61,6 +61,8 @@ type Status struct {
 	History string `json:"history"`
 	// Volume names a voter's disk for `rulebook bootstrap`, while its log is empty. An emptied disk has a new name.
 	Volume string `json:"volume,omitempty"`
+	// Overridden says that an override began its history, so that an index alone may not name one command.
+	Overridden bool `json:"overridden,omitempty"`
 	// Parted says that it has halted because the cluster's history contradicts its own.
 	Parted bool `json:"parted,omitempty"`
 	// Withdrawn says that it casts no vote until it is started again: its log has failed, its binary is too old, or it has parted.

@@ -65,7 +65,7 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 	}
 	err = exporter.Run(ctx)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Code == api.CodeGone || refusal.Code == api.CodeOtherHistory) {
-		return fmt.Errorf("%w\nNothing was skipped. --archive fills in what the replicas no longer have. To go on from another place, run this once with --reset and --after", err)
+		return fmt.Errorf("%w\nNothing was skipped. --archive fills in what the replicas no longer have. To go on from another place, run this once with --reset, --after and --history", err)
 	}
 	if errors.Is(err, context.Canceled) {
 		return nil

@@ -25,6 +25,7 @@ func (r *Replica) Status() status.Status {
 		Layouts: map[uint32]uint64{}, Bytes: s.Usage.Bytes, Receipts: s.Usage.Receipts, Busy: r.roster.Own().Busy,
 		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.keeper.Forks.Seen(),
 	}
+	own.Overridden = len(r.ordered.History().Kept) > 0
 	r.role.describe(&own)
 	if r.refusal != nil {
 		own.Reason = r.refusal.Message

@@ -36,6 +36,21 @@ func (s *Server) unserved() *api.Refusal {
 	return nil
 }
 
+// openFeed gives the cluster's present history to a reader that names none. Only a majority can say which
+// that is, since this replica may have slept through an override.
+func (s *Server) openFeed(ctx context.Context, from *conn, request *api.FeedRequest) (*readers.Reader, *api.Refusal) {
+	if request.History == "" {
+		if _, _, refusal := s.ping(ctx); refusal != nil {
+			return nil, refusal
+		}
+		if request.History = s.backend.History(); request.GetAfter() > 0 && s.backend.Status().Overridden {
+			return nil, refuse(api.CodeOtherHistory, "this cluster has had an override, so index %d may count in a history whose writes were undone. Name the history that you read. "+
+				"If you have read nothing that the override dropped (`rulebook lost` lists that), name the present history %s", request.GetAfter(), request.History)
+		}
+	}
+	return s.readers.Open(from.member.Name, request)
+}
+
 // follow sends a reader the feed, and closes its connection if it takes nothing for too long.
 func (s *Server) follow(ctx context.Context, from *conn, reader *readers.Reader, sink readers.Sink) error {
 	from.account.Hold(readerBytes)
@@ -61,7 +76,7 @@ func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) {
 	request, refusal := feedRequest(r.URL)
 	var reader *readers.Reader
 	if refusal == nil {
-		reader, refusal = s.readers.Open(from.member.Name, request)
+		reader, refusal = s.openFeed(r.Context(), from, request)
 	}
 	if refusal != nil {
 		endpoint(func(*http.Request) (any, *api.Refusal) { return nil, refusal }).ServeHTTP(w, r)
@@ -142,7 +157,7 @@ func (l *lines) Send(m feed.Mark) error {
 
 func (s *service) Feed(request *api.FeedRequest, stream grpc.ServerStreamingServer[api.FeedPart]) error {
 	from := connOf(stream.Context())
-	reader, refusal := s.readers.Open(from.member.Name, request)
+	reader, refusal := s.openFeed(stream.Context(), from, request)
 	if refusal != nil {
 		return grpcError(refusal)
 	}

@@ -60,9 +60,10 @@ func testFeed(t *testing.T, version int) {
 	c.want(t, `200 `, "POST /v1/call/get", `{"account": "ann"}`)
 	c.want(t, `200 `, "POST /v1/call/old", `{"account": "b\"b", "amount": -1}`)
 	c.want(t, `200 `, "POST /v1/call/crash", `{}`)
-	all := fmt.Sprint("GET /v1/feed?after=0&until=", own.Node.Index())
+	until := own.Node.Index()
+	all := fmt.Sprint("GET /v1/feed?after=0&until=", until)
 	for query, count := range map[string]int{"": 3, "&method=add&method=crash": 2, "&key=ann": 1, "&key=ann&method=old": 0, "&key=an": 0} {
-		if got := c.want(t, fmt.Sprintf(`200 ...{"through":%d,"history":"%s"}`, own.Node.Index(), own.Node.History()), all+query, ""); len(writesIn(got)) != count {
+		if got := c.want(t, fmt.Sprintf(`200 ...{"through":%d,"history":"%s"}`, until, own.Node.History()), all+query, ""); len(writesIn(got)) != count {
 			t.Errorf("%q got\n%s", query, got)
 		}
 	}
