@@ -1,0 +1,92 @@
+package kafka
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"example.com/rulebook/api/feed"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/schema"
+)
+
+// export runs an exporter for each part in turn, and returns what the topic then holds.
+func export(t *testing.T, parts ...client.FeedPart) (records []*kgo.Record) {
+	brokers, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(1, "charges"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer brokers.Close()
+	seeds, want := kgo.SeedBrokers(brokers.ListenAddrs()...), 0
+	for _, part := range parts {
+		e := Exporter{
+			Options: []kgo.Opt{seeds}, Topic: "charges", Reset: true, Log: slog.New(slog.DiscardHandler), OnDelivered: func(*client.FeedPart, time.Duration) {},
+			Source: func(context.Context, client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+				return func(yield func(client.FeedPart, error) bool) { yield(part, nil) }
+			},
+		}
+		if err := e.Run(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		want += len(part.Writes)
+	}
+	consumer, err := kgo.NewClient(seeds, kgo.ConsumeTopics("charges"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer consumer.Close()
+	for len(records) < want {
+		records = append(records, consumer.PollFetches(t.Context()).Records()...)
+	}
+	return records
+}
+
+var began = time.Now()
+
+func write(index uint64, second time.Duration) feed.Write {
+	return feed.Write{Index: index, Time: began.Add(second * time.Second), Method: fmt.Sprint(index, "@", int(second)), Keys: [][]byte{[]byte("ann")}}
+}
+
+func part(history string, writes ...feed.Write) client.FeedPart {
+	return client.FeedPart{Writes: writes, Mark: feed.Mark{Through: writes[len(writes)-1].Index, History: history}}
+}
+
+// The new history keeps index 9, which is sent again, and has another write at index 10.
+func TestAConsumerTakesEachWriteOnceAcrossAnOverride(t *testing.T) {
+	var highest string
+	var taken []string
+	for _, r := range export(t, part("old", write(9, 1), write(10, 2), write(11, 2)), part("new", write(9, 1), write(10, 60))) {
+		var w struct{ Method string }
+		if order := string(r.Headers[1].Value); order > highest && json.Unmarshal(r.Value, &w) == nil {
+			highest, taken = order, append(taken, w.Method)
+		}
+	}
+	if want := []string{"9@1", "10@2", "11@2", "10@60"}; !slices.Equal(taken, want) {
+		t.Errorf("it took %q, and not %q", taken, want)
+	}
+}
+
+func TestAWriteOfAnySizeIsDelivered(t *testing.T) {
+	longArgs, manyKeys := write(1, 1), write(2, 1)
+	longArgs.Args = feed.Value{Type: &schema.Type{Kind: schema.Struct}, Wire: bytes.Repeat([]byte{0xff}, 1<<20)}
+	manyKeys.Keys = slices.Repeat(manyKeys.Keys, 1<<18)
+	records := export(t, part("h", longArgs, manyKeys, write(3, 1)))
+	for i, want := range []string{"1 [args]", "2 [args reply keys]", "3 []"} {
+		var w struct {
+			Index   uint64
+			Omitted []string
+		}
+		if err := json.Unmarshal(records[i].Value, &w); err != nil || fmt.Sprint(w.Index, w.Omitted) != want || string(records[i].Key) != "ann" {
+			t.Errorf("got %.200s under the key %s, and want %s", records[i].Value, records[i].Key, want)
+		}
+	}
+}
