@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -55,7 +56,10 @@ func (m SnapshotMeta) Bootstrapped(nonce uint64) (SnapshotMeta, History) {
 	return m, h
 }
 
-// next draws an era above e.
+// last reports whether a term has no room to count another override.
+func (e Era) last() bool { return e>>(randomBits+1) == EraOf(math.MaxUint64)>>(randomBits+1) }
+
+// next draws an era above e, which must not be the last.
 func (e Era) next(random *rand.Rand, doubted bool) Era { return e.above(random.Uint64(), doubted) }
 
 func (e Era) above(random uint64, doubted bool) Era {
