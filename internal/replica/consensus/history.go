@@ -11,6 +11,9 @@ package consensus
 //     nothing more on its disk, and sends nothing.
 //  4. A proven majority ignores a voter of another history whose era is higher. That
 //     voter parts, since a later override has left its history behind.
+//  5. After a power cut nobody is proven. So while its own history may have a majority, a voter
+//     also takes no campaign and no term from a rival: a higher history that did not come after
+//     its own, and whose leader would make it part.
 //
 // journal/histories.md has the designs that were rejected.
 
@@ -185,7 +188,7 @@ func (l *lineage) join(h History, needed ...Position) bool {
 	return true
 }
 
-// admits stands before the filter, and applies rules 3 and 4.
+// admits stands before the filter, and applies rules 3 to 5.
 func (n *Node) admits(p Packet) bool {
 	term, era := p.Raft.GetTerm(), EraOf(n.hard.Term)
 	switch {
@@ -195,7 +198,9 @@ func (n *Node) admits(p Packet) bool {
 		return true
 	case EraOf(term) > era && n.provenMajorityIn(era):
 		return false
-	case !fromLeader(p.Raft) || term < n.hard.Term:
+	case !fromLeader(p.Raft):
+		return !n.Shuns(p.From)
+	case term < n.hard.Term:
 		return true
 	}
 	needed := []Position{n.lastFinal()}
@@ -210,6 +215,28 @@ func (n *Node) admits(p Packet) bool {
 	n.dropEnd()
 	n.save(Write{History: &p.History})
 	return true
+}
+
+// Shuns is rule 5. It reports whether this voter ignores another's part in elections.
+// One that an operator has vouched for does not, since an override goes to the longest log within reach.
+func (n *Node) Shuns(voter int) bool {
+	p := &n.peers[voter]
+	higher := EraOf(p.term) > EraOf(n.hard.Term) || EraOf(p.history.Began) > EraOf(n.history.Began)
+	if !higher || n.Standing() == Vouched || n.Standing() == Doubted {
+		return false
+	}
+	return p.history.Began != n.history.Began && !p.history.follows(n.history) && !p.history.Keeps(n.lastFinal()) && n.mayHaveMajority()
+}
+
+// mayHaveMajority reports whether most of the voters follow this one's history, or are silent.
+func (n *Node) mayHaveMajority() bool {
+	count := 0
+	for id := range n.Voters().All() {
+		if id == n.cfg.Self || n.lately(id).Standing == Absent || EraOf(n.peers[id].history.Began) == EraOf(n.history.Began) {
+			count++
+		}
+	}
+	return count >= n.Voters().Majority()
 }
 
 // dropEnd tells of the batches that the history has not kept, before the leader replaces them.
