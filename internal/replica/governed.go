@@ -113,7 +113,7 @@ func (r *voting) govern() {
 	}
 	if r.plan.Reason != "" && r.loop.Ticks() >= r.handOverAt {
 		r.Log.Info("handing over the lead", "to", r.roster.Name(r.plan.Successor), "why", r.plan.Reason)
-		r.handOverAt = r.loop.Ticks() + handOverTicks
+		r.handOverAt = r.loop.Ticks() + handOverTicks + 2*r.saving
 		r.raft.HandOver(r.plan.Successor)
 	}
 }
