@@ -113,7 +113,7 @@ type rules struct {
 
 func loadRules(c *machine.Catalog) (*rules, error) {
 	load := func(version uint32) (*sandbox.Program, error) {
-		program, err := sandbox.Load(c.Module(version), sandbox.Options{Workers: size.Cores()})
+		program, err := sandbox.Load(c.Module(version), sandbox.Options{Screened: true, Workers: size.Cores()})
 		if err != nil {
 			return nil, fmt.Errorf("this host cannot run version %d: %w", version, err)
 		}

@@ -35,7 +35,7 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 	ps.mu.Unlock()
 	if !started {
 		// Half of the cores, rounded down: each compiler more shows in the waits.
-		options := sandbox.Options{Spares: workers(), Workers: min(max(size.Cores()/2, 1), 4)}
+		options := sandbox.Options{Screened: true, Spares: workers(), Workers: min(max(size.Cores()/2, 1), 4)}
 		beside(options.Workers, func() { p.Program, p.err = sandbox.Load(wasm, options) })
 		if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
 			ps.mu.Lock()

@@ -2,6 +2,7 @@ package meter
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 )
 
@@ -33,6 +34,7 @@ func (w *instrumenter) rewrite(to *share, body []byte, signature Signature) {
 	if w.instrument(f); len(w.body) > maxRewrittenFunction {
 		refuse("a function is too long once it is metered: split it")
 	}
+	to.hazard = cmp.Or(to.hazard, hazard(w.validator.values(f), frameSize(f, w.costs)))
 	to.code.sized(w.body)
 	to.check()
 }

@@ -1,5 +1,7 @@
 package meter
 
+import "fmt"
+
 // Limits on a module as it is given.
 const (
 	MaxModuleSize = 16 << 20
@@ -70,10 +72,66 @@ func effort(f *function, globals int) int64 {
 	return e
 }
 
+// Limits on the values in a function. They came after the first release, so a module beyond them is only marked: see Module.Hazard.
+const (
+	maxValues = 1 << 20 // which take about 350 MiB to compile
+	// A value takes eight bytes of real stack. So all of StackLimit takes at most 37 MB, and the engine allows 50.
+	valuesPerUnit = 96
+)
+
+// values estimates, from above, the values that a compiler makes of f. Beside one for each instruction, those
+// are what calls pass and return, and a new one for each variable and operand wherever paths meet.
+func (v *validator) values(f *function) (n int64) {
+	type construct struct {
+		carried int64
+		merges  bool
+	}
+	arity := func(s Signature) int64 { return int64(len(s.Params) + len(s.Results)) }
+	open, assigned, merges := []construct{{}}, map[uint32]bool{}, int64(0)
+	land := func(label uint32) { open[len(open)-1-int(label)].merges = true }
+	for i := range f.code {
+		in := &f.code[i]
+		switch n += min(price(in.op), 1); in.op {
+		case opBlock, opIf, opLoop:
+			open = append(open, construct{1, in.op == opIf})
+			if in.value >= 0 {
+				open[len(open)-1].carried = arity(v.types[in.value])
+			}
+		case opEnd:
+			if c := open[len(open)-1]; c.merges {
+				n, merges = n+c.carried, merges+1
+			}
+			open = open[:len(open)-1]
+		case opBr, opBrIf:
+			land(in.index)
+		case opBrTable:
+			for _, label := range f.labels(in) {
+				land(label)
+			}
+		case opLocalSet, opLocalTee:
+			assigned[in.index] = true
+		case opCall:
+			n += arity(v.functions[in.index])
+		case opCallIndirect:
+			n += arity(v.types[in.index])
+		}
+	}
+	return n + merges*int64(len(assigned)+len(v.globals))
+}
+
+// hazard says why a function with so many values, and a frame of some size, might overwhelm an engine.
+func hazard(values, frame int64) error {
+	if values > min(maxValues, frame*valuesPerUnit) {
+		return fmt.Errorf("a function makes too many values, %d, in its calls and where its branches meet: split it, or pass them in memory", values)
+	}
+	return nil
+}
+
 // A share is the rewritten code of some functions.
 type share struct {
 	code   buf
 	effort int64
+	hazard error // the first
 }
 
 func (s *share) check() {

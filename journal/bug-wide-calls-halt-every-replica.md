@@ -1,0 +1,15 @@
+# A valid module of 3 KB halted every replica, and one of 41 KB took 1.6 GB to compile
+
+**How it showed.** A recursive function held 1,000 calls that each passed and returned 128 values. Its first command overflowed the engine's stack before the meter's, which halts the replica. With 20,000 such calls, loading took 1,603 MiB.
+
+**Cause.** The compiler gives each value a stack slot of its own, and the meter counted neither a call's results nor the values that are made where branches meet.
+
+**Fix.** The meter now estimates both for each function. It marks a module if one has over a million values, or over 96 for each unit of stack that it is charged, which keeps the real stack under 37 MB of the engine's 50.
+The highest that we saw among the Go modules of the tests was 32. Charging more stack instead would have changed where existing modules overflow.
+A voter refuses a marked module in its vote, before compiling it, and so do `init`, `build`, `upgrade` and `sdktest`. Votes are logged, so this protects every level and changes no replay.
+A replica still loads a marked module that is a version already. One that an earlier release let in can therefore still halt it, and should be replaced.
+
+**Test.** `TestRecursionWithWideFramesFailsOneCommand` and `TestASmallModuleCompilesInLittleMemory` failed before the fix. The first now accepts only a refusal, and not for its control, where it used to skip on any error.
+`TestAModuleWithHugeFramesIsScreenedOut` holds the count of branches that meet, and that a version still loads.
+
+**Cost.** Each replica meters a staged module twice, once to screen it and once to compile it. That was not measured.
