@@ -3,6 +3,7 @@ package machine
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/zeebo/xxh3"
@@ -71,5 +72,32 @@ func TestAReusedKeyIsToldFromAResend(t *testing.T) {
 		if r := send(first, byte(i+1)); !reflect.DeepEqual(r, want) {
 			t.Errorf("a resend got %+v, want %+v", r, want)
 		}
+	}
+}
+
+// From level 3 on, a stuck record can be replaced or deleted, before or after the sweep has counted it.
+func TestAStuckRecordCanBeRemoved(t *testing.T) {
+	m := startAt(t, release.ChangingVoters)
+	for _, key := range []string{"a", "b", "c", "d"} {
+		apply(t, m, call(t, m, "set", `{"key": %q, "note": "panic"}`, key))
+	}
+	upgrade(t, m, variant(t, "tenths"))
+	expect := func(method, key, reason string, stuck ...string) {
+		t.Helper()
+		r, g := receiptOf(t, m, call(t, m, method, `{"key": %q}`, key)), m.Catalog().Migration
+		if r.Reason != reason || int(g.Stuck) != len(stuck) || !slices.Equal(slices.Sorted(slices.Values(g.StuckKeys)), stuck) || g.Swept && g.Left != g.Stuck {
+			t.Fatalf("%s %s got %q, and left %+v; want %q and %q", method, key, r.Reason, g, reason, stuck)
+		}
+	}
+	expect("remove", "a", protocol.RecordStuck)
+	apply(t, m, Command{Kind: RaiseLevel, Level: release.Mended})
+	expect("remove", "a", "")
+	apply(t, m, Command{Kind: Sweep})
+	expect("add", "b", protocol.RecordStuck, "b", "c", "d")
+	expect("set", "b", "", "c", "d")
+	expect("add", "b", "", "c", "d")
+	expect("remove", "d", "", "c")
+	if apply(t, m, call(t, m, "remove", `{"key": "c"}`)); m.Catalog().Migration != nil {
+		t.Errorf("the migration goes on: %+v", m.Catalog().Migration)
 	}
 }

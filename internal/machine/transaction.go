@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/release"
 )
 
 // limitError stops rules that go beyond a limit.
@@ -35,8 +36,9 @@ type touched struct {
 	key, value     []byte
 	found, written bool
 	converted      bool
-	conversion     []byte // the record in the active layout, before the call wrote it
-	access         int    // the recorder's number for it
+	conversion     []byte      // the record in the active layout, before the call wrote it
+	access         int         // the recorder's number for it
+	stuck          *stuckError // if its conversion failed, and the call has not written it
 }
 
 // noRoom is what a call needs if it adds no bytes. It runs however full the state is.
@@ -92,8 +94,8 @@ func (tx *transaction) read(key []byte) (touched, error) {
 		return r, err
 	}
 	if stuck, ok := c.Stuck.(*stuckError); ok {
-		w.report(stuck.method(), stuck.reason, stuck.printed)
-		return r, stuck
+		r.stuck = stuck
+		return r, nil
 	}
 	tx.converted += int64(len(c.Value) - len(r.value))
 	r.value = tx.hold(c.Value)
@@ -101,11 +103,20 @@ func (tx *transaction) read(key []byte) (touched, error) {
 	return r, nil
 }
 
+// refuseStuck ends a call that needs a stuck record.
+func (tx *transaction) refuseStuck(stuck *stuckError) error {
+	tx.worker.report(stuck.method(), stuck.reason, stuck.printed)
+	return stuck
+}
+
 // Get implements sandbox.Records.
 func (tx *transaction) Get(key []byte) ([]byte, bool, error) {
 	i, err := tx.touch(key)
 	if err != nil {
 		return nil, false, err
+	}
+	if stuck := tx.touched[i].stuck; stuck != nil {
+		return nil, false, tx.refuseStuck(stuck)
 	}
 	return tx.touched[i].value, tx.touched[i].found, nil
 }
@@ -126,15 +137,17 @@ func (tx *transaction) Put(key, value []byte) error {
 func (tx *transaction) Delete(key []byte) error { return tx.write(key, nil, false) }
 
 func (tx *transaction) write(key, value []byte, present bool) error {
-	// Even a write that ignores the old record touches it. Otherwise it could
-	// remove a stuck record that the sweep had already counted.
 	i, err := tx.touch(key)
 	if err != nil || !present && !tx.touched[i].found {
 		return err
 	}
 	r := &tx.touched[i]
+	// From level 3 on, a call may replace or delete a stuck record that it has not read. It would have done the same to a converted one.
+	if r.stuck != nil && tx.worker.upgrades.level < release.Mended {
+		return tx.refuseStuck(r.stuck)
+	}
 	tx.growth -= r.size()
-	r.value, r.found, r.written = tx.hold(value), present, true
+	r.value, r.found, r.written, r.stuck = tx.hold(value), present, true, nil
 	tx.growth += r.size()
 	return nil
 }

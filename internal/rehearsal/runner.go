@@ -30,6 +30,7 @@ const (
 type runner struct {
 	ctx       context.Context
 	limits    *machine.Limits
+	level     int // the state's format level
 	instances []*sandbox.Instance
 
 	fuel   int64   // burnt in all
@@ -40,7 +41,7 @@ type runner struct {
 
 func (j *job) newRunner() *runner {
 	rest := max(1/(coreShare*float64(j.host.Cores))-1, 0)
-	return &runner{ctx: j.ctx, limits: &j.catalog.Limits, rest: rest, wokeAt: time.Now()}
+	return &runner{ctx: j.ctx, limits: &j.catalog.Limits, level: j.catalog.Level, rest: rest, wokeAt: time.Now()}
 }
 
 func (j *job) runners() int { return min(max(int(coreShare*float64(j.host.Cores)), 1), mostRunners) }
@@ -49,6 +50,7 @@ func (j *job) runners() int { return min(max(int(coreShare*float64(j.host.Cores)
 func (p *runner) start(program *sandbox.Program) (*sandbox.Instance, error) {
 	instance, err := program.NewInstance()
 	if err == nil {
+		instance.SetLevel(p.level)
 		p.instances = append(p.instances, instance)
 	}
 	return instance, err

@@ -11,6 +11,7 @@ import (
 func (g *Guest) Pack(dst []byte, t *Type, at uint64) ([]byte, error) {
 	p := packer{Guest: g, front: dst}
 	g.runs = g.runs[:0]
+	start, fuel := len(dst), g.Fuel
 	if err := p.valuesAt(t.shape, at, 1); err != nil {
 		return nil, err
 	}
@@ -18,6 +19,10 @@ func (g *Guest) Pack(dst []byte, t *Type, at uint64) ([]byte, error) {
 	for _, r := range slices.Backward(g.runs) {
 		dst = append(dst, g.Memory[r.from:r.to]...)
 	}
+	size := len(dst) - start
+	arena := int64(p.lists + aligned(uint64(t.shape.size+size+reach)))
+	// Unpacking pays for the same values, and for all bytes where packing paid only for the text.
+	g.Packed = Cost{arena, fuel - g.Fuel - p.textFuel + int64(size/bytesPerFuel) + arena/arenaBytesPerFuel}
 	return dst, nil
 }
 
@@ -26,6 +31,9 @@ type packer struct {
 	*Guest
 	front []byte
 	last  run // the latest text; the rest is in runs
+
+	lists    uint64 // the arena that its slices and bytes would take
+	textFuel int64
 }
 
 // A run is text that lies in one piece of the guest's memory. Strings that are still where Unpack left them make a single one.
@@ -96,7 +104,7 @@ func (p *packer) text(offsets []uint32, value []byte) error {
 		}
 		front = binary.AppendUvarint(front, size)
 	}
-	p.front = front
+	p.front, p.textFuel = front, p.textFuel+int64(sum/bytesPerFuel)
 	return p.pay(int64(sum / bytesPerFuel))
 }
 
@@ -110,8 +118,10 @@ func (p *packer) other(o *other, memory []byte) error {
 		if p.front = binary.AppendUvarint(p.front, count); count == 0 {
 			return nil
 		}
+		p.lists += aligned(count * uint64(o.elemSize))
 		return p.valuesAt(o.elem, get64(memory, 0), count)
 	case Bytes:
+		p.lists += aligned(get64(memory, 8))
 		return p.text([]uint32{0}, memory)
 	}
 	p.front = binary.AppendUvarint(p.front, o.load(memory))

@@ -30,6 +30,7 @@ func (b *Book) costs(v *machine.Version, caller, method string, args []byte) (st
 		return "", err
 	}
 	defer instance.Close()
+	instance.SetLevel(b.machine.Catalog().Level)
 
 	costs := map[string]int64{}
 	position := slices.IndexFunc(v.Description.Methods, func(m schema.Method) bool { return m.Name == method })
