@@ -1,6 +1,7 @@
 package sdktest
 
 import (
+	"strings"
 	"testing"
 
 	"example.com/rulebook/api/protocol"
@@ -41,4 +42,18 @@ func TestLevel3StoresOnlyWhatItCanRead(t *testing.T) {
 	expect(t, b.Call("make", size{tooMany}), "failed", protocol.RecordTooLarge)
 	expect(t, b.Call("make", size{30_000}), "ok", "")
 	b.Call("count", nil).OK(size{30_000})
+}
+
+// From level 3 on, a call is refused if its arguments do not fit in the arena, or leave no room for a record.
+func TestBulkyArgumentsAreNoFailureOfTheRules(t *testing.T) {
+	lists := func(n int) string { return `{"lists": [{}` + strings.Repeat(",{}", n-1) + "]}" }
+	const nearlyAll, tooMany = 1900, 2000 // each takes 536 bytes
+	b, raise := startAtLevel2(t)
+	expect(t, b.Call("make", size{2000}), "ok", "")
+	expect(t, b.Call("count", lists(tooMany)), "failed", "out_of_memory")
+	raise()
+	expect(t, b.Call("count", lists(tooMany)), "refused", protocol.BadArguments)
+	expect(t, b.Call("count", lists(nearlyAll)), "refused", protocol.BadArguments)
+	expect(t, b.Call("make", size{1}), "ok", "")
+	b.Call("count", lists(nearlyAll)).OK(size{1})
 }
