@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"encoding/binary"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -29,4 +30,15 @@ func TestPackingForetellsTheCostOfUnpacking(t *testing.T) {
 			t.Fatalf("%x came back as %x, %v", wire, back, err)
 		}
 	})
+}
+
+// A record that a guest can read can be exported too, however much spare capacity its lists would take.
+func TestARecordWithManyEmptyListsHasAWireForm(t *testing.T) {
+	type wrapped struct{ Items []struct{ Large [4000]int64 } }
+	type record struct{ Lists []wrapped }
+	const lists = 16_000
+	stored := append(binary.AppendUvarint(nil, lists), make([]byte, lists)...)
+	if wire, err := descriptionOf[record](t).Record.Wire(stored); err != nil || len(wire) != 2*lists {
+		t.Errorf("got %d bytes, %v", len(wire), err)
+	}
 }
