@@ -17,6 +17,7 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/drill/watch"
 	"example.com/rulebook/internal/proof/rig/clock"
 )
 
@@ -52,6 +53,18 @@ func (d *drill) followArchive(ctx context.Context) {
 		}
 		d.result.Archive = &report.Archive{LagP50: at(50), LagP99: at(99), LagMax: at(100)}
 	}
+}
+
+// awaitDestruction lets any upgrade go on until no replica has served for a second, since the operator may be waiting for it.
+func (d *drill) awaitDestruction(ctx context.Context) error {
+	ctx, cancel := d.patiently(ctx)
+	defer cancel()
+	if _, err := d.watch.Await(ctx, func(v watch.View) bool {
+		return v.All(func(s watch.Sighting) bool { return !s.Serving(time.Now().Add(-time.Second)) })
+	}); err != nil {
+		return fmt.Errorf("a restore is expected, but the cluster was never destroyed: %w", err)
+	}
+	return nil
 }
 
 // restoration says which commands of the history a restored cluster may hold.
