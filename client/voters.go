@@ -25,17 +25,17 @@ func (c *Client) ChangeVoters(ctx context.Context, change voters.Change) (list v
 	return list, err
 }
 
-// follow takes a list of voters, which a replica sends at the start of a stream and after each change.
+// follow takes a list of voters, which a replica that serves sends at the start of a stream and after each change.
 // It takes none from an observer, whose key could otherwise turn the client away from the voters for good.
 func (c *Client) follow(from Replica, text string) {
 	var list voters.List
-	if c.config.Pinned || from.Observer || json.Unmarshal([]byte(text), &list) != nil || !list.After(c.revision) {
+	if c.config.Pinned || from.Observer || json.Unmarshal([]byte(text), &list) != nil || !list.Replaces(c.revision) {
 		return
 	}
 	c.revision = list.Revision
 	if own := c.credentials.Load(); own != nil {
 		later := *own
-		later.File = own.File.Following(list)
+		later.File = own.File.Adopting(list)
 		c.credentials.Store(&later)
 	}
 	listed, preferred := c.Replicas(), slices.Clone(c.preferred) // a search may be reading the old ones

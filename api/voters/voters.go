@@ -58,6 +58,10 @@ func (r Revision) After(other Revision) bool {
 	return r.Era > other.Era || r.Era == other.Era && r.Changes > other.Changes
 }
 
+// Replaces reports whether r, which is from a cluster that serves, takes the place of other.
+// Of two rival histories, the one with the higher era may be the one that was abandoned.
+func (r Revision) Replaces(other Revision) bool { return r.Era != other.Era || r.After(other) }
+
 // List is every member that a cluster has had. A member's number is its position, from 1. A List is immutable.
 type List struct {
 	Revision

@@ -10,6 +10,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
@@ -201,6 +202,12 @@ func (c *rejoinCommand) Run(ctx context.Context, out *output) error {
 	if !members.shareAHistory() {
 		return errors.New("nothing was changed, since no majority of the voters is within reach and holds one history, so the replica would have none to copy. " +
 			"Start the missing voters. If the disks are of rival histories, choose one with `rulebook salvage --from`, and restore that")
+	}
+	if lead := members.lead(); lead.is(status.Serving) && own.Role != status.Observer && len(lead.Status.Voters.Members) > 0 {
+		if m, number := lead.Status.Voters.Find(c.Replica); number == 0 || m.Stage == voters.Removed {
+			return fmt.Errorf("nothing was changed, since %s is no member in the cluster's history. Save what it holds with `rulebook lost` or `rulebook salvage --from`, and stop it. "+
+				"To use its machine again, see `rulebook voters add --help`", c.Replica)
+		}
 	}
 	out.say("Replica %s will set history %s aside, and copy the cluster's state.", c.Replica, own.History)
 	if err := c.confirm(ctx, fmt.Sprintf("Have you saved the output of `rulebook lost %s`?", c.Replica)); err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 )
 
@@ -110,6 +111,19 @@ func (r roster) lead() member {
 		return 4
 	}
 	return slices.MaxFunc(r, func(a, b member) int { return rank(a) - rank(b) })
+}
+
+// latestVoters returns the list of the lead if that serves, and otherwise the latest of any member that has not parted.
+func (r roster) latestVoters() (list voters.List) {
+	if lead := r.lead(); lead.is(status.Serving) {
+		return lead.Status.Voters
+	}
+	for _, m := range r {
+		if m.Status != nil && !m.Status.Parted && m.Status.Voters.After(list.Revision) {
+			list = m.Status.Voters
+		}
+	}
+	return list
 }
 
 // report is the lead's status object, with every member's beside it.

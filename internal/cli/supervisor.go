@@ -81,7 +81,8 @@ func (s *supervisor) startNew(ctx context.Context) {
 func (s *supervisor) keep(ctx context.Context, file cluster.File, name string) error {
 	for {
 		err := s.runReplica(ctx, name)
-		if latest, _ := node.LatestFile(file, cluster.DataDir(s.dir.path, name)); ctx.Err() != nil || latest.Removed(name) {
+		data := cluster.DataDir(s.dir.path, name)
+		if latest, _ := node.LatestFile(file, data); ctx.Err() != nil || latest.Removed(name) || node.WasRemoved(data) {
 			return nil
 		}
 		log := s.dir.join(name, logName)

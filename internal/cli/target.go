@@ -177,9 +177,30 @@ func (t *target) survey(ctx context.Context) (client.Config, roster, error) {
 		return config, nil, err
 	}
 	members, err := poll(ctx, config)
+	if err == nil {
+		config, members, err = pollPresent(ctx, config, members)
+	}
 	if err == nil && members.lead().Status == nil {
 		err = fmt.Errorf("no replica answers any more: %s", members.lead().Error)
 	}
+	return config, members, err
+}
+
+// pollPresent polls again if the members know of other voters than those that were asked. The first to answer may have been far behind.
+// A member that has parted stays on the roster, although it may be no voter.
+func pollPresent(ctx context.Context, config client.Config, members roster) (client.Config, roster, error) {
+	present := followVoters(config.Replicas, members.latestVoters())
+	for i, m := range members {
+		if r := config.Replicas[i]; !slices.Contains(present, r) && (m.observer || m.Status != nil && m.Status.Parted) {
+			r.Observer = true
+			present = append(present, r)
+		}
+	}
+	if len(present) == len(config.Replicas) && !slices.ContainsFunc(present, func(r client.Replica) bool { return !slices.Contains(config.Replicas, r) }) {
+		return config, members, nil
+	}
+	config.Replicas = present
+	members, err := poll(ctx, config)
 	return config, members, err
 }
 

@@ -80,11 +80,13 @@ func Load(path string) (File, error) {
 }
 
 // Save validates the file, and replaces path with it atomically.
-func (f File) Save(path string) error {
+func (f File) Save(path string) error { return f.saveAs(path, f) }
+
+func (f File) saveAs(path string, contents any) error {
 	if err := f.Validate(); err != nil {
 		return err
 	}
-	data, err := json.MarshalIndent(f, "", "  ")
+	data, err := json.MarshalIndent(contents, "", "  ")
 	if err != nil {
 		return err
 	}
@@ -107,6 +109,11 @@ func (f File) Founders() int { return cmp.Or(f.Founded, len(f.Replicas)) }
 func (f File) Removed(name string) bool {
 	number, ok := f.Number(name)
 	return ok && f.Voter(number).Stage == voters.Removed
+}
+
+// Lists reports whether a voter number, which must exist, belongs to the named member, and that has not been removed.
+func (f File) Lists(number int, name string) bool {
+	return f.Voter(number).Name == name && f.Voter(number).Stage != voters.Removed
 }
 
 // Present returns the voters and learners that have not been removed.

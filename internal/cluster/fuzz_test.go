@@ -42,7 +42,7 @@ func FuzzFile(f *testing.F) {
 	})
 }
 
-// FuzzNews gives a book any list of voters, as a peer's handshake can. The book never goes back,
+// FuzzNews gives a book any list of voters, as a peer's handshake can. The book keeps its own list,
 // never drops a number that a replica may look up, and never has more members than a set of them can hold.
 func FuzzNews(f *testing.F) {
 	f.Add([]byte(`{"changes": 2, "members": [{"name": "a1", "site": "A", "client": "h:1", "peer": "h:2", "stage": "removed"},
@@ -56,9 +56,9 @@ func FuzzNews(f *testing.F) {
 		first, err := parse("a1@A=h:1:2")
 		check(t, err)
 		book := NewBook(first)
-		book.Follow(list)
+		book.Hear("b1", Word{&list, new("")})
 		later := book.File()
-		if n := len(later.Replicas); first.After(later.Revision) || n == 0 || n > MaxVoters || len(later.FirstVoters().Members) != 1 {
+		if n := len(later.Replicas); later.Revision != first.Revision || !later.Lists(1, "a1") || len(book.Own().Replicas) != 1 || n == 0 || n > MaxVoters || len(later.FirstVoters().Members) != 1 {
 			t.Fatalf("the book holds %+v", later)
 		}
 	})

@@ -49,7 +49,7 @@ func (n *Node) Rejoin() (folder string, restart func(), err error) {
 	folder = filepath.Join(n.disk.dir, name)
 	return folder, n.restartAfter(func() error {
 		n.log.Warn("setting its history aside, to rejoin the cluster", "kept", folder)
-		return n.disk.Abandon(name)
+		return errors.Join(n.forgetVoters(), n.disk.Abandon(name))
 	}), nil
 }
 

@@ -82,7 +82,7 @@ func (r *voting) govern() {
 	r.condition(&c.Voters[0].Vitals, 2*members.ReportTicks)
 	for voter, p := range r.roster.Others() {
 		if r.roster.Present(voter) {
-			c.Voters = append(c.Voters, govern.Voter{Vitals: p.Report.Vitals, Number: voter, Site: r.File.Voter(voter).Site, RoundTrips: p.Report.RoundTrips})
+			c.Voters = append(c.Voters, govern.Voter{Vitals: p.Report.Vitals, Number: voter, Site: r.contacts.Voter(voter).Site, RoundTrips: p.Report.RoundTrips})
 		}
 	}
 	if r.sweeping() {

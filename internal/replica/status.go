@@ -67,7 +67,7 @@ func (r *Replica) state() status.State {
 }
 
 func (r *Replica) peerStatus(voter int) status.Peer {
-	who, p := r.File.Voter(voter), r.roster.Peer(voter)
+	who, p := r.contacts.Voter(voter), r.roster.Peer(voter)
 	seen := status.Peer{Voter: voter, Name: who.Name, Site: who.Site, Address: who.Client, Reachable: r.roster.Reachable(voter), Digests: status.NotCompared}
 	if !seen.Reachable {
 		return seen
@@ -111,7 +111,7 @@ func scheduleOf(s *apply.Batch) *status.Schedule {
 }
 
 func (r *Replica) alarms() []string {
-	alarms := []string{r.keeper.Forks.Alarm(), r.keeper.Snapshots.Alarm(), r.clock.Alarm(), r.dropped.alarmAt(r.loop.Elapsed())}
+	alarms := []string{r.keeper.Forks.Alarm(), r.keeper.Snapshots.Alarm(), r.clock.Alarm(), r.disownedAlarm(), r.dropped.alarmAt(r.loop.Elapsed())}
 	if r.refusal != nil && (r.refusal.Code == protocol.Halted || r.refusal.Code == protocol.NoMajority) {
 		alarms = append(alarms, r.refusal.Message)
 	}

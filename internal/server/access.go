@@ -162,7 +162,7 @@ func (s *service) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Revoke
 		return nil, grpcError(refuse(api.CodeBadRequest, "%v", err))
 	}
 	if s.credentials != nil {
-		if _, voter := s.book.File().Number(r.Name); voter {
+		if _, voter := s.book.Own().Number(r.Name); voter {
 			return nil, grpcError(refuse(protocol.CannotRevoke, "%s is a voter's name. Remove the voter with `rulebook voters remove`, which ends its credentials, or replace its key with `rulebook rotate`", r.Name))
 		}
 	}

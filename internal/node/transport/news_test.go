@@ -17,8 +17,8 @@ func (w *world) stages(changes uint64, stages ...voters.Stage) voters.List {
 	return list
 }
 
-func awaitChanges(b *cluster.Book, changes uint64) {
-	for f, current := b.Watch(); f.Changes < changes; f, current = b.Watch() {
+func awaitRemoved(b *cluster.Book, name string) {
+	for f, current := b.Watch(); !f.Removed(name); f, current = b.Watch() {
 		<-current.Done()
 	}
 }
@@ -43,13 +43,13 @@ func TestARemovedVoterIsToldSoAndNotBelieved(t *testing.T) {
 		list := w.stages(1)
 		list.Members[removed-1].Stage = voters.Removed
 		stays.config.Book.Follow(list)
-		awaitChanges(goes.config.Book, 1)
+		awaitRemoved(goes.config.Book, list.Members[removed-1].Name)
 
 		// Neither its key nor an observer's can bring it back.
 		back := w.stages(2)
 		for _, c := range []*cluster.Credentials{w.credentials(list.Members[removed-1].Name, cluster.Voter), w.credentials("o1", cluster.Observer)} {
 			_, err := w.introduce(c, introduction{greeting{protocol, w.file.ID, removed, 3 - removed, ""}, &back}, 3-removed)
-			if err == nil || stays.config.Book.File().Changes != 1 {
+			if err == nil || stays.config.Book.File().Changes != 1 || !stays.config.Book.File().Removed(list.Members[removed-1].Name) {
 				t.Errorf("%v got %v, and left the voters as %v", c.Member, err, stays.config.Book.File().Voters())
 			}
 		}
@@ -63,7 +63,7 @@ func TestALearnerIsNotBelieved(t *testing.T) {
 	admitted.Members[1].Stage, forged.Members[0].Stage = voters.Learner, voters.Removed
 	one.config.Book.Follow(admitted)
 	_, err := w.introduce(w.credentials("r2", cluster.Voter), introduction{greeting{protocol, w.file.ID, 2, 1, knockPurpose}, &forged}, 1)
-	if f := one.config.Book.File(); err != nil || f.Changes != 1 {
+	if f := one.config.Book.File(); err != nil || f.Changes != 1 || f.Removed("r1") {
 		t.Errorf("it got %v, and left the voters as %v", err, f.Voters())
 	}
 }

@@ -390,16 +390,13 @@ func (a *audit) mustHaveChanged(c change) {
 	}
 }
 
-// mustRetire requires a removed voter to stop and say why, twice. One that knows of no present voter cannot learn it, and is left to be stopped by hand.
+// mustRetire requires a removed voter to stop and say why, twice.
 func (a *audit) mustRetire(replica int) {
-	present := func(m membership.Member) bool { return slices.Contains(names(voters), m.Name) }
 	for range 2 {
 		if a.start(replica); a.replicas[replica].Gone(patience / 2) {
 			continue
 		}
-		if s := a.account(replica); s.Name == "" || slices.ContainsFunc(s.Voters.Members, present) {
-			a.fail("voters", "it was removed, and runs on: %+v", s)
-		}
+		a.fail("voters", "it was removed, and runs on: %+v", a.account(replica))
 		return
 	}
 	if text := must(os.ReadFile(a.replicas[replica].Log())); !strings.Contains(string(text), "was removed from the cluster") {

@@ -18,6 +18,7 @@ import (
 type changes struct {
 	founders    cluster.File
 	memberships []consensus.Set // all that an operator has asked for
+	tends       bool            // the operator stops a voter that is outlived
 }
 
 // RunChanges is Run with an operator who keeps adding and removing voters, heedless of the storm.
@@ -31,6 +32,7 @@ func RunChanges(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
 	return w.stats, w.play(sizes, func() {
 		w.weather = fairWeather
 		w.allowChanges()
+		w.tends = true
 		w.brewStorm()
 		w.spares = pick(w, 0, .5)
 		w.keepStriking(pick(w, 30*time.Millisecond, 200*time.Millisecond), func() { w.changeAtRandom(least, least+2) })
@@ -60,14 +62,17 @@ func (w *world) allowChanges() {
 	})
 }
 
-// shakeHands has a host take the later list from one that it can reach, if either knows where the other is.
+// shakeHands has a host call another that it can reach, if it knows where that is. One that serves calls removed voters too.
 func (w *world) shakeHands(h *host) {
 	other := w.anyHost()
-	if h.boot == nil || other.boot == nil || w.isCut(h.voter, other.voter) || w.isCut(other.voter, h.voter) {
+	if h.boot == nil || other.boot == nil || h == other || w.isCut(h.voter, other.voter) || w.isCut(other.voter, h.voter) {
 		return
 	}
-	if b, list := h.boot, other.boot.replica.File.Voters(); (h.knows(other.voter) || other.knows(h.voter)) && !b.replica.File.Removed(other.who.Name) {
-		b.on(0, func() { b.replica.Follow(list) })
+	caller, called := h.boot, other.boot
+	greeting, verdict := caller.replica.Book.Word(), called.replica.Book.Word()
+	if h.knows(other.voter) || greeting.Serves != nil && caller.replica.File.Removed(other.who.Name) {
+		called.on(0, func() { called.replica.Book.Hear(h.who.Name, cluster.Word{Voters: greeting.Voters}) })
+		caller.on(0, func() { caller.replica.Book.Hear(other.who.Name, verdict) })
 	}
 }
 
@@ -76,7 +81,7 @@ func (h *host) knows(voter int) bool {
 	if h.w.fixedVoters() {
 		return true
 	}
-	f := h.boot.replica.File
+	f := h.boot.replica.Book.File()
 	return voter <= len(f.Replicas) && f.Voter(voter).Stage != voters.Removed
 }
 
@@ -86,8 +91,9 @@ func (w *world) followFile(h *host) {
 		return
 	}
 	list := h.boot.replica.File.Voters()
-	if h.disk.voters = list; !h.knows(h.voter) || !w.stormy && w.forsaken(h) {
+	if h.disk.voters = list; h.boot.replica.Removed() || w.tends && !w.stormy && w.outlived(h) {
 		w.note("stopped, being removed", h.voter)
+		h.disk.removed = true
 		h.stop()
 		w.hangUp(h)
 	}
@@ -101,9 +107,11 @@ func (w *world) followFile(h *host) {
 	}
 }
 
-// forsaken reports whether a host was removed, and so was every voter that it knows of. Only an operator can stop it.
-func (w *world) forsaken(h *host) bool {
-	return w.file.Removed(h.who.Name) && !slices.ContainsFunc(h.boot.replica.File.Present(), func(r cluster.Replica) bool { return !w.file.Removed(r.Name) })
+// outlived reports whether a host has been told of its removal by a cluster that has become too small to convince it. The operator stops it.
+func (w *world) outlived(h *host) bool {
+	r := h.boot.replica
+	others := slices.DeleteFunc(r.File.Present(), func(m cluster.Replica) bool { return m.Name == h.who.Name || m.Stage == voters.Learner })
+	return w.file.Removed(h.who.Name) && len(w.file.Present()) <= max(len(others)/2, 1) && r.Book.Disowning(h.who.Name) != nil
 }
 
 // ownFile returns the cluster file that a host starts with.

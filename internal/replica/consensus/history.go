@@ -239,6 +239,15 @@ func (n *Node) mayHaveMajority() bool {
 	return count >= n.Voters().Majority()
 }
 
+// Meet is rule 3 for a voter to which no leader speaks, since the cluster does not count it as a member.
+// It takes the history of a voter that serves.
+func (n *Node) Meet(packed PackedHistory) {
+	h := packed.unpack()
+	if n.parted == nil && !h.Keeps(n.lastFinal()) && !n.history.follows(h) && !n.provenMajorityIn(EraOf(n.hard.Term)) {
+		n.parted = &h
+	}
+}
+
 // dropEnd tells of the batches that the history has not kept, before the leader replaces them.
 func (n *Node) dropEnd() {
 	for index := n.hard.Commit + 1; index <= n.log.last; index++ {

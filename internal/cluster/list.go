@@ -1,0 +1,98 @@
+package cluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"example.com/rulebook/api/voters"
+)
+
+// Voters returns the file's list of them, with the addresses that this copy has.
+func (f File) Voters() voters.List {
+	l := voters.List{Revision: f.Revision}
+	for _, r := range f.Replicas {
+		l.Members = append(l.Members, voters.Member(r))
+	}
+	return l
+}
+
+// FirstVoters returns the list that the cluster began with.
+func (f File) FirstVoters() voters.List {
+	l := voters.List{Members: f.Voters().Members[:f.Founders()]}
+	for i := range l.Members {
+		l.Members[i].Stage = voters.Voter
+	}
+	return l
+}
+
+// Following returns the file with a list of voters, if that is later than its own.
+func (f File) Following(l voters.List) File {
+	if !l.After(f.Revision) {
+		return f
+	}
+	return f.Adopting(l)
+}
+
+// Adopting returns the file with a list of voters, whatever its revision. A member never changes
+// its addresses, so the file keeps those that it has, which may lead through a proxy.
+func (f File) Adopting(l voters.List) File {
+	f.Founded, f.Revision, f.Replicas = f.Founders(), l.Revision, slices.Clone(f.Replicas)
+	for i := len(l.Members); i < len(f.Replicas); i++ {
+		f.Replicas[i].Stage = voters.Removed // an override has lost its admission
+	}
+	for i, m := range l.Members {
+		switch {
+		case i == len(f.Replicas):
+			f.Replicas = append(f.Replicas, Replica(m))
+		case f.Replicas[i].Name != m.Name:
+			f.Replicas[i] = Replica(m)
+		default:
+			f.Replicas[i].Stage = m.Stage
+		}
+	}
+	return f
+}
+
+// FollowSaved brings the cluster file at path up to date with the list of a cluster that serves, if there is a file there.
+func FollowSaved(path, id string, l voters.List) error {
+	f, err := Load(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (f.ID != id || !l.Replaces(f.Revision)) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return f.Adopting(l).Save(path)
+}
+
+// SaveSealed is Save with a checksum, for a copy that nobody edits. Load ignores the checksum.
+func (f File) SaveSealed(path string) error {
+	return f.saveAs(path, sealedFile{f, f.checksum()})
+}
+
+// LoadSealed is Load, but fails if the file does not match its checksum. Release 1.1.0 wrote none.
+func LoadSealed(path string) (File, error) {
+	f, err := Load(path)
+	if err != nil {
+		return f, err
+	}
+	var sealed sealedFile
+	data, err := os.ReadFile(path)
+	if err == nil && (json.Unmarshal(data, &sealed) != nil || sealed.Checksum != "" && sealed.Checksum != sealed.checksum()) {
+		err = fmt.Errorf("%s is damaged: it does not match its checksum", path)
+	}
+	return sealed.File, err
+}
+
+type sealedFile struct {
+	File
+	Checksum string `json:"checksum"`
+}
+
+func (f File) checksum() string {
+	text, _ := json.Marshal(f.Voters()) // plain data cannot fail
+	return checksum(string(text))
+}
