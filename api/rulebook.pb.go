@@ -3317,7 +3317,9 @@ type ChangeVotersRequest struct {
 	Client string `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
 	Peer   string `protobuf:"bytes,5,opt,name=peer,proto3" json:"peer,omitempty"`
 	// Allows a change after which the cluster no longer survives the loss of any one site.
-	Force         bool `protobuf:"varint,6,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,6,opt,name=force,proto3" json:"force,omitempty"`
+	// To remove a voter that is being replaced: the member that replaces it. The step is refused if that has been given up.
+	Successor     string `protobuf:"bytes,7,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3392,6 +3394,13 @@ func (x *ChangeVotersRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *ChangeVotersRequest) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
 }
 
 type ChangeVotersReply struct {
@@ -5010,14 +5019,15 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"'\n" +
 	"\x0fRaiseLevelReply\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\x93\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xb1\x01\n" +
 	"\x13ChangeVotersRequest\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x16\n" +
 	"\x06client\x18\x04 \x01(\tR\x06client\x12\x12\n" +
 	"\x04peer\x18\x05 \x01(\tR\x04peer\x12\x14\n" +
-	"\x05force\x18\x06 \x01(\bR\x05force\"'\n" +
+	"\x05force\x18\x06 \x01(\bR\x05force\x12\x1c\n" +
+	"\tsuccessor\x18\a \x01(\tR\tsuccessor\"'\n" +
 	"\x11ChangeVotersReply\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\tR\x04json\"C\n" +
 	"\x0fDownloadRequest\x12\x18\n" +

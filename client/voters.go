@@ -14,7 +14,7 @@ import (
 // and a Status shows when it has. A change that was made already is no error. `rulebook voters` puts the steps together.
 func (c *Client) ChangeVoters(ctx context.Context, change voters.Change) (list voters.List, err error) {
 	m := change.Member
-	request := &api.ChangeVotersRequest{Step: string(change.Step), Name: m.Name, Site: m.Site, Client: m.Client, Peer: m.Peer, Force: change.Force}
+	request := &api.ChangeVotersRequest{Step: string(change.Step), Name: m.Name, Site: m.Site, Client: m.Client, Peer: m.Peer, Force: change.Force, Successor: change.Successor}
 	err = c.voters().invoke(ctx, true, func(ctx context.Context, rpc api.RulebookClient) error {
 		reply, err := rpc.ChangeVoters(ctx, request)
 		if err != nil {

@@ -23,6 +23,8 @@ type Change struct {
 	Member Member
 	// Force allows a change after which the cluster no longer survives the loss of any one site.
 	Force bool
+	// Successor names the member that replaces the one to remove, if any does.
+	Successor string
 }
 
 // ErrNeedsForce is the cause of a refusal that Force would have lifted.
@@ -32,6 +34,7 @@ var ErrNeedsForce = errors.New("pass --force to accept that")
 // has been made already returns the same list, so one can safely be sent again.
 func (l List) Apply(c Change) (List, error) {
 	m, number := l.Find(c.Member.Name)
+	successor, _ := l.Find(c.Successor)
 	var next List
 	switch {
 	case c.Step == Admit:
@@ -40,8 +43,10 @@ func (l List) Apply(c Change) (List, error) {
 		return l, fmt.Errorf("there is no step %q", c.Step)
 	case number == 0:
 		return l, fmt.Errorf("there is no voter or learner named %s: see `rulebook voters`", c.Member.Name)
-	case c.Step == Promote && m.Stage.Votes(), c.Step == Remove && (m.Stage == Leaving || m.Stage == Removed):
+	case c.Step == Promote && m.Stage.Votes(), c.Step == Remove && m.Stage.Gone():
 		return l, nil
+	case successor.Stage.Gone():
+		return l, fmt.Errorf("%s, which was to replace %s, is %s", successor.Name, m.Name, successor.Stage)
 	case c.Step == Promote && m.Stage != Learner:
 		return l, errGone(m)
 	case c.Step == Promote:
@@ -70,7 +75,7 @@ func errGone(m Member) error {
 func (l List) admit(m Member) (List, error) {
 	for _, other := range l.Members {
 		// Each name becomes a folder, and some file systems ignore case.
-		namesake, gone := strings.EqualFold(other.Name, m.Name), other.Stage == Leaving || other.Stage == Removed
+		namesake, gone := strings.EqualFold(other.Name, m.Name), other.Stage.Gone()
 		switch m.Stage = other.Stage; {
 		case namesake && gone:
 			return l, errGone(other)

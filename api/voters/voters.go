@@ -36,6 +36,9 @@ func (s Stage) String() string { return cmp.Or(string(s), "voter") }
 // Votes reports whether a member at this stage votes, once the leader has carried out the list.
 func (s Stage) Votes() bool { return s == Voter || s == Promoting }
 
+// Gone reports whether an operator has removed a member at this stage, even if the leader has yet to carry that out.
+func (s Stage) Gone() bool { return s == Leaving || s == Removed }
+
 // Member is one replica that votes, will vote, or once did.
 type Member struct {
 	Name   string `json:"name"`
