@@ -1,0 +1,11 @@
+# A repeated change of voters waited for ever if its client talked to the learner itself
+
+**How it showed.** The learner served, and the command went on waiting for it to catch up.
+
+**Cause.** It looked for the learner among the `learners` of the replica that its client used, and a replica does not list itself there.
+
+**Fix.** That replica's own state counts too. The server's check of the majority already allowed for this.
+
+**Test.** `add-through-the-learner.txtar`, which fails without the fix.
+
+**Cost.** None.
