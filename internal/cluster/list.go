@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 
 	"example.com/rulebook/api/voters"
 )
@@ -38,7 +39,7 @@ func (f File) Following(l voters.List) File {
 }
 
 // Adopting returns the file with a list of voters, whatever its revision. A member never changes
-// its addresses, so the file keeps those that it has, which may lead through a proxy.
+// its addresses, so the file keeps those that it has, which may lead through a proxy. It drops any observer that is in a member's way.
 func (f File) Adopting(l voters.List) File {
 	f.Founded, f.Revision, f.Replicas = f.Founders(), l.Revision, slices.Clone(f.Replicas)
 	for i := len(l.Members); i < len(f.Replicas); i++ {
@@ -54,7 +55,16 @@ func (f File) Adopting(l voters.List) File {
 			f.Replicas[i].Stage = m.Stage
 		}
 	}
+	f.Observers = slices.DeleteFunc(slices.Clone(f.Observers), func(o Replica) bool { return slices.ContainsFunc(f.Replicas, o.givesWayTo) })
 	return f
+}
+
+// givesWayTo reports whether a member has taken an observer's name, or one of its ports.
+func (r Replica) givesWayTo(m Replica) bool {
+	taken := func(address string) bool {
+		return m.Stage != voters.Removed && (address == m.Client || address == m.Peer)
+	}
+	return strings.EqualFold(r.Name, m.Name) || taken(r.Client) || taken(r.Peer)
 }
 
 // FollowSaved brings the cluster file at path up to date with the list of a cluster that serves, if there is a file there.
