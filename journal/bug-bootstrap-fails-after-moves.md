@@ -1,0 +1,11 @@
+# `bootstrap` failed on a healthy cluster once another operator had moved most of the voters
+
+**How it showed.** It waited out its timeout for two voters that had been removed.
+
+**Cause.** It took the voters from the first operator's `cluster.json` alone.
+
+**Fix.** It starts from the later of that file and the folder's own, and then follows the list in the replicas' statuses, which also leaves out learners.
+
+**Test.** `bootstrap-after-moves.txtar`, which fails without the fix.
+
+**Cost.** None.
