@@ -1055,7 +1055,9 @@ type FeedPart struct {
 	// The cluster's time now.
 	Time int64 `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
 	// A version's encoded description, with its first write in wire bytes.
-	Descriptions  map[uint32][]byte `protobuf:"bytes,5,rep,name=descriptions,proto3" json:"descriptions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Descriptions map[uint32][]byte `protobuf:"bytes,5,rep,name=descriptions,proto3" json:"descriptions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in Answers: the list of voters, in the first part and after each change.
+	Voters        string `protobuf:"bytes,6,opt,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1123,6 +1125,13 @@ func (x *FeedPart) GetDescriptions() map[uint32][]byte {
 		return x.Descriptions
 	}
 	return nil
+}
+
+func (x *FeedPart) GetVoters() string {
+	if x != nil {
+		return x.Voters
+	}
+	return ""
 }
 
 // Write is a call that ran, of a method that is not read-only.
@@ -4844,13 +4853,14 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x12\n" +
 	"\x04json\x18\x06 \x01(\bR\x04json\x12.\n" +
 	"\x13integers_as_strings\x18\a \x01(\bR\x11integersAsStringsB\b\n" +
-	"\x06_after\"\x8c\x02\n" +
+	"\x06_after\"\xa4\x02\n" +
 	"\bFeedPart\x12*\n" +
 	"\x06writes\x18\x01 \x03(\v2\x12.rulebook.v1.WriteR\x06writes\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\tR\ahistory\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x10R\x04time\x12K\n" +
-	"\fdescriptions\x18\x05 \x03(\v2'.rulebook.v1.FeedPart.DescriptionsEntryR\fdescriptions\x1a?\n" +
+	"\fdescriptions\x18\x05 \x03(\v2'.rulebook.v1.FeedPart.DescriptionsEntryR\fdescriptions\x12\x16\n" +
+	"\x06voters\x18\x06 \x01(\tR\x06voters\x1a?\n" +
 	"\x11DescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd1\x02\n" +

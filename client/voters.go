@@ -2,12 +2,17 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
 
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/voters"
+	"example.com/rulebook/internal/cluster"
 )
 
 // ChangeVoters starts one change of the voters, and returns their list. Unless that is settled, the leader has yet to carry it out,
@@ -52,6 +57,25 @@ func (c *Client) follow(from Replica, text string) {
 		c.listed.Store(&listed)
 		c.preferred = preferred
 	}
+}
+
+// isVoter goes by the role in a replica's certificate, since an address in the configuration may lead to an observer.
+func (c *Client) isVoter(state tls.ConnectionState) bool {
+	own := c.credentials.Load()
+	if own == nil {
+		return true
+	}
+	member, err := own.MemberOf(state)
+	return err == nil && member.Role == cluster.Voter
+}
+
+// fromVoter is isVoter for the context of a gRPC stream.
+func (c *Client) fromVoter(stream context.Context) bool {
+	var secured credentials.TLSInfo
+	if from, ok := peer.FromContext(stream); ok {
+		secured, _ = from.AuthInfo.(credentials.TLSInfo)
+	}
+	return c.isVoter(secured.State)
 }
 
 // placeFor draws a newcomer's place among the replicas of the client's own site, so that clients spread over it too. Any other comes last.

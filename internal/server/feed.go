@@ -162,8 +162,13 @@ func (s *service) Feed(request *api.FeedRequest, stream grpc.ServerStreamingServ
 		return grpcError(refusal)
 	}
 	defer reader.Close()
-	err := s.follow(stream.Context(), from, reader, &parts{backend: s.backend, stream: stream, request: request})
+	sink := &parts{backend: s.backend, stream: stream, request: request, herald: herald{book: s.book}}
+	err := s.follow(stream.Context(), from, reader, sink)
 	if refusal, ok := errors.AsType[*api.Refusal](err); ok {
+		// A voter that is being removed may be the last one that the reader knows.
+		if sink.part.Voters = sink.herald.tell(); refusal.Retryable && sink.part.Voters != "" {
+			impatient{sink, from}.Send(reader.Mark())
+		}
 		return grpcError(refusal)
 	}
 	return err
@@ -174,6 +179,7 @@ type parts struct {
 	backend   Backend
 	stream    grpc.ServerStreamingServer[api.FeedPart]
 	request   *api.FeedRequest
+	herald    herald
 	part      api.FeedPart
 	bytes     int
 	described uint32 // the last version that the reader was told of
@@ -222,10 +228,11 @@ func (p *parts) describe(version uint32) {
 
 func (p *parts) Send(m feed.Mark) error {
 	p.part.Through, p.part.History, p.part.Time = m.Through, m.History, p.backend.Now().UnixNano()
+	p.part.Voters = cmp.Or(p.herald.tell(), p.part.Voters)
 	err := p.stream.Send(&p.part)
 	for _, w := range p.part.Writes {
 		w.ArgumentsJson, w.ReplyJson = "", ""
 	}
-	p.part.Writes, p.part.Descriptions, p.bytes = p.part.Writes[:0], nil, 0
+	p.part.Writes, p.part.Descriptions, p.part.Voters, p.bytes = p.part.Writes[:0], nil, "", 0
 	return err
 }
