@@ -53,6 +53,7 @@ func (c *Client) runFramed(l *link) error {
 	if conn.ConnectionState().NegotiatedProtocol != framed.Protocol {
 		return errNotFramed
 	}
+	l.noVoter = !c.isVoter(conn.ConnectionState())
 	go func() {
 		out := framed.NewWriter(conn)
 		c.write(l, func(m *api.Commands) error { return out.Send(m) })
@@ -70,6 +71,7 @@ func (c *Client) runGRPC(l *link) error {
 	if err != nil {
 		return err
 	}
+	l.noVoter = !c.fromVoter(stream.Context())
 	go c.write(l, stream.Send)
 	for message := new(api.Answers); err == nil; {
 		if err = stream.RecvMsg(message); err == nil {

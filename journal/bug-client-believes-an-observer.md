@@ -1,0 +1,12 @@
+# A client that was given an observer by its address took that observer's list of voters
+
+**How it showed.** By reading: such an observer's key could send the client away from the voters.
+
+**Cause.** The client went by its configuration, which does not say what answers at a bare address.
+
+**Fix.** It takes a list only over a connection whose certificate is a voter's.
+A learner's certificate is a voter's, since it becomes one without a restart. So its key is still trusted as a voter's, in all but quorums. Telling them apart needs new credentials at each promotion, and was not tried.
+
+**Test.** `TestAListOfVotersCountsOnlyWithAVotersCertificate`.
+
+**Cost.** None.
