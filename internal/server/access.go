@@ -10,6 +10,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 )
@@ -162,8 +163,10 @@ func (s *service) Revoke(ctx context.Context, r *api.RevokeRequest) (*api.Revoke
 		return nil, grpcError(refuse(api.CodeBadRequest, "%v", err))
 	}
 	if s.credentials != nil {
-		if _, voter := s.book.Own().Number(r.Name); voter {
-			return nil, grpcError(refuse(protocol.CannotRevoke, "%s is a voter's name. Remove the voter with `rulebook voters remove`, which ends its credentials, or replace its key with `rulebook rotate`", r.Name))
+		// Once a voter has gone, its name can be revoked for any caller or observer that has it too.
+		if m, number := s.book.Own().Voters().Find(r.Name); number != 0 && m.Stage != voters.Removed {
+			return nil, grpcError(refuse(protocol.CannotRevoke, "%s is a voter's name. Remove the voter with `rulebook voters remove`, which ends its credentials, or replace its key with `rulebook rotate`. "+
+				"To revoke a caller of that name, first move or remove the voter", r.Name))
 		}
 	}
 	receipt, refusal := s.decide(ctx, machine.Command{Kind: machine.Revoke, Name: r.Name}, r.Id, r.Deadline)
