@@ -45,7 +45,7 @@ func TestWhichChangesAreRefused(t *testing.T) {
 			} else if verb == "settle" {
 				l = l.Settled()
 			} else {
-				l, err = l.Apply(Change{Step(verb), member(name), force})
+				l, err = l.Apply(Change{Step: Step(verb), Member: member(name), Force: force})
 			}
 		}
 		if (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
