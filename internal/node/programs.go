@@ -7,7 +7,6 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/size"
 )
 
 // programs compiles each module once, whichever lane asks first.
@@ -34,8 +33,8 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 	}
 	ps.mu.Unlock()
 	if !started {
-		// Half of the cores, rounded down: each compiler more shows in the waits.
-		options := sandbox.Options{Screened: true, Spares: workers(), Workers: min(max(size.Cores()/2, 1), 4)}
+		// One worker is this goroutine, on which a panic of the compiler is an error. On any other it would end the process.
+		options := sandbox.Options{Screened: true, Spares: workers(), Workers: 1}
 		beside(options.Workers, func() { p.Program, p.err = sandbox.Load(wasm, options) })
 		if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
 			ps.mu.Lock()
