@@ -10,6 +10,7 @@ Below level 3, the client port refuses arguments of over 256 KiB in memory while
 
 A caller can still fail a probation with rules that panic, or meet a limit, on some small input. We did not count only the failures that the previous rules would not have had, nor only those of several callers.
 A probation promises a rollback whenever over 1% of the calls fail, and its tests hold it to that with one caller and a method that panics in every version. That is what `--no-probation` is for.
+Counting by caller would also spare a version that fails only for the gateway, which is one caller. This part stays open, and `TestOneCallerCannotFailAProbationAlone` is expected to fail.
 A version whose arena is too small for honest calls now refuses them, and is not rolled back for it. The SDK's arena is the same in every version.
 
 **Test.** The script `caller-undoes-upgrade` failed before the fix. `TestBulkyArgumentsAreNoFailureOfTheRules` holds both levels and the arguments that only just fit. The script `caller-undoes-upgrade-at-level-2` holds the client port.
