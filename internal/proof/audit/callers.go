@@ -185,7 +185,10 @@ func (k *callers) viaGRPC(replica int, c *history.Command, deadline time.Time) h
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
 	defer cancel()
-	got, err := k.stubs[replica].Call(ctx, command)
+	return fromGRPC(k.stubs[replica].Call(ctx, command))
+}
+
+func fromGRPC(got *api.Answer, err error) history.Attempt {
 	if err != nil {
 		return refusal(err)
 	}

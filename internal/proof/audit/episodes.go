@@ -44,7 +44,14 @@ var episodes = map[string]func(*audit){
 	"restarts": (*audit).restarts, "excusal": (*audit).excusal, "launder": (*audit).launder, "margin": (*audit).margin, "tumult": (*audit).tumult,
 	"eavesdrop": (*audit).eavesdrop, "archive": (*audit).archive, "kafka": (*audit).kafka,
 	"bootstrap": (*audit).bootstrap, "detour": (*audit).detour, "relays": (*audit).relays,
+	"plant": (*audit).plant, "heartbeat": (*audit).heartbeat, "collide": (*audit).collide, "ambiguity": (*audit).ambiguity,
+	"garble": (*audit).garble, "bloat": (*audit).bloat, "interleave": (*audit).interleave, "overdue": (*audit).overdue,
+	"laggard": (*audit).laggard, "outcast": (*audit).outcast, "vanish": (*audit).vanish, "figurehead": (*audit).figurehead,
+	"premature": (*audit).premature, "echo": (*audit).echo, "haste": (*audit).haste, "linchpin": (*audit).linchpin, "folders": (*audit).folders,
 }
+
+// open episodes show known issues, and fail. They run only when they are named.
+var open = map[string]func(*audit){"reboot": (*audit).reboot, "relapse": (*audit).relapse}
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.
 func (a *audit) runEpisodes(list []string, length time.Duration) {
@@ -58,6 +65,7 @@ func (a *audit) runEpisodes(list []string, length time.Duration) {
 			}
 		}
 	}
+	maps.Copy(episodes, open)
 	a.copyDisks(members...)
 	for until := time.Now().Add(length); ; {
 		for _, i := range a.random.Perm(len(list)) {

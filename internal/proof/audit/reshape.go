@@ -16,8 +16,8 @@ import (
 	"example.com/rulebook/internal/proof/rig"
 )
 
-// firstRelease is the commit of the release that has only format level 1.
-const firstRelease = "11f3896"
+// releases are the commits of 1.0.0 and 1.1.0, by their highest format levels.
+var releases = map[int]string{1: "11f3896", 2: "1ae3293"}
 
 // seat makes room for a member under a new name, and returns its place in the roster.
 func (a *audit) seat(name string) (int, mesh.Seat) {
@@ -34,10 +34,10 @@ func (a *audit) install(binary string, replicas ...int) {
 	}
 }
 
-// found starts seven voters and an observer of the first release, in seats, so that more can join them.
+// found starts seven voters and an observer of an earlier release, in seats, so that more can join them.
 func (a *audit) found(binary string) {
 	shop, home, old := must(rig.Open("")), filepath.Join(*dir, "cluster"), filepath.Join(*dir, "first")
-	unpack(firstRelease, old+".source")
+	unpack(releases[*from], old+".source")
 	compile(old+".source", old)
 	check(os.RemoveAll(old + ".source"))
 	shop.Binary = old
@@ -83,7 +83,7 @@ func (a *audit) reshape(times int) {
 
 // levels mixes the two releases under faults, goes back, and goes forward again. The level may rise only once every voter has the new one.
 func (a *audit) levels() {
-	old, wait := filepath.Join(*dir, "first"), a.rewrite()
+	old := filepath.Join(*dir, "first")
 	roll := func(binary string, replicas ...int) {
 		a.did("install "+filepath.Base(binary), replicas...)
 		a.install(binary, replicas...)
@@ -93,7 +93,16 @@ func (a *audit) levels() {
 			a.mustAnswer("a new binary", i)
 		}
 	}
-	raise, order := func() error { return a.cli(nil, "level", "--raise", "2", "--yes") }, a.shuffled(voters)
+	raise, order := func() error { return a.cli(nil, "level", "--raise", fmt.Sprint(*from+1), "--yes") }, a.shuffled(voters)
+	if *from > 1 { // first all the way and back, each time in a rewrite
+		for _, binary := range []string{a.Binary, old} {
+			wait := a.rewrite()
+			roll(binary, members...)
+			a.mustSucceed(wait)
+			a.startSnapshots(members...)()
+		}
+	}
+	wait := a.rewrite()
 	a.copyDisks(members...)
 	roll(a.Binary, order[:4]...)
 	a.rage(voters, order[2:5], 6)
@@ -101,12 +110,13 @@ func (a *audit) levels() {
 	roll(old, order[:2]...)
 	roll(a.Binary, slices.Concat(order[:2], order[4:6], observers)...)
 	a.mustSucceed(wait)
-	_, err := a.operator.RaiseLevel(context.Background(), 2)
+	_, err := a.operator.RaiseLevel(context.Background(), *from+1)
 	if err == nil || raise() == nil {
 		a.fail("format", "the level rose while a voter lacked it")
 	}
 	roll(a.Binary, order[6])
-	if _, err := a.operator.ChangeVoters(context.Background(), membership.Change{Step: membership.Remove, Member: membership.Member{Name: roster[0]}, Force: true}); err == nil {
+	removal := membership.Change{Step: membership.Remove, Member: membership.Member{Name: roster[0]}, Force: true}
+	if *from == 1 && errorOf(a.operator.ChangeVoters(context.Background(), removal)) == nil {
 		a.fail("format", "a voter was removed at level 1")
 	}
 	raised := make(chan bool)

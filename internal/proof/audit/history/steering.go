@@ -1,5 +1,7 @@
 package history
 
+import "slices"
+
 // schedules checks that logged time alone decides which commands run a scheduled version.
 func (c *checker) schedules(ran []execution) {
 	for _, v := range c.Versions {
@@ -48,7 +50,7 @@ func (c *checker) probations(ran []execution) {
 	var standing []Settings // the rules that have not been dropped, oldest first
 	for i, v := range c.Versions {
 		if v.Why != "probation" && v.Why != "rollback" {
-			standing = append(standing, v.Settings)
+			standing = slices.Compact(append(standing, v.Settings)) // an upgrade that is repeated is still one step
 		} else if last := len(standing) - 1; last < 1 || standing[last-1] != v.Settings || standing[last].Layout != v.Layout {
 			c.fail("rollback", "%+v cannot return after %+v", v, standing)
 		} else {

@@ -38,6 +38,9 @@ type Args struct {
 	Token       uint64
 }
 
+// Heap takes far more room in memory than on the wire, if its items are empty.
+type Heap struct{ Items []Args }
+
 type Reply struct {
 	Found                               bool
 	Balance, Held, Spent, Layout, Notes int64
@@ -184,6 +187,7 @@ func methods() []sdk.Method[Account] {
 		abuse("spin", spin),
 		abuse("gorge", gorge),
 		abuse("recurse", func() { calls = recurse(0) }),
+		sdk.Write("heap", "", func(tx, Heap) (Reply, error) { return Reply{}, errNo }),
 		write("gift", func(t tx, a Args) bool { return move(t, a.Account, a.Token, a.Amount, 0, 0) }),
 	}
 }
