@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"log"
@@ -104,7 +105,7 @@ func (a *audit) cli(result any, args ...string) error {
 // begin opens the accounts, and starts the load.
 func (a *audit) begin() {
 	a.stopPoll = a.poll()
-	if !eventually(patience, func() bool { return a.cli(nil, "relays", "*") == nil }) || !a.whole() {
+	if !eventually(patience, func() bool { return errorOf(a.operator.SetRelays(context.Background(), []string{"*"})) == nil }) || !a.whole() {
 		log.Fatal("the cluster never served")
 	}
 	a.openAccounts()

@@ -102,7 +102,8 @@ func (a *audit) heartbeat() {
 	}
 }
 
-// collide stores records in another cluster under long keys that are chosen to have one XXH3 hash, whatever its seed. Every call must be answered.
+// collide stores records in another cluster under long keys that are chosen to have one XXH3 hash. Every call must be answered.
+// It does not know the seed, and its guesses fit about one in four.
 func (a *audit) collide() {
 	a.stopLoad()
 	defer func() { a.stopLoad = a.startLoad() }()
