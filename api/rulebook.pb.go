@@ -3932,8 +3932,10 @@ func (x *BackupPart) GetData() []byte {
 
 type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without this, a replica refuses if its disk is damaged or in doubt, as its status says.
-	AcceptLoss    bool `protobuf:"varint,1,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// Without this, a replica refuses unless it can prove that its disk has lost nothing.
+	AcceptLoss bool `protobuf:"varint,1,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// Without this as well, it refuses if its disk is damaged or in doubt, as its status says, and no excused voter counts.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3971,6 +3973,13 @@ func (*VouchRequest) Descriptor() ([]byte, []int) {
 func (x *VouchRequest) GetAcceptLoss() bool {
 	if x != nil {
 		return x.AcceptLoss
+	}
+	return false
+}
+
+func (x *VouchRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
 	}
 	return false
 }
@@ -5068,10 +5077,11 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bas_it_is\x18\x01 \x01(\bR\x06asItIs\" \n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"/\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"E\n" +
 	"\fVouchRequest\x12\x1f\n" +
 	"\vaccept_loss\x18\x01 \x01(\bR\n" +
-	"acceptLoss\"\f\n" +
+	"acceptLoss\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\f\n" +
 	"\n" +
 	"VouchReply\"\x10\n" +
 	"\x0eResolveRequest\"\x0e\n" +

@@ -42,6 +42,7 @@ type Status struct {
 	Blank   bool   `json:"blank"`            // its disk was found empty or damaged, and has not yet been filled
 	Doubt   *Doubt `json:"doubt,omitempty"`
 	PID     int    `json:"pid"`
+	Run     string `json:"run"`    // a name that each start draws anew, unlike the PID in a container
 	Binary  string `json:"binary"` // the start of its program's SHA-256
 	Leader  string `json:"leader,omitempty"`
 	Term    uint64 `json:"term"`

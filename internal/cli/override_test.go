@@ -67,3 +67,11 @@ func TestVouchPassesOverAVoterWhoseLogHasFailed(t *testing.T) {
 		t.Errorf("got %v, %v", disks, err)
 	}
 }
+
+// In a container every process has the PID 1.
+func TestVouchTellsTwoRunsWithOnePIDApart(t *testing.T) {
+	run := func(name string) member { return member{Name: "a1", Status: &client.Status{PID: 1, Run: name}} }
+	if !sameProcess(run("first"), run("first")) || sameProcess(run("first"), run("second")) {
+		t.Error("a restart went unnoticed, or was made up")
+	}
+}

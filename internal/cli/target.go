@@ -137,7 +137,11 @@ func (t *target) everyone(ctx context.Context) (client.Config, error) {
 		return config, err
 	}
 	if config.Replicas[0].Name != "" {
-		config.Replicas = followVoters(config.Replicas, own.Voters)
+		list := own.Voters
+		if config.Credentials != nil && config.Credentials.File.Revision.After(list.Revision) {
+			list = config.Credentials.File.Voters() // that replica has missed a change
+		}
+		config.Replicas = followVoters(config.Replicas, list)
 		return config, nil
 	}
 	if len(config.Replicas) == 1 {

@@ -172,9 +172,9 @@ func (a *audit) rolling() {
 func (a *audit) vouch() {
 	order := a.random.Perm(mesh.Size)
 	vouch := func() error {
-		args := []string{"vouch", "--yes", "--timeout", "10s", "--credentials", a.home + "/operator"}
+		args := []string{"vouch", "--yes", "--accept-loss", "--timeout", "10s", "--credentials", a.home + "/operator"}
 		if slices.ContainsFunc(order[:4], a.torn) {
-			args = append(args, "--accept-loss")
+			args = append(args, "--force")
 		}
 		_, err := a.Run(args...)
 		return err
@@ -258,9 +258,9 @@ func (a *audit) survivors() {
 	a.did("vouch", order[3:]...)
 	a.override()
 	for _, i := range order[3:] {
-		vouch := a.operator.Vouch
+		vouch := a.operator.VouchAcceptingLoss
 		if a.torn(i) {
-			vouch = a.operator.VouchAcceptingLoss
+			vouch = a.operator.VouchByForce
 		}
 		eventually(patience/2, func() bool { return vouch(context.Background(), roster[i]) == nil || a.answers(i) })
 	}

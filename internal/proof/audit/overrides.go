@@ -112,7 +112,7 @@ func (a *audit) bitFlip() {
 		s, _ := a.operator.Status(context.Background(), roster[harmed])
 		a.say("  %s says %q, with the doubt %v", s.Name, s.Reason, s.Doubt)
 		if s.Doubt != nil {
-			err := a.cli(nil, "vouch", "--yes", "--timeout", "10s")
+			err := a.cli(nil, "vouch", "--yes", "--accept-loss", "--timeout", "10s")
 			if err == nil || !strings.Contains(strings.ReplaceAll(err.Error(), ",", ""), fmt.Sprint(s.Doubt.From)) || len(s.Alarms) == 0 {
 				a.fail("doubt", "%v must raise an alarm, and vouch refuse and name its index: %q, %v", s.Doubt, s.Alarms, err)
 			}
@@ -126,7 +126,7 @@ func (a *audit) bitFlip() {
 	}
 }
 
-// wreck is like bitFlip, for any file of the disk, and accepts no loss. If vouch goes ahead, or once the others are back, no answer may be missing.
+// wreck is like bitFlip, for any file of the disk, and uses no force. If vouch goes ahead, or once the others are back, no answer may be missing.
 func (a *audit) wreck() {
 	for range 6 {
 		order, w := a.random.Perm(len(voters)), a.wager()
@@ -147,7 +147,7 @@ func (a *audit) wreck() {
 		a.start(four...)
 		time.Sleep(3 * time.Second)
 		a.override()
-		err := a.cli(nil, "vouch", "--yes", "--timeout", "10s")
+		err := a.cli(nil, "vouch", "--yes", "--accept-loss", "--timeout", "10s")
 		a.say("  vouch: %.300v", err)
 		if err == nil {
 			found := a.fates(four, w.writes)
@@ -180,7 +180,7 @@ func (a *audit) encore() {
 		a.override()
 		a.did("vouch", first...)
 		eventually(patience, func() bool {
-			return a.cli(nil, "vouch", "--yes", "--accept-loss", "--timeout", "10s") == nil || a.status(first[0]).State == "serving"
+			return a.cli(nil, "vouch", "--yes", "--accept-loss", "--force", "--timeout", "10s") == nil || a.status(first[0]).State == "serving"
 		})
 		stop := a.stake(w, first)
 		w.name = a.status(first[0]).History
@@ -237,11 +237,11 @@ func (a *audit) vouchWrongly(w *wager, four []int) (lost []*history.Command) {
 	a.override()
 	a.did("vouch wrongly", four...)
 	a.highest.Store(w.safe)
-	vouch := func() error { return a.cli(nil, "vouch", "--yes", "--accept-loss", "--timeout", "10s") }
+	vouch := func() error { return a.cli(nil, "vouch", "--yes", "--accept-loss", "--force", "--timeout", "10s") }
 	if a.replicas[others(four)[0]].Running() { // the command would find the others, and refuse
 		vouch = func() (err error) {
 			for _, i := range four {
-				err = errors.Join(err, a.operator.VouchAcceptingLoss(context.Background(), roster[i]))
+				err = errors.Join(err, a.operator.VouchByForce(context.Background(), roster[i]))
 			}
 			return err
 		}

@@ -296,7 +296,7 @@ func (a *audit) interregnum(c change) {
 	a.override()
 	var err error
 	if !eventually(patience/2, func() bool {
-		err = a.cli(nil, "vouch", "--yes", "--accept-loss", "--timeout", "10s") // a power cut may have left a disk in doubt
+		err = a.cli(nil, "vouch", "--yes", "--accept-loss", "--force", "--timeout", "10s") // a power cut may have left a disk in doubt
 		return err == nil || slices.ContainsFunc(without(all, missing), a.answers)
 	}) {
 		a.fail("vouch", "in a change of voters: %v", err)

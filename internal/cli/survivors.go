@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"example.com/rulebook/api/voters"
+	"example.com/rulebook/client"
+)
+
+// survivors is survey for a cluster without a majority, where no replica need know of all the others, and any
+// may hold the most. It asks every voter, learner and observer that the credentials or any answer names.
+func (t *target) survivors(ctx context.Context) (client.Config, roster, error) {
+	config, _, unanswered := t.survey(ctx)
+	var named []client.Replica
+	if t.Credentials != "" {
+		file, err := (&target{Credentials: t.Credentials, Timeout: t.Timeout}).listed()
+		if named = file.Replicas; err != nil {
+			return config, nil, err
+		}
+		if unanswered != nil { // no voter answers, but an observer may
+			config = file
+		}
+	} else if unanswered != nil {
+		return config, nil, unanswered
+	}
+	config.Pinned = true
+	var members roster
+	for asked := -1; ; {
+		for _, r := range named {
+			if !slices.ContainsFunc(config.Replicas, func(known client.Replica) bool { return known.Name == r.Name }) {
+				config.Replicas = append(config.Replicas, r)
+			}
+		}
+		if asked == len(config.Replicas) {
+			break
+		}
+		var err error
+		if members, err = poll(ctx, config); err != nil {
+			return config, nil, err
+		}
+		asked, named = len(members), members.named()
+	}
+	if members.lead().Status == nil && unanswered != nil {
+		return config, nil, unanswered
+	}
+	return config, members, nil
+}
+
+// named returns the replicas that the members' statuses tell of.
+func (r roster) named() (named []client.Replica) {
+	for _, m := range r.where(func(m member) bool { return m.Status != nil }) {
+		for _, v := range m.Status.Voters.Members {
+			if v.Stage != voters.Removed {
+				named = append(named, client.Replica{Name: v.Name, Site: v.Site, Address: v.Client})
+			}
+		}
+		for _, child := range m.Status.Feeds {
+			named = append(named, client.Replica{Name: child.Name, Site: child.Site, Address: child.Address, Observer: true})
+		}
+	}
+	return named
+}
+
+// newestFirst sorts replicas by the ends of their logs, as Raft ranks them. Equal ones keep their order.
+func newestFirst(ctx context.Context, config client.Config, members roster) (roster, error) {
+	cluster, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Close()
+	ends := map[string]client.LogPosition{}
+	for _, m := range members {
+		part, err := cluster.ReadLog(ctx, m.Name, 0, client.LogPosition{})
+		if err != nil {
+			return nil, err
+		}
+		ends[m.Name] = part.Last
+	}
+	slices.SortStableFunc(members, func(a, b member) int {
+		return cmp.Or(cmp.Compare(ends[b.Name].Term, ends[a.Name].Term), cmp.Compare(ends[b.Name].Index, ends[a.Name].Index))
+	})
+	return members, nil
+}
