@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -84,7 +83,7 @@ func (c *cutoff) restore(ctx context.Context, out *output, place, dir string, f 
 		out.say("Warning: an upgrade to %s %s is scheduled for %s, and takes effect at once if that has passed.", s.Name, s.Label, api.Time(s.At).Format(time.RFC3339))
 	}
 	text, _ := json.Marshal(point) // plain data cannot fail
-	if err := os.WriteFile(filepath.Join(dir, cluster.RestoredFile), append(text, '\n'), 0o644); err != nil {
+	if err := cluster.WriteFile(filepath.Join(dir, cluster.RestoredFile), append(text, '\n'), 0o644); err != nil {
 		return point, err
 	}
 	return point, node.RestoreDisks(dir, f, replay, stateOn)

@@ -147,7 +147,7 @@ func writePair(folder, certName string, cert *x509.Certificate, key any) error {
 	if err := makeFolder(folder); err != nil {
 		return err
 	}
-	if err := writeFile(filepath.Join(folder, KeyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600); err != nil {
+	if err := WriteFile(filepath.Join(folder, KeyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600); err != nil {
 		return err
 	}
 	return writeCertificates(filepath.Join(folder, certName), cert)
@@ -158,7 +158,7 @@ func writeCertificates(path string, certs ...*x509.Certificate) error {
 	for _, cert := range certs {
 		data = append(data, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw})...)
 	}
-	return writeFile(path, data, 0o644)
+	return WriteFile(path, data, 0o644)
 }
 
 // readCertificates returns at least one.

@@ -90,7 +90,7 @@ func (f File) saveAs(path string, contents any) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(path, append(data, '\n'), 0o644)
+	return WriteFile(path, append(data, '\n'), 0o644)
 }
 
 // Number returns the voter number of the named replica, or 0.

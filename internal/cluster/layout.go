@@ -124,8 +124,8 @@ func makeFolder(path string) error {
 	return syncFolder(filepath.Dir(path))
 }
 
-// writeFile replaces a file atomically and durably.
-func writeFile(path string, data []byte, mode fs.FileMode) error {
+// WriteFile replaces a file atomically and durably.
+func WriteFile(path string, data []byte, mode fs.FileMode) error {
 	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {
 		return err

@@ -105,7 +105,7 @@ func (r *Revocations) Save(path string) error {
 	names := slices.Sorted(maps.Keys(r.revoked))
 	r.mu.RUnlock()
 	lines := strings.Join(names, "\n") + "\n"
-	if err := writeFile(path, []byte(checksum(lines)+"\n"+lines), 0o600); err != nil {
+	if err := WriteFile(path, []byte(checksum(lines)+"\n"+lines), 0o600); err != nil {
 		return err
 	}
 	r.mu.Lock()

@@ -103,7 +103,7 @@ func advance(folder, clusterID string, step Step) error {
 		}
 		return errors.Join(os.RemoveAll(next), successor.Save(next))
 	case step == Switch:
-		return writeFile(filepath.Join(next, signsMark), nil, 0o600)
+		return WriteFile(filepath.Join(next, signsMark), nil, 0o600)
 	}
 	if err := current.Save(folder); err != nil {
 		return err

@@ -160,6 +160,30 @@ func (d *disk) SaveEvidence(e replica.Evidence) (string, error) {
 	return d.saveRecord(fmt.Sprint("fork-", e.AgreedThrough), e.Time, e)
 }
 
+// droppedEndName holds the batches behind a list of dropped commands, until that list's alarm is over.
+const droppedEndName = "dropped.batches"
+
+func (d *disk) KeepDroppedEnd(end replica.DroppedEnd) error {
+	path := filepath.Join(d.dir, droppedEndName)
+	if len(end.Batches) == 0 {
+		os.Remove(path) // if it stays, the next start only repeats the alarm
+		return nil
+	}
+	text, _ := json.Marshal(end) // plain data cannot fail
+	return cluster.WriteFile(path, text, 0o600)
+}
+
+func (d *disk) DroppedEnd() (end replica.DroppedEnd) {
+	text, err := os.ReadFile(filepath.Join(d.dir, droppedEndName))
+	if err == nil {
+		err = json.Unmarshal(text, &end)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		d.log.Error("cannot read the commands that gave way to a new history", "file", droppedEndName, "error", err)
+	}
+	return end
+}
+
 func (d *disk) SaveDropped(at time.Time, commands []replica.LostCommand) (string, error) {
 	return d.saveRecord("dropped", at, commands)
 }
@@ -174,5 +198,5 @@ func (d *disk) saveRecord(name string, at time.Time, record any) (string, error)
 		return "", err
 	}
 	path := filepath.Join(d.dir, fmt.Sprintf("%s-%s.json", name, at.Format(fileTime)))
-	return path, os.WriteFile(path, append(text, '\n'), 0o600)
+	return path, cluster.WriteFile(path, append(text, '\n'), 0o600)
 }

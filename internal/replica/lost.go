@@ -63,11 +63,39 @@ func (l *LostCommand) Describe(catalog *machine.Catalog, encoded []byte, receipt
 // droppedAlarmFor is how long a dropped end of the log stays an alarm. Its file stays for good.
 const droppedAlarmFor = time.Hour
 
-// dropped is the end of the log that gave way to a new history.
+// DroppedEnd is the end of a log that gave way to a new history.
+type DroppedEnd struct {
+	At      time.Time         `json:"at"`
+	Batches []consensus.Batch `json:"batches"`
+}
+
+// dropped keeps such an end on the disk from before the log is cut until its alarm is over.
+// So a restart meanwhile lists the commands again, and raises the alarm again.
 type dropped struct {
-	batches []consensus.Batch // yet to be recorded
-	alarm   string
-	until   time.Duration
+	DroppedEnd
+	unsaved       bool
+	tried, listed int // of its batches
+	alarm         string
+	until         time.Duration
+}
+
+// add may hear of a batch twice, if a crash came before the log was cut.
+func (d *dropped) add(b consensus.Batch, now time.Time) {
+	if len(d.Batches) == 0 {
+		d.At = now.UTC()
+	}
+	if !slices.ContainsFunc(d.Batches, func(had consensus.Batch) bool { return had.Position == b.Position }) {
+		d.Batches, d.unsaved = append(d.Batches, b), true
+	}
+}
+
+// take returns what must be saved before the log's next write, or nil.
+func (d *dropped) take() *DroppedEnd {
+	if !d.unsaved {
+		return nil
+	}
+	d.unsaved = false
+	return new(d.DroppedEnd)
 }
 
 func (d *dropped) alarmAt(now time.Duration) string {
@@ -80,24 +108,31 @@ func (d *dropped) alarmAt(now time.Duration) string {
 // recordDropped saves the commands that gave way, once there is a catalog to read them by.
 // They were answered only if the operator's word was false, which no replica can tell.
 func (r *Replica) recordDropped() {
-	batches, catalog, now := r.dropped.batches, r.Catalog(), r.Now().UTC()
-	if batches == nil || catalog == nil {
+	d, end, catalog := &r.dropped, r.dropped.DroppedEnd, r.Catalog()
+	if d.listed > 0 && d.listed == len(end.Batches) && r.loop.Elapsed() > d.until {
+		*d = dropped{unsaved: true}
 		return
 	}
-	r.dropped.batches = nil
+	if d.tried == len(end.Batches) || catalog == nil {
+		return
+	}
+	d.tried = len(end.Batches)
 	r.loop.Do(loop.CompileLane, func() func() {
-		commands := describeBatches(catalog, batches)
+		commands := describeBatches(catalog, end.Batches)
 		if len(commands) == 0 {
-			return nil
+			return func() { d.listed = len(end.Batches) }
 		}
-		path, err := r.Disk.SaveDropped(now, commands)
+		path, err := r.Disk.SaveDropped(end.At, commands)
 		where := "They are listed in " + path
 		if err != nil {
-			where = fmt.Sprintf("Listing them failed: %v", err)
+			where = fmt.Sprintf("Listing them failed, and will be tried again at its next start: %v", err)
 		}
 		return func() {
-			r.dropped.until = r.loop.Elapsed() + droppedAlarmFor
-			r.dropped.alarm = fmt.Sprintf("the history that an override began lacks %d of the commands at the end of its log. "+
+			if err == nil {
+				d.listed = len(end.Batches)
+			}
+			d.until = r.loop.Elapsed() + droppedAlarmFor
+			d.alarm = fmt.Sprintf("the history that an override began lacks %d of the commands at the end of its log. "+
 				"They were not answered, unless a disk that was vouched for was an old copy. %s", len(commands), where)
 			r.Log.Warn("dropped the end of its log", "commands", len(commands), "file", path, "error", err)
 		}

@@ -35,7 +35,10 @@ type Disk interface {
 	Level() int
 	RaiseLevel(level int) error
 
-	// SaveDropped keeps the commands that gave way to a new history, and says where.
+	// KeepDroppedEnd durably replaces what DroppedEnd will return at the next start.
+	KeepDroppedEnd(DroppedEnd) error
+	DroppedEnd() DroppedEnd
+	// SaveDropped lists the commands that gave way to a new history, and says where.
 	SaveDropped(at time.Time, commands []LostCommand) (path string, err error)
 }
 

@@ -59,6 +59,7 @@ var rules = map[string]rule{
 	"it is all Go":                   allGo,
 	"imports point down":             importsPointDown,
 	"the core has no world":          coreHasNoWorld,
+	"records are synced":             recordsAreSynced,
 	"rulebook knows no rules":        rulebookKnowsNoRules,
 	"the client is light":            clientIsLight,
 	"the model stands alone":         standsAlone("examples/lanterna/model"),
@@ -94,6 +95,7 @@ func TestRulesCatchPlantedFaults(t *testing.T) {
 		{"the core has no world", "internal/machine", `func f() { go f() }`},
 		{"the core has no world", "internal/replica/consensus", `func f() { go f() }`},
 		{"the core has no world", "internal/machine/pages", `import "golang.org/x/sys/unix"; var _ = unix.Open`},
+		{"records are synced", "internal/node", `import "os"; var _ = os.WriteFile`},
 		{"rulebook knows no rules", "cmd/rulebook", `import "example.com/rulebook/examples/lanterna/model"`},
 		{"the client is light", "client", `import "example.com/rulebook/internal/machine"`},
 		{"the client is light", "client", `import "go.etcd.io/raft/v3"`},
@@ -240,6 +242,17 @@ func rulesIgnoreModel(files []file) (faults []string) {
 	for _, f := range files {
 		if within(f.pkg, "examples") && slices.Contains(f.ours, "examples/lanterna/model") {
 			faults = append(faults, f.path+" imports the model")
+		}
+	}
+	return faults
+}
+
+// recordsAreSynced keeps what a replica or a restore writes down from vanishing in a power cut.
+func recordsAreSynced(files []file) (faults []string) {
+	for _, f := range files {
+		keepsRecords := within(f.pkg, "internal/node") && !strings.HasSuffix(f.path, "_faults.go") || f.path == "internal/cli/restore.go"
+		if keepsRecords && slices.Contains(f.uses, "os.WriteFile") {
+			faults = append(faults, f.path+" uses os.WriteFile, which does not sync: use cluster.WriteFile")
 		}
 	}
 	return faults
