@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node/storage"
@@ -91,15 +90,6 @@ func (d *disk) Saved() consensus.Saved {
 	saved := d.Disk.Saved()
 	saved.Doubt, saved.Witness = d.Doubt(), d.witnessed
 	return saved
-}
-
-// Entries sets a damaged log aside, so that the next start repairs it from peers.
-func (d *disk) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
-	entries, err := d.Disk.Entries(lo, hi, maxBytes)
-	if errors.Is(err, storage.ErrDamaged) {
-		err = errors.Join(err, d.SetAside())
-	}
-	return entries, err
 }
 
 func (d *disk) latest() storage.Snapshot {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"sort"
 
@@ -21,9 +20,13 @@ type LogPart struct {
 
 // ReadLog returns batches from an index on, up to a position that an earlier call gave as
 // Last. It fails if the log has changed there since. With from at 0 it returns no batches.
+// It changes nothing, even if it meets damage.
 func (r *Replica) ReadLog(from uint64, through consensus.Position) (part LogPart, err error) {
-	defer r.catchLogFailure()
-	err = errors.New("its log cannot be read") // if that unwinds the stack
+	defer func() {
+		if failure := asLogFailure(recover()); failure != nil {
+			err = fmt.Errorf("the log of replica %s cannot be read, and was left as it is: %w", r.who.Name, failure)
+		}
+	}()
 	log := r.ordered
 	part = LogPart{Base: log.Base(), Commit: log.Commit(), Last: log.Position(log.Last()), Kept: log.Last()}
 	if h := log.Parted(); h != nil {

@@ -1,0 +1,11 @@
+# `lost` and `salvage` could cost a replica its log
+
+**How it showed.** By reading, and then in the simulator: an operator's read that met a damaged batch halted the replica, and had its next start set the whole log aside. Both commands say that they change nothing, and that log may be the last copy.
+
+**Cause.** The disk gave up its log on any read that found damage, whoever had asked.
+
+**Fix.** The replica gives it up, when it halts for the damage. An operator's read only returns the error. A replica that needs the batch itself still finds the damage, and acts on it.
+
+**Test.** `reading-a-rotten-log.txt`, which failed without the fix. `log-rots-while-running.txtar` still shows that a replica's own read sets the log aside.
+
+**Cost.** None.
