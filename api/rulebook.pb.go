@@ -4021,7 +4021,9 @@ func (*VouchReply) Descriptor() ([]byte, []int) {
 }
 
 type ResolveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without this, a replica refuses if a voter is missing or has restarted, and so may have forgotten an answer.
+	AcceptLoss    bool `protobuf:"varint,1,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4054,6 +4056,13 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
 	return file_rulebook_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *ResolveRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
 }
 
 type ResolveReply struct {
@@ -5083,8 +5092,10 @@ const file_rulebook_proto_rawDesc = "" +
 	"acceptLoss\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\f\n" +
 	"\n" +
-	"VouchReply\"\x10\n" +
-	"\x0eResolveRequest\"\x0e\n" +
+	"VouchReply\"1\n" +
+	"\x0eResolveRequest\x12\x1f\n" +
+	"\vaccept_loss\x18\x01 \x01(\bR\n" +
+	"acceptLoss\"\x0e\n" +
 	"\fResolveReply\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +

@@ -10,5 +10,6 @@ The other commands keep the file's list if it is the later one, so `status` show
 An observer that is in no file, and whose parent is lost, cannot be found. The warning says so, and `--addr` reaches it.
 
 **Test.** `salvage-asks-observer.txtar` and `salvage-asks-new-voter.txtar`. The second no longer sleeps to make the stale voter answer first: it names that voter with `--addr`, and checks `status` while the new one is paused.
+The first lets observers relay calls, which a new cluster no longer does by itself.
 
 **Cost.** Up to three more rounds of statuses, of at most three seconds each.

@@ -21,7 +21,7 @@ func (a *audit) resolve() {
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 		defer cancel()
 		a.did("resolve wrongly", i)
-		a.say("  %v", a.operator.Resolve(ctx, roster[i]))
+		a.say("  %v", a.operator.ResolveAcceptingLoss(ctx, roster[i]))
 	}
 	alarmed := a.spoil("diverge", order[1])
 	wrongly(order[1])
@@ -39,7 +39,7 @@ func (a *audit) resolve() {
 	a.did("resolve", right)
 	var err error
 	if !eventually(patience/3, func() bool {
-		_, err = a.Run("resolve", roster[right], "--yes", "--timeout", "10s", "--credentials", a.home+"/operator")
+		_, err = a.Run("resolve", roster[right], "--yes", "--accept-loss", "--timeout", "10s", "--credentials", a.home+"/operator")
 		return err == nil || a.answers(right)
 	}) {
 		a.fail("resolve", "%v", err)

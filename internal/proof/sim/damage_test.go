@@ -30,3 +30,18 @@ func (s *story) loseEnd(h *host, l line) {
 func (s *story) vouch(h *host, l line) {
 	s.checkRefusal(h.boot.replica.Vouch(slices.Contains(l.words, "accepting")), l)
 }
+
+// resolve accepts a loss where it must succeed, unless it is "careful". Where it must be refused, it does so only if "accepting".
+func (s *story) resolve(h *host, l line) {
+	accept := slices.Contains(l.words, "accepting") || l.quote == "" && !slices.Contains(l.words, "careful")
+	s.checkRefusal(h.boot.replica.Resolve(accept), l)
+}
+
+// readLog reads the start of a host's log, as an operator does.
+func (s *story) readLog(h *host, l line) {
+	whole, err := h.boot.replica.ReadLog(0, consensus.Position{})
+	if err == nil {
+		_, err = h.boot.replica.ReadLog(whole.Base+1, whole.Last)
+	}
+	s.checkRefusal(err, l)
+}

@@ -5,6 +5,7 @@ package members
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"example.com/rulebook/api/status"
@@ -163,6 +164,24 @@ func (r *Roster) Everyone() iter.Seq2[int, *Peer] { return r.those(r.voters|r.le
 func (r *Roster) Following() iter.Seq2[int, *Peer] { return r.those(r.voters|r.learners, r.Reachable) }
 
 func always(int) bool { return true }
+
+// GoneSince names the voters that are out of reach, or are not the boots that a roll names.
+// The others remember all that they have released since that roll.
+func (r *Roster) GoneSince(packed consensus.PackedRoll) (names []string) {
+	seats := packed.Unpack(r.file.Founders()).Seats
+	for voter := range r.voters.All() {
+		var boot uint64
+		if voter == r.self {
+			boot = r.boot
+		} else if r.Reachable(voter) {
+			boot = r.peers[voter].reportedBy
+		}
+		if boot == 0 || !slices.ContainsFunc(seats, func(s consensus.Seat) bool { return s.Voter == voter && s.Boot == boot }) {
+			names = append(names, r.Name(voter))
+		}
+	}
+	return names
+}
 
 // Reporting yields the other voters that have ever reported.
 func (r *Roster) Reporting() iter.Seq2[int, *Peer] {

@@ -64,10 +64,9 @@ func (f *Forks) Split() bool {
 	return f.Stranded() || f.Stalled() || f.keeper.phase == Halted && f.strikes >= mostStrikes
 }
 
-// Resolve makes this voter's results the cluster's, where no majority agrees, provided that its log
-// works. It writes a snapshot that the others then copy. What each replica has
-// released, and the log's seals, keep it from contradicting an answer.
-func (f *Forks) Resolve(logWorks bool) error {
+// CanResolve says why this voter's results may not be made the cluster's, if they may not.
+// What each replica has released, and the log's seals, keep it from contradicting an answer that is remembered.
+func (f *Forks) CanResolve(logWorks bool) error {
 	roster, agreed := f.cfg.Roster, f.cfg.Applier.Shown().Command
 	if roster.AnyServing() {
 		return errors.New("a majority agrees, and is serving: there is nothing to settle")
@@ -84,12 +83,16 @@ func (f *Forks) Resolve(logWorks bool) error {
 				f.cfg.Name, agreed, roster.Name(voter), p.Report.Index)
 		}
 	}
+	return nil
+}
+
+// Resolve makes this voter's results the cluster's, where no majority agrees. It writes a snapshot that the others then copy.
+func (f *Forks) Resolve() {
 	f.cfg.Loop.Log.Warn("an operator chose this replica's results")
 	if k := f.keeper; k.phase == Halted {
 		k.phase, k.halt = Empty, ""
 	}
 	f.pastFork, f.chosen, f.chosenFrom = 0, true, f.cfg.Log.Commit()
-	return nil
 }
 
 // owesSnapshot reports whether this replica was chosen, has yet to write the
