@@ -6,6 +6,6 @@
 
 **Fix.** The replica gives it up, when it halts for the damage. An operator's read only returns the error. A replica that needs the batch itself still finds the damage, and acts on it.
 
-**Test.** `reading-a-rotten-log.txt`, which failed without the fix. `log-rots-while-running.txtar` still shows that a replica's own read sets the log aside.
+**Test.** `reading-a-rotten-log.txt`, which failed without the fix. `log-rots-while-running.txt` now also checks that a replica's own read sets the log aside.
 
 **Cost.** None.
