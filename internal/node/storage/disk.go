@@ -3,7 +3,7 @@
 //	identity     whose disk this is, and its format level
 //	log/         batches and hard state, in Pebble, and the count of synced saves
 //	doubt        what the log may have lost, until the replica has caught up
-//	snapshots/   the latest snapshot, and at most one more on its way in or out
+//	snapshots/   the latest snapshot, one on its way in, and those that are still being copied
 //	aside/       the last damaged log and snapshot, kept as evidence
 //	history-*/   a log and snapshot that the cluster's history contradicted
 //

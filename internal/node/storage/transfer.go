@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -235,9 +236,16 @@ func (s *patientStream) Read(p []byte) (int, error) {
 	return s.stream.Read(p)
 }
 
-func (s *patientStream) Write(p []byte) (int, error) {
-	s.extend()
-	return s.stream.Write(p)
+// Write goes piece by piece, so that a slow link does not pass for one that has stopped.
+func (s *patientStream) Write(p []byte) (written int, err error) {
+	for piece := range slices.Chunk(p, 64<<10) {
+		s.extend()
+		n, err := s.stream.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func (s *patientStream) extend() {
