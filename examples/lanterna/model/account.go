@@ -19,7 +19,7 @@ type figures struct {
 
 	used                 [3]int64 // by service code, less one
 	openedAt, toppedUpAt int64
-	points               int64
+	points, dated        int64
 	bundles, rollover    shelf
 	layout               uint8
 	pooled               bool
@@ -33,11 +33,8 @@ type bundle struct{ units, expires int64 }
 
 func (b bundle) exists() bool { return b != bundle{} }
 
-type reservation struct {
-	id                     uint64
-	service                uint8
-	bundled, held, expires int64
-}
+// A reservation holds its money in billionths, and is otherwise as in a reply.
+type reservation Reservation
 
 func (a *account) equal(b *account) bool {
 	sameSubscriber := a.origin == b.origin || a.origin != nil && b.origin != nil && a.origin.Seed == b.origin.Seed
@@ -52,10 +49,40 @@ func (a *account) sessions() sessions {
 	return *a.remembered
 }
 
-// hold adds a reservation of bundled units, and of the money for bought ones.
-func (a *account) hold(id uint64, t terms, bundled, bought, now int64) {
-	r := reservation{id, t.service, bundled, up(bought*t.rate) * micro, now + reservationLife}
-	a.reservations = slices.Concat(a.reservations, []reservation{r})
+// reserve covers up to n units, in a reservation that has the identity of r, and returns how many.
+func (a *account) reserve(r reservation, t terms, n, now int64) (granted int64) {
+	r.Bundled = min(n, a.free(t))
+	r.Bought = min(n-r.Bundled, a.available()*micro/t.rate)
+	r.Service, r.Rate, r.Held, r.Expires = t.service, t.rate, up(r.Bought*t.rate)*micro, now+reservationLife
+	if granted = r.Bundled + r.Bought; granted > 0 {
+		a.reservations = slices.Concat(a.reservations, []reservation{r})
+	}
+	return granted
+}
+
+// A draw is the units of a report that no reservation's bundles covered, and the most that they may cost.
+type draw struct{ rest, ceiling int64 }
+
+// draw takes n units from the reservations that match, newest first.
+func (a *account) draw(t terms, n int64, match func(reservation) bool) draw {
+	d, left := draw{rest: n}, n
+	a.reservations = slices.Clone(a.reservations)
+	for i, r := range slices.Backward(a.reservations) {
+		if !match(r) {
+			continue
+		}
+		k := min(left, r.Bundled)
+		r.Bundled, left, d.rest = r.Bundled-k, left-k, d.rest-k
+		a.used[t.service-1] += k
+		a.take(t.service, k)
+
+		m := min(left, r.Bought)
+		c := min(r.Held, up(m*r.Rate)*micro)
+		r.Bought, left, r.Held, d.ceiling = r.Bought-m, left-m, r.Held-c, d.ceiling+c
+		a.reservations[i] = r
+	}
+	d.ceiling += t.cost(left)
+	return d
 }
 
 // release removes the reservations that match.
@@ -66,7 +93,7 @@ func (a *account) release(match func(reservation) bool) {
 }
 
 func (a *account) tidy(now int64) {
-	a.release(func(r reservation) bool { return r.expires <= now })
+	a.release(func(r reservation) bool { return r.Expires <= now })
 	for i, b := range a.bundles {
 		if b.expires <= now {
 			a.bundles[i] = bundle{}
@@ -84,7 +111,7 @@ func (a *account) tidy(now int64) {
 func (a *account) available() int64 {
 	var held int64
 	for _, r := range a.reservations {
-		held += r.held
+		held += r.Held
 	}
 	return max(0, down(a.balance)-down(held))
 }
@@ -101,8 +128,8 @@ func (a *account) free(t terms) int64 {
 		}
 	}
 	for _, r := range a.reservations {
-		if r.service == t.service {
-			units -= r.bundled
+		if r.Service == t.service {
+			units -= r.Bundled
 		}
 	}
 	return max(0, units)
@@ -112,17 +139,21 @@ func (a *account) free(t terms) int64 {
 func (a *account) use(t terms, units int64) (due int64) {
 	a.used[t.service-1] += units
 	covered := min(units, a.free(t))
-	left := covered
+	a.take(t.service, covered)
+	return t.cost(units - covered)
+}
+
+// take empties a service's entries in order, by so many units or as many as they have.
+func (a *account) take(service uint8, units int64) {
 	for _, s := range [...]*shelf{&a.rollover, &a.bundles} {
 		for i := range s {
-			if offers[i].service == t.service {
-				taken := min(left, s[i].units)
+			if offers[i].service == service {
+				taken := min(units, s[i].units)
 				s[i].units -= taken
-				left -= taken
+				units -= taken
 			}
 		}
 	}
-	return t.cost(units - covered)
 }
 
 // pay spends x billionths.
@@ -142,11 +173,11 @@ func (a *account) prepay(t terms, units int64) bool {
 }
 
 // settle pays for units that were already used, as far as the balance goes.
-func (a *account) settle(t terms, units int64) {
-	due := a.use(t, units)
-	paid := min(due, a.balance)
+func (a *account) settle(t terms, d draw) {
+	owed := min(a.use(t, d.rest), d.ceiling)
+	paid := min(owed, a.balance)
 	a.pay(paid)
-	a.overrun = min(a.overrun+up(due-paid)*micro, maxOverrun)
+	a.overrun = min(a.overrun+up(owed-paid)*micro, maxOverrun)
 }
 
 func (a *account) hasRoom(millionths int64) bool {
@@ -187,11 +218,12 @@ func (a *account) describe(name string) *AccountReply {
 		Spent: down(a.spent), SpentFraction: a.spent % micro,
 		Sent: down(a.sent), Overrun: down(a.overrun),
 		VoiceUsed: a.used[voice-1], SMSUsed: a.used[sms-1], DataUsed: a.used[data-1],
-		Points: a.points, OpenedAt: a.openedAt, ToppedUpAt: a.toppedUpAt, Pooled: a.pooled,
+		Points: a.points, OpenedAt: a.openedAt, ToppedUpAt: a.toppedUpAt, Pooled: a.pooled, Dated: a.dated,
 		Bundles: a.bundles.list(), Rollover: a.rollover.list(), Sessions: slices.Clone(a.sessions()),
 	}
 	for _, v := range a.reservations {
-		r.Reservations = append(r.Reservations, Reservation{v.id, v.service, v.bundled, down(v.held), v.expires})
+		v.Held = down(v.Held)
+		r.Reservations = append(r.Reservations, Reservation(v))
 	}
 	if a.origin != nil {
 		n, _ := number(name)

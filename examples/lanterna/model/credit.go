@@ -3,8 +3,9 @@ package model
 import "slices"
 
 const (
-	maxServices = 16
-	grantLife   = 150
+	maxServices     = 64
+	maxOfOneSession = 32 // reservations
+	grantLife       = 150
 )
 
 // size is what credit control counts for one priced unit: data is priced by the kilobyte and counted in octets.
@@ -22,6 +23,7 @@ func whole(service uint8, x int64) int64 { return (x + size(service) - 1) / size
 type entry struct {
 	terms
 	group      uint32
+	part       uint64
 	used, want int64
 }
 
@@ -37,7 +39,7 @@ func (c *command) creditControl(args *CreditControlArgs) Answer {
 	}
 	reply := &CreditControlReply{}
 	if args.Kind == "event" {
-		reply.Grants, reason = event(&a, entries)
+		reply.Grants, reason = c.event(&a, args, entries)
 	} else {
 		reply.Grants, reason = c.request(&a, args, entries)
 		reply.ValidFor = grantLife
@@ -48,6 +50,7 @@ func (c *command) creditControl(args *CreditControlArgs) Answer {
 	if c.trips(args.Account, args.Session+uint64(args.Number)) {
 		return failed()
 	}
+	a.dated = max(a.dated, args.Made)
 	c.ledger.store(args.Account, &a)
 	reply.Charged, reply.Balance = c.charged(&a), down(a.balance)
 	return ok(reply)
@@ -75,12 +78,19 @@ func (c *command) entries(args *CreditControlArgs) ([]entry, string) {
 		if min(u.Used, u.Want) < 0 || max(u.Used, u.Want) > maxUnits*size(t.service) || isEvent && u.Want == 0 {
 			return nil, "bad_units"
 		}
-		entries[i] = entry{t, u.Group, u.Used, u.Want}
+		entries[i] = entry{t, u.Group, u.Part, u.Used, u.Want}
 	}
 	return entries, ""
 }
 
-func event(a *account, entries []entry) ([]Grant, string) {
+func (c *command) mayBeCopy(a *account, args *CreditControlArgs) bool {
+	return args.Made > 0 && args.Made <= c.now-int64(args.Kept) && args.Made <= a.dated
+}
+
+func (c *command) event(a *account, args *CreditControlArgs, entries []entry) ([]Grant, string) {
+	if c.mayBeCopy(a, args) {
+		return nil, "too_late"
+	}
 	grants := make([]Grant, len(entries))
 	for i, e := range entries {
 		if !a.prepay(e.terms, whole(e.service, e.want)) {
@@ -93,69 +103,110 @@ func event(a *account, entries []entry) ([]Grant, string) {
 
 // request runs one request of a session.
 func (c *command) request(a *account, args *CreditControlArgs, entries []entry) ([]Grant, string) {
-	list := a.sessions().heardLately(c.now)
-	var s Session
-	var opened, repeat bool
+	list := slices.Clone(a.sessions())
+	s := Session{ID: args.Session, Latest: args.Number}
+	var opened, stray bool
 	switch i := slices.IndexFunc(list, func(s Session) bool { return s.ID == args.Session }); {
 	case i >= 0:
-		s = list.take(i)
-		if repeat = args.Number == s.Latest; !repeat {
-			if reason := s.place(args.Number); reason != "" {
-				return nil, reason
+		if s = list.take(i); args.Number == s.Latest {
+			for i := range entries {
+				entries[i].used = 0
 			}
+		} else if reason := s.place(args.Number); reason != "" {
+			return nil, reason
 		}
+	case c.mayBeCopy(a, args):
+		return nil, "too_late"
 	case args.Kind != "initial":
-		return nil, "unknown_session"
+		if args.Made <= 0 || !slices.ContainsFunc(entries, func(e entry) bool { return e.used > 0 }) {
+			return nil, "unknown_session"
+		}
+		s.Closed, stray = true, true
 	case !list.makeRoom(a.creditLimit(), c.now):
 		return nil, "too_many_sessions"
 	default:
-		s, opened = Session{ID: args.Session, Slot: list.nextSlot(), Latest: args.Number}, true
+		opened = true
 	}
-	s.Heard = c.now
-	s.Closed = s.Closed || args.Kind == "termination"
+	s.Heard, s.Closed = c.now, s.Closed || args.Kind == "termination"
 
-	overtaken := args.Number < s.Latest // so what is reserved may cover a later request's grant
-	a.release(func(r reservation) bool {
-		if s.Closed {
-			return uint32(r.id>>32) == uint32(s.Slot)
-		}
-		return !overtaken && slices.ContainsFunc(entries, func(e entry) bool { return r.id == s.reservationID(e.group) })
-	})
-	if !repeat {
-		for _, e := range entries {
-			if e.service == data {
-				e.used = s.kilobytes(e.used)
-			}
-			a.settle(e.terms, e.used)
-		}
+	draws := make([]draw, len(entries))
+	for i, e := range entries {
+		draws[i] = a.drawFor(&s, args.Number, e)
+	}
+	a.releaseFor(s, args.Number, entries)
+	for i, e := range entries {
+		a.settle(e.terms, draws[i])
 	}
 	grants := make([]Grant, len(entries))
 	for i, e := range entries {
-		if !s.Closed && e.want > 0 {
-			grants[i] = c.grant(a, s.reservationID(e.group), e)
+		switch {
+		case e.want == 0:
+		case stray:
+			grants[i].Refusal = "unknown_session"
+		case !s.Closed:
+			grants[i] = c.grant(a, s, args.Number, e)
 		}
 	}
-	list.putLast(s)
-	a.remembered = &list
+	if !stray {
+		list.putLast(s, c.now)
+		a.remembered = &list
+	}
 	if opened {
 		return grants, refusalToOpen(entries, grants)
 	}
 	return grants, ""
 }
 
+// drawFor draws what an entry of the request with this number has used.
+func (a *account) drawFor(s *Session, number uint32, e entry) draw {
+	n := e.used
+	if e.service == data {
+		n = s.kilobytes(e.used)
+	}
+	candidate := func(r reservation) bool {
+		return s.owns(r) && r.Group == e.group && r.Service == e.service && r.Number <= number
+	}
+	withPart := func(part uint64) func(reservation) bool {
+		return func(r reservation) bool { return candidate(r) && r.Part == part }
+	}
+	switch {
+	case slices.ContainsFunc(a.reservations, withPart(e.part)):
+		return a.draw(e.terms, n, withPart(e.part))
+	case e.part == 0:
+		return a.draw(e.terms, n, candidate)
+	}
+	return a.draw(e.terms, n, withPart(0))
+}
+
+// releaseFor ends the reservations that a request has reported on, and removes those that no other may still report on.
+func (a *account) releaseFor(s Session, number uint32, entries []entry) {
+	a.reservations = slices.Clone(a.reservations)
+	for i, r := range a.reservations {
+		reported := r.Number <= number && slices.ContainsFunc(entries, func(e entry) bool { return e.group == r.Group && e.part == r.Part })
+		if s.owns(r) && (s.Closed || reported) {
+			a.reservations[i].Ended = true
+		}
+	}
+	a.release(func(r reservation) bool { return s.owns(r) && r.Ended && !s.awaitsOneAfter(r.Number) })
+}
+
 // grant reserves as much of what an entry wants as the account can cover.
-func (c *command) grant(a *account, id uint64, e entry) Grant {
-	if len(a.reservations) >= a.creditLimit() {
+func (c *command) grant(a *account, s Session, number uint32, e entry) Grant {
+	owned := 0
+	for _, r := range a.reservations {
+		if s.owns(r) {
+			owned++
+		}
+	}
+	if len(a.reservations) >= a.creditLimit() || owned >= maxOfOneSession {
 		return Grant{Refusal: "too_many_reservations"}
 	}
-	free := a.free(e.terms)
-	most := free + a.available()*micro/e.rate
+	most := a.free(e.terms) + a.available()*micro/e.rate
 	if most == 0 {
 		return Grant{Refusal: "insufficient_funds"}
 	}
-	n := min(whole(e.service, e.want), most)
-	bundled := min(n, free)
-	a.hold(id, e.terms, bundled, n-bundled, c.now)
+	r := reservation{ID: s.ID, Session: true, Group: e.group, Part: e.part, Number: number}
+	n := a.reserve(r, e.terms, whole(e.service, e.want), c.now)
 	return Grant{Units: min(e.want, n*size(e.service)), Final: n == most}
 }
 

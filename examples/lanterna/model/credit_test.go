@@ -7,11 +7,21 @@ import (
 
 // cc is a request for the account "a", at home.
 func cc(kind string, session uint64, number uint32, services ...ServiceUse) *CreditControlArgs {
-	return &CreditControlArgs{"a", kind, session, number, "", services}
+	return &CreditControlArgs{"a", kind, session, number, "", services, 0, 0}
 }
 
-func texts(used, want int64) ServiceUse  { return ServiceUse{1, "sms", used, want} }
-func octets(used, want int64) ServiceUse { return ServiceUse{2, "data", used, want} }
+func texts(used, want int64) ServiceUse  { return ServiceUse{1, "sms", used, want, 0} }
+func octets(used, want int64) ServiceUse { return ServiceUse{2, "data", used, want, 0} }
+
+// cover is a reservation that was made at noon, at v1's rate for texts.
+func cover(session uint64, number uint32, bought int64) Reservation {
+	return Reservation{ID: session, Service: sms, Bought: bought, Rate: 40e6, Held: bought * 40_000, Expires: noon + 300, Session: true, Group: 1, Number: number}
+}
+
+func dated(made int64, args *CreditControlArgs) *CreditControlArgs {
+	args.Made, args.Kept = made, 300
+	return args
+}
 
 func granted(charged, balance int64, grants ...Grant) *CreditControlReply {
 	return &CreditControlReply{grants, 150, charged, balance}
@@ -33,10 +43,10 @@ func TestCreditControlChecksComeInOrder(t *testing.T) {
 	s := newStory(t)
 	s.do(&TopupArgs{"a", 7})
 	fax := ServiceUse{Service: "fax", Used: -1}
-	tooMany := slices.Repeat([]ServiceUse{fax}, 17)
+	tooMany := slices.Repeat([]ServiceUse{fax}, 65)
 	s.declines(&CreditControlArgs{Account: "c"}, "unknown_account")
-	s.declines(&CreditControlArgs{"a", "", 1, 0, "moon", tooMany}, "unknown_kind")
-	s.declines(&CreditControlArgs{"a", "update", 1, 0, "moon", tooMany}, "unknown_zone")
+	s.declines(&CreditControlArgs{"a", "", 1, 0, "moon", tooMany, 0, 0}, "unknown_kind")
+	s.declines(&CreditControlArgs{"a", "update", 1, 0, "moon", tooMany, 0, 0}, "unknown_zone")
 	s.declines(cc("update", 1, 0, tooMany...), "bad_services")
 	s.declines(cc("event", 1, 0), "bad_services")
 	s.declines(cc("update", 1, 0, tooMany[1:]...), "unknown_service")
@@ -62,14 +72,17 @@ func TestASessionSpendsBundlesThenMoney(t *testing.T) {
 	s := newStory(t)
 	s.do(&TopupArgs{"a", 4_100_000}, &BuyArgs{"a", "text-month"})
 	s.ok(cc("initial", 9, 0, texts(0, 501), octets(0, 1500)), granted(0, 100_000, Grant{Units: 501}, Grant{Units: 1500}))
-	s.same(s.account("a").Reservations, []Reservation{{1<<32 | 1, 2, 500, 40_000, noon + 300}, {1<<32 | 2, 3, 0, 20, noon + 300}})
+	s.same(s.account("a").Reservations, []Reservation{
+		{ID: 9, Service: sms, Bundled: 500, Bought: 1, Rate: 40e6, Held: 40_000, Expires: noon + 300, Session: true, Group: 1},
+		{ID: 9, Service: data, Bought: 2, Rate: 9750, Held: 20, Expires: noon + 300, Session: true, Group: 2},
+	})
 	s.ok(cc("update", 9, 1, texts(501, 5)), granted(40_000, 60_000, Grant{Units: 1, Final: true}))
 	s.ok(cc("update", 9, 2, texts(2, 1)), granted(60_000, 0, Grant{Refusal: "insufficient_funds"}))
 	s.same(s.account("a").Overrun, int64(20_000))
 	s.same(len(s.account("a").Reservations), 1) // the group that no update named
 	s.ok(cc("termination", 9, 3, texts(0, 1)), granted(0, 0, Grant{}))
 	s.same(len(s.account("a").Reservations), 0)
-	s.same(s.account("a").Sessions, []Session{{ID: 9, Slot: 1, Latest: 3, Heard: noon, Closed: true}})
+	s.same(s.account("a").Sessions, []Session{{ID: 9, Latest: 3, Heard: noon, Closed: true}})
 }
 
 func TestAGrantOfAllThatIsLeftIsFinal(t *testing.T) {
@@ -117,11 +130,47 @@ func TestAnOvertakenRequestLeavesALaterGrantCovered(t *testing.T) {
 	s := newStory(t)
 	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0), cc("update", 1, 4, texts(0, 10)))
 	s.ok(cc("update", 1, 1, texts(1, 2)), granted(40_000, 960_000, Grant{Units: 2}))
-	s.same(s.account("a").Reservations, []Reservation{{1<<32 | 1, 2, 0, 400_000, noon + 300}, {1<<32 | 1, 2, 0, 80_000, noon + 300}})
+	s.same(s.account("a").Reservations, []Reservation{cover(1, 4, 10), cover(1, 1, 2)})
 	s.do(cc("update", 1, 5, texts(0, 1)))
-	s.same(len(s.account("a").Reservations), 1)
-	s.do(cc("termination", 1, 2)) // closing releases everything, however late
+	ended := cover(1, 1, 2)
+	ended.Ended = true // and kept, since 2 or 3 may still report on it
+	s.same(s.account("a").Reservations, []Reservation{ended, cover(1, 5, 1)})
+	s.do(cc("termination", 1, 2))
+	s.same(s.account("a").Reservations, []Reservation{ended})
+	s.do(cc("update", 1, 3))
 	s.same(len(s.account("a").Reservations), 0)
+}
+
+func TestAGrantKeepsItsTerms(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 80_000}, cc("initial", 1, 0, texts(0, 2)))
+	for id := range uint64(5) { // these neither draw on it nor push it out
+		s.do(&TopupArgs{"a", 10}, &UsageArgs{"a", id, "data", 0, 1, ""})
+	}
+	abroad := cc("termination", 1, 1, texts(2, 0))
+	abroad.Zone = "world"
+	s.ok(abroad, granted(80_000, 50, Grant{}))
+	s.same(s.account("a").Overrun, int64(0))
+}
+
+func TestEachPartOfAGroupHasItsOwnCover(t *testing.T) {
+	s := newStory(t)
+	part := func(part uint64, used, want int64) ServiceUse { return ServiceUse{1, "sms", used, want, part} }
+	s.do(&TopupArgs{"a", 120_000}, cc("initial", 1, 0, part(7, 0, 2), part(8, 0, 1)))
+	s.ok(cc("update", 1, 1, part(8, 1, 5)), granted(40_000, 80_000, Grant{Refusal: "insufficient_funds"}))
+}
+
+func TestADatedRequestIsChargedOnce(t *testing.T) {
+	s := newStory(t)
+	event, stray := dated(noon, cc("event", 1, 0, texts(0, 1))), dated(noon+1, cc("update", 2, 3, texts(1, 1)))
+	s.do(&TopupArgs{"a", 1e6}, event)
+	s.now += day
+	s.declines(event, "too_late")
+	s.declines(dated(noon, cc("initial", 3, 0)), "too_late")
+	s.declines(dated(noon+1, cc("update", 2, 3, texts(0, 1))), "unknown_session")
+	s.ok(stray, granted(40_000, 920_000, Grant{Refusal: "unknown_session"}))
+	s.declines(stray, "too_late")
+	s.same(len(s.account("a").Sessions), 0)
 }
 
 func TestASessionThatGetsNothingIsNotOpened(t *testing.T) {
@@ -137,7 +186,7 @@ func TestOnlyASilentSessionMakesWay(t *testing.T) {
 		s := newStory(t)
 		s.do(&TopupArgs{"a", 1e6}, &ProvisionArgs{Count: 1, PooledEvery: 1})
 		request := func(kind string, id uint64, services ...ServiceUse) *CreditControlArgs {
-			return &CreditControlArgs{name, kind, id, 0, "", services}
+			return &CreditControlArgs{name, kind, id, 0, "", services, 0, 0}
 		}
 		s.do(request("initial", 0, octets(0, 1), texts(0, 1)))
 		for id := uint64(1); id < limit-1; id++ {
@@ -162,14 +211,16 @@ func TestSessionsAreForgotten(t *testing.T) {
 		s.do(cc("initial", id, 0), cc("termination", id, 1))
 	}
 	s.same(s.sessionIDs(), []uint64{9, 1, 2, 3, 4})
-	s.now += day - 1
-	s.do(cc("update", 9, 1))
-	s.now++
-	s.declines(cc("termination", 4, 1), "unknown_session")
-	s.do(&TopupArgs{"a", 1e6}, cc("event", 0, 0, texts(0, 1)))
-	s.same(s.sessionIDs(), []uint64{1, 2, 3, 4, 9})
-	s.do(cc("initial", 4, 0))
-	s.same(s.account("a").Sessions, []Session{{ID: 9, Slot: 1, Latest: 1, Heard: s.now - 1}, {ID: 4, Slot: 2, Heard: s.now}})
+	s.now += 100 * day // silence alone forgets none
+	s.do(cc("update", 9, 1), cc("termination", 4, 1))
+	s.declines(cc("termination", 0, 1), "unknown_session")
+
+	// One that has skipped a number outlasts those that are complete.
+	s.do(cc("initial", 5, 0), cc("termination", 5, 2))
+	for id := uint64(10); id < 14; id++ {
+		s.do(cc("initial", id, 0), cc("termination", id, 1))
+	}
+	s.same(s.sessionIDs(), []uint64{9, 5, 11, 12, 13})
 }
 
 func TestASessionOutlivesUpgrades(t *testing.T) {

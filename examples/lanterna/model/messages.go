@@ -177,6 +177,7 @@ type AccountReply struct {
 	Rollover     []Bundle      `json:"rollover"`
 	Reservations []Reservation `json:"reservations"`
 	Sessions     []Session     `json:"sessions"`
+	Dated        int64         `json:"dated"`
 }
 
 // Bundle is one entry of an account's bundles or rollover.
@@ -186,19 +187,27 @@ type Bundle struct {
 	Expires int64 `json:"expires"`
 }
 
-// Reservation is what one session has set aside: Bundled units and Held money.
+// Reservation covers one grant, with Bundled units and Held money, and keeps the terms on which it was made.
 type Reservation struct {
 	ID      uint64 `json:"id"`
 	Service uint8  `json:"service"`
 	Bundled int64  `json:"bundled"`
 	Held    int64  `json:"held"`
 	Expires int64  `json:"expires"`
+	Bought  int64  `json:"bought"`
+	Rate    int64  `json:"rate"` // in billionths
+
+	// Only those of credit control have these.
+	Session bool   `json:"session"`
+	Group   uint32 `json:"group"`
+	Part    uint64 `json:"part"`
+	Number  uint32 `json:"number"`
+	Ended   bool   `json:"ended"`
 }
 
 // Session is what an account remembers of one credit-control session.
 type Session struct {
 	ID      uint64 `json:"id"`
-	Slot    uint64 `json:"slot"`    // the upper half of its reservations' ids
 	Latest  uint32 `json:"latest"`  // the highest request number that has run
 	Missing uint64 `json:"missing"` // bit i is set while the number Latest-1-i has been skipped
 	Spare   int64  `json:"spare"`   // octets paid for and not yet used
@@ -229,6 +238,8 @@ type CreditControlArgs struct {
 	Number   uint32       `json:"number"`
 	Zone     string       `json:"zone"`
 	Services []ServiceUse `json:"services"`
+	Made     int64        `json:"made"`
+	Kept     uint32       `json:"kept"`
 }
 
 // ServiceUse reports what one rating group used, and asks for more. Data is counted in octets.
@@ -237,6 +248,7 @@ type ServiceUse struct {
 	Service string `json:"service"`
 	Used    int64  `json:"used"`
 	Want    int64  `json:"want"`
+	Part    uint64 `json:"part"`
 }
 
 // CreditControlReply answers CreditControlArgs, with a grant for each of its services.

@@ -95,12 +95,15 @@ func (c *command) usage(args *UsageArgs) Answer {
 	if args.Used < 0 || args.Used > maxUnits || args.Want < 0 || args.Want > maxUnits {
 		return decline("bad_units")
 	}
-	a.release(func(r reservation) bool { return r.id == args.ID })
-	a.settle(t, args.Used)
+	own := func(r reservation) bool { return !r.Session && r.ID == args.ID }
+	d := a.draw(t, args.Used, func(r reservation) bool { return own(r) && r.Service == t.service })
+	a.release(own)
+	a.settle(t, d)
 
 	var granted int64
 	if args.Want > 0 {
-		granted = c.reserve(&a, t, args)
+		a.makeRoomForUsage()
+		granted = a.reserve(reservation{ID: args.ID}, t, args.Want, c.now)
 		if granted == 0 && args.Used == 0 {
 			return decline("insufficient_funds")
 		}
@@ -112,17 +115,17 @@ func (c *command) usage(args *UsageArgs) Answer {
 	return ok(&UsageReply{Granted: granted, Charged: c.charged(&a), Balance: down(a.balance)})
 }
 
-// reserve sets aside as many of the wanted units as the account can cover.
-func (c *command) reserve(a *account, t terms, args *UsageArgs) (granted int64) {
-	if len(a.reservations) >= a.maxReservations() {
-		a.reservations = a.reservations[1:]
+// makeRoomForUsage removes the first reservation of usage, if there are too many. Those of sessions do not count.
+func (a *account) makeRoomForUsage() {
+	var ids []uint64
+	for _, r := range a.reservations {
+		if !r.Session {
+			ids = append(ids, r.ID)
+		}
 	}
-	bundled := min(args.Want, a.free(t))
-	bought := min(args.Want-bundled, a.available()*micro/t.rate)
-	if bundled+bought > 0 {
-		a.hold(args.ID, t, bundled, bought, c.now)
+	if len(ids) >= a.maxReservations() {
+		a.release(func(r reservation) bool { return !r.Session && r.ID == ids[0] })
 	}
-	return bundled + bought
 }
 
 func (c *command) buy(args *BuyArgs) Answer {

@@ -154,7 +154,7 @@ func TestReservationsHoldUnitsAndMoney(t *testing.T) {
 	s := newStory(t)
 	s.do(&TopupArgs{"a", 4_100_000}, &BuyArgs{"a", "text-month"})
 	s.ok(&UsageArgs{"a", 1, "sms", 0, 600, ""}, &UsageReply{502, 0, 100_000})
-	s.same(s.account("a").Reservations, []Reservation{{1, 2, 500, 80_000, noon + 300}})
+	s.same(s.account("a").Reservations, []Reservation{{ID: 1, Service: sms, Bundled: 500, Bought: 2, Rate: 40e6, Held: 80_000, Expires: noon + 300}})
 	s.now += 299
 	s.expect(&ChargeArgs{"a", "sms", 1, ""}, declined("insufficient_funds", &ChargeReply{0, 100_000}))
 	s.ok(&UsageArgs{"a", 2, "sms", 3, 1, ""}, &UsageReply{0, 100_000, 0}) // paid even from held money

@@ -3,9 +3,8 @@ package model
 import "slices"
 
 const (
-	sessionLife = day // how long a silent session is remembered
-	maxClosed   = 4   // closed sessions that an account remembers
-	window      = 64  // request numbers below the latest that may still arrive
+	maxClosed = 4  // closed sessions that an account remembers
+	window    = 64 // request numbers below the latest that may still arrive
 )
 
 // sessions are an account's credit-control sessions, least recently heard first.
@@ -17,17 +16,6 @@ func (a *account) creditLimit() int {
 		return 256
 	}
 	return 32
-}
-
-// heardLately returns a new list of the sessions that are still remembered, with room for one more.
-func (list sessions) heardLately(now int64) sessions {
-	kept := make(sessions, 0, len(list)+1)
-	for _, s := range list {
-		if now < s.Heard+sessionLife {
-			kept = append(kept, s)
-		}
-	}
-	return kept
 }
 
 // count returns the number of closed sessions, or of open ones, and the place of the first.
@@ -60,20 +48,16 @@ func (list *sessions) makeRoom(limit int, now int64) bool {
 	return true
 }
 
-func (list sessions) nextSlot() uint64 {
-	var highest uint64
-	for _, s := range list {
-		highest = max(highest, s.Slot)
-	}
-	return highest + 1
-}
-
-// putLast adds the session that was just heard.
-func (list *sessions) putLast(s Session) {
-	*list = append(*list, s)
-	if closed, first := list.count(true); closed > maxClosed {
+// putLast adds the session that was just heard, and forgets another if too many are closed.
+func (list *sessions) putLast(s Session, now int64) {
+	if closed, first := list.count(true); s.Closed && closed >= maxClosed {
+		done := func(s Session) bool { return s.Closed && (s.Missing == 0 || s.Heard+reservationLife <= now) }
+		if i := slices.IndexFunc(*list, done); i >= 0 {
+			first = i
+		}
 		list.take(first)
 	}
+	*list = append(*list, s)
 }
 
 // place notes that a request other than the latest has run, or returns the reason why it may not.
@@ -104,4 +88,14 @@ func (s *Session) kilobytes(octets int64) int64 {
 	return n
 }
 
-func (s *Session) reservationID(group uint32) uint64 { return s.Slot<<32 | uint64(group) }
+func (s *Session) owns(r reservation) bool { return r.Session && r.ID == s.ID }
+
+// awaitsOneAfter reports whether a request with a higher number has been skipped.
+func (s *Session) awaitsOneAfter(number uint32) bool {
+	for i := range int64(window) {
+		if s.Missing&(1<<i) != 0 && int64(s.Latest)-1-i > int64(number) {
+			return true
+		}
+	}
+	return false
+}

@@ -30,8 +30,7 @@ func (a *account) balance() int64 { return a.down(a.Balance) }
 
 // available is the money that no reservation holds.
 func (a *account) available() int64 {
-	_, held := a.reserved(0)
-	return a.availableBeside(held)
+	return a.availableBeside(a.reserved().held)
 }
 
 func (a *account) availableBeside(held int64) int64 { return a.down(max(0, a.Balance-held)) }

@@ -65,7 +65,7 @@ func TestEachNumberIsChargedOnceInAnyOrder(t *testing.T) {
 	ask(book, "update", 7, 2, seconds(8, 10)).OK(credit(12_000, 977_500, tariff.Grant{}))
 	ask(book, "termination", 7, 4, seconds(4, 0)).OK(credit(0, 977_500, tariff.Grant{}))
 	book.Advance(day)
-	ask(book, "termination", 7, 4, seconds(4, 0)).Declined("unknown_session")
+	ask(book, "termination", 7, 4, seconds(4, 0)).OK(credit(0, 977_500, tariff.Grant{}))
 	if got := ada(book).VoiceUsed; got != 15 {
 		t.Errorf("15 seconds were counted as %d", got)
 	}

@@ -15,6 +15,7 @@ type layout1 struct {
 	Received, Refunded, Sent     int64
 	Overrun                      int64     // usage that Balance could not pay for
 	Sessions                     []Session // least recently heard first
+	Dated                        uint32    // when the network made the newest request of credit control that has run
 }
 
 // layout2 keeps all money in billionths, and adds what was left of expired bundles.
@@ -51,13 +52,22 @@ type Bundle struct {
 	Expires int64
 }
 
-// A Reservation sets units and money aside for a session until its next report.
+// A Reservation sets units and money aside for a grant until it is reported on, and keeps its terms.
 type Reservation struct {
-	ID      uint64
+	ID      uint64 // of a usage, or of a session
 	Service uint8
 	Bundled int64 // units of the account's bundles
 	Held    int64 // money
 	Expires int64
+	Bought  int64 // the units that Held is for
+	Rate    int64 // their price, in billionths in every layout
+
+	// The rest is zero unless credit control made it.
+	Session bool
+	Group   uint32
+	Part    uint64
+	Number  uint32 // of the request that it was granted to
+	Ended   bool   // it is kept only for a report that may have been overtaken
 }
 
 func (r *layout1) account() account { return account{layout1: r, micro: 1} }

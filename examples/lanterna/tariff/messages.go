@@ -35,6 +35,8 @@ type CreditRequest struct {
 	Number   uint32 // within the session
 	Zone     string
 	Services []ServiceUse
+	Made     uint32 // when the network made it, or 0 if it does not say
+	Kept     uint32 // for how many seconds its receipt answers a copy
 }
 
 // A ServiceUse is what a rating group has used since its last report, and what it wants next.
@@ -42,6 +44,7 @@ type ServiceUse struct {
 	Group      uint32
 	Service    string
 	Used, Want int64
+	Part       uint64 // which of the group's services, or 0 for all of it
 }
 
 // Credit answers a CreditRequest.
@@ -102,6 +105,7 @@ type Statement struct {
 	Bundles, Rollover []Bundle
 	Reservations      []Reservation
 	Sessions          []Session
+	Dated             uint32
 }
 
 // statement spoils the account: it rounds the reservations in place.
@@ -121,6 +125,7 @@ func (a *account) statement(layout uint32) Statement {
 		Bundles:      a.Bundles,
 		Reservations: a.Reservations,
 		Sessions:     a.Sessions,
+		Dated:        a.Dated,
 	}
 	if a.rollover != nil {
 		s.Rollover = *a.rollover

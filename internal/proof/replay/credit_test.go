@@ -24,6 +24,7 @@ func TestCreditControlAgreesWithTheModel(t *testing.T) {
 		"unknown_kind", "bad_services", "unknown_session", "too_many_sessions", "session_closed", "repeated",
 		"too_many_reservations", "a grant refused with too_many_reservations", "a grant refused with insufficient_funds",
 		"a final grant", "a skipped number", "spare octets", "256 sessions", "256 reservations",
+		"too_late", "a grant refused with unknown_session", "an ended reservation",
 		"a session across a conversion", "a failed request",
 	} {
 		if h.seen[want] == 0 {
@@ -49,6 +50,7 @@ func (r *recorder) tradeCredit() {
 		case n < 100:
 			r.call(g.call())
 		default:
+			g.now = r.now / int64(time.Second)
 			r.request(g.next())
 		}
 	}
@@ -113,6 +115,7 @@ func (r *recorder) noticeGrants(grants []model.Grant) {
 // late and some never. Like the customers, it never looks at an answer.
 type gateway struct {
 	*customers
+	now     int64                      // in seconds
 	live    []*session                 // oldest first
 	delayed []*model.CreditControlArgs // made, and not yet delivered
 	recent  []*model.CreditControlArgs // delivered, oldest first
@@ -128,7 +131,7 @@ type session struct {
 
 func (g *gateway) open(account string) *session {
 	_, zone, _ := g.use()
-	s := &session{account: account, zone: zone, id: g.Uint64(), groups: g.groups(oneOf(g.customers, 1, 1, 1, 2, 3, g.IntN(18)))}
+	s := &session{account: account, zone: zone, id: g.Uint64(), groups: g.groups(oneOf(g.customers, 1, 1, 1, 2, 3, g.IntN(18), g.IntN(70)))}
 	if g.IntN(10) == 0 {
 		s.id = g.Uint64N(3) // so that some ids are used again
 		s.number = oneOf[uint32](g.customers, 0, 1, 70, math.MaxUint32-3)
@@ -142,6 +145,7 @@ func (g *gateway) groups(n int) []model.ServiceUse {
 	for i := range groups {
 		groups[i].Service = oneOf(g.customers, "voice", "sms", "data", "data")
 		groups[i].Group = oneOf(g.customers, uint32(i), uint32(i), uint32(i), 0, math.MaxUint32)
+		groups[i].Part = oneOf[uint64](g.customers, 0, 0, 1, math.MaxUint64)
 	}
 	return groups
 }
@@ -196,6 +200,12 @@ func (g *gateway) fresh() *model.CreditControlArgs {
 // continues makes a session's next request, for most of its groups.
 func (g *gateway) continues(s *session, kind string) *model.CreditControlArgs {
 	args := &model.CreditControlArgs{Account: s.account, Kind: kind, Session: s.id, Number: s.number, Zone: s.zone}
+	if g.IntN(2) == 0 {
+		args.Made, args.Kept = g.now-oneOf[int64](g.customers, 0, 0, 0, 299, 300, 3600), oneOf[uint32](g.customers, 300, 300, 0, 7200)
+	}
+	if g.IntN(20) == 0 { // it is roaming now
+		_, s.zone, _ = g.use()
+	}
 	for _, u := range s.groups {
 		if g.IntN(8) == 0 && len(s.groups) < 16 {
 			continue
@@ -203,6 +213,9 @@ func (g *gateway) continues(s *session, kind string) *model.CreditControlArgs {
 		u.Used, u.Want = g.units(u.Service), g.units(u.Service)
 		if kind == "initial" && g.IntN(5) > 0 {
 			u.Used = 0
+		}
+		if g.IntN(20) == 0 {
+			u.Part = g.Uint64N(2)
 		}
 		if g.IntN(400) == 0 {
 			u.Service = "fax"

@@ -198,10 +198,11 @@ func (r *recorder) notice(a *model.AccountReply) {
 		"a fraction":  a.BalanceFraction > 0,
 		"a rollover":  len(a.Rollover) > 1,
 
-		"256 reservations": len(a.Reservations) == 256,
-		"256 sessions":     len(a.Sessions) >= 256,
-		"a skipped number": slices.ContainsFunc(a.Sessions, func(s model.Session) bool { return s.Missing != 0 }),
-		"spare octets":     slices.ContainsFunc(a.Sessions, func(s model.Session) bool { return s.Spare > 0 }),
+		"256 reservations":     len(a.Reservations) == 256,
+		"256 sessions":         len(a.Sessions) >= 256,
+		"a skipped number":     slices.ContainsFunc(a.Sessions, func(s model.Session) bool { return s.Missing != 0 }),
+		"an ended reservation": slices.ContainsFunc(a.Reservations, func(r model.Reservation) bool { return r.Ended }),
+		"spare octets":         slices.ContainsFunc(a.Sessions, func(s model.Session) bool { return s.Spare > 0 }),
 	} {
 		if met {
 			r.seen[rarity]++

@@ -25,6 +25,7 @@ type options struct {
 	Number  uint32        `placeholder:"N" help:"The CC-Request-Number, which starts at 0 in each session."`
 	Used    int64         `placeholder:"N" help:"What was used since the last request."`
 	Want    int64         `placeholder:"N" help:"What is wanted next."`
+	Made    time.Time     `placeholder:"TIME" help:"The Event-Timestamp, such as 2027-01-05T12:00:00Z. A copy must repeat it."`
 	Gateway string        `default:"127.0.0.1:3868" placeholder:"HOST:PORT" help:"Where to send it, over plain TCP (default ${default})."`
 	Host    string        `default:"ccr.lanterna.example" placeholder:"NAME" help:"The Origin-Host (default ${default})."`
 	Timeout time.Duration `default:"1m" placeholder:"TIME" help:"How long to wait (default ${default})."`
@@ -80,10 +81,14 @@ func (o *options) request() *credit.Request {
 	if o.Used > 0 {
 		entry.Used = credit.Amount(o.Used, service.unit)
 	}
-	return &credit.Request{
+	r := &credit.Request{
 		Session: o.Session, Kind: kinds[o.Type], Number: o.Number, Subscriber: o.Subscriber, Context: service.context,
 		Services: []credit.Service{entry}, WantsReceipt: true,
 	}
+	if !o.Made.IsZero() {
+		r.Made = uint32(o.Made.Unix())
+	}
+	return r
 }
 
 func (o *options) print(answer credit.Answer) {

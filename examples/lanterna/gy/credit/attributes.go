@@ -3,7 +3,11 @@
 package credit
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"math"
+	"slices"
 
 	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
@@ -19,6 +23,7 @@ var (
 	requestNumber   = diameter.Define(0, avp.CCRequestNumber, diameter.Uint32)
 	requestedAction = diameter.Define(0, avp.RequestedAction, diameter.Uint32)
 	serviceContext  = diameter.Define(0, avp.ServiceContextID, diameter.Text)
+	eventTimestamp  = diameter.Define(0, avp.EventTimestamp, diameter.Uint32)
 	sessionFailover = diameter.Define(0, avp.CCSessionFailover, diameter.Uint32)
 	failureHandling = diameter.Define(0, avp.CreditControlFailureHandling, diameter.Uint32)
 
@@ -149,6 +154,21 @@ func (l Label) Group() uint32 {
 		return uint32(l.names.Number(ratingGroup))
 	}
 	return uint32(l.names.Number(serviceID))
+}
+
+// Part tells apart the labels of one Group, each of which has a quota of its own (RFC 8506, section 8.16).
+// It is 0 for one that names no service, and otherwise a hash of what it names, in any order.
+func (l Label) Part() uint64 {
+	var services []uint64
+	for id := range l.names.All(serviceID) {
+		services = append(services, diameter.AVPs{id}.Number(serviceID))
+	}
+	if len(services) == 0 {
+		return 0
+	}
+	slices.Sort(services)
+	hash := sha256.Sum256(fmt.Append(nil, l.names.Has(ratingGroup), services))
+	return binary.BigEndian.Uint64(hash[:])
 }
 
 func readLabel(entry diameter.AVPs) (l Label) {

@@ -52,6 +52,8 @@ type Request struct {
 	Context    string
 	Network    string // the MCC and MNC of the serving network, if they are given
 	Services   []Service
+	// Made is the Event-Timestamp in Unix seconds, or 0 if there is none.
+	Made uint32
 	// WantsReceipt asks for the ledger's own account of the request.
 	WantsReceipt bool
 }
@@ -76,6 +78,7 @@ func ReadRequest(m *diam.Message) (Request, *Answer) {
 		Subscriber:   phoneNumber(avps),
 		Context:      avps.Text(serviceContext),
 		Network:      avps.Group(serviceInformation).Group(psInformation).Text(servingNetwork),
+		Made:         unixTime(uint32(avps.Number(eventTimestamp))),
 		WantsReceipt: avps.Number(receiptWanted) != 0,
 	}
 	for v := range avps.All(multipleServices) {
@@ -86,6 +89,17 @@ func ReadRequest(m *diam.Message) (Request, *Answer) {
 		r.Services = []Service{readService(avps, Label{Bare: true})}
 	}
 	return r, r.refusal(m)
+}
+
+// ntpEra is how many seconds before 1970 Diameter's clock began.
+const ntpEra = 2_208_988_800
+
+// unixTime converts a Diameter Time, which wraps in 2036. A time of 0 is taken for none.
+func unixTime(ntp uint32) uint32 {
+	if ntp == 0 {
+		return 0
+	}
+	return ntp - ntpEra
 }
 
 func readService(entry diameter.AVPs, label Label) Service {
@@ -166,6 +180,9 @@ func (r *Request) Message(from diameter.Node) *diam.Message {
 			entry = append(entry, s.Used.as(usedUnits))
 		}
 		s.place(m, append(entry, s.names...))
+	}
+	if r.Made != 0 {
+		m.AddAVP(eventTimestamp.Number(uint64(r.Made + ntpEra)))
 	}
 	if r.Network != "" {
 		m.AddAVP(serviceInformation.Group(psInformation.Group(servingNetwork.Text(r.Network))))

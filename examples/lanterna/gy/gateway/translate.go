@@ -66,13 +66,13 @@ func SessionNumber(session string) uint64 {
 func argumentsOf(r *credit.Request, home []string) (_ *tariff.CreditRequest, refusal *credit.Answer) {
 	args := &tariff.CreditRequest{
 		Account: r.Subscriber, Kind: r.Kind.String(), Session: SessionNumber(r.Session), Number: r.Number,
-		Zone: zoneOf(r.Network, home), Services: make([]tariff.ServiceUse, len(r.Services)),
+		Zone: zoneOf(r.Network, home), Services: make([]tariff.ServiceUse, len(r.Services)), Made: r.Made,
 	}
 	for i := range r.Services {
 		s := &r.Services[i]
 		unit, known := unitOf(r.Context, s)
 		service := &services[unit]
-		use := tariff.ServiceUse{Group: s.Group(), Service: service.name, Used: s.Used.Of(unit)}
+		use := tariff.ServiceUse{Group: s.Group(), Part: s.Part(), Service: service.name, Used: s.Used.Of(unit)}
 		switch {
 		case r.Kind == credit.Event:
 			use.Used, use.Want = 0, cmp.Or(s.Requested.Of(unit), use.Used)
@@ -87,6 +87,9 @@ func argumentsOf(r *credit.Request, home []string) (_ *tariff.CreditRequest, ref
 			return nil, &credit.Answer{Result: credit.RatingFailed, Reason: "name an amount of octets, seconds or service-specific units"}
 		}
 		args.Services[i] = use
+	}
+	if r.Kind == credit.Termination && len(args.Services) > tariff.MaxServices { // it ends every group, named or not
+		args.Services = slices.DeleteFunc(args.Services, func(use tariff.ServiceUse) bool { return use.Used == 0 })
 	}
 	return args, nil
 }

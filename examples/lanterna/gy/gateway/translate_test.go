@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -80,7 +81,7 @@ var (
 				group(avp.RequestedServiceUnit, u32(avp.CCTime, 30)), u32(avp.ServiceIdentifier, 1000), u32(avp.RatingGroup, 100),
 				group(avp.UsedServiceUnit, u32(avp.CCTime, 22)),
 			)),
-			uses: uses{{Group: 100, Service: "voice", Used: 22, Want: 30}},
+			uses: uses{{Group: 100, Part: 10106299828823094149, Service: "voice", Used: 22, Want: 30}},
 		},
 		"several services, abroad": {
 			wire: request(credit.Update, "32251@3gpp.org", subscription(0, "+44"), roaming("20801"),
@@ -89,11 +90,16 @@ var (
 				entry(u32(avp.RatingGroup, 3), group(avp.RequestedServiceUnit, u64(avp.CCTotalOctets, math.MaxUint64))),
 			),
 			zone: "europe",
-			uses: uses{{Group: 1, Service: "data", Want: 1e6}, {Group: 2, Service: "voice", Used: 11}, {Group: 3, Service: "data", Want: 1e12}},
+			uses: uses{{Group: 1, Service: "data", Want: 1e6}, {Group: 2, Part: 1896549247023456508, Service: "voice", Used: 11}, {Group: 3, Service: "data", Want: 1e12}},
 		},
 		"octets that would wrap round": {
 			wire: request(credit.Termination, "", ada, group(avp.UsedServiceUnit, u64(avp.CCInputOctets, 1<<63), u64(avp.CCOutputOctets, 1<<63))),
 			uses: uses{{Service: "data", Used: math.MaxInt64}},
+		},
+		"a termination that names many idle groups": {
+			wire: request(credit.Termination, "32260@3gpp.org", append(slices.Repeat([]*diam.AVP{entry(u32(avp.RatingGroup, 1))}, 100),
+				ada, entry(u32(avp.RatingGroup, 2), group(avp.UsedServiceUnit, u32(avp.CCTime, 5))))...),
+			uses: uses{{Group: 2, Service: "voice", Used: 5}},
 		},
 		"a message with no amount": {wire: request(credit.Event, "32274@3gpp.org", ada, roaming("310260")), zone: "world", uses: uses{{Service: "sms", Want: 1}}},
 		"a refund":                 {wire: request(credit.Event, "32274@3gpp.org", ada, u32(avp.RequestedAction, 1)), refusal: diam.InvalidAVPValue},
@@ -129,6 +135,19 @@ func TestRequestsBecomeCalls(t *testing.T) {
 			}
 		case c.refusal != 0 || args.Account != "44" || args.Zone != c.zone || !reflect.DeepEqual(args.Services, c.uses):
 			t.Errorf("%s became %+v", name, args)
+		}
+	}
+}
+
+func TestARequestIsDatedByItsEventTimestamp(t *testing.T) {
+	for _, year := range []int{2027, 2040} { // Diameter's clock wraps between them
+		made := time.Date(year, time.January, 5, 12, 0, 0, 0, time.UTC)
+		m, err := decode(request(credit.Event, credit.SMS, ada, diam.NewAVP(avp.EventTimestamp, avp.Mbit, 0, datatype.Time(made))))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, args, refusal := translate(m); refusal != nil || int64(args.Made) != made.Unix() {
+			t.Errorf("a request of %v became %+v, %+v", made, args, refusal)
 		}
 	}
 }

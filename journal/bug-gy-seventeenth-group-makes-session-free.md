@@ -1,0 +1,12 @@
+# A session that was granted 17 rating groups could not be terminated, and its last usage was free
+
+**How it showed.** The termination was declined with `bad_services`, and none of 17,000 kB was charged.
+
+**Cause.** A request could have 16 entries, and a session could hold 32 reservations, or 256.
+
+**Fix.** A session holds at most 32 reservations, and a request may have 64 entries. If a termination has more, the gateway leaves out those that report nothing.
+To fit in a command's fuel, the tariff adds up the reservations once for each request, and not twice for each entry. Allowing 128 entries ran out of fuel, and so did a plain search of the session's reservations for each of 64.
+
+**Test.** `many_groups_test.go` is the reproduction, unchanged. `TestTheLongestReportOfTheFullestAccountHasFuelToSpare` sends 64 entries to an account with 256 sessions and 320 reservations, which took 655,000 of 1,000,000 fuel.
+
+**Cost.** One session of a pooled account gets 4010 for a 33rd reservation. A request that reports usage in over 64 entries, or exceeds the gateway's 8 KiB, is still refused whole.
