@@ -55,6 +55,8 @@ type Command struct {
 	Caller string
 	// Once allows no second attempt.
 	Once bool
+	// FailIfFull returns the first "receipts_full", where the client would otherwise wait for room.
+	FailIfFull bool
 	// Tag is handed to Config.OnAttempt.
 	Tag any
 }
