@@ -59,9 +59,7 @@ func (j *job) replay() error {
 		return err
 	}
 
-	// A few calls in one instant are no rate.
-	span := max(time.Duration(j.scene.Time()-calls[0].Time), 10*time.Millisecond)
-	found.PerSecond = float64(len(stretch.Calls)) / span.Seconds()
+	found.PerSecond = presentRate(stretch.Calls, j.scene.Time())
 	found.Old, found.New = old.cost(len(calls)), next.cost(len(calls))
 	found.Load = found.PerSecond * j.busyFor(found.New.Microseconds/1e6)
 	if j.interpreted == nil {
@@ -75,6 +73,21 @@ func (j *job) replay() error {
 		}
 	}
 	return err
+}
+
+// presentRate is the highest rate of calls from any moment until now, so that a quiet spell before them does not hide them.
+func presentRate(calls []past.Call, now int64) float64 {
+	over := func(n int, since int64, least time.Duration) float64 {
+		return float64(n) / max(time.Duration(now-since), least).Seconds()
+	}
+	// A few calls in one instant are no rate. Only if they are all that is remembered may they span less than a burst does.
+	rate := over(len(calls), calls[0].Time, 10*time.Millisecond)
+	for i := 1; i < len(calls); i++ {
+		if since := calls[i-1].Time; since < calls[i].Time {
+			rate = max(rate, over(len(calls)-i, since, 250*time.Millisecond))
+		}
+	}
+	return rate
 }
 
 func (j *job) take(rules *sandbox.Program, next bool, stretch *past.Stretch, calls []past.Call, fuel int64) (t take, err error) {
