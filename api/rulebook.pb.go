@@ -781,7 +781,7 @@ func (x *PositionRequest) GetId() []byte {
 	return nil
 }
 
-// PositionReply is all zeros for a sequence that has not begun, or has expired.
+// PositionReply has no calls and no time for a sequence that has not begun, or has expired.
 type PositionReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ran   uint64                 `protobuf:"varint,1,opt,name=ran,proto3" json:"ran,omitempty"`
@@ -789,9 +789,11 @@ type PositionReply struct {
 	Declined uint64 `protobuf:"varint,2,opt,name=declined,proto3" json:"declined,omitempty"`
 	Failed   uint64 `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
 	// Thirty days or more after its latest call.
-	KeptUntil     int64 `protobuf:"fixed64,4,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeptUntil int64 `protobuf:"fixed64,4,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	// The most that a call's arguments may take. Replicas before 1.2.0 leave it out.
+	MaxArgumentBytes uint32 `protobuf:"varint,5,opt,name=max_argument_bytes,json=maxArgumentBytes,proto3" json:"max_argument_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PositionReply) Reset() {
@@ -848,6 +850,13 @@ func (x *PositionReply) GetFailed() uint64 {
 func (x *PositionReply) GetKeptUntil() int64 {
 	if x != nil {
 		return x.KeptUntil
+	}
+	return 0
+}
+
+func (x *PositionReply) GetMaxArgumentBytes() uint32 {
+	if x != nil {
+		return x.MaxArgumentBytes
 	}
 	return 0
 }
@@ -3521,7 +3530,9 @@ type Direction struct {
 	// Replay the calls after this index: the latest that any of the replicas reported.
 	Since uint64 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
 	// Also run a sample in the interpreter.
-	Interpret     bool `protobuf:"varint,6,opt,name=interpret,proto3" json:"interpret,omitempty"`
+	Interpret bool `protobuf:"varint,6,opt,name=interpret,proto3" json:"interpret,omitempty"`
+	// The activation would only be scheduled.
+	Scheduled     bool `protobuf:"varint,7,opt,name=scheduled,proto3" json:"scheduled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3594,6 +3605,13 @@ func (x *Direction) GetSince() uint64 {
 func (x *Direction) GetInterpret() bool {
 	if x != nil {
 		return x.Interpret
+	}
+	return false
+}
+
+func (x *Direction) GetScheduled() bool {
+	if x != nil {
+		return x.Scheduled
 	}
 	return false
 }
@@ -4851,13 +4869,14 @@ const file_rulebook_proto_rawDesc = "" +
 	"inMajority\x12\x17\n" +
 	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"!\n" +
 	"\x0fPositionRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"t\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\xa2\x01\n" +
 	"\rPositionReply\x12\x10\n" +
 	"\x03ran\x18\x01 \x01(\x04R\x03ran\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\x04R\bdeclined\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\x04R\x06failed\x12\x1d\n" +
 	"\n" +
-	"kept_until\x18\x04 \x01(\x10R\tkeptUntil\"\r\n" +
+	"kept_until\x18\x04 \x01(\x10R\tkeptUntil\x12,\n" +
+	"\x12max_argument_bytes\x18\x05 \x01(\rR\x10maxArgumentBytes\"\r\n" +
 	"\vPingRequest\"O\n" +
 	"\tPingReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
@@ -5060,14 +5079,15 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x04json\x18\x01 \x01(\tR\x04json\"C\n" +
 	"\x0fDownloadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\"\x9d\x01\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"\xbb\x01\n" +
 	"\tDirection\x12\x10\n" +
 	"\x03cue\x18\x01 \x01(\fR\x03cue\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\tR\x06module\x12\x1a\n" +
 	"\breplaces\x18\x03 \x01(\rR\breplaces\x12\x16\n" +
 	"\x06repair\x18\x04 \x01(\bR\x06repair\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x04R\x05since\x12\x1c\n" +
-	"\tinterpret\x18\x06 \x01(\bR\tinterpret\"\x92\x01\n" +
+	"\tinterpret\x18\x06 \x01(\bR\tinterpret\x12\x1c\n" +
+	"\tscheduled\x18\a \x01(\bR\tscheduled\"\x92\x01\n" +
 	"\x0fRehearsalReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +

@@ -13,13 +13,15 @@ type Position struct {
 	Declined, Failed uint64 // of those that ran
 	// KeptUntil is when the cluster forgets the sequence, unless more of it runs. It is at least thirty days after the latest call.
 	KeptUntil time.Time
+	// MaxArgumentBytes is the most that a call's encoded arguments may take, or 0 if the replica does not say.
+	MaxArgumentBytes int
 }
 
-// Position is linearizable. It is zero for a sequence that these credentials have not begun.
+// Position is linearizable. Nothing has run in a sequence that these credentials have not begun.
 func (c *Client) Position(ctx context.Context, sequence ID) (at Position, err error) {
 	err = c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
 		reply, err := rpc.Position(ctx, &api.PositionRequest{Id: sequence[:]})
-		at = Position{reply.GetRan(), reply.GetDeclined(), reply.GetFailed(), api.Time(reply.GetKeptUntil())}
+		at = Position{reply.GetRan(), reply.GetDeclined(), reply.GetFailed(), api.Time(reply.GetKeptUntil()), int(reply.GetMaxArgumentBytes())}
 		return err
 	})
 	return at, err

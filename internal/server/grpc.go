@@ -98,7 +98,11 @@ func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*
 		return nil, grpcError(refusal)
 	}
 	at, err := machine.ParsePosition(receipt.Reply)
-	return &api.PositionReply{Ran: at.Ran, Declined: at.Declined, Failed: at.Failed, KeptUntil: receipt.KeptUntil}, err
+	reply := &api.PositionReply{Ran: at.Ran, Declined: at.Declined, Failed: at.Failed, KeptUntil: receipt.KeptUntil}
+	if catalog := s.backend.Catalog(); catalog != nil {
+		reply.MaxArgumentBytes = uint32(catalog.Limits.ArgsBytes)
+	}
+	return reply, err
 }
 
 func (s *service) Describe(ctx context.Context, request *api.DescribeRequest) (*api.Description, error) {

@@ -8,6 +8,7 @@ package batch
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -111,10 +112,12 @@ func (f *File) parse(e entry) (method string, args json.RawMessage, err error) {
 	return method, args, nil
 }
 
-// check finds the first line, after so many calls, that the rules would not take.
-func (f *File) check(ctx context.Context, calls uint64, rules *client.Description) error {
+// check finds the first line, after a position, that the cluster would not take.
+func (f *File) check(ctx context.Context, at client.Position, rules *client.Description) error {
+	const usualLimit = 64 << 10
+	limit := cmp.Or(at.MaxArgumentBytes, usualLimit)
 	var wire []byte
-	for e, err := range f.after(ctx, calls) {
+	for e, err := range f.after(ctx, at.Ran) {
 		if err != nil {
 			return err
 		}
@@ -128,6 +131,9 @@ func (f *File) check(ctx context.Context, calls uint64, rules *client.Descriptio
 		}
 		if wire, err = method.Args.FromJSON(wire[:0], args); err != nil {
 			return fmt.Errorf("line %d does not fit %s, which takes %v: %w", e.line, name, method.Args, err)
+		}
+		if len(wire) > limit {
+			return fmt.Errorf("line %d has arguments that take %d bytes, and the limit is %d", e.line, len(wire), limit)
 		}
 	}
 	return nil

@@ -1,0 +1,11 @@
+# `call --batch` started a file with a line that was too large, and could never finish it
+
+**How it showed.** Line 1 ran, and line 2, of 70,006 bytes, was refused at every try.
+
+**Cause.** The check encoded each line's arguments, and did not look at their length.
+
+**Fix.** The answer to `Position` gives the cluster's limit, and the check compares each line with it. A replica of an earlier release gives none, and then the default of 64 KiB is assumed.
+
+**Test.** `batch-unchecked-line.txtar`, unchanged.
+
+**Cost.** One new field in `PositionReply`.
