@@ -199,7 +199,8 @@ func (g *rehearsalGroup) perform() {
 	var mu sync.Mutex
 	g.each(func(r *rehearser) error {
 		r.stream.Send(&api.Direction{ // If this fails, receive says why.
-			Module: g.Module, Replaces: g.options.Replaces, Repair: g.options.Repair, Since: since, Interpret: r == g.rehearsers[0],
+			Module: g.Module, Replaces: g.options.Replaces, Repair: g.options.Repair, Scheduled: !g.options.At.IsZero(),
+			Since: since, Interpret: r == g.rehearsers[0],
 		})
 		for {
 			report, err := r.receive()

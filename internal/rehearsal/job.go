@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -34,12 +35,15 @@ type job struct {
 
 func newJob(p *Participant, r Request) (*job, error) {
 	j := &job{Participant: p, request: r, catalog: p.scene.Catalog(), digest: xxh3.New()}
-	receipt, err := p.scene.Try(p.host.Loader, machine.Command{Kind: machine.Activate, Module: r.Module, Replaces: r.Replaces, Repair: r.Repair})
+	activate := machine.Command{Kind: machine.Activate, Module: r.Module, Replaces: r.Replaces, Repair: r.Repair}
+	if r.Scheduled {
+		activate.At = math.MaxInt64
+	}
+	receipt, err := p.scene.Try(p.host.Loader, activate)
 	if err != nil {
 		return nil, err
 	}
-	g := j.catalog.Migration
-	if j.plan.Waits = receipt.Reason == protocol.MigrationRunning && !g.Swept; receipt.Outcome != machine.OK && !j.plan.Waits {
+	if endsByItself := receipt.Reason == protocol.MigrationRunning && j.catalog.Sweeping(); receipt.Outcome != machine.OK && !endsByItself {
 		return nil, &Refused{receipt}
 	}
 	load := func(h protocol.Hash) *sandbox.Program {
@@ -48,6 +52,7 @@ func newJob(p *Participant, r Request) (*job, error) {
 		return program
 	}
 	j.active, j.next = load(j.catalog.Active().Module), load(r.Module)
+	g := j.catalog.Migration
 	if j.before = j.active; g != nil {
 		j.running = load(j.catalog.Versions[g.Version-1].Module)
 	}
@@ -72,6 +77,7 @@ func (j *job) perform() (*plan.Plan, error) {
 	p, active := &j.plan, j.catalog.Active()
 	p.Active = rulesOf(active.Number, active.Module, active.Description)
 	p.Next = rulesOf(active.Number+1, j.request.Module, j.next.Description())
+	p.Waits = j.catalog.Migration != nil && p.Next.Layout != p.Active.Layout
 	p.Repair, p.Index, p.Time = j.request.Repair, j.scene.Index(), time.Unix(0, j.scene.Time()).UTC()
 	fmt.Fprintln(j.digest, p.Index, j.request.Since)
 	if err := j.replay(); err != nil {

@@ -31,10 +31,11 @@ type Host struct {
 
 // Request says what to rehearse.
 type Request struct {
-	Module   protocol.Hash
-	Replaces uint32
-	Repair   bool
-	Since    uint64 // the latest of the replicas' answers to Await
+	Module    protocol.Hash
+	Replaces  uint32
+	Repair    bool
+	Scheduled bool   // for some later time
+	Since     uint64 // the latest of the replicas' answers to Await
 	// Interpret has the replica also run a sample in the other engine.
 	Interpret bool
 }

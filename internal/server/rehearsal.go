@@ -44,7 +44,7 @@ func (s *service) Rehearse(stream rehearsalStream) error {
 		return grpcError(refusal)
 	}
 	began := time.Now()
-	err = s.rehearser.Rehearse(ctx, cue, func(participant *rehearsal.Participant) error { return attend(participant, stream) })
+	err = s.rehearser.Rehearse(ctx, cue, func(participant *rehearsal.Participant) error { return s.attend(participant, stream) })
 	if refused, ok := errors.AsType[*rehearsal.Refused](err); ok {
 		return grpcError(refusalOf(&refused.Receipt, nil))
 	}
@@ -63,7 +63,7 @@ func parseCue(cue []byte) (machine.ID, *api.Refusal) {
 	return machine.ID(cue), nil
 }
 
-func attend(participant *rehearsal.Participant, stream rehearsalStream) error {
+func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStream) error {
 	if err := stream.Send(&api.RehearsalReport{}); err != nil {
 		return err
 	}
@@ -82,7 +82,12 @@ func attend(participant *rehearsal.Participant, stream rehearsalStream) error {
 	if refusal != nil {
 		return refusal
 	}
-	account, err := run(participant, stream, rehearsal.Request{Module: module, Replaces: d.Replaces, Repair: d.Repair, Since: d.Since, Interpret: d.Interpret})
+	if refusal := s.refuseRepeat(module, d.Replaces, d.Repair); refusal != nil {
+		return &rehearsal.Refused{Receipt: machine.Receipt{Index: index, Outcome: machine.Refused, Reason: refusal.Code, Detail: refusal.Message}}
+	}
+	account, err := run(participant, stream, rehearsal.Request{
+		Module: module, Replaces: d.Replaces, Repair: d.Repair, Scheduled: d.Scheduled, Since: d.Since, Interpret: d.Interpret,
+	})
 	if err != nil {
 		return err
 	}

@@ -36,9 +36,8 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 	if p := a.Probation; p != nil {
 		command.Probation = protocol.Terms{Window: p.Window, Allowed: p.Allowed}
 	}
-	if c := s.backend.Catalog(); c != nil && c.Level < release.Mended && !a.Repair && a.Replaces > 1 && c.Repeats(a.Replaces, module) {
-		return nil, grpcError(refuse(protocol.WrongLevel, "version %d has these rules already, and at format level %d a rollback from a second copy "+
-			"would only return to the first; nothing was changed. To give them a new number, raise the level to %d", a.Replaces, c.Level, release.Mended))
+	if refusal := s.refuseRepeat(module, a.Replaces, a.Repair); refusal != nil {
+		return nil, grpcError(refusal)
 	}
 	receipt, refusal := s.decide(ctx, command, a.Id, a.Deadline)
 	if refusal != nil {
@@ -49,6 +48,15 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 		activated.Version = receipt.Version + 1
 	}
 	return activated, nil
+}
+
+// refuseRepeat keeps a cluster below level 3 from activating the rules that it has already.
+func (s *service) refuseRepeat(module protocol.Hash, replaces uint32, repair bool) *api.Refusal {
+	if c := s.backend.Catalog(); c != nil && c.Level < release.Mended && !repair && replaces > 1 && c.Repeats(replaces, module) {
+		return refuse(protocol.WrongLevel, "version %d has these rules already, and at format level %d a rollback from a second copy "+
+			"would only return to the first; nothing was changed. To give them a new number, raise the level to %d", replaces, c.Level, release.Mended)
+	}
+	return nil
 }
 
 func (s *service) Rollback(ctx context.Context, r *api.RollbackRequest) (*api.Activated, error) {
