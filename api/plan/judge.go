@@ -1,10 +1,13 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
+
+	"example.com/rulebook/api/status"
 )
 
 const (
@@ -25,10 +28,12 @@ func Judge(accounts []*Plan) *Plan {
 		p.Commands.New.Microseconds = min(p.Commands.New.Microseconds, a.Commands.New.Microseconds)
 		p.Commands.Load = min(p.Commands.Load, a.Commands.Load)
 		p.Records.MigrationSeconds = min(p.Records.MigrationSeconds, a.Records.MigrationSeconds)
+		p.Records.Quota = cmp.Or(p.Records.Quota, a.Records.Quota) // an older replica gives none
 	}
 	p.judgeAgreement()
 	p.Records.measure()
 	p.judgeRecords()
+	p.judgeGrowth()
 	p.judgeFields()
 	p.judgeCommands()
 	p.Outcome = p.outcome()
@@ -121,6 +126,20 @@ func (p *Plan) judgeRecords() {
 	}
 	if r.Uncounted > 0 {
 		p.warn("the active rules fail to give the totals of %s, so those were not compared", r.some(r.Uncounted))
+	}
+}
+
+// judgeGrowth lets any rewrite through that does not grow the records, since that may be how room is made.
+func (p *Plan) judgeGrowth() {
+	q := p.Records.Quota
+	before, after := status.Quota{Used: q.Before, Limit: q.Limit}, status.Quota{Used: q.After, Limit: q.Limit}
+	const grows = "the records would grow from %d%% to %d%% of their quota. Raise it first, with `rulebook quotas`"
+	switch {
+	case q.After <= q.Before:
+	case after.Full():
+		p.block(OverQuota, grows, before.Percent(), after.Percent())
+	case after.Alarm() != "":
+		p.warn(grows, before.Percent(), after.Percent())
 	}
 }
 

@@ -75,6 +75,14 @@ type Records struct {
 	MoreFields int     `json:"more_fields,omitempty"` // left out of a long list
 	// MigrationSeconds is a rough estimate for all of them, beside the present traffic.
 	MigrationSeconds float64 `json:"migration_seconds"`
+	Quota            Quota   `json:"quota,omitzero"` // if they are converted
+}
+
+// Quota is the quota of records, and the bytes of it that all of them take. After is scaled up from the sample.
+type Quota struct {
+	Limit  int64 `json:"limit"`
+	Before int64 `json:"before"`
+	After  int64 `json:"after"`
 }
 
 // Mishap is what went wrong with one record.
@@ -198,4 +206,5 @@ const (
 	RecordsStuck = "records_stuck"
 	Disagreement = "disagreement"
 	TooSlow      = "too_slow"
+	OverQuota    = "over_quota"
 )

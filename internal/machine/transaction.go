@@ -174,6 +174,24 @@ func (tx *transaction) roomNeeded() int64 {
 	return tx.growth + tx.converted
 }
 
+// fitConversions refuses the call, and drops its conversions, if they would overdraw the quota too far.
+func (tx *transaction) fitConversions(room int64) {
+	u, growth := tx.worker.upgrades, tx.converted
+	if tx.outcome == OK {
+		growth += min(tx.growth, 0) // so that deletes go on
+	}
+	needs := u.roomToConvert(growth)
+	if needs <= room {
+		tx.needs = max(tx.needs, needs)
+		return
+	}
+	*tx.execution = execution{}
+	tx.refuseForNow(protocol.StateFull, "converting the records has taken them past their limit of %d bytes; have an operator raise the quota", u.limits.StateBytes)
+	for i := range tx.touched {
+		tx.touched[i].converted = false
+	}
+}
+
 // end records the call's writes if it succeeded. Its conversions stay whatever became of it, since no command can tell.
 func (tx *transaction) end(inTurn bool) {
 	w := tx.worker

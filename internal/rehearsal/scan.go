@@ -187,6 +187,9 @@ func (j *job) report(sum *tally) {
 		return slices.Contains(j.next.Description().Totals, name)
 	})
 	if found.Converts && sum.sampled > 0 {
+		quota := j.scene.Usage.Quotas(&j.catalog.Limits)[0]
+		growth := int64(float64(sum.growth) * float64(found.Total) / float64(sum.sampled))
+		found.Quota = plan.Quota{Limit: quota.Limit, Before: quota.Used, After: quota.Used + growth}
 		each := j.busyFor(sum.took.Seconds() * float64(sum.conversionFuel) / float64(max(sum.fuel, 1)) / float64(sum.sampled))
 		spare := max(plan.MostLoad-j.plan.Commands.Load, 0)
 		found.MigrationSeconds = float64(found.Total) / max(spare/each, slowestSweep)

@@ -19,6 +19,7 @@ type tally struct {
 	failures                  uint64 // of the next rules, to convert or to count
 	stuckExamples             []plan.Mishap
 	bytesBefore, bytesAfter   uint64
+	growth                    int64 // from how they are stored now, so by a running migration too
 	totals                    []plan.Total
 	fields                    []fieldTally // if the records are converted
 
@@ -44,7 +45,7 @@ func (t *tally) add(u *tally) {
 	t.sampled, t.stuck, t.uncounted = t.sampled+u.sampled, t.stuck+u.stuck, t.uncounted+u.uncounted
 	t.bytesBefore, t.bytesAfter = t.bytesBefore+u.bytesBefore, t.bytesAfter+u.bytesAfter
 	t.fuel, t.conversionFuel, t.took = t.fuel+u.fuel, t.conversionFuel+u.conversionFuel, t.took+u.took
-	t.failures += u.failures
+	t.failures, t.growth = t.failures+u.failures, t.growth+u.growth
 	t.stuckExamples = addMishaps(t.stuckExamples, u.stuckExamples...)
 	for i := range u.fields {
 		t.fields[i].emptied.add(&u.fields[i].emptied)
@@ -110,6 +111,7 @@ func (t *trial) try(r table.Record, into *tally) error {
 
 // follow tallies one record, and adds its outcome to t.scratch.
 func (t *trial) follow(r table.Record, into *tally) error {
+	stored := len(r.Value)
 	// A record that the running migration fails on is none of this upgrade's doing.
 	if result, err := t.convert(&t.running, &r); err != nil || result.Outcome != sandbox.OK {
 		into.uncounted++
@@ -127,6 +129,7 @@ func (t *trial) follow(r table.Record, into *tally) error {
 		return nil
 	}
 	into.bytesBefore, into.bytesAfter = into.bytesBefore+uint64(len(r.Key)+len(old)), into.bytesAfter+uint64(len(r.Key)+len(r.Value))
+	into.growth += int64(len(r.Value) - stored)
 	if t.fields != nil {
 		t.fuel += comparingFuel * int64(len(old)+len(r.Value))
 		if err := t.fields.compare(r.Key, old, r.Value, into.fields); err != nil {

@@ -1,0 +1,14 @@
+# A rewrite could grow the records to many times their quota, and its rehearsal passed
+
+**How it showed.** A new layout took the records from 54% of their quota to 578%, with no warning. At full size, every replica would run out of memory.
+
+**Cause.** The rehearsal never compared its sizes with the quota, and neither did the sweep or a conversion on touch.
+
+**Fix.** The rehearsal scales up its sample's growth, a running migration's included. It blocks with `over_quota` if the records would fill the quota, and warns from 85%. That holds at every level.
+
+A rehearsal can be skipped, or be long before a scheduled upgrade. So from level 3, conversions may overdraw the quota only by an eighth, which is within the memory that `rulebook quotas` asks for.
+A sweep step that grows the records beyond that pauses the migration. A call whose conversions would gets `state_full`, and they are dropped. Conversions that add nothing always go on.
+
+**Test.** `growth_test.go` is the reproduction, unchanged. `TestAMigrationWaitsForRoom` covers the machine, at levels 2 and 3.
+
+**Cost.** A change of results at level 3. Beyond the overdraft, even reads of unconverted records are refused until an operator raises the quota, and the sweep must be resumed by hand.
