@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,7 +41,8 @@ type disk struct {
 	witness   *witness.File      // nil if it keeps none
 	witnessed *consensus.Witness // what that held at the start
 
-	metrics *metrics
+	progress atomic.Int64 // the bytes of all the snapshots that it has written
+	metrics  *metrics
 }
 
 func openDisk(ctx context.Context, fs vfs.FS, cfg Config, book *cluster.Book) (*disk, error) {
@@ -102,15 +104,30 @@ func (d *disk) ReadSnapshot() (io.ReadCloser, error) { return d.Disk.ReadSnapsho
 func (d *disk) DiscardSnapshot() error               { return d.Disk.DiscardSnapshot(d.latest()) }
 
 func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) (err error) {
-	yielding(func() { _, err = d.Disk.WriteSnapshot(d.ctx, meta, patient{state}) })
+	yielding(func() { _, err = d.Disk.WriteSnapshot(d.ctx, meta, patient{state, &d.progress}) })
 	d.metrics.noteSnapshot(err, "written", "write_failed")
 	return err
 }
 
 // patient leaves a snapshot's cores to the compiler, since an upgrade waits for the slowest replica.
-type patient struct{ state io.WriterTo }
+type patient struct {
+	state    io.WriterTo
+	progress *atomic.Int64
+}
 
-func (p patient) WriteTo(w io.Writer) (int64, error) { return p.state.WriteTo(patientWriter{w}) }
+func (p patient) WriteTo(w io.Writer) (int64, error) {
+	return p.state.WriteTo(patientWriter{countingWriter{w, p.progress}})
+}
+
+type countingWriter struct {
+	io.Writer
+	count *atomic.Int64
+}
+
+func (c countingWriter) Write(b []byte) (int, error) {
+	c.count.Add(int64(len(b)))
+	return c.Writer.Write(b)
+}
 
 func (d *disk) FetchSnapshot(from cluster.Replica, within time.Duration) (err error) {
 	defer func() { d.metrics.noteSnapshot(err, "fetched", "fetch_failed") }()
