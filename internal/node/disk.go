@@ -51,6 +51,12 @@ func openDisk(ctx context.Context, fs vfs.FS, cfg Config, book *cluster.Book) (*
 	if err != nil {
 		return nil, err
 	}
+	// The data folder itself may be a volume's root, which anyone may read, and which is not ours to change.
+	for _, part := range storage.RecordFolders {
+		if err := os.Chmod(filepath.Join(cfg.Data, part), 0o700); err != nil {
+			cfg.Log.Warn("other users of this machine may be able to read the records", "error", err)
+		}
+	}
 	if size.Small() {
 		d.SetPace(smallPace)
 	}

@@ -43,6 +43,9 @@ const (
 	asideName     = "aside"
 )
 
+// RecordFolders are the folders of an open disk that hold commands and records.
+var RecordFolders = []string{logName, snapshotsName}
+
 var (
 	// ErrDamaged means that stored bytes are not those that were written.
 	ErrDamaged = consensus.ErrDamaged
