@@ -19,6 +19,8 @@ const (
 	stopWithin = 10 * time.Second
 	// retryAfter is the pause after a failure of the store or of the cluster.
 	retryAfter = 250 * time.Millisecond
+	// It is an alarm if the keeper trails the log by so many times SnapshotEvery, or leastPeriod if that is longer.
+	latePeriods, leastPeriod = 3, 10 * time.Minute
 )
 
 // Config says what an archiver copies, and where to.
@@ -47,9 +49,13 @@ type archiver struct {
 	saved    progress
 	troubles [2]error // of the shipper, and of the keeper
 	flaw     string   // the latest that the keeper has met. It stays an alarm until a restart
-	based    bool     // a snapshot leads to the end of the log
 	caughtUp bool
-	grown    chan struct{} // holds a token once saved has changed
+	// A snapshot and the log after it are known to lead to reached. They must lead to
+	// the segment owed, which is that with which the shipper caught up, or a later one that follows a gap.
+	reached progress
+	owed    uint64
+	setOut  time.Time     // when the keeper last knew where the log ends, or zero while it waits there
+	grown   chan struct{} // holds a token once saved has changed
 }
 
 // progress says what the store holds.
@@ -96,6 +102,9 @@ func (a *archiver) report() client.ArchiveReport {
 			trouble = cmp.Or(trouble, err.Error())
 		}
 	}
+	if !a.setOut.IsZero() && time.Since(a.setOut)/latePeriods > max(a.SnapshotEvery, leastPeriod) {
+		trouble = cmp.Or(trouble, "its snapshots are far behind its log, so a restore will be slow. Raise --snapshot-rate, or give the archiver a faster machine or store")
+	}
 	return client.ArchiveReport{
 		Name: a.Store.String(), Batch: a.saved.batch, Index: a.saved.index, Time: a.saved.time,
 		AlarmAfter: a.AlarmAfter, Trouble: cmp.Or(trouble, a.flaw),
@@ -106,8 +115,8 @@ func (a *archiver) report() client.ArchiveReport {
 func (a *archiver) update(change func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if change(); a.based && a.caughtUp && a.Ready != nil {
-		a.Ready(a.saved.index)
+	if change(); a.based() && a.caughtUp && a.Ready != nil {
+		a.Ready(a.reached.index)
 		a.Ready = nil
 	}
 	select {
@@ -126,8 +135,10 @@ func (a *archiver) head() (*Archive, uint64) {
 func (a *archiver) isBased() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.based
+	return a.based()
 }
+
+func (a *archiver) based() bool { return a.reached.segment >= max(a.owed, 1) }
 
 // troubled notes how one part's latest attempt went, and logs only a change.
 func (a *archiver) troubled(part int, err error) {

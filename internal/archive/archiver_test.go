@@ -24,3 +24,12 @@ func TestAClusterThatDoesNotServeYetIsNoTroubleOfTheArchive(t *testing.T) {
 		}
 	}
 }
+
+func TestSnapshotsThatTrailAreAnAlarm(t *testing.T) {
+	a := &archiver{Config: Config{Store: namedStore{}, SnapshotEvery: time.Hour}}
+	for behind, want := range map[time.Duration]bool{2 * time.Hour: false, 4 * time.Hour: true} {
+		if a.setOut = time.Now().Add(-behind); (a.report().Trouble != "") != want {
+			t.Errorf("%v behind, the trouble is %q", behind, a.report().Trouble)
+		}
+	}
+}

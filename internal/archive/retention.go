@@ -52,11 +52,17 @@ func firstNeeded(snapshots []Snapshot) uint64 {
 
 // prune removes what the last keep does not need, given a snapshot that has been verified. Snapshots
 // go first, and segments from the oldest on, so the archive is sound wherever it is interrupted.
+//
+// Two archivers each name a snapshot before they list them, so at least one sees the other's. If that is the
+// one with the newer snapshot, it removes the older or keeps its log. Otherwise the other removes its own, if the log may be gone.
 func (a *Archive) prune(ctx context.Context, verified Snapshot, keep time.Duration) error {
 	snapshots, _, err := a.snapshots(ctx)
 	at := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Name() == verified.Name() })
 	if err != nil || at < 0 {
 		return err
+	}
+	if at < reachingBack(snapshots, keep) {
+		return a.store.Remove(ctx, verified.Name())
 	}
 	stay, dropped := retain(snapshots[:at+1], keep)
 	for _, s := range dropped {
@@ -64,16 +70,30 @@ func (a *Archive) prune(ctx context.Context, verified Snapshot, keep time.Durati
 			return err
 		}
 	}
-	needed := segmentName(firstNeeded(append(stay, snapshots[at+1:]...)))
+	// Until a snapshot reaches back that far, another archiver may be about to name an earlier one.
+	if verified.Time.Sub(stay[0].Time) >= keep {
+		isSegment := func(name string) bool { _, ok := parseSegmentName(name); return ok }
+		if err := a.removeBefore(ctx, logFolder, segmentName(firstNeeded(append(stay, snapshots[at+1:]...))), isSegment); err != nil {
+			return err
+		}
+	}
+	// Each archiver that stops leaves a mark.
+	if err := a.removeBefore(ctx, endFolder, endName(verified.Index), func(name string) bool { return len(name) == len(endName(0)) }); err != nil {
+		return err
+	}
+	return a.removeAbandoned(ctx, verified)
+}
+
+func (a *Archive) removeBefore(ctx context.Context, folder, needed string, ours func(name string) bool) error {
 	var names []string
-	for name, err := range a.store.List(ctx, logFolder, "") {
+	for name, err := range a.store.List(ctx, folder, "") {
 		if err != nil {
 			return err
 		}
 		if name >= needed {
 			break
 		}
-		if _, ours := parseSegmentName(name); ours {
+		if ours(name) {
 			names = append(names, name)
 		}
 	}
@@ -82,7 +102,7 @@ func (a *Archive) prune(ctx context.Context, verified Snapshot, keep time.Durati
 			return err
 		}
 	}
-	return a.removeAbandoned(ctx, verified)
+	return nil
 }
 
 func (a *Archive) removeAbandoned(ctx context.Context, verified Snapshot) error {

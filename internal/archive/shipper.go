@@ -30,11 +30,12 @@ type shipper struct {
 	draft    *segment // the next, or nil
 	bytes    int      // of its batches
 	drained  bool     // it ends with the last batch that its source had released
+	marked   uint64   // the index in the mark that it wrote last
 	patience time.Duration
 	parsed   wire.Batch
 }
 
-// run ends once it has caught up after the end of stopping.
+// run ends once it has caught up after the end of stopping, and a snapshot leads to what it has saved.
 func (s *shipper) run(ctx, stopping context.Context) error {
 	for {
 		last := stopping.Err() != nil
@@ -46,7 +47,7 @@ func (s *shipper) run(ctx, stopping context.Context) error {
 			s.troubled(shipping, err)
 		}
 		switch {
-		case last && err == nil && s.drained && s.tail != nil:
+		case last && err == nil && s.drained && s.tail != nil && s.isBased():
 			return nil
 		case ctx.Err() != nil || last && errors.Is(err, errNoSource):
 			s.Log.Warn("stopping with the archive perhaps behind", "index", s.report().Index)
@@ -215,22 +216,45 @@ func (s *shipper) save(ctx context.Context) error {
 		follows, err = s.Store.Has(ctx, s.tail.name())
 	}
 	if follows {
+		if s.draft.After != s.tail.end() {
+			s.update(func() { s.owed = s.draft.Number }) // no earlier snapshot leads past a gap
+		}
 		s.tail, s.draft = s.draft, nil
 		s.publish(s.tail.Number, s.tail)
-		return nil
+		return s.markEnd(ctx)
 	}
 	// Even an error may have left the segment there, so only the store can say where the log ends.
 	if s.tail = nil; errors.Is(err, fs.ErrExist) {
-		s.update(func() { s.caughtUp = s.caughtUp || s.drained }) // it is ready to take over, even if it never wins
+		s.update(func() { s.noteCaughtUp(s.draft.Number) }) // it is ready to take over, even if it never wins
 		return nil
 	}
 	return err
+}
+
+// markEnd notes in the store how far the log has reached, and only then removes its earlier mark.
+func (s *shipper) markEnd(ctx context.Context) error {
+	earlier := s.marked
+	if s.tail.Index == earlier {
+		return nil
+	}
+	if err := s.Store.Create(ctx, endName(s.tail.Index), nil); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	s.marked = s.tail.Index
+	return s.Store.Remove(ctx, endName(earlier))
 }
 
 // publish says that the store holds so many segments, and with them all that the given one does.
 func (s *shipper) publish(segments uint64, like *segment) {
 	s.update(func() {
 		s.saved = progress{segments, like.end().Index, like.Index, max(like.Time, s.saved.time)}
-		s.caughtUp = s.caughtUp || s.drained
+		s.noteCaughtUp(segments)
 	})
+}
+
+// noteCaughtUp takes the segment that holds all that the shipper has read.
+func (s *shipper) noteCaughtUp(segment uint64) {
+	if s.drained && !s.caughtUp {
+		s.caughtUp, s.owed = true, segment
+	}
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/node/storage"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/wire"
 )
 
 // State is a copy of the cluster's state, on its way through the archive.
@@ -26,7 +29,11 @@ type State struct {
 	archive *Archive
 	next    uint64 // the segment to run, of which it may hold some batches already
 	sum     string // of the one before, if it has run that
+	copied  uint64 // the index of its snapshot, if that came from the cluster
 }
+
+// Attested returns the last index up to which the results are known to be the cluster's.
+func (s *State) Attested() uint64 { return max(s.copied, s.Replay.Attested()) }
 
 // Begins returns the lowest index that can be restored.
 func (a *Archive) Begins(ctx context.Context) (index uint64, err error) {
@@ -83,7 +90,11 @@ func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, err
 		}
 		return nil, err
 	}
-	return &State{Replay: replay, archive: a, next: s.Segment}, nil
+	state := &State{Replay: replay, archive: a, next: s.Segment}
+	if s.Copied {
+		state.copied = s.Index
+	}
+	return state, nil
 }
 
 // check is load for a snapshot that is only to be verified. It keeps no record in memory.
@@ -107,7 +118,7 @@ func (a *Archive) check(ctx context.Context, name string, s Snapshot, rate int64
 func (a *Archive) readSnapshot(ctx context.Context, name string, s Snapshot, rate int64, read func(io.Reader) (held Point, err error)) error {
 	object, err := a.store.Open(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return flaw(Missing, name, "it was removed a moment ago")
+		return cmp.Or[error](a.stillThere(ctx), flaw(Missing, name, "it was removed a moment ago"))
 	} else if err != nil {
 		return err
 	}
@@ -125,28 +136,58 @@ func (a *Archive) readSnapshot(ctx context.Context, name string, s Snapshot, rat
 }
 
 // Advance runs the log as far as a bound, or to its end, and reports whether it reached the bound. emit may be nil.
-// Unless the bound is node.End, the state cannot be advanced again.
+// Unless the bound is node.End, the state cannot be advanced again. If the log ends, or has a flaw, before any seal
+// for the last commands, the state is given all the same, and Attested is below its index.
 func (s *State) Advance(ctx context.Context, until node.Until, emit node.Emit) (reached bool, err error) {
+	e, err := s.archive.extent(ctx)
+	if err != nil {
+		return false, err
+	}
 	if s.Index() == until.Index {
-		return true, nil
+		return true, s.confirm(ctx, e.last)
 	}
-	snapshots, _, err := s.archive.snapshots(ctx)
-	if err != nil {
-		return false, err
-	}
-	last, err := s.archive.lastSegment(ctx, snapshots)
-	if err != nil {
-		return false, err
-	}
-	for next, err := range s.archive.segments(ctx, s.next, last) {
+	for next, err := range s.archive.segments(ctx, s.next, e.last) {
 		if err == nil {
 			reached, err = s.run(next, until, emit)
 		}
-		if reached || err != nil {
-			return reached, err
+		if err != nil {
+			return false, err
+		}
+		if reached {
+			return true, s.confirm(ctx, e.last)
 		}
 	}
-	return false, nil
+	return false, e.checkEnd(s.Index())
+}
+
+// confirm checks a state that has reached its bound against the first seal that covers it, which comes later in the log.
+func (s *State) confirm(ctx context.Context, last uint64) error {
+	if s.Attested() >= s.Index() {
+		return nil
+	}
+	var batches []consensus.Batch
+	var before *segment
+	var parsed wire.Batch
+	for next, err := range s.archive.segments(ctx, s.next, last) {
+		if _, flawed := errors.AsType[*Flaw](err); flawed {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if before != nil && (next.Previous != before.sum || next.After != before.end()) {
+			return nil
+		}
+		before, batches = next, append(batches, next.batches...)
+		for _, b := range next.batches {
+			if parsed.Parse(b.Data) == nil && s.CoveredBy(parsed.Seal) {
+				return s.Confirm(batches, parsed.Seal)
+			}
+		}
+		if s.CoveredBy(next.Seal) {
+			return s.Confirm(batches, next.Seal)
+		}
+	}
+	return nil
 }
 
 // run runs the batches of the next segment that the state lacks. If the bound lies between two batches, it may be called again.

@@ -65,8 +65,14 @@ func (a *archivedFeed) replay(ctx context.Context, fail func(error), q client.Fe
 		return fmt.Errorf("--until %d lies before index %d, after which the feed would begin", until.Index, q.After)
 	}
 	var part client.FeedPart
+	var held []client.FeedPart // until a seal confirms them
+	release := func(through uint64) {
+		for ; len(held) > 0 && held[0].Through <= through && ctx.Err() == nil; held = held[1:] {
+			send(held[0])
+		}
+	}
 	var w feed.Write
-	err := advance(ctx, a.state, until, func(_ []byte, r *machine.Receipt) {
+	err := advance(ctx, a.out, a.state, until, func(_ []byte, r *machine.Receipt) {
 		if r.Index <= q.After || ctx.Err() != nil {
 			return
 		}
@@ -79,13 +85,16 @@ func (a *archivedFeed) replay(ctx context.Context, fail func(error), q client.Fe
 			return
 		}
 		if n := len(part.Writes); n == partWrites || n > 0 && part.History != a.state.History {
-			send(part)
-			part = client.FeedPart{}
+			held, part = append(held, part), client.FeedPart{}
+			release(a.state.Attested())
 		}
 		part.Writes, part.Mark = append(part.Writes, cloneWrite(w)), feed.Mark{Through: w.Index, History: a.state.History}
 	})
-	if len(part.Writes) > 0 && ctx.Err() == nil && !errors.Is(err, node.ErrDiffers) {
-		send(part)
+	if len(part.Writes) > 0 {
+		held = append(held, part)
+	}
+	if release(a.state.Attested()); !errors.Is(err, node.ErrDiffers) {
+		release(a.state.Index())
 	}
 	switch {
 	case err != nil || ctx.Err() != nil:

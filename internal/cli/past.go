@@ -103,7 +103,7 @@ func (c *cutoff) replay(ctx context.Context, out *output, place string) (*node.R
 	if err != nil {
 		return nil, err
 	}
-	if err := advance(ctx, state, until, nil); err != nil {
+	if err := advance(ctx, out, state, until, nil); err != nil {
 		state.Close()
 		return nil, err
 	}
@@ -125,15 +125,19 @@ func loadArchive(ctx context.Context, out *output, a *archive.Archive, until nod
 }
 
 // advance fails unless the archive reaches the bound, and then says what can be had instead.
-func advance(ctx context.Context, state *archive.State, until node.Until, emit node.Emit) error {
+func advance(ctx context.Context, out *output, state *archive.State, until node.Until, emit node.Emit) error {
 	reached, err := state.Advance(ctx, until, emit)
 	_, flawed := errors.AsType[*archive.Flaw](err)
 	switch {
 	case flawed:
 		return fmt.Errorf("%w\nThe archive is sound through %s. `rulebook verify` lists all that it can give, and --until-index %d accepts the loss of what follows",
 			err, pointText(archive.PointOf(state.Replay)), state.Index())
+	case errors.Is(err, node.ErrDiffers):
+		return fmt.Errorf("%w\n`rulebook verify` lists all that the archive can give", err)
 	case err == nil && !reached && until != node.End:
 		return fmt.Errorf("the archive does not reach that far. It ends at %s", pointText(archive.PointOf(state.Replay)))
+	case err == nil && state.Attested() < state.Index():
+		out.say("Warning: the last commands up to index %s are unchecked, since the archive has no hash of the cluster's that follows them.", count(state.Index()))
 	}
 	return err
 }

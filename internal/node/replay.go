@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
@@ -27,9 +28,25 @@ type Replay struct {
 	machine  *machine.Machine
 	programs *programs
 	at       consensus.Position
-	chains   map[uint64][16]byte // the running hash after each batch that no seal has passed yet
-	sealed   uint64              // batch
+	results  map[uint64]result // of each batch that no seal has passed yet
+	sealed   uint64            // batch
+	attested uint64            // command
+	last     turn
 	parsed   [turnBatches]wire.Batch
+}
+
+// result is the running hash after a batch, and the index of its last command.
+type result struct {
+	chain [16]byte
+	index uint64
+}
+
+// turn is some batches that were run from a state to which the machine can still rewind.
+type turn struct {
+	at      consensus.Position
+	index   uint64
+	batches []consensus.Batch
+	until   Until
 }
 
 // OpenReplay loads a snapshot's file as a replica would, and so checks its checksums and its digest.
@@ -43,7 +60,7 @@ func OpenReplay(snapshot io.Reader) (*Replay, error) {
 		r.programs.Keep(nil)
 		return nil, fmt.Errorf("the backup cannot be loaded: %w", err)
 	}
-	r.chains = map[uint64][16]byte{meta.Index: r.machine.Chain()}
+	r.results, r.last = map[uint64]result{meta.Index: {r.machine.Chain(), r.Index()}}, turn{at: r.at, index: r.Index()}
 	return r, nil
 }
 
@@ -61,6 +78,9 @@ func (r *Replay) Position() consensus.Position { return r.at }
 
 // Index returns that of the last command in the state.
 func (r *Replay) Index() uint64 { return r.machine.Index() }
+
+// Attested returns the index of the last command whose results a seal has confirmed.
+func (r *Replay) Attested() uint64 { return r.attested }
 
 // Catalog returns the state's versions.
 func (r *Replay) Catalog() *machine.Catalog { return r.machine.Catalog() }
@@ -93,8 +113,8 @@ func (r *Replay) Run(batches []consensus.Batch, until Until, emit Emit) (reached
 }
 
 func (r *Replay) turn(batches []consensus.Batch, until Until, emit Emit) (reached bool, err error) {
-	began, at := r.Index(), r.at
-	r.machine.Settle(began)
+	r.last = turn{r.at, r.Index(), batches, until}
+	r.machine.Settle(r.Index())
 	r.programs.Keep(modulesInUse(r.Catalog()))
 	if reached, err = r.apply(batches, until, emit); err != nil || r.Catalog().Active().Number <= until.Version {
 		return reached, err
@@ -104,10 +124,49 @@ func (r *Replay) turn(batches []consensus.Batch, until Until, emit Emit) (reache
 	if until.Index = next.First - 1; next.Why != protocol.BySchedule {
 		until.Index-- // that command brought the version about, whereas a schedule takes no index
 	}
-	r.machine.Rewind(began)
-	r.at = at
-	_, err = r.apply(batches, until, nil)
-	return true, err
+	r.last.until = until
+	return true, r.runAgain()
+}
+
+func (r *Replay) rewind() {
+	r.machine.Rewind(r.last.index)
+	r.at = r.last.at
+}
+
+func (r *Replay) runAgain() error {
+	r.rewind()
+	_, err := r.apply(r.last.batches, r.last.until, nil)
+	return err
+}
+
+// CoveredBy reports whether a seal vouches for every command in the state.
+func (r *Replay) CoveredBy(seal wire.Seal) bool {
+	return seal.Index > r.at.Index || seal.Index == r.at.Index && r.results[seal.Index].index == r.Index()
+}
+
+// Confirm checks a state that has reached its bound against a seal that covers it. It runs on as far as the seal, and then
+// comes back. The batches must include all from the bound to the seal.
+// If this binary cannot run that far, the state stays unconfirmed, which is no error.
+func (r *Replay) Confirm(batches []consensus.Batch, seal wire.Seal) (err error) {
+	if seal.Index == r.at.Index {
+		return r.Check(seal)
+	}
+	r.rewind()
+	var ahead []consensus.Batch
+	for _, b := range slices.Concat(r.last.batches, batches) {
+		if b.Index == r.at.Index+uint64(len(ahead))+1 && b.Index <= seal.Index {
+			ahead = append(ahead, b)
+		}
+	}
+	for some := range slices.Chunk(ahead, turnBatches) {
+		if _, err = r.apply(some, End, nil); err != nil {
+			break
+		}
+	}
+	if _, halted := errors.AsType[*machine.Halt](err); halted || err == nil {
+		err = r.Check(seal)
+	}
+	return cmp.Or(err, r.runAgain())
 }
 
 func (r *Replay) apply(batches []consensus.Batch, until Until, emit Emit) (reached bool, err error) {
@@ -128,7 +187,7 @@ func (r *Replay) apply(batches []consensus.Batch, until Until, emit Emit) (reach
 		}
 		if reached = len(next.Commands) < len(b.Commands) || b.Time > until.Time; !reached {
 			next.Done = func() {
-				r.at, r.chains[batches[i].Index] = batches[i].Position, r.machine.Chain()
+				r.at, r.results[batches[i].Index] = batches[i].Position, result{r.machine.Chain(), r.Index()}
 				differs = cmp.Or(differs, r.Check(b.Seal))
 			}
 		}
@@ -140,11 +199,14 @@ func (r *Replay) apply(batches []consensus.Batch, until Until, emit Emit) (reach
 
 // Check compares the results with a seal, if that is for a recent batch which has been run.
 func (r *Replay) Check(seal wire.Seal) error {
-	if chain, ok := r.chains[seal.Index]; ok && chain != seal.Hash {
-		return fmt.Errorf("by index %d %w: use the binary that the replicas run", r.Index(), ErrDiffers)
+	own, ok := r.results[seal.Index]
+	if ok && own.chain != seal.Hash {
+		r.attested = min(r.attested, max(own.index, 1)-1) // A resolve may contradict an earlier seal.
+		return fmt.Errorf("by index %d %w. Either this is not the binary that the replicas run, or an operator resolved a fork there", own.index, ErrDiffers)
 	}
+	r.attested = max(r.attested, own.index)
 	for ; r.sealed < min(seal.Index, r.at.Index); r.sealed++ {
-		delete(r.chains, r.sealed)
+		delete(r.results, r.sealed)
 	}
 	return nil
 }
