@@ -4419,7 +4419,9 @@ type ReleasedLog struct {
 	SnapshotIndex uint64       `protobuf:"varint,10,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	Batches       []*LogBatch  `protobuf:"bytes,11,rep,name=batches,proto3" json:"batches,omitempty"`
 	// The cluster's history lacks the caller's last batch.
-	Contradicts   bool `protobuf:"varint,12,opt,name=contradicts,proto3" json:"contradicts,omitempty"`
+	Contradicts bool `protobuf:"varint,12,opt,name=contradicts,proto3" json:"contradicts,omitempty"`
+	// In the reply to a report: this replica remembers an archive in that place.
+	Remembers     bool `protobuf:"varint,13,opt,name=remembers,proto3" json:"remembers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4538,6 +4540,13 @@ func (x *ReleasedLog) GetContradicts() bool {
 	return false
 }
 
+func (x *ReleasedLog) GetRemembers() bool {
+	if x != nil {
+		return x.Remembers
+	}
+	return false
+}
+
 type ArchiveReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where the archive is.
@@ -4549,8 +4558,12 @@ type ArchiveReport struct {
 	// The replica raises an alarm at this lag, and for any trouble.
 	AlarmAfterMilliseconds uint64 `protobuf:"varint,5,opt,name=alarm_after_milliseconds,json=alarmAfterMilliseconds,proto3" json:"alarm_after_milliseconds,omitempty"`
 	Trouble                string `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// From its manifest. It tells apart two archives that were in one place. Before release 1.2.0 there was none.
+	Id string `protobuf:"bytes,7,opt,name=id,proto3" json:"id,omitempty"`
+	// The highest format level that the archiver supports.
+	Level         uint32 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveReport) Reset() {
@@ -4625,6 +4638,109 @@ func (x *ArchiveReport) GetTrouble() string {
 	return ""
 }
 
+func (x *ArchiveReport) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ArchiveReport) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+type RetireArchiveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireArchiveRequest) Reset() {
+	*x = RetireArchiveRequest{}
+	mi := &file_rulebook_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireArchiveRequest) ProtoMessage() {}
+
+func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireArchiveRequest.ProtoReflect.Descriptor instead.
+func (*RetireArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *RetireArchiveRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RetireArchiveReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica knew of it.
+	Known         bool `protobuf:"varint,1,opt,name=known,proto3" json:"known,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireArchiveReply) Reset() {
+	*x = RetireArchiveReply{}
+	mi := &file_rulebook_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireArchiveReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireArchiveReply) ProtoMessage() {}
+
+func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireArchiveReply.ProtoReflect.Descriptor instead.
+func (*RetireArchiveReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *RetireArchiveReply) GetKnown() bool {
+	if x != nil {
+		return x.Known
+	}
+	return false
+}
+
 // The first part has the volume and the nonce, and the later ones have the data.
 type BootstrapPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4640,7 +4756,7 @@ type BootstrapPart struct {
 
 func (x *BootstrapPart) Reset() {
 	*x = BootstrapPart{}
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4652,7 +4768,7 @@ func (x *BootstrapPart) String() string {
 func (*BootstrapPart) ProtoMessage() {}
 
 func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4665,7 +4781,7 @@ func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPart.ProtoReflect.Descriptor instead.
 func (*BootstrapPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{65}
+	return file_rulebook_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *BootstrapPart) GetVolume() string {
@@ -4697,7 +4813,7 @@ type BootstrapReply struct {
 
 func (x *BootstrapReply) Reset() {
 	*x = BootstrapReply{}
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4825,7 @@ func (x *BootstrapReply) String() string {
 func (*BootstrapReply) ProtoMessage() {}
 
 func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4838,7 @@ func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReply.ProtoReflect.Descriptor instead.
 func (*BootstrapReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{66}
+	return file_rulebook_proto_rawDescGZIP(), []int{68}
 }
 
 type RejoinRequest struct {
@@ -4733,7 +4849,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4745,7 +4861,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4758,7 +4874,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{67}
+	return file_rulebook_proto_rawDescGZIP(), []int{69}
 }
 
 type RejoinReply struct {
@@ -4771,7 +4887,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +4899,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +4912,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{68}
+	return file_rulebook_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -5134,7 +5250,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\bposition\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"A\n" +
 	"\x0fReleasedRequest\x12.\n" +
-	"\x05after\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\x05after\"\xf7\x02\n" +
+	"\x05after\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\x05after\"\x95\x03\n" +
 	"\vReleasedLog\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x12\n" +
@@ -5148,14 +5264,21 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x0esnapshot_index\x18\n" +
 	" \x01(\x04R\rsnapshotIndex\x12/\n" +
 	"\abatches\x18\v \x03(\v2\x15.rulebook.v1.LogBatchR\abatches\x12 \n" +
-	"\vcontradicts\x18\f \x01(\bR\vcontradicts\"\xb7\x01\n" +
+	"\vcontradicts\x18\f \x01(\bR\vcontradicts\x12\x1c\n" +
+	"\tremembers\x18\r \x01(\bR\tremembers\"\xdd\x01\n" +
 	"\rArchiveReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x10R\x04time\x128\n" +
 	"\x18alarm_after_milliseconds\x18\x05 \x01(\x04R\x16alarmAfterMilliseconds\x12\x18\n" +
-	"\atrouble\x18\x06 \x01(\tR\atrouble\"Q\n" +
+	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x0e\n" +
+	"\x02id\x18\a \x01(\tR\x02id\x12\x14\n" +
+	"\x05level\x18\b \x01(\rR\x05level\"*\n" +
+	"\x14RetireArchiveRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"*\n" +
+	"\x12RetireArchiveReply\x12\x14\n" +
+	"\x05known\x18\x01 \x01(\bR\x05known\"Q\n" +
 	"\rBootstrapPart\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12\x12\n" +
@@ -5174,7 +5297,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\xaf\x0f\n" +
+	"\rACTION_RESUME\x10\x032\x84\x10\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
@@ -5200,7 +5323,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x03Cue\x12\x17.rulebook.v1.CueRequest\x1a\x15.rulebook.v1.CueReply\x129\n" +
 	"\bPostPlan\x12\x11.rulebook.v1.Plan\x1a\x1a.rulebook.v1.PostPlanReply\x12F\n" +
 	"\fReadReleased\x12\x1c.rulebook.v1.ReleasedRequest\x1a\x18.rulebook.v1.ReleasedLog\x12E\n" +
-	"\rReportArchive\x12\x1a.rulebook.v1.ArchiveReport\x1a\x18.rulebook.v1.ReleasedLog\x12?\n" +
+	"\rReportArchive\x12\x1a.rulebook.v1.ArchiveReport\x1a\x18.rulebook.v1.ReleasedLog\x12S\n" +
+	"\rRetireArchive\x12!.rulebook.v1.RetireArchiveRequest\x1a\x1f.rulebook.v1.RetireArchiveReply\x12?\n" +
 	"\x06Backup\x12\x1a.rulebook.v1.BackupRequest\x1a\x17.rulebook.v1.BackupPart0\x01\x12;\n" +
 	"\x05Vouch\x12\x19.rulebook.v1.VouchRequest\x1a\x17.rulebook.v1.VouchReply\x12A\n" +
 	"\aResolve\x12\x1b.rulebook.v1.ResolveRequest\x1a\x19.rulebook.v1.ResolveReply\x128\n" +
@@ -5221,93 +5345,95 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_rulebook_proto_goTypes = []any{
-	(Outcome)(0),                // 0: rulebook.v1.Outcome
-	(Action)(0),                 // 1: rulebook.v1.Action
-	(*Command)(nil),             // 2: rulebook.v1.Command
-	(*Answer)(nil),              // 3: rulebook.v1.Answer
-	(*Refusal)(nil),             // 4: rulebook.v1.Refusal
-	(*Commands)(nil),            // 5: rulebook.v1.Commands
-	(*Answers)(nil),             // 6: rulebook.v1.Answers
-	(*Pulse)(nil),               // 7: rulebook.v1.Pulse
-	(*PositionRequest)(nil),     // 8: rulebook.v1.PositionRequest
-	(*PositionReply)(nil),       // 9: rulebook.v1.PositionReply
-	(*PingRequest)(nil),         // 10: rulebook.v1.PingRequest
-	(*PingReply)(nil),           // 11: rulebook.v1.PingReply
-	(*FeedRequest)(nil),         // 12: rulebook.v1.FeedRequest
-	(*FeedPart)(nil),            // 13: rulebook.v1.FeedPart
-	(*Write)(nil),               // 14: rulebook.v1.Write
-	(*DescribeRequest)(nil),     // 15: rulebook.v1.DescribeRequest
-	(*Description)(nil),         // 16: rulebook.v1.Description
-	(*Method)(nil),              // 17: rulebook.v1.Method
-	(*VersionsRequest)(nil),     // 18: rulebook.v1.VersionsRequest
-	(*VersionList)(nil),         // 19: rulebook.v1.VersionList
-	(*Version)(nil),             // 20: rulebook.v1.Version
-	(*Probation)(nil),           // 21: rulebook.v1.Probation
-	(*StatusRequest)(nil),       // 22: rulebook.v1.StatusRequest
-	(*StatusReply)(nil),         // 23: rulebook.v1.StatusReply
-	(*Chunk)(nil),               // 24: rulebook.v1.Chunk
-	(*StageReply)(nil),          // 25: rulebook.v1.StageReply
-	(*ProgressRequest)(nil),     // 26: rulebook.v1.ProgressRequest
-	(*ProgressReply)(nil),       // 27: rulebook.v1.ProgressReply
-	(*Schedule)(nil),            // 28: rulebook.v1.Schedule
-	(*Staged)(nil),              // 29: rulebook.v1.Staged
-	(*Vote)(nil),                // 30: rulebook.v1.Vote
-	(*Migration)(nil),           // 31: rulebook.v1.Migration
-	(*Activation)(nil),          // 32: rulebook.v1.Activation
-	(*Activated)(nil),           // 33: rulebook.v1.Activated
-	(*RollbackRequest)(nil),     // 34: rulebook.v1.RollbackRequest
-	(*SteerRequest)(nil),        // 35: rulebook.v1.SteerRequest
-	(*SteerReply)(nil),          // 36: rulebook.v1.SteerReply
-	(*RevokeRequest)(nil),       // 37: rulebook.v1.RevokeRequest
-	(*RevokeReply)(nil),         // 38: rulebook.v1.RevokeReply
-	(*SetRelaysRequest)(nil),    // 39: rulebook.v1.SetRelaysRequest
-	(*SetRelaysReply)(nil),      // 40: rulebook.v1.SetRelaysReply
-	(*SetQuotasRequest)(nil),    // 41: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),      // 42: rulebook.v1.SetQuotasReply
-	(*RaiseLevelRequest)(nil),   // 43: rulebook.v1.RaiseLevelRequest
-	(*RaiseLevelReply)(nil),     // 44: rulebook.v1.RaiseLevelReply
-	(*ChangeVotersRequest)(nil), // 45: rulebook.v1.ChangeVotersRequest
-	(*ChangeVotersReply)(nil),   // 46: rulebook.v1.ChangeVotersReply
-	(*DownloadRequest)(nil),     // 47: rulebook.v1.DownloadRequest
-	(*Direction)(nil),           // 48: rulebook.v1.Direction
-	(*RehearsalReport)(nil),     // 49: rulebook.v1.RehearsalReport
-	(*Plan)(nil),                // 50: rulebook.v1.Plan
-	(*CueRequest)(nil),          // 51: rulebook.v1.CueRequest
-	(*CueReply)(nil),            // 52: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),       // 53: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),       // 54: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),          // 55: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),        // 56: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),          // 57: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),      // 58: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),        // 59: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),         // 60: rulebook.v1.LogPosition
-	(*LogRequest)(nil),          // 61: rulebook.v1.LogRequest
-	(*LogPart)(nil),             // 62: rulebook.v1.LogPart
-	(*LogBatch)(nil),            // 63: rulebook.v1.LogBatch
-	(*ReleasedRequest)(nil),     // 64: rulebook.v1.ReleasedRequest
-	(*ReleasedLog)(nil),         // 65: rulebook.v1.ReleasedLog
-	(*ArchiveReport)(nil),       // 66: rulebook.v1.ArchiveReport
-	(*BootstrapPart)(nil),       // 67: rulebook.v1.BootstrapPart
-	(*BootstrapReply)(nil),      // 68: rulebook.v1.BootstrapReply
-	(*RejoinRequest)(nil),       // 69: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),         // 70: rulebook.v1.RejoinReply
-	nil,                         // 71: rulebook.v1.Answers.DescriptionsEntry
-	nil,                         // 72: rulebook.v1.FeedPart.DescriptionsEntry
+	(Outcome)(0),                 // 0: rulebook.v1.Outcome
+	(Action)(0),                  // 1: rulebook.v1.Action
+	(*Command)(nil),              // 2: rulebook.v1.Command
+	(*Answer)(nil),               // 3: rulebook.v1.Answer
+	(*Refusal)(nil),              // 4: rulebook.v1.Refusal
+	(*Commands)(nil),             // 5: rulebook.v1.Commands
+	(*Answers)(nil),              // 6: rulebook.v1.Answers
+	(*Pulse)(nil),                // 7: rulebook.v1.Pulse
+	(*PositionRequest)(nil),      // 8: rulebook.v1.PositionRequest
+	(*PositionReply)(nil),        // 9: rulebook.v1.PositionReply
+	(*PingRequest)(nil),          // 10: rulebook.v1.PingRequest
+	(*PingReply)(nil),            // 11: rulebook.v1.PingReply
+	(*FeedRequest)(nil),          // 12: rulebook.v1.FeedRequest
+	(*FeedPart)(nil),             // 13: rulebook.v1.FeedPart
+	(*Write)(nil),                // 14: rulebook.v1.Write
+	(*DescribeRequest)(nil),      // 15: rulebook.v1.DescribeRequest
+	(*Description)(nil),          // 16: rulebook.v1.Description
+	(*Method)(nil),               // 17: rulebook.v1.Method
+	(*VersionsRequest)(nil),      // 18: rulebook.v1.VersionsRequest
+	(*VersionList)(nil),          // 19: rulebook.v1.VersionList
+	(*Version)(nil),              // 20: rulebook.v1.Version
+	(*Probation)(nil),            // 21: rulebook.v1.Probation
+	(*StatusRequest)(nil),        // 22: rulebook.v1.StatusRequest
+	(*StatusReply)(nil),          // 23: rulebook.v1.StatusReply
+	(*Chunk)(nil),                // 24: rulebook.v1.Chunk
+	(*StageReply)(nil),           // 25: rulebook.v1.StageReply
+	(*ProgressRequest)(nil),      // 26: rulebook.v1.ProgressRequest
+	(*ProgressReply)(nil),        // 27: rulebook.v1.ProgressReply
+	(*Schedule)(nil),             // 28: rulebook.v1.Schedule
+	(*Staged)(nil),               // 29: rulebook.v1.Staged
+	(*Vote)(nil),                 // 30: rulebook.v1.Vote
+	(*Migration)(nil),            // 31: rulebook.v1.Migration
+	(*Activation)(nil),           // 32: rulebook.v1.Activation
+	(*Activated)(nil),            // 33: rulebook.v1.Activated
+	(*RollbackRequest)(nil),      // 34: rulebook.v1.RollbackRequest
+	(*SteerRequest)(nil),         // 35: rulebook.v1.SteerRequest
+	(*SteerReply)(nil),           // 36: rulebook.v1.SteerReply
+	(*RevokeRequest)(nil),        // 37: rulebook.v1.RevokeRequest
+	(*RevokeReply)(nil),          // 38: rulebook.v1.RevokeReply
+	(*SetRelaysRequest)(nil),     // 39: rulebook.v1.SetRelaysRequest
+	(*SetRelaysReply)(nil),       // 40: rulebook.v1.SetRelaysReply
+	(*SetQuotasRequest)(nil),     // 41: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),       // 42: rulebook.v1.SetQuotasReply
+	(*RaiseLevelRequest)(nil),    // 43: rulebook.v1.RaiseLevelRequest
+	(*RaiseLevelReply)(nil),      // 44: rulebook.v1.RaiseLevelReply
+	(*ChangeVotersRequest)(nil),  // 45: rulebook.v1.ChangeVotersRequest
+	(*ChangeVotersReply)(nil),    // 46: rulebook.v1.ChangeVotersReply
+	(*DownloadRequest)(nil),      // 47: rulebook.v1.DownloadRequest
+	(*Direction)(nil),            // 48: rulebook.v1.Direction
+	(*RehearsalReport)(nil),      // 49: rulebook.v1.RehearsalReport
+	(*Plan)(nil),                 // 50: rulebook.v1.Plan
+	(*CueRequest)(nil),           // 51: rulebook.v1.CueRequest
+	(*CueReply)(nil),             // 52: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),        // 53: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),        // 54: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),           // 55: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),         // 56: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),           // 57: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),       // 58: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),         // 59: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),          // 60: rulebook.v1.LogPosition
+	(*LogRequest)(nil),           // 61: rulebook.v1.LogRequest
+	(*LogPart)(nil),              // 62: rulebook.v1.LogPart
+	(*LogBatch)(nil),             // 63: rulebook.v1.LogBatch
+	(*ReleasedRequest)(nil),      // 64: rulebook.v1.ReleasedRequest
+	(*ReleasedLog)(nil),          // 65: rulebook.v1.ReleasedLog
+	(*ArchiveReport)(nil),        // 66: rulebook.v1.ArchiveReport
+	(*RetireArchiveRequest)(nil), // 67: rulebook.v1.RetireArchiveRequest
+	(*RetireArchiveReply)(nil),   // 68: rulebook.v1.RetireArchiveReply
+	(*BootstrapPart)(nil),        // 69: rulebook.v1.BootstrapPart
+	(*BootstrapReply)(nil),       // 70: rulebook.v1.BootstrapReply
+	(*RejoinRequest)(nil),        // 71: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),          // 72: rulebook.v1.RejoinReply
+	nil,                          // 73: rulebook.v1.Answers.DescriptionsEntry
+	nil,                          // 74: rulebook.v1.FeedPart.DescriptionsEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	71, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	73, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
 	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	3,  // 6: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
 	4,  // 7: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
 	14, // 8: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	72, // 9: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	74, // 9: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
 	0,  // 10: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
 	17, // 11: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
 	20, // 12: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
@@ -5352,44 +5478,46 @@ var file_rulebook_proto_depIdxs = []int32{
 	50, // 51: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
 	64, // 52: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
 	66, // 53: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	54, // 54: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	56, // 55: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	58, // 56: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	61, // 57: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	69, // 58: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	67, // 59: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	3,  // 60: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 61: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 62: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 63: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 64: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	16, // 65: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	19, // 66: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	23, // 67: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	25, // 68: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	27, // 69: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	33, // 70: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	33, // 71: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	36, // 72: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	42, // 73: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	44, // 74: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	46, // 75: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	24, // 76: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	38, // 77: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	40, // 78: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	49, // 79: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	52, // 80: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	53, // 81: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	65, // 82: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	65, // 83: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	55, // 84: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	57, // 85: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	59, // 86: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	62, // 87: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	70, // 88: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	68, // 89: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	60, // [60:90] is the sub-list for method output_type
-	30, // [30:60] is the sub-list for method input_type
+	67, // 54: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	54, // 55: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	56, // 56: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	58, // 57: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	61, // 58: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	71, // 59: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	69, // 60: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	3,  // 61: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 62: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 63: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 64: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 65: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	16, // 66: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	19, // 67: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	23, // 68: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	25, // 69: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	27, // 70: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	33, // 71: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	33, // 72: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	36, // 73: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	42, // 74: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	44, // 75: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	46, // 76: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	24, // 77: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	38, // 78: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	40, // 79: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	49, // 80: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	52, // 81: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	53, // 82: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	65, // 83: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	65, // 84: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	68, // 85: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	55, // 86: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	57, // 87: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	59, // 88: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	62, // 89: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	72, // 90: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	70, // 91: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	61, // [61:92] is the sub-list for method output_type
+	30, // [30:61] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name
@@ -5407,7 +5535,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   71,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

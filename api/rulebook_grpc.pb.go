@@ -46,6 +46,7 @@ const (
 	Rulebook_PostPlan_FullMethodName      = "/rulebook.v1.Rulebook/PostPlan"
 	Rulebook_ReadReleased_FullMethodName  = "/rulebook.v1.Rulebook/ReadReleased"
 	Rulebook_ReportArchive_FullMethodName = "/rulebook.v1.Rulebook/ReportArchive"
+	Rulebook_RetireArchive_FullMethodName = "/rulebook.v1.Rulebook/RetireArchive"
 	Rulebook_Backup_FullMethodName        = "/rulebook.v1.Rulebook/Backup"
 	Rulebook_Vouch_FullMethodName         = "/rulebook.v1.Rulebook/Vouch"
 	Rulebook_Resolve_FullMethodName       = "/rulebook.v1.Rulebook/Resolve"
@@ -105,10 +106,12 @@ type RulebookClient interface {
 	Cue(ctx context.Context, in *CueRequest, opts ...grpc.CallOption) (*CueReply, error)
 	// PostPlan leaves a rehearsal's plan at this replica, for GET /v1/rehearsal.
 	PostPlan(ctx context.Context, in *Plan, opts ...grpc.CallOption) (*PostPlanReply, error)
-	// ReadReleased returns the next batches that a majority has attested. These three need --read archive, or an operator.
+	// ReadReleased returns the next batches that a majority has attested. It, ReportArchive and Backup need --read archive, or an operator.
 	ReadReleased(ctx context.Context, in *ReleasedRequest, opts ...grpc.CallOption) (*ReleasedLog, error)
 	// ReportArchive has this replica show an archive's lag, and keep the log that it lacks. The reply has no batches.
 	ReportArchive(ctx context.Context, in *ArchiveReport, opts ...grpc.CallOption) (*ReleasedLog, error)
+	// RetireArchive has this replica forget an archive, and stop keeping its log. It needs an operator.
+	RetireArchive(ctx context.Context, in *RetireArchiveRequest, opts ...grpc.CallOption) (*RetireArchiveReply, error)
 	// Backup streams a snapshot that holds every command answered so far.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error)
 	// Vouch gives an operator's word that this replica's disk is not an old copy.
@@ -388,6 +391,16 @@ func (c *rulebookClient) ReportArchive(ctx context.Context, in *ArchiveReport, o
 	return out, nil
 }
 
+func (c *rulebookClient) RetireArchive(ctx context.Context, in *RetireArchiveRequest, opts ...grpc.CallOption) (*RetireArchiveReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetireArchiveReply)
+	err := c.cc.Invoke(ctx, Rulebook_RetireArchive_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rulebookClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Rulebook_ServiceDesc.Streams[3], Rulebook_Backup_FullMethodName, cOpts...)
@@ -520,10 +533,12 @@ type RulebookServer interface {
 	Cue(context.Context, *CueRequest) (*CueReply, error)
 	// PostPlan leaves a rehearsal's plan at this replica, for GET /v1/rehearsal.
 	PostPlan(context.Context, *Plan) (*PostPlanReply, error)
-	// ReadReleased returns the next batches that a majority has attested. These three need --read archive, or an operator.
+	// ReadReleased returns the next batches that a majority has attested. It, ReportArchive and Backup need --read archive, or an operator.
 	ReadReleased(context.Context, *ReleasedRequest) (*ReleasedLog, error)
 	// ReportArchive has this replica show an archive's lag, and keep the log that it lacks. The reply has no batches.
 	ReportArchive(context.Context, *ArchiveReport) (*ReleasedLog, error)
+	// RetireArchive has this replica forget an archive, and stop keeping its log. It needs an operator.
+	RetireArchive(context.Context, *RetireArchiveRequest) (*RetireArchiveReply, error)
 	// Backup streams a snapshot that holds every command answered so far.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error
 	// Vouch gives an operator's word that this replica's disk is not an old copy.
@@ -619,6 +634,9 @@ func (UnimplementedRulebookServer) ReadReleased(context.Context, *ReleasedReques
 }
 func (UnimplementedRulebookServer) ReportArchive(context.Context, *ArchiveReport) (*ReleasedLog, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportArchive not implemented")
+}
+func (UnimplementedRulebookServer) RetireArchive(context.Context, *RetireArchiveRequest) (*RetireArchiveReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetireArchive not implemented")
 }
 func (UnimplementedRulebookServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -1062,6 +1080,24 @@ func _Rulebook_ReportArchive_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_RetireArchive_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetireArchiveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).RetireArchive(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_RetireArchive_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).RetireArchive(ctx, req.(*RetireArchiveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(BackupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -1235,6 +1271,10 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportArchive",
 			Handler:    _Rulebook_ReportArchive_Handler,
+		},
+		{
+			MethodName: "RetireArchive",
+			Handler:    _Rulebook_RetireArchive_Handler,
 		},
 		{
 			MethodName: "Vouch",

@@ -25,6 +25,8 @@ type ReleasedLog struct {
 	Batches []LogBatch
 	// Contradicts says that the cluster's history lacks the batch that they were to follow.
 	Contradicts bool
+	// Remembers says, in the reply to a report, that the replica remembers an archive in that place.
+	Remembers bool
 }
 
 // ReadReleased returns some of the batches that the named replica has released after a position. There may be none.
@@ -37,7 +39,8 @@ func (c *Client) ReadReleased(ctx context.Context, name string, after LogPositio
 // ArchiveReport says what an archive holds: the log through Batch, and the commands through
 // Index, which were all that had been released by the cluster's Time.
 type ArchiveReport struct {
-	Name         string
+	Name, ID     string // where it is, and which of those that have been there
+	Level        int    // the highest format level that the archiver supports
 	Batch, Index uint64
 	Time         int64
 	// AlarmAfter is the lag at which the replica raises an alarm. It does so for any Trouble too.
@@ -49,10 +52,22 @@ type ArchiveReport struct {
 func (c *Client) ReportArchive(ctx context.Context, name string, r ArchiveReport) (ReleasedLog, error) {
 	return c.askReleased(ctx, name, func(ctx context.Context, rpc api.RulebookClient) (*api.ReleasedLog, error) {
 		return rpc.ReportArchive(ctx, &api.ArchiveReport{
-			Name: strings.ToValidUTF8(r.Name, "?"), Batch: r.Batch, Index: r.Index, Time: r.Time,
+			Name: strings.ToValidUTF8(r.Name, "?"), Id: r.ID, Level: uint32(r.Level), Batch: r.Batch, Index: r.Index, Time: r.Time,
 			AlarmAfterMilliseconds: uint64(r.AlarmAfter.Milliseconds()), Trouble: strings.ToValidUTF8(r.Trouble, "?"),
 		})
 	})
+}
+
+// RetireArchive has one replica forget the archive in a place, and reports whether it knew of one.
+func (c *Client) RetireArchive(ctx context.Context, replica, place string) (known bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	err = c.askOnce(ctx, replica, func(ctx context.Context, rpc api.RulebookClient) error {
+		reply, err := rpc.RetireArchive(ctx, &api.RetireArchiveRequest{Name: strings.ToValidUTF8(place, "?")})
+		known = reply.GetKnown()
+		return err
+	})
+	return known, err
 }
 
 func (c *Client) askReleased(ctx context.Context, name string, ask func(context.Context, api.RulebookClient) (*api.ReleasedLog, error)) (ReleasedLog, error) {
@@ -69,7 +84,7 @@ func (c *Client) askReleased(ctx context.Context, name string, ask func(context.
 	log := ReleasedLog{
 		Cluster: reply.Cluster, History: reply.History, Role: status.Role(reply.Role), Serving: reply.Serving, Time: reply.Time,
 		Base: reply.Base, Released: reply.Released, Snapshot: logPosition(reply.Snapshot), SnapshotIndex: reply.SnapshotIndex,
-		Batches: logBatches(reply.Batches), Contradicts: reply.Contradicts,
+		Batches: logBatches(reply.Batches), Contradicts: reply.Contradicts, Remembers: reply.Remembers,
 	}
 	copy(log.Hash[:], reply.Hash)
 	return log, nil

@@ -53,7 +53,7 @@ groups:
         annotations: {summary: "The archive is {{ $value | humanizeDuration }} behind. `rulebook status` says why."}
 
       - alert: RulebookArchiveGone
-        # Replicas forget an archive when they restart, and after an hour of silence.
+        # Replicas forget an archive when it is retired, or its archiver's name is revoked.
         expr: max(rulebook_archives) == 0 and max(max_over_time(rulebook_archives[7d])) > 0
         for: 1m
         labels: {severity: page}

@@ -90,7 +90,7 @@ type Status struct {
 	Schedule  *Schedule           `json:"schedule"`
 
 	Feed Feed `json:"feed"`
-	// Archives are those that an archiver has reported on within the last hour.
+	// Archives are those that an archiver has reported on, and no operator has retired.
 	Archives []Archive `json:"archives,omitempty"`
 
 	// FedBy is an observer's line, from the voter at the root to its parent.
@@ -194,7 +194,8 @@ type Archive struct {
 	// LagSeconds is how long ago it was last known to hold every command that had been answered.
 	LagSeconds float64 `json:"lag_seconds"`
 	Trouble    string  `json:"trouble,omitempty"`
-	By         string  `json:"by,omitempty"` // the name in the archiver's credentials
+	By         string  `json:"by,omitempty"`    // the name in the archiver's credentials
+	Level      int     `json:"level,omitempty"` // the highest format level that its archivers support, or 0 if one does not say
 }
 
 // Agreement is the outcome of comparing two replicas' digests.

@@ -12,6 +12,7 @@ import (
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/archive/store"
+	"example.com/rulebook/internal/release"
 )
 
 const (
@@ -105,8 +106,12 @@ func (a *archiver) report() client.ArchiveReport {
 	if !a.setOut.IsZero() && time.Since(a.setOut)/latePeriods > max(a.SnapshotEvery, leastPeriod) {
 		trouble = cmp.Or(trouble, "its snapshots are far behind its log, so a restore will be slow. Raise --snapshot-rate, or give the archiver a faster machine or store")
 	}
+	var id string
+	if a.archive != nil {
+		id = a.archive.id
+	}
 	return client.ArchiveReport{
-		Name: a.Store.String(), Batch: a.saved.batch, Index: a.saved.index, Time: a.saved.time,
+		Name: a.Store.String(), ID: id, Level: release.Highest, Batch: a.saved.batch, Index: a.saved.index, Time: a.saved.time,
 		AlarmAfter: a.AlarmAfter, Trouble: cmp.Or(trouble, a.flaw),
 	}
 }

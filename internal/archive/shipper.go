@@ -87,11 +87,8 @@ func (s *shipper) findTail(ctx context.Context) error {
 	defer cancel()
 	archive, _ := s.head()
 	if archive == nil {
-		best, _, err := s.sources.serving()
-		if err != nil {
-			return err
-		}
-		if archive, err = claim(ctx, s.Store, best[0].Cluster); err != nil {
+		var err error
+		if archive, err = s.open(ctx); err != nil {
 			return err
 		}
 		s.update(func() { s.archive = archive })
@@ -118,6 +115,25 @@ func (s *shipper) findTail(ctx context.Context) error {
 		s.publish(tail.Number, tail)
 	}
 	return err
+}
+
+// open begins an archive only in a place where no replica remembers one, since a folder that is not mounted looks empty too.
+func (s *shipper) open(ctx context.Context) (*Archive, error) {
+	best, all, err := s.sources.serving()
+	if err != nil {
+		return nil, err
+	}
+	remembered := s.sources.remembered() // first, since another archiver may be beginning it
+	switch there, err := s.Store.Has(ctx, manifestName); {
+	case err != nil:
+		return nil, err
+	case !there && remembered:
+		return nil, fmt.Errorf("%s holds no archive, although the cluster has one there. Mount it, or put it back. "+
+			"If it is gone for good, an operator must run `rulebook archive --retire --to %[1]s`, and a new one then begins", s.Store)
+	case !there && !all:
+		return nil, errWaiting
+	}
+	return claim(ctx, s.Store, best[0].Cluster)
 }
 
 // gather adds to the draft until it is due.
@@ -156,7 +172,7 @@ func (s *shipper) read(ctx context.Context) error {
 		return refusal{fmt.Errorf("replica %s is now of cluster %s, and the archive is of %s. A restored cluster is a new one: give it a new place", from, log.Cluster, d.Cluster)}
 	case log.Contradicts:
 		return refusal{fmt.Errorf("after an operator's override, the cluster's history %s lacks commands that the archive holds, which ends at index %d of history %s. "+
-			"The archive is sound, and has those commands. Keep it, and archive the cluster to a new place", log.History, s.tail.Index, s.tail.History)}
+			"The archive is sound, and has those commands. Keep it, have the replicas forget it with --retire, and archive the cluster to a new place", log.History, s.tail.Index, s.tail.History)}
 	case log.Base > d.end().Index:
 		return s.skip(from, log)
 	}

@@ -140,6 +140,18 @@ func (s *sources) mayHave(after uint64, except string) bool {
 	return false
 }
 
+// remembered reports whether any replica has said that it remembers an archive in this archiver's place.
+func (s *sources) remembered() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range s.byName {
+		if r.Remembers {
+			return true
+		}
+	}
+	return false
+}
+
 // serving returns the replicas that serve and keep up, best first: observers spare the voters, followers spare
 // the leader, and near ones spare the links between sites. It also reports whether every replica has been heard of.
 func (s *sources) serving() (best []source, all bool, err error) {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"example.com/rulebook/client"
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/archive/store"
 )
@@ -18,18 +19,20 @@ type archiveCommand struct {
 	Keep          time.Duration `default:"168h" placeholder:"TIME" help:"How far back it must be possible to restore (default ${default}). With 0, only the newest snapshot and the log after it stay."`
 	AlarmAfter    time.Duration `default:"10s" placeholder:"TIME" help:"The lag at which the replicas raise an alarm (default ${default})."`
 	SnapshotRate  quota         `default:"64MB" placeholder:"BYTES" help:"How much of a snapshot may be moved each second (default ${default})."`
+	Retire        bool          `help:"Have the replicas forget the archive in that place, and keep no log for it. Its files stay. Stop its archivers first. It needs an operator."`
 	target
 }
 
 func (*archiveCommand) Help() string {
 	return `It runs until it is stopped, and saves the cluster's log twice a second. It copies one snapshot from the cluster, and makes the later ones itself, so it needs as much memory as a replica. Run it apart from the voters. A line that starts with "ready" says that the archive can be restored.
 
-Killing it is safe, and so is running two. While it or the store is down, the replicas keep up to 4 GiB of log for it, and raise an alarm. It needs an operator's credentials, or a caller's made with --read archive,status.
+Killing it is safe, and so is running two. While it or the store is down, the replicas keep up to 4 GiB of log for it, and raise an alarm. They remember the archive until it is retired, and no other is begun in its place. It needs an operator's credentials, or a caller's made with --read archive,status.
 
 For S3, it reads $AWS_ACCESS_KEY_ID, $AWS_SECRET_ACCESS_KEY and $AWS_REGION, and $AWS_ENDPOINT_URL for a server other than Amazon's. The archive holds every record and command, unencrypted.
 
 	rulebook archive --to /mnt/archive --credentials prod/archiver
-	rulebook archive --to s3://ledger/prod --keep 720h --credentials prod/archiver`
+	rulebook archive --to s3://ledger/prod --keep 720h --credentials prod/archiver
+	rulebook archive --to /mnt/archive --retire --credentials prod/operator`
 }
 
 func (c *archiveCommand) Run(ctx context.Context, out *output) error {
@@ -39,6 +42,9 @@ func (c *archiveCommand) Run(ctx context.Context, out *output) error {
 	s, err := store.Open(c.To)
 	if err != nil {
 		return err
+	}
+	if c.Retire {
+		return c.retire(ctx, out, s.String())
 	}
 	config, err := c.everyone(ctx)
 	if err != nil {
@@ -52,6 +58,40 @@ func (c *archiveCommand) Run(ctx context.Context, out *output) error {
 				fmt.Fprintf(w, "ready: %s holds the cluster through index %s, and follows it\n", s, count(index))
 			})
 		},
+	})
+}
+
+// retire tells each replica, since each remembers for itself.
+func (c *archiveCommand) retire(ctx context.Context, out *output, place string) error {
+	config, members, err := c.survey(ctx)
+	if err != nil {
+		return err
+	}
+	if members, err = c.withObservers(ctx, config, members); err != nil {
+		return err
+	}
+	forgot, failures := []string{}, error(nil)
+	for _, m := range members {
+		config.Replicas = []client.Replica{{Name: m.Name, Site: m.Site, Address: m.Address, Observer: m.observer}}
+		one, err := client.New(config)
+		if err != nil {
+			return err
+		}
+		known, err := one.RetireArchive(ctx, m.Name, place)
+		if one.Close(); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", m.Name, err))
+		} else if known {
+			forgot = append(forgot, m.Name)
+		}
+	}
+	switch {
+	case failures != nil:
+		return fmt.Errorf("some replicas may still remember %s, so repeat this once they answer:\n%w", place, failures)
+	case len(forgot) == 0:
+		return fmt.Errorf("no replica remembers an archive at %s: `rulebook status --json` lists those that they do, under archives", place)
+	}
+	return out.result(map[string]any{"retired": place, "replicas": forgot}, func(w io.Writer) {
+		fmt.Fprintf(w, "Retired %s at %s. Its files are untouched.\n", place, counted(uint64(len(forgot)), "replica"))
 	})
 }
 

@@ -31,7 +31,7 @@ type levelCommand struct {
 }
 
 func (*levelCommand) Help() string {
-	return `A format level fixes what replicas send, save and hash. Binaries of different releases run together while they all support the cluster's level, so replace them one at a time, and roll back if you need to. Once you trust the new release, raise the level to use what it brings. That takes effect at one index, while the cluster serves, and is refused unless every voter supports the level. Afterwards an older binary no longer starts. Archivers run the log too, and are not checked, so replace their binaries first.
+	return `A format level fixes what replicas send, save and hash. Binaries of different releases run together while they all support the cluster's level, so replace them one at a time, and roll back if you need to. Once you trust the new release, raise the level to use what it brings. That takes effect at one index, while the cluster serves, and is refused unless every voter supports the level. Afterwards an older binary no longer starts. Archivers run the log too, so they must support it as well.
 
 	rulebook level
 	rulebook level --raise 2`
@@ -77,7 +77,7 @@ func (c *levelCommand) Run(ctx context.Context, out *output) error {
 
 func (c *levelCommand) raise(ctx context.Context, from int) (index uint64, err error) {
 	if int(c.Raise) > from {
-		question := fmt.Sprintf("Raise the format level from %d to %d? It cannot be lowered, and a binary that lacks it will no longer start. Archivers are not checked, so upgrade them first.", from, c.Raise)
+		question := fmt.Sprintf("Raise the format level from %d to %d? It cannot be lowered, and a binary that lacks it will no longer start.", from, c.Raise)
 		if err := c.confirm(ctx, question); err != nil {
 			return 0, err
 		}

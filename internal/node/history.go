@@ -32,12 +32,6 @@ func (n *Node) ReadReleased(after consensus.Position) (part replica.ReleasedLog,
 	return part, errors.Join(closed, err)
 }
 
-// ReportArchive takes an archiver's word on how far it has got.
-func (n *Node) ReportArchive(report replica.ArchiveReport) (part replica.ReleasedLog, err error) {
-	err = n.ask(func() { part = n.replica.ReportArchive(report) })
-	return part, err
-}
-
 // Rejoin prepares to give up a history that the cluster's contradicts. After restart, Close moves
 // the log and the snapshot to the returned folder, so that the next start is on a blank disk.
 func (n *Node) Rejoin() (folder string, restart func(), err error) {

@@ -41,7 +41,7 @@ var readings = []struct {
 	{"unconverted_records", gauge, "The records that a migration has yet to convert, the stuck ones included.",
 		func(s *status.Status) uint64 { return orZero(s.Migration).Total - orZero(s.Migration).Converted }},
 	{"stuck_records", gauge, "The records whose conversion failed.", func(s *status.Status) uint64 { return orZero(s.Migration).Stuck }},
-	{"archives", gauge, "The archives that an archiver has reported on within the last hour.", func(s *status.Status) uint64 { return uint64(len(s.Archives)) }},
+	{"archives", gauge, "The archives that an archiver has reported on, and no operator has retired.", func(s *status.Status) uint64 { return uint64(len(s.Archives)) }},
 	{"snapshot_index", gauge, "The last command in its snapshot.", func(s *status.Status) uint64 { return orZero(s.Snapshot).Index }},
 }
 

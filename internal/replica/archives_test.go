@@ -9,12 +9,12 @@ import (
 	"example.com/rulebook/api/status"
 )
 
-func TestAnArchiveHoldsTheLogUntilItIsForgotten(t *testing.T) {
+func TestAnArchiveHoldsTheLogUntilItIsRetired(t *testing.T) {
 	const second = int64(time.Second)
 	var as archives
 	alarms := func(at int64) string {
 		s := status.Status{Time: time.Unix(0, at)}
-		as.describe(&s)
+		as.describe(&s, time.Minute)
 		return strings.Join(s.Alarms, "\n")
 	}
 	as.note(ArchiveReport{Name: "vault", Batch: 90, Time: 9 * second, AlarmAfter: 10 * time.Second}, 0)
@@ -28,7 +28,23 @@ func TestAnArchiveHoldsTheLogUntilItIsForgotten(t *testing.T) {
 	if early, late := alarms(19*second), alarms(20*second); early != "" || !strings.HasPrefix(late, "the archive vault is over 10s behind") {
 		t.Errorf("the alarms are %q, and then %q", early, late)
 	}
-	if got := as.current(forgetArchiveAfter + 1).wanted(0); got != 95 {
-		t.Errorf("after an hour the archives want batch %d", got)
+	if got := as.current(1000 * time.Hour).wanted(0); got != 90 {
+		t.Errorf("weeks later the archives want batch %d", got)
+	}
+}
+
+func TestARecalledArchiveHoldsAllTheLogUntilItsArchiverHasLooked(t *testing.T) {
+	as := recall([]ArchiveReport{{Name: "vault", ID: "real", Batch: 10, Time: 1}})
+	for _, step := range []struct {
+		report ArchiveReport
+		want   uint64
+	}{
+		{ArchiveReport{Name: "vault", Trouble: "it is not mounted"}, 0},
+		{ArchiveReport{Name: "vault", ID: "another", Batch: 99, Time: 3}, 0},
+		{ArchiveReport{Name: "vault", ID: "real", Batch: 60, Time: 2}, 60},
+	} {
+		if as.note(step.report, 0); as.wanted(50) != step.want {
+			t.Errorf("after %+v, the archives want batch %d", step.report, as.wanted(50))
+		}
 	}
 }

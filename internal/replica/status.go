@@ -52,7 +52,7 @@ func (r *Replica) Status() status.Status {
 	for _, child := range r.feeder.Children() {
 		own.Feeds = append(own.Feeds, status.Child{Name: child.Name, Site: child.Site, Address: child.Client})
 	}
-	r.currentArchives().describe(&own)
+	r.currentArchives().describe(&own, r.loop.Elapsed())
 	return own
 }
 

@@ -24,18 +24,30 @@ func (s *service) ReportArchive(ctx context.Context, r *api.ArchiveReport) (*api
 	if s.recovery == nil {
 		return nil, notOffered("its log")
 	}
-	clip := func(text string, bytes int) string { return strings.ToValidUTF8(text[:min(len(text), bytes)], "") }
 	return releasedLog(s.recovery.ReportArchive(replica.ArchiveReport{
-		Name: clip(r.Name, archiveNameBytes), By: connOf(ctx).member.Name, Batch: r.Batch, Index: r.Index, Time: r.Time,
+		Name: clip(r.Name, archiveNameBytes), ID: clip(r.Id, archiveNameBytes), By: connOf(ctx).member.Name,
+		Level: int(r.Level), Batch: r.Batch, Index: r.Index, Time: r.Time,
 		AlarmAfter: time.Duration(r.AlarmAfterMilliseconds) * time.Millisecond, Trouble: clip(r.Trouble, archiveTroubleBytes),
 	}))
+}
+
+func (s *service) RetireArchive(ctx context.Context, r *api.RetireArchiveRequest) (*api.RetireArchiveReply, error) {
+	if err := s.admit(ctx, "retiring an archive"); err != nil {
+		return nil, err
+	}
+	known, err := s.recovery.RetireArchive(clip(r.Name, archiveNameBytes))
+	return &api.RetireArchiveReply{Known: known}, recoveryError(err)
+}
+
+func clip(text string, bytes int) string {
+	return strings.ToValidUTF8(text[:min(len(text), bytes)], "")
 }
 
 func releasedLog(log replica.ReleasedLog, err error) (*api.ReleasedLog, error) {
 	return &api.ReleasedLog{
 		Cluster: log.Cluster, History: log.History, Role: string(log.Role), Serving: log.Serving, Time: log.Time,
 		Base: log.Base, Released: log.Released, Hash: log.Hash[:], Snapshot: logPosition(log.Snapshot.Position), SnapshotIndex: log.Snapshot.Command,
-		Batches: logBatches(log.Batches), Contradicts: log.Contradicts,
+		Batches: logBatches(log.Batches), Contradicts: log.Contradicts, Remembers: log.Remembers,
 	}, recoveryError(err)
 }
 

@@ -1,11 +1,15 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/server/console"
 )
 
@@ -27,7 +31,7 @@ func (s *service) RaiseLevel(ctx context.Context, r *api.RaiseLevelRequest) (*ap
 	return &api.RaiseLevelReply{Index: receipt.Index}, nil
 }
 
-// checkSupport refuses a level at which a replica would halt. Every voter must answer. An observer that is away holds up nothing.
+// checkSupport refuses a level at which a replica or an archiver would halt. Every voter must answer. An observer that is away holds up nothing.
 func checkSupport(level int, replicas []console.Member) *api.Refusal {
 	for _, r := range replicas {
 		switch {
@@ -36,6 +40,11 @@ func checkSupport(level int, replicas []console.Member) *api.Refusal {
 		case r.Status != nil && r.Status.Levels.Highest < level:
 			return refuse(protocol.WrongLevel, "replica %s runs rulebook %s, which supports only format %v. Nothing was changed: install a rulebook there that supports level %d",
 				r.Name, r.Status.Release, r.Status.Levels, level)
+		case r.Status != nil:
+			// An archiver that does not say is of release 1.1.0, or earlier.
+			if at := slices.IndexFunc(r.Status.Archives, func(a status.Archive) bool { return cmp.Or(a.Level, release.Mended-1) < level }); at >= 0 {
+				return refuse(protocol.WrongLevel, "the archiver of %s does not support format level %d. Nothing was changed: run a rulebook there that does, or retire that archive", r.Status.Archives[at].Name, level)
+			}
 		}
 	}
 	return nil

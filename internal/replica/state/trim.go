@@ -18,6 +18,7 @@ type Trimmer struct {
 	keeper *Keeper
 
 	logged     uint64 // bytes released in this boot
+	inherited  uint64 // bytes from earlier boots, which lie before the first milestone
 	milestones []milestone
 
 	// While it is halted:
@@ -29,6 +30,9 @@ type Trimmer struct {
 type milestone struct{ index, logged uint64 }
 
 func (t *Trimmer) startAt(index uint64) { t.milestones = []milestone{{index, t.logged}} }
+
+// Inherit counts the log of earlier boots towards LogMost, or each restart would let an archive hold as much again.
+func (t *Trimmer) Inherit(bytes uint64) { t.inherited = bytes }
 
 // kept returns the bytes of the log that the present state has released, and that are not trimmed.
 func (t *Trimmer) kept() uint64 { return t.logged - t.milestones[0].logged }
@@ -68,11 +72,11 @@ func (t *Trimmer) Tick(readersWant func() uint64) {
 	wanted, sizes := t.wantedFrom(readersWant()), t.cfg.Sizes
 	for len(t.milestones) > 1 {
 		m, after := t.milestones[0], t.kept()
-		if m.index > t.keeper.Snapshots.onDisk.Index || after < sizes.LogKept || m.index > wanted && after < sizes.LogMost {
+		if m.index > t.keeper.Snapshots.onDisk.Index || after < sizes.LogKept || m.index > wanted && after+t.inherited < sizes.LogMost {
 			return
 		}
 		t.cfg.Log.Trim(m.index)
-		t.milestones = t.milestones[1:]
+		t.milestones, t.inherited = t.milestones[1:], 0
 	}
 }
 

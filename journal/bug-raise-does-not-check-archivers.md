@@ -1,0 +1,11 @@
+# `level --raise` did not check archivers
+
+**How it showed.** It was admitted in the documents. After the raise an older archiver made no more snapshots.
+
+**Cause.** Its reports did not say which levels it supports.
+
+**Fix.** They carry its highest, the status shows the lowest among an archive's archivers, and the raise is refused below that. One that does not say is taken for level 2, so an archiver of release 1.0.0 is still not caught at the raise to 2.
+
+**Test.** `TestALevelIsNotRaisedAboveAnArchivers` fails without the check. `remembered.txtar` raises the level beside a present archiver.
+
+**Cost.** An old archive that was never retired blocks the raise until it is.
