@@ -145,7 +145,7 @@ type Command struct {
 	// does not run again. Without an id, no receipt is kept.
 	Id []byte `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	// Goes with an id. The command does not run after this time, and its receipt is
-	// kept at least until then. If it is 0, the deadline is a minute from now.
+	// kept at least until then. If it is 0, the deadline is at most 45 s after it arrives.
 	Deadline int64 `protobuf:"fixed64,6,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Goes with an id. The receipt is kept at least this long after the command ran.
 	// If both this and the deadline are 0, it is kept for five minutes.

@@ -41,7 +41,7 @@ type Command struct {
 	// kept, sending the same ID again, with the same credentials, gets the first answer.
 	ID ID
 	// Deadline is when the command may run at the latest, in the cluster's time: see Client.Now.
-	// The default is Config.Timeout from now. The receipt is kept at least until then.
+	// The default is Config.Timeout from now, but at most a minute if you give an ID. The receipt is kept at least until then.
 	Deadline time.Time
 	// Lifetime is how long the receipt is kept after the command ran, at least.
 	// The default is five minutes if you give an ID and no Deadline.
@@ -63,8 +63,10 @@ type Command struct {
 
 func (c *Command) lifetimeSeconds() uint32 {
 	life := c.Lifetime
-	if life <= 0 && c.ID != (ID{}) && c.Deadline.IsZero() {
-		life = api.KeyLife
+	if life <= 0 && c.ID != (ID{}) {
+		if life = api.KeyLife; !c.Deadline.IsZero() {
+			life = time.Second // Only a receipt with a lifetime has protocol.Grace.
+		}
 	}
 	return uint32(min(max(math.Ceil(life.Seconds()), 0), math.MaxUint32))
 }
@@ -93,7 +95,7 @@ type Answer struct {
 	History string
 	Version uint32 // that ran the command
 	Time    time.Time
-	// KeptUntil is how long the command's id gets this same answer. It is zero if there was no id.
+	// KeptUntil is the time before which the same id may be sent again, and will not run again. It is zero if there was no id.
 	KeptUntil time.Time
 	Outcome   Outcome
 	Reason    string // why it was declined, or failed

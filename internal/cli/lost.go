@@ -106,7 +106,7 @@ func (s commandSet) add(encoded []byte) bool {
 	if c.Parse(encoded) != nil || c.ID == (machine.ID{}) {
 		return true
 	}
-	c.Deadline, c.Life = 0, 0 // a resend may name others
+	c.Deadline, c.Life, c.Grace = 0, 0, false // a resend may name others
 	key := string(c.Append(nil))
 	seen := s[key]
 	s[key] = true

@@ -90,7 +90,7 @@ func (s *service) Ping(ctx context.Context, _ *api.PingRequest) (*api.PingReply,
 
 func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*api.PositionReply, error) {
 	ping := machine.Command{Kind: machine.Ping, Sequence: 1, By: connOf(ctx).member.Name}
-	if refusal := s.identify(&ping, request.Id, 0, 0); refusal != nil {
+	if refusal := identify(&ping, &api.Command{Id: request.Id, Deadline: s.backend.Now().Add(api.DefaultLife).UnixNano()}); refusal != nil {
 		return nil, grpcError(refusal)
 	}
 	receipt, refusal := s.order(ctx, ping.Append(nil))

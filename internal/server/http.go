@@ -124,14 +124,14 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 		return nil, refusal
 	}
 	command := &api.Command{Method: r.PathValue("method"), Json: cmp.Or(string(arguments), "{}"), IntegersAsStrings: quoted}
-	if refusal := readKey(command, r.Header.Get("Idempotency-Key"), r.Header.Get("Idempotency-Lifetime")); refusal != nil {
+	if refusal := readKey(command, r.Header.Get("Idempotency-Key"), r.Header.Get("Idempotency-Lifetime"), r.Header.Get("Idempotency-Deadline")); refusal != nil {
 		return nil, refusal
 	}
 	return s.call(r.Context(), connOfRequest(r), command)
 }
 
-// readKey gives a command the id and lifetime that its request's headers ask for.
-func readKey(command *api.Command, key, lifetime string) *api.Refusal {
+// readKey gives a command the id, lifetime and deadline that its request's headers ask for.
+func readKey(command *api.Command, key, lifetime, deadline string) *api.Refusal {
 	if key != "" {
 		id := api.KeyID(key)
 		command.Id = id[:]
@@ -142,6 +142,13 @@ func readKey(command *api.Command, key, lifetime string) *api.Refusal {
 			return refuse(api.CodeBadRequest, "Idempotency-Lifetime is a whole number of seconds, above 0, and goes with an Idempotency-Key")
 		}
 		command.LifetimeSeconds = uint32(seconds)
+	}
+	if deadline != "" {
+		at, err := time.Parse(time.RFC3339, deadline)
+		if err != nil || at.Unix() <= 0 || !api.Time(at.UnixNano()).Equal(at) || command.Id == nil {
+			return refuse(api.CodeBadRequest, "Idempotency-Deadline is a time such as 2027-01-04T15:31:00Z, and goes with an Idempotency-Key")
+		}
+		command.Deadline, command.LifetimeSeconds = at.UnixNano(), cmp.Or(command.LifetimeSeconds, uint32(api.KeyLife/time.Second))
 	}
 	return nil
 }

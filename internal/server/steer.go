@@ -17,10 +17,15 @@ func (s *service) decide(ctx context.Context, command machine.Command, id []byte
 	if refusal := s.mayChange(); refusal != nil {
 		return nil, refusal
 	}
-	command.By = connOf(ctx).member.Name
-	if refusal := s.identify(&command, id, deadline, 0); refusal != nil {
+	from, key := connOf(ctx), &api.Command{Id: id, Deadline: deadline}
+	if refusal := s.date(from, key); refusal != nil {
 		return nil, refusal
 	}
+	if refusal := identify(&command, key); refusal != nil {
+		return nil, refusal
+	}
+	command.By = from.member.Name
+	grantGrace(&command, s.backend.Catalog())
 	return s.order(ctx, command.Append(nil))
 }
 

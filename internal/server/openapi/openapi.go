@@ -14,7 +14,7 @@ type object = map[string]any
 // Document returns the description, ready to be encoded as JSON. With quoted, it
 // describes the calls that have ?integers=strings, whose 64-bit integers are strings.
 func Document(rules *schema.Description, version uint32, quoted bool) any {
-	parameters := []any{ref("parameters", "IdempotencyKey"), ref("parameters", "IdempotencyLifetime")}
+	parameters := []any{ref("parameters", "IdempotencyKey"), ref("parameters", "IdempotencyLifetime"), ref("parameters", "IdempotencyDeadline")}
 	if quoted {
 		parameters = append(parameters, object{
 			"name": "integers", "in": "query", "required": true, "schema": object{"type": "string", "enum": []string{"strings"}},
@@ -65,6 +65,10 @@ func keyParameters() object {
 		"IdempotencyLifetime": object{
 			"name": "Idempotency-Lifetime", "in": "header", "schema": object{"type": "integer", "minimum": 1},
 			"description": "For how many seconds the key is kept. The default is 300.",
+		},
+		"IdempotencyDeadline": object{
+			"name": "Idempotency-Deadline", "in": "header", "schema": object{"type": "string", "format": "date-time"},
+			"description": "The call does not run after this time. Set it to at most a minute after sending, if a proxy may hold the request back.",
 		},
 	}
 }

@@ -78,6 +78,9 @@ func signal(c chan struct{}) {
 	}
 }
 
+// Began returns when the connection was made.
+func (c *Conn) Began() time.Time { return c.began }
+
 // Close ends the connection at once.
 func (c *Conn) Close() { c.end(net.ErrClosed) }
 

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"cmp"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
+)
+
+// A copy that is sent before its kept_until never runs again. The receipt outlasts that time by
+// protocol.Grace, and the copy's deadline lies within as much of its sending. So it finds the receipt, or is too late.
+
+var undatable = &api.Refusal{
+	Code: api.CodeTimeout, Retryable: true,
+	Message: "this connection went unread for so long that the call's age is unknown. It did not run now: send it again on a new connection, or give it a deadline",
+}
+
+// date gives a deadline to a call that has an id and none, and so to every copy that is made of it later.
+// It refuses a call that may have lain unread for long. Nothing tells which of those behind it are new, so the connection ends.
+func (s *Server) date(from *conn, c *api.Command) *api.Refusal {
+	if len(c.Id) == 0 || c.Deadline != 0 {
+		return nil
+	}
+	now := s.backend.Now() // first, so that a stall after the check cannot move it
+	if c.Sequence == 0 && (from.heldBack.Load() || s.stalls.Since(from.openedAt)) {
+		from.farewell.Do(func() { time.AfterFunc(farewellWithin, func() { from.raw.Close() }) })
+		return undatable
+	}
+	c.LifetimeSeconds = cmp.Or(c.LifetimeSeconds, uint32(api.KeyLife/time.Second))
+	c.Deadline = now.Add(min(time.Duration(c.LifetimeSeconds)*time.Second, protocol.ArrivalWait)).UnixNano()
+	return nil
+}
+
+// identify gives a command the id, deadline and life of a call that has been dated.
+func identify(command *machine.Command, c *api.Command) *api.Refusal {
+	if len(c.Id) == 0 && c.Deadline == 0 && c.LifetimeSeconds == 0 && command.Sequence == 0 {
+		return nil
+	}
+	if len(c.Id) != len(command.ID) || machine.ID(c.Id) == (machine.ID{}) {
+		return refuse(api.CodeBadRequest, "an id is %d bytes, not all of them zero, and a deadline, a lifetime or a sequence needs one", len(command.ID))
+	}
+	command.ID, command.Deadline, command.Life = machine.ID(c.Id), c.Deadline, int64(c.LifetimeSeconds)*int64(time.Second)
+	return nil
+}
+
+// grantGrace has a receipt with a life outlast it. Before level 3 the only way is a longer
+// life, which kept_until then includes, and which must not move the receipt past a limit.
+func grantGrace(command *machine.Command, catalog *machine.Catalog) {
+	if command.Life == 0 || catalog == nil {
+		return
+	}
+	limit := catalog.Limits.ShortLife
+	if command.Life > limit {
+		limit = catalog.Limits.LongLife
+	}
+	if command.Grace = catalog.Level >= release.Mended; !command.Grace && command.Life < limit {
+		command.Life = min(command.Life+int64(protocol.Grace), limit)
+	}
+}

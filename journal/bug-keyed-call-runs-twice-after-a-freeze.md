@@ -1,0 +1,13 @@
+# A keyed call that waited in a frozen replica's socket ran a second time
+
+**How it showed.** A top-up was sent to a stopped replica, and then to another, which answered. When the first went on, after the key's life, it read its copy and ran it.
+
+**Cause.** A call with a key and no deadline got one when it was read, however long it had lain unread.
+
+**Fix.** The [receipt's grace](bug-timely-resend-runs-twice.md) covers a stall of up to 10 s. Package `stall` notices longer ones, by both clocks, on the goroutine that reads the call. A keyed call with no deadline, on a connection that is older than the stall, is then refused, and the connection is closed.
+The same mistake was in a stream whose window had been full for long, and in the Diameter gateway's events. Both now do the same.
+What waits outside the replica, in a proxy, in gRPC's client or behind a pipelined HTTP/1.1 request, cannot be dated here. Its caller must state a deadline.
+
+**Test.** `TestATryAtAFrozenReplicaDoesNotRunAgain` freezes for 9 s, which the grace alone covers. So `TestATryThatOutlastsItsReceiptInASocketDoesNotRunAgain` (`long`) freezes for 70 s. Also `TestAStreamThatWasHeldBackCannotDateItsCalls` and `frozen-gateway.txtar` (`long`).
+
+**Cost.** After a stall of 10 s, or a step of the wall clock by as much, each older connection loses one round of keyed calls to a retryable refusal. So does a stream that ignores `Answers.limit` for 10 s and gives ids without deadlines. One lock and one reading of the clock for each such call, not measured.
