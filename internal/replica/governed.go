@@ -98,6 +98,7 @@ func (r *voting) govern() {
 	}
 	r.advice.SetUnready(r.plan.Unready)
 	r.advice.SetLags(r.plan.Lags && r.roster.VotesHere()) // a learner may not call in the names of others
+	r.advice.SetMajorityHeardAt(r.roster.MajorityHeardAt())
 	r.advice.SetSide(r.plan.Side)
 	r.noSpare = r.plan.NoSpare
 	if r.advice.Set(r.plan.Limit, elsewhere); elsewhere != nil && last.Elsewhere == nil {

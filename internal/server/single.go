@@ -19,6 +19,7 @@ import (
 // it for them, and passes their calls to a neighbour. A new call goes only there. One that already waits here
 // goes there as well if a copy is harmless, because it has a key or only reads. The first answer ends it.
 // A neighbour's refusal may be meant for this replica, so it never reaches the caller: the call is then served here.
+// A replica that is cut off answers nothing, so a neighbour's answer is held until this one has heard a majority since the call arrived.
 type single struct {
 	line    *line
 	name    string // in its credentials
@@ -43,7 +44,14 @@ const (
 	reviewEvery = 20 * time.Millisecond
 	// A larger call is never passed on. It would have to be kept, and no budget counts it once its caller has hung up.
 	passableBytes = 2 << 10
+	// holdWithin is how long a neighbour's answer waits for word from a majority.
+	holdWithin = 2 * time.Second
 )
+
+var unheard = &api.Refusal{
+	Code: api.CodeNoMajority, Retryable: true, Unknown: true,
+	Message: "the replica passed the call on, but has not heard from a majority since: use another",
+}
 
 // waiting holds the calls that a neighbour could take over. Those that have ended are dropped at the next review.
 type waiting struct {
@@ -101,14 +109,31 @@ func (s *Server) pass(k *single, failed func(unknown bool)) {
 	s.passed.Add(1)
 	s.neighbours.Pass(k.name, k.command, func(answer *api.Answer, unknown bool) {
 		if answer != nil {
-			k.settle(nil, func() { k.answer = answer })
+			s.handBack(k, answer, time.Now())
 			return
 		}
-		k.mu.Lock()
-		k.unknown = k.unknown || unknown
-		k.mu.Unlock()
+		k.doubt(unknown)
 		failed(unknown)
 	})
+}
+
+// handBack settles a try with the answer that a neighbour gave at some time, or else refuses it.
+func (s *Server) handBack(k *single, answer *api.Answer, given time.Time) {
+	switch {
+	case s.backend.MajorityHeardAt().After(k.arrived):
+		k.settle(nil, func() { k.answer = answer })
+	case time.Since(given) < holdWithin:
+		time.AfterFunc(reviewEvery, func() { s.handBack(k, answer, given) })
+	default:
+		k.doubt(true)
+		k.settle(unheard, nil)
+	}
+}
+
+func (k *single) doubt(unknown bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.unknown = k.unknown || unknown
 }
 
 // settle ends a try, with this replica's refusal, with an answer that keep saves, or with neither.

@@ -257,6 +257,23 @@ func (r *Roster) Informed() bool {
 	return fresh >= r.Majority()
 }
 
+// MajorityHeardAt returns a time, by this replica's clock, after which a majority has made reports that have arrived.
+// This voter counts as one, with the time of the call.
+func (r *Roster) MajorityHeardAt() time.Duration {
+	made := make([]time.Duration, 0, 16)
+	if r.VotesHere() {
+		made = append(made, r.loop.Elapsed())
+	}
+	for _, p := range r.Reporting() {
+		made = append(made, min(p.Report.Echo, p.ReportedAt))
+	}
+	if len(made) < r.Majority() {
+		return 0
+	}
+	slices.Sort(made)
+	return made[len(made)-r.Majority()]
+}
+
 // Silent names the voters that are out of reach.
 func (r *Roster) Silent() (names []string) {
 	for voter := range r.Others() {

@@ -1,0 +1,12 @@
+# A voter that lagged answered calls while it was cut off from every other voter
+
+**How it showed.** With its execution held up and its peer links shut, a follower answered some of the reads and writes that it was sent in the next 100 ms. The answers were the majority's, but promise 4 says that a minority gives none.
+
+**Cause.** It passed the calls to a neighbour's client port, and handed the answers straight back. The advice to do so rested on reports from before the cut.
+
+**Fix.** The answer is held until a majority has made a report since the call arrived. A report's echo dates it by our own clock, however long it was on its way, so this needs no execution and no new message.
+After 2 s the call is refused as `no_majority` and unknown, and is not tried here. The exception has gone from the guarantees.
+
+**Test.** `TestAVoterThatIsCutOffAnswersNothingEvenIfItLags`, with the tag `faults`, which failed without the fix. It now waits up to 20 s, in place of 2, for the voter to begin passing calls on, so that a busy machine does not make it pass for nothing.
+
+**Cost.** Voters report every 50 ms, and held answers are looked at every 20 ms. So a call that is passed on takes about 50 to 100 ms even where the neighbour is faster. Not measured.
