@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"example.com/rulebook/internal/schema"
 )
@@ -80,7 +81,11 @@ func (w *Write) AppendLine(dst []byte, quoted bool) (_ []byte, err error) {
 		}
 		dst = schema.AppendString(dst, key)
 	}
-	dst = append(dst, `],"args":`...)
+	if dst = append(dst, ']'); slices.ContainsFunc(w.Keys, func(key []byte) bool { return !utf8.Valid(key) }) {
+		exact, _ := json.Marshal(w.Keys) // which cannot fail for bytes
+		dst = append(append(dst, `,"keys_base64":`...), exact...)
+	}
+	dst = append(dst, `,"args":`...)
 	if decoded, malformed := w.Args.AppendJSON(dst, quoted); malformed == nil {
 		dst = decoded
 	} else {

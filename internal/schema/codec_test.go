@@ -89,8 +89,10 @@ func checkWire(t interface{ Fatalf(string, ...any) }, typ *Type, wire []byte) (c
 	if again, err := typ.ToJSON(nil, canonical); err != nil || !bytes.Equal(again, text) {
 		t.Fatalf("the guest turned %s into %s (%v)", text, again, err)
 	}
-	lossy := bytes.Contains(text, []byte(`\ufffd`)) || bytes.Contains(text, []byte("NaN"))
-	if again, err := typ.FromJSON(nil, text); err != nil || !lossy && !bytes.Equal(again, canonical) {
+	lossy := bytes.Contains(text, []byte("NaN"))
+	if again, err := typ.FromJSON(nil, text); err != nil && strings.Contains(err.Error(), `:base64" is an unknown field`) {
+		return canonical, true // It has a string that is not UTF-8, which must not come back as another.
+	} else if err != nil || !lossy && !bytes.Equal(again, canonical) {
 		t.Fatalf("%s became %x (%v), and the guest made %x", text, again, err, canonical)
 	}
 	return canonical, true

@@ -20,6 +20,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/schema"
 )
 
 // markEvery is how many calls lie between the places from which a file can be read.
@@ -106,10 +107,19 @@ func (f *File) parse(e entry) (method string, args json.RawMessage, err error) {
 	var fields map[string]json.RawMessage
 	err = json.Unmarshal(e.text, &fields)
 	args = fields["args"]
-	if delete(fields, "args"); err != nil || len(fields) != 1 || json.Unmarshal(fields["method"], &method) != nil {
+	if delete(fields, "args"); err != nil || len(fields) != 1 || json.Unmarshal(fields["method"], &method) != nil || repeatsAName(e.text, args != nil) {
 		return "", nil, fmt.Errorf(`line %d is not of the form {"method": "NAME", "args": {...}}`, e.line)
 	}
 	return method, args, nil
+}
+
+// repeatsAName takes a well-formed line that has no names but "method", and perhaps "args".
+func repeatsAName(line []byte, hasArgs bool) bool {
+	names := 0
+	for range schema.Members(line) {
+		names++
+	}
+	return names > 2 || names == 2 && !hasArgs
 }
 
 // check finds the first line, after a position, that the cluster would not take.

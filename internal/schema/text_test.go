@@ -1,0 +1,58 @@
+package schema
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+)
+
+func TestJSONThatCouldMeanTwoThingsIsRefused(t *testing.T) {
+	typ := descriptionOf[everything](t).Record
+	for text, want := range map[string]string{
+		`{"text":"\ud83d\ude00 \\ud83d \ufffd"}`:   "",
+		`{"text":"\ud83d"}`:                        "text must be UTF-8",
+		`{"text":"\ude00\ud83d"}`:                  "text must be UTF-8",
+		`{"text":"\ud83d\n"}`:                      "text must be UTF-8",
+		"{\"text\":\"\xfc\"}":                      "text must be UTF-8",
+		"{\"\xfc\":1}":                             "a name must be UTF-8",
+		`{"u8":1,"u8":2}`:                          "u8 is given twice",
+		`{"u8":null,"\u00758":2}`:                  "u8 is given twice",
+		`{"parts":[{},{"units":[1],"units":[2]}]}`: "parts[1].units is given twice",
+	} {
+		_, err := typ.FromJSON(nil, []byte(text))
+		wantError(t, err, want)
+	}
+}
+
+func TestSpacesAndEscapesChangeNoArgument(t *testing.T) {
+	typ := descriptionOf[everything](t).Record
+	var spaced bytes.Buffer
+	json.Indent(&spaced, []byte(strings.Replace(sampleJSON, `"u8":255`, `"\u00758" : "25\u0035"`, 1)), "\t", " ")
+	if wire, err := typ.FromJSON(nil, spaced.Bytes()); err != nil || !bytes.Equal(wire, sampleWire(t)) {
+		t.Errorf("%s became %x (%v)", &spaced, wire, err)
+	}
+}
+
+func TestALongListIsGivenUp(t *testing.T) {
+	text := `{"parts":[` + strings.Repeat("{},", 1000) + `{}]}`
+	if _, err := descriptionOf[everything](t).Record.FromJSONWithin(nil, []byte(text), 100); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStringThatIsNotUTF8AlsoLeavesAsBytes(t *testing.T) {
+	type names struct {
+		Name    string
+		Sound   string
+		Aliases []string
+	}
+	typ := descriptionOf[names](t).Record
+	wire, err := typ.Marshal(nil, names{"m\xfc", "\n", []string{"a", "\xf6"}})
+	wantError(t, err, "")
+	const want = `{"name":"m\ufffd","name:base64":"bfw=","sound":"\n","aliases":["a","\ufffd"],"aliases:base64":["YQ==","9g=="]}`
+	if text, err := typ.ToJSON(nil, wire); err != nil || string(text) != want {
+		t.Errorf("got %s (%v)", text, err)
+	}
+}
