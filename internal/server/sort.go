@@ -26,10 +26,12 @@ var errNoPreface = errors.New("the connection does not begin as HTTP/2 does")
 //
 // A client may send no request until settings have been exchanged, so that is done from here, with those of package h2.
 // If gRPC takes over, it sends its own as a change. Either server reads the client's settings again, and its acknowledgement is dropped.
-func sortHTTP2(c net.Conn) (untouched net.Conn, isGRPC bool, err error) {
+func sortHTTP2(c net.Conn, hold func(bytes int)) (untouched net.Conn, isGRPC bool, err error) {
 	var opening bytes.Buffer
 	acks, window := 0, int64(firstWindow)
-	read := io.TeeReader(io.LimitReader(c, maxOpening), &opening)
+	charge := &charge{hold: hold}
+	defer func() { hold(-charge.held) }()
+	read := io.TeeReader(io.LimitReader(c, maxOpening), io.MultiWriter(&opening, charge))
 	preface := make([]byte, len(http2.ClientPreface))
 	if _, err := io.ReadFull(read, preface); err != nil || string(preface) != http2.ClientPreface {
 		return nil, false, errors.Join(err, errNoPreface)
@@ -77,6 +79,18 @@ func sortHTTP2(c net.Conn) (untouched net.Conn, isGRPC bool, err error) {
 		}
 	}
 	return nil, false, err
+}
+
+// charge holds memory for what is written to it: once for the opening, and once for the frame that it is in.
+type charge struct {
+	hold func(bytes int)
+	held int
+}
+
+func (c *charge) Write(b []byte) (int, error) {
+	c.held += (bufferCopies + 1) * len(b)
+	c.hold((bufferCopies + 1) * len(b))
+	return len(b), nil
 }
 
 func asksForGRPC(request *http2.MetaHeadersFrame) bool {
