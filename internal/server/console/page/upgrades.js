@@ -79,7 +79,7 @@ export function showRehearsal(plan) {
   if (!plan) {
     show("rehearsal", heading("Last rehearsal"), h("p.faint", prose(plan === null
       ? "The replicas have heard of none. To hold one, run `rulebook upgrade --dry-run`."
-      : "Not known: that needs a majority of the voters, and credentials that may call every method.")));
+      : "Not known: that needs a majority of the voters, and credentials that may call every method. `rulebook console` also needs `--records`.")));
     return;
   }
   const { records, commands } = plan;
