@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -70,6 +71,21 @@ func (s *Server) gateUnary(ctx context.Context, request any, info *grpc.UnarySer
 		return nil, grpcError(refusal)
 	}
 	return next(ctx, request)
+}
+
+// gatedEarly has a service check each sender before its request is decoded. gateUnary comes only after that.
+func (s *Server) gatedEarly(service grpc.ServiceDesc) *grpc.ServiceDesc {
+	service.Methods = slices.Clone(service.Methods)
+	for i, method := range service.Methods {
+		name := "/" + service.ServiceName + "/" + method.MethodName
+		service.Methods[i].Handler = func(server any, ctx context.Context, decode func(any) error, gate grpc.UnaryServerInterceptor) (any, error) {
+			if refusal := s.permit(connOf(ctx), rpcNeed(name), name); refusal != nil {
+				return nil, grpcError(refusal)
+			}
+			return method.Handler(server, ctx, decode, gate)
+		}
+	}
+	return &service
 }
 
 func (s *Server) gateStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
