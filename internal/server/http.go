@@ -29,18 +29,18 @@ const (
 type connKey struct{}
 
 func (s *Server) newHTTP() *http.Server {
-	mux := http.NewServeMux()
+	mux, surveys := http.NewServeMux(), newTurns()
 	mux.Handle("POST /v1/call/{method}", endpoint(s.postCall))
 	mux.Handle("GET /v1/describe", endpoint(s.getDescription))
 	mux.Handle("GET /v1/openapi.json", endpoint(s.getOpenAPI))
 	mux.Handle("GET /v1/versions", endpoint(s.getVersions))
-	mux.Handle("GET /v1/rehearsal", endpoint(s.getRehearsal))
+	mux.Handle("GET /v1/rehearsal", surveys.take(s.getRehearsal))
 	mux.Handle("GET /v1/rehearsal/held", endpoint(s.getHeldPlan))
 	mux.Handle("GET /v1/status", endpoint(func(*http.Request) (any, *api.Refusal) { return s.status(), nil }))
 	mux.HandleFunc("GET /v1/feed", s.getFeed)
 	mux.Handle("GET /v1/record", endpoint(s.getRecord))
 	mux.Handle("GET /v1/vitals", endpoint(s.getVitals))
-	mux.Handle("GET /v1/survey", endpoint(s.getSurvey))
+	mux.Handle("GET /v1/survey", surveys.take(s.getSurvey))
 	for _, path := range monitorPaths {
 		mux.Handle(path, s.monitor)
 	}

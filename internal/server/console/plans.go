@@ -38,7 +38,7 @@ func (p *Plans) Held() *plan.Plan {
 
 // Refresh fetches any later plan that a voter holds, and reports whether a majority of them answered.
 func (s *Surveyor) Refresh(ctx context.Context, own *status.Status, plans *Plans) bool {
-	ctx, done := s.begin(ctx)
+	ctx, done := context.WithTimeout(ctx, surveyWithin)
 	defer done()
 	var after int64
 	if held := plans.Held(); held != nil {

@@ -19,7 +19,6 @@ import (
 
 const (
 	surveyWithin   = 2 * time.Second
-	surveysAtOnce  = 4
 	mostReplicas   = 1000
 	mostVitalBytes = 1 << 20
 )
@@ -62,13 +61,12 @@ type Second struct {
 type Surveyor struct {
 	client http.Client
 	scheme string
-	turns  chan struct{}
 }
 
 // NewSurveyor takes the replica's own credentials, which are nil in development.
 func NewSurveyor(credentials *cluster.Credentials) *Surveyor {
 	transport := &http.Transport{IdleConnTimeout: 10 * time.Second, TLSHandshakeTimeout: 10 * time.Second}
-	s := &Surveyor{client: http.Client{Transport: transport}, scheme: "http", turns: make(chan struct{}, surveysAtOnce)}
+	s := &Surveyor{client: http.Client{Transport: transport}, scheme: "http"}
 	if credentials != nil {
 		s.scheme, transport.TLSClientConfig = "https", credentials.ClientTLS("")
 	}
@@ -78,7 +76,7 @@ func NewSurveyor(credentials *cluster.Credentials) *Surveyor {
 // Survey starts from a replica's own vitals, and goes on to every replica that
 // is named in any status. It asks each for the last so many seconds.
 func (s *Surveyor) Survey(ctx context.Context, own *Vitals, last int64) Survey {
-	ctx, done := s.begin(ctx)
+	ctx, done := context.WithTimeout(ctx, surveyWithin)
 	defer done()
 
 	type reply struct {
@@ -111,16 +109,6 @@ func (s *Surveyor) Survey(ctx context.Context, own *Vitals, last int64) Survey {
 		}
 	}
 	return Survey{members, summarise(seconds)}
-}
-
-// begin waits for a turn. Any member may ask, so the work for all of them is bounded.
-func (s *Surveyor) begin(ctx context.Context) (_ context.Context, done func()) {
-	s.turns <- struct{}{}
-	ctx, cancel := context.WithTimeout(ctx, surveyWithin)
-	return ctx, func() {
-		cancel()
-		<-s.turns
-	}
 }
 
 func neighbours(s *status.Status) (members []Member) {
