@@ -22,6 +22,7 @@ type Revocations struct {
 	revoked map[string]bool
 	open    map[string]map[*func()]bool // how to close each connection, by the name at its other end
 
+	path   string
 	saving sync.Mutex
 	saved  []string // guarded by mu
 }
@@ -90,6 +91,18 @@ func (r *Revocations) Add(name string) bool {
 	return true
 }
 
+// Learn adds the names that another replica knows to be revoked. If any is news, it saves them where Load looked.
+func (r *Revocations) Learn(names []string) error {
+	news := false
+	for _, name := range names {
+		news = CheckName("name", name) == nil && r.Add(name) || news
+	}
+	if !news || r.path == "" {
+		return nil
+	}
+	return r.Save(r.path)
+}
+
 // Saved returns the names that would outlast a restart, in order. The caller must not change them.
 func (r *Revocations) Saved() []string {
 	r.mu.RLock()
@@ -114,8 +127,9 @@ func (r *Revocations) Save(path string) error {
 	return nil
 }
 
-// Load adds the names that Save wrote, if it has written any.
+// Load adds the names that Save wrote, if it has written any. Call it before any other method.
 func (r *Revocations) Load(path string) error {
+	r.path = path
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

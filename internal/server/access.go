@@ -131,6 +131,8 @@ func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
 		return refuse(api.CodeForbidden, "%s may not copy the log or the state: that needs an operator's credentials, or some made with --read archive,status", name)
 	case n == needEverything && !c.grant.MayCall(cluster.AllMethods):
 		return refuse(api.CodeForbidden, "%s needs credentials that may call every method, and %s may %v", request, name, c.grant)
+	case n == needFeed:
+		return s.mayHaveRecords(c)
 	}
 	return nil
 }

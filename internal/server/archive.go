@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -13,9 +14,12 @@ import (
 // What an archiver says goes into the status, so it is bounded.
 const archiveNameBytes, archiveTroubleBytes = 200, 500
 
-func (s *service) ReadReleased(_ context.Context, request *api.ReleasedRequest) (*api.ReleasedLog, error) {
+func (s *service) ReadReleased(ctx context.Context, request *api.ReleasedRequest) (*api.ReleasedLog, error) {
 	if s.recovery == nil {
 		return nil, notOffered("its log")
+	}
+	if refusal := cmp.Or(s.stillOperator(connOf(ctx)), s.mayHaveRecords(connOf(ctx))); refusal != nil {
+		return nil, grpcError(refusal)
 	}
 	return releasedLog(s.recovery.ReadReleased(consensus.Position{Term: request.After.GetTerm(), Index: request.After.GetIndex()}))
 }

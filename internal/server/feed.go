@@ -58,17 +58,25 @@ func (s *Server) follow(ctx context.Context, from *conn, reader *readers.Reader,
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(s.stopping, func() { cancel(stopping) })()
-	return reader.Follow(ctx, impatient{sink, from})
+	return reader.Follow(ctx, impatient{sink, s, from})
 }
 
 type impatient struct {
 	readers.Sink
-	to *conn
+	from *Server
+	to   *conn
 }
 
 func (i impatient) Send(m feed.Mark) error {
 	defer time.AfterFunc(readWithin, func() { i.to.raw.Close() }).Stop()
-	return i.Sink.Send(m)
+	if err := i.Sink.Send(m); err != nil {
+		return err
+	}
+	// Only now, since the mark that goes with a refusal says that this part was sent.
+	if refusal := i.from.mayHaveRecords(i.to); refusal != nil {
+		return refusal
+	}
+	return nil
 }
 
 func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) {
@@ -167,7 +175,7 @@ func (s *service) Feed(request *api.FeedRequest, stream grpc.ServerStreamingServ
 	if refusal, ok := errors.AsType[*api.Refusal](err); ok {
 		// A voter that is being removed may be the last one that the reader knows.
 		if sink.part.Voters = sink.herald.tell(); refusal.Retryable && sink.part.Voters != "" {
-			impatient{sink, from}.Send(reader.Mark())
+			impatient{sink, s.Server, from}.Send(reader.Mark())
 		}
 		return grpcError(refusal)
 	}

@@ -158,6 +158,9 @@ func (s *service) PostPlan(_ context.Context, posted *api.Plan) (*api.PostPlanRe
 }
 
 func (s *Server) getRehearsal(r *http.Request) (any, *api.Refusal) {
+	if refusal := s.mayHaveRecords(connOfRequest(r)); refusal != nil {
+		return nil, refusal
+	}
 	if own := s.backend.Status(); !s.surveyor.Refresh(r.Context(), &own, &s.plans) {
 		return nil, &api.Refusal{Code: api.CodeNoMajority, Message: "too few voters answer, so this replica cannot tell which rehearsal was the latest", Retryable: true}
 	}

@@ -59,14 +59,15 @@ type Second struct {
 
 // Surveyor asks the other replicas on behalf of one.
 type Surveyor struct {
-	client http.Client
-	scheme string
+	client      http.Client
+	scheme      string
+	credentials *cluster.Credentials
 }
 
 // NewSurveyor takes the replica's own credentials, which are nil in development.
 func NewSurveyor(credentials *cluster.Credentials) *Surveyor {
 	transport := &http.Transport{IdleConnTimeout: 10 * time.Second, TLSHandshakeTimeout: 10 * time.Second}
-	s := &Surveyor{client: http.Client{Transport: transport}, scheme: "http"}
+	s := &Surveyor{client: http.Client{Transport: transport}, scheme: "http", credentials: credentials}
 	if credentials != nil {
 		s.scheme, transport.TLSClientConfig = "https", credentials.ClientTLS("")
 	}
@@ -135,6 +136,11 @@ func (s *Surveyor) ask(ctx context.Context, m Member, last int64) (*Vitals, erro
 
 // get reads at most so many bytes of JSON from another replica.
 func (s *Surveyor) get(ctx context.Context, address, path string, most int64, into any) error {
+	return s.getFrom(ctx, "", address, path, most, into)
+}
+
+// getFrom is get, but fails unless it reaches the voter that it names, if it names one.
+func (s *Surveyor) getFrom(ctx context.Context, voter, address, path string, most int64, into any) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.scheme+"://"+address+path, nil)
 	if err != nil {
 		return err
@@ -144,6 +150,11 @@ func (s *Surveyor) get(ctx context.Context, address, path string, most int64, in
 		return cmp.Or(ctx.Err(), errors.Unwrap(err), err)
 	}
 	defer response.Body.Close()
+	if voter != "" && s.credentials != nil {
+		if m, err := s.credentials.MemberOf(*response.TLS); err != nil || m.Name != voter || m.Role != cluster.Voter {
+			return fmt.Errorf("it is not voter %s", voter)
+		}
+	}
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("it answered %s", response.Status)
 	}
