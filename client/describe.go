@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"container/heap"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,7 +27,7 @@ type (
 // so that many clients share one copy and its plans for binding structs.
 var parsed sync.Map
 
-// descriptions holds those of the versions that a client has met.
+// descriptions holds those of the versions that a client, one of its links or a feed has met.
 type descriptions struct {
 	mu    sync.Mutex                  // held to replace known
 	known atomic.Pointer[[]described] // newest first
@@ -70,6 +72,25 @@ func (d *descriptions) add(version uint32, encoded []byte) (*Description, error)
 	slices.SortFunc(known, func(a, b described) int { return int(b.version) - int(a.version) })
 	d.known.Store(&known)
 	return added.description, nil
+}
+
+// enterHistory notes the history that a link's replica answers in. After an override or a restore, a version's number
+// may stand for other rules. So the client keeps only what that link has described, and encodes again what it has yet to send.
+func (c *Client) enterHistory(l *link, history string) {
+	before := c.history
+	if c.history = cmp.Or(history, before); before == "" || before == c.history {
+		return
+	}
+	c.descriptions.mu.Lock()
+	c.descriptions.known.Store(l.descriptions.known.Load())
+	c.descriptions.mu.Unlock()
+	for _, k := range c.calls {
+		if k.state == held && k.sentAt.IsZero() {
+			heap.Remove(&c.held, k.place)
+			k.state, k.message.Id = preparing, nil
+			go c.prepare(k)
+		}
+	}
 }
 
 // encode fills in a call's message, but for its tag and deadline. Any version
