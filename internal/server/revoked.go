@@ -29,7 +29,10 @@ func (s *Server) mayHaveRecords(c *conn) *api.Refusal {
 	}
 	own := s.backend.Status()
 	if own.State == status.Serving {
-		return nil
+		if !s.outOfTouch(&own) {
+			return nil
+		}
+		own.State, own.Reason = status.Joining, stoodStill
 	}
 	message := fmt.Sprintf("%s. It cannot tell whether %s has been revoked, so it gives out no records", own.Reason, c.member.Name)
 	return &api.Refusal{Code: string(own.State), Message: message, Retryable: true}
