@@ -6,8 +6,9 @@ Its backup then held 546 commands of the lost history, and none of the 60 paymen
 **Cause.** `SetSnapshot` took any snapshot at or below the commit index for a part of the log. Observers did the same.
 
 **Fix.** Voters and observers check every snapshot that the log does not hold, and halt if the history has not kept it. A backup is never granted while a copy is under way, so none slips in before the check.
-They also halt for the reverse: a snapshot from a later history, beside a log with final batches which that history has lost. We know of no crash that leaves such a disk.
+They also halt for the reverse: a snapshot from a higher era, beside a log with final batches which that history lacks.
+We first checked that only as the snapshot landed. Seed 1265 of `TestWideReckless` then gave an observer a rival's snapshot before its log had a batch to contradict it, so the check now runs as the log grows.
 
-**Test.** `late-copy-is-backed-up.txt` and `late-copy-is-loaded.txt` failed without the fix. `TestASnapshotThatContradictsTheLogPartsTheReplica` covers observers and the reverse case. The planted bug is `late-copy-unchecked`.
+**Test.** `late-copy-is-backed-up.txt` and `late-copy-is-loaded.txt` failed without the fix. `TestASnapshotThatContradictsTheLogPartsTheReplica` and `TestARivalsSnapshotPartsTheReplicaOnceItsLogGoesOn` cover observers and the reverse case. The planted bug is `late-copy-unchecked`.
 
 **Cost.** Such a replica needs `rulebook rejoin`, although its log is sound. That was already so for a copy beyond the commit index.

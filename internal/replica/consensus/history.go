@@ -168,6 +168,7 @@ func (p PackedHistory) unpack() History {
 // lineage is a replica's place among the histories.
 type lineage struct {
 	history History
+	writer  History // that of the snapshot on the disk
 	parted  *History
 	outcast int // ticks; see checkOutcast
 }
@@ -272,11 +273,11 @@ func (l *lineage) checkKept(p Position) bool {
 	return EraOf(p.Term) > EraOf(l.history.Began) || l.join(l.history, p)
 }
 
-// checkWriter parts if a snapshot comes from a later history that has lost the log's last final batch.
-// That log would otherwise be replayed on it, under the later history's name.
-func (l *lineage) checkWriter(snapshot SnapshotMeta, final Position) {
-	if h := snapshot.History.unpack(); EraOf(h.Began) > EraOf(l.history.Began) && !h.Keeps(final) {
-		l.parted = &h
+// checkWriter parts if the snapshot comes from a higher history, which lacks the log's last final batch. That log would
+// otherwise be replayed on it. Such a snapshot may only be ahead of the log, or be a rival's, so this runs as the log grows.
+func (l *lineage) checkWriter(final Position) {
+	if EraOf(l.writer.Began) > EraOf(l.history.Began) && !l.writer.Keeps(final) {
+		l.parted = new(l.writer)
 	}
 }
 
