@@ -7,6 +7,6 @@
 **Fix.** It takes a list only over a connection whose certificate is a voter's.
 A learner's certificate is a voter's, since it becomes one without a restart. So its key is still trusted as a voter's, in all but quorums. Telling them apart needs new credentials at each promotion, and was not tried.
 
-**Test.** `TestAListOfVotersCountsOnlyWithAVotersCertificate`.
+**Test.** `TestAListOfVotersCountsOnlyWithAVotersCertificate`, which fails without the fix.
 
 **Cost.** None.

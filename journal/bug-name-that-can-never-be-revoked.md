@@ -6,6 +6,6 @@
 
 **Fix.** A removed voter's name can be revoked, and the refusal says to move or remove the voter first. Revoking by role was rejected: commands carry only a name, so the state machine could not tell the two apart.
 
-**Test.** `namesake.txtar`.
+**Test.** `namesake.txtar`, which fails without the fix.
 
 **Cost.** Such a revocation takes a change of voters first.

@@ -6,6 +6,6 @@
 
 **Fix.** The oldest of the host that has most now makes way, and an IPv6 /64 counts as one host. An address at which a voter has answered a call may hold 16 before any count, so strangers with many addresses evict only each other. A voter whose calls come from another address than the one it listens at has only the first protection, and so has an observer.
 
-**Test.** `TestStrangersOfOneHostCannotKeepVotersApart`, which fails without the fix, and `TestStrangersOfManyAddressesEvictNoPeer`.
+**Test.** `TestStrangersOfOneHostCannotKeepVotersApart`, which fails without the fix unless the machine is too busy to flood, and `TestStrangersOfManyAddressesEvictNoPeer`.
 
 **Cost.** While the lobby is full, each new connection costs a pass over the 256. Unmeasured.

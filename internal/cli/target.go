@@ -191,11 +191,15 @@ func (t *target) survey(ctx context.Context) (client.Config, roster, error) {
 }
 
 // pollPresent polls again if the members know of other voters than those that were asked. The first to answer may have been far behind.
-// A member that has parted stays on the roster, although it may be no voter.
+// A member that raises an alarm stays on the roster, although it may be no voter.
 func pollPresent(ctx context.Context, config client.Config, members roster) (client.Config, roster, error) {
-	present := followVoters(config.Replicas, members.latestVoters())
+	list := members.latestVoters()
+	if len(members.serving()) == 0 && config.Credentials != nil && config.Credentials.File.After(list.Revision) {
+		return config, members, nil // all that answer have missed a change
+	}
+	present := followVoters(config.Replicas, list)
 	for i, m := range members {
-		if r := config.Replicas[i]; !slices.Contains(present, r) && (m.observer || m.Status != nil && m.Status.Parted) {
+		if r := config.Replicas[i]; !slices.Contains(present, r) && (m.observer || m.Status != nil && len(m.Status.Alarms) > 0) {
 			r.Observer = true
 			present = append(present, r)
 		}

@@ -23,6 +23,7 @@ func TestStrangersOfManyAddressesEvictNoPeer(t *testing.T) {
 		stranger func(i int) net.IP
 	}{
 		"a voter among many hosts":      {true, func(i int) net.IP { return net.IPv4(10, 9, byte(i>>8), byte(i)) }},
+		"an observer beside one host":   {false, func(int) net.IP { return net.IPv4(10, 9, 0, 1) }},
 		"an observer beside one prefix": {false, func(i int) net.IP { return net.IP{0: 0xfd, 14: byte(i >> 8), 15: byte(i)} }},
 	} {
 		var l lobby
