@@ -7,6 +7,6 @@
 **Fix.** A run that stops opens the file again, and gives that advice only if it is still the same batch. Going by the error would have missed a file that is replaced, or changed in a part that was already sent, when something else stops the run.
 Otherwise it says not to repeat the command, how many calls have run, and how many more may have.
 
-**Test.** `batch-changed-advice.txtar`. In place of pausing the run in time, it holds it with a pipe for its answers. It also replaces a file.
+**Test.** `batch-changed-advice.txtar`. In place of pausing the run in time, it holds it with a pipe for its answers. It also replaces a file. The reproduction was seen to fail without the fix.
 
 **Cost.** A run that fails or is interrupted reads its file once more before it exits.

@@ -6,6 +6,6 @@
 
 **Fix.** The answer to `Position` gives the cluster's limit, and the check compares each line with it. A replica of an earlier release gives none, and then the default of 64 KiB is assumed.
 
-**Test.** `batch-unchecked-line.txtar`, unchanged.
+**Test.** `batch-unchecked-line.txtar`, unchanged. The reproduction was seen to fail without the fix.
 
 **Cost.** One new field in `PositionReply`.

@@ -7,6 +7,6 @@
 **Fix.** The client says whether the activation would be scheduled, and the replica tries it that way. Only a migration that is sweeping is waited for. So a scheduled change of layout may now also be rehearsed behind a stuck one.
 The front door's refusal to repeat the active rules below level 3 was missing too, and a rehearsal now meets it.
 
-**Test.** `dry-run-paused.txtar` and `dry-run-refusals.txtar`, which now also check the reasons, and that a scheduled upgrade may wait. `repeated-upgrade-at-level-2.txtar` has a dry run.
+**Test.** `dry-run-paused.txtar` and `dry-run-refusals.txtar`, which now also check the reasons, and that a scheduled upgrade may wait. `repeated-upgrade-at-level-2.txtar` has a dry run. The reproduction was seen to fail without the fix.
 
 **Cost.** One new field in `Direction`. A replica of an earlier release ignores it, and judges as before.

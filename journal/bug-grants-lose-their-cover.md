@@ -15,7 +15,7 @@ and an account prefers to forget closed sessions that miss none.
 Holding money at the highest price of the next 300 s would have needed no new field. But it cannot foresee an upgrade or a change of zone.
 The model was changed from RULES.md alone, by someone who had not seen the tariff's change. The two agreed on 44,194 commands of the replay, whose generator now also varies parts, zones and dates.
 
-**Test.** `covered_test.go` is the reproduction, unchanged. `terms_test.go` adds the other ways, and random sessions whose requests cross while the peak begins and a bundle expires.
+**Test.** `covered_test.go` is the reproduction, unchanged. `terms_test.go` adds the other ways, and random sessions whose requests cross while the peak begins and a bundle expires. The reproduction was seen to fail without the fix.
 
 **Cost.** The records of all three layouts have new fields, and take a byte more. **So a cluster that runs the Lanterna of 1.1.0 is refused an upgrade to these modules,** with `record_changed` or `missing_conversion`,
 and would need a conversion written for it. Lanterna is an example, and we kept its five versions as they are numbered. Money that an overtaken report may need stays held for up to 300 s if that report never comes.

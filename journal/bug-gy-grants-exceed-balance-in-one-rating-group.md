@@ -7,6 +7,6 @@
 **Fix.** An entry has a `part` beside its `group`: 64 bits of a hash of its Service-Identifiers and of whether it has a Rating-Group, or 0 if it names no service. A report ends only the reservations of its own part.
 A network may be granted a whole group and report by service, or the other way round. So an entry with no reservation of its own draws on those, and does not end them.
 
-**Test.** `shared_group_test.go` is the reproduction, unchanged. `TestAReportOnOneServiceDrawsOnTheGrantToItsGroup` has the mixed case.
+**Test.** `shared_group_test.go` is the reproduction, unchanged. `TestAReportOnOneServiceDrawsOnTheGrantToItsGroup` has the mixed case. The reproduction was seen to fail without the fix.
 
 **Cost.** Gateways and rules must be of one release. A new gateway refuses to start on older rules, and says why. While an old gateway runs beside a new one, a copy that crosses between them gets 5012 if it names a service or a time.

@@ -7,6 +7,6 @@
 **Fix.** A session holds at most 32 reservations, and a request may have 64 entries. If a termination has more, the gateway leaves out those that report nothing.
 To fit in a command's fuel, the tariff adds up the reservations once for each request, and not twice for each entry. Allowing 128 entries ran out of fuel, and so did a plain search of the session's reservations for each of 64.
 
-**Test.** `many_groups_test.go` is the reproduction, unchanged. `TestTheLongestReportOfTheFullestAccountHasFuelToSpare` sends 64 entries to an account with 256 sessions and 320 reservations, which took 655,000 of 1,000,000 fuel.
+**Test.** `many_groups_test.go` is the reproduction, unchanged. `TestTheLongestReportOfTheFullestAccountHasFuelToSpare` sends 64 entries to an account with 256 sessions and 320 reservations, which took 655,000 of 1,000,000 fuel. The reproduction was seen to fail without the fix.
 
 **Cost.** One session of a pooled account gets 4010 for a 33rd reservation. A request that reports usage in over 64 entries, or exceeds the gateway's 8 KiB, is still refused whole.

@@ -14,7 +14,7 @@ Refusing every old request would have been simpler, but would lose all the event
 - A request with no Event-Timestamp, whose receipt and session have gone, looks just like a new one. Events and initial requests are charged, and reports are declined, as before.
 - A dated request that is older than its receipt would be, and no newer than one that has run, is declined even if it never ran. `--keep-events` moves that limit for events, up to 25 hours.
 
-**Test.** `late_test.go` and `dated.txtar`. Three tests in the first are expected to fail, for the cases above.
+**Test.** `late_test.go` and `dated.txtar`. Three tests in the first are expected to fail, for the cases above. They use the new arguments, so they could not be run on the old rules.
 
 **Cost.** A stored event that comes after a later request, and after `--keep-events`, used to be charged and now gets 5012. So may the requests of a network whose clock is over five minutes slow.
 An account keeps up to 32 abandoned sessions for good, or 256 if it is pooled. All gateways need the same `--keep-events`.

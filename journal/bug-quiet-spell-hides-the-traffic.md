@@ -6,6 +6,6 @@
 
 **Fix.** It is the highest rate from any remembered call until the rehearsal, over at least a quarter of a second. A fixed window of a few seconds would still thin out traffic that has just begun.
 
-**Test.** `quiet_test.go`, unchanged.
+**Test.** `quiet_test.go`, unchanged. The reproduction was seen to fail without the fix.
 
 **Cost.** A burst just before a rehearsal counts as the present traffic, and may block heavier rules as `too_slow`.

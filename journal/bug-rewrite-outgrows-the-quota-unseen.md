@@ -9,6 +9,6 @@
 A rehearsal can be skipped, or be long before a scheduled upgrade. So from level 3, conversions may overdraw the quota only by an eighth, which is within the memory that `rulebook quotas` asks for.
 A sweep step that grows the records beyond that pauses the migration. A call whose conversions would gets `state_full`, and they are dropped. Conversions that add nothing always go on.
 
-**Test.** `growth_test.go` is the reproduction, unchanged. `TestAMigrationWaitsForRoom` covers the machine, at levels 2 and 3.
+**Test.** `growth_test.go` is the reproduction, unchanged. `TestAMigrationWaitsForRoom` covers the machine, at levels 2 and 3. The reproduction was seen to fail without the fix.
 
 **Cost.** A change of results at level 3. Beyond the overdraft, even reads of unconverted records are refused until an operator raises the quota, and the sweep must be resumed by hand.
