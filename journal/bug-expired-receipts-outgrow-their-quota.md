@@ -8,6 +8,6 @@
 A snapshot holds only the buckets that it has to write, and seals the short-lived ones, so that later receipts go elsewhere and are cleared as usual.
 It does not seal the long-lived ones, since each would waste a page for a day. An open snapshot can thus hold the long-lived receipts that expire while it writes its receipts, which it does first. No result changes.
 
-**Test.** `TestTheQuotaBoundsTheMemoryOfReceipts` failed before the fix. `TestAnOpenViewHoldsOnlyItsOwnReceipts` holds the second part.
+**Test.** `TestTheQuotaBoundsTheMemoryOfReceipts` failed before the fix. `TestAnOpenViewHoldsOnlyItsOwnReceipts` holds the second part, and fails without the sealing.
 
 **Cost.** A block of large replies that follows a backlog of small receipts clears many of them at once: up to about 700,000 after 16 MiB of replies. That pause was not measured.

@@ -10,4 +10,5 @@ So a batch holds at most a megabyte and one copy of each record that it replaces
 
 **Test.** `TestABatchHoldsLittleMemoryUntilItIsSettled` failed before the fix. `TestATurnStopsWhileMuchIsUnsettled` holds the end of a turn, and the table's model test reverts long logs across sweep steps.
 
-**Cost.** The old record is now copied by the one goroutine that gives calls their turns, and not by the workers. That was not measured.
+**Cost.** The old record is now copied by the one goroutine that gives calls their turns, and not by the workers. In two runs each of `BenchmarkWorkers`, with two workers, 300,000 accounts and batches of 120, a command took 3.2 and 4.0 µs before and 3.4 and 3.4 µs after, with the other changes to the machine included.
+The host was busy, so that shows only that the cost is small. More workers were not measured, and would feel it more.

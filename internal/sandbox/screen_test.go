@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// merging recurses without end. Each frame has a value for every local at the end of every if.
+// merging recurses without end. Each frame may need a value for every local at the end of every if.
 func merging(locals, ifs int) []byte {
 	var assign, use []byte
 	for i := range uint64(locals) {
