@@ -11,6 +11,6 @@ A voter refuses a marked module in its vote, before compiling it, and so do `ini
 A replica still loads a marked module that is a version already. One that an earlier release let in can therefore still halt it, and should be replaced.
 
 **Test.** `TestRecursionWithWideFramesFailsOneCommand` and `TestASmallModuleCompilesInLittleMemory` failed before the fix. The first now accepts only a refusal, and not for its control, where it used to skip on any error.
-`TestAModuleWithHugeFramesIsScreenedOut` holds the count of branches that meet, and that a version still loads.
+`TestAModuleWithHugeFramesIsScreenedOut` holds the count of branches that meet, and that a version still loads. `TestVotersScreenAModule` holds the vote, and fails without it.
 
 **Cost.** Each replica meters a staged module twice, once to screen it and once to compile it. Screening Lanterna took 0.17 s on a busy host.
