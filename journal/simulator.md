@@ -8,6 +8,7 @@ spikes/protocol at 7852344.
 
     go test ./internal/proof/sim -run Seeds -seeds 10000
     go test ./internal/proof/sim -run Stories/figure-8 -logs
+    go test ./internal/proof/sim -tags long -run Wide -seeds 2000
     go test ./internal/proof/sim -tags mutants -run Mutants -v
 
 It does not run the real storage, transport or server, and flips no bits in memory. Those have their
