@@ -165,3 +165,32 @@ func TestVerifyBeginsAgainIfItsLogIsPruned(t *testing.T) {
 		t.Errorf("got %+v with the flaws %v", v, v.Flaws)
 	}
 }
+
+// An archiver that was paused may write a segment again whose number has been pruned, before it sees that.
+func TestASegmentAmongThePrunedIsNoFlaw(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	_, last := l.archived(t, 4)
+	a := open(t, l.dir)
+	keeperThrough := func(head uint64) *keeper {
+		k := &keeper{archiver: &archiver{Config: l.configFor(t, a.store, 1000000*time.Hour, 0)}}
+		t.Cleanup(k.drop)
+		must(t, k.advance(t.Context(), a, head))
+		return k
+	}
+	paused, fast := keeperThrough(last-2), keeperThrough(last)
+	stray, err := a.segment(t.Context(), last-1)
+	must(t, err)
+	stray.Time++
+	must(t, fast.save(t.Context(), a, last))
+	must(t, a.store.Create(t.Context(), stray.name(), stray.encode()))
+
+	f, flawed := errors.AsType[*Flaw](paused.advance(t.Context(), a, last))
+	if !flawed {
+		t.Fatal("the last segment followed from the stray one")
+	}
+	if must(t, paused.getPast(t.Context(), a, f, last)); paused.flaw != "" {
+		t.Errorf("the archive is sound, and the alarm is: %s", paused.flaw)
+	}
+	must(t, paused.advance(t.Context(), a, last))
+}
