@@ -42,7 +42,6 @@ type Status struct {
 	Blank   bool   `json:"blank"`            // its disk was found empty or damaged, and has not yet been filled
 	Doubt   *Doubt `json:"doubt,omitempty"`
 	PID     int    `json:"pid"`
-	Run     string `json:"run"`    // a name that each start draws anew, unlike the PID in a container
 	Binary  string `json:"binary"` // the start of its program's SHA-256
 	Leader  string `json:"leader,omitempty"`
 	Term    uint64 `json:"term"`
@@ -52,6 +51,9 @@ type Status struct {
 	Levels  Levels `json:"levels"`
 	// Level is the cluster's format level, as far as this replica knows.
 	Level int `json:"level"`
+
+	// Run is a name that each start draws anew. The PID is no such name, in a container.
+	Run string `json:"run"`
 
 	// Margin is missing unless this is a voter that serves.
 	Margin *Margin `json:"margin,omitempty"`
