@@ -28,8 +28,19 @@ func (cs *callers) of(member string, from net.Addr) *caller {
 	return &cs[xxh3.HashString(member+"@"+host)%uint64(len(cs))]
 }
 
+// openCallBytes is half as much again as the budget is charged for an open call over HTTP/2.
+const openCallBytes = 12 << 10
+
+// crowd counts the unanswered calls of all callers, and those who have any. Beyond the most that the budget has room for, callers
+// with an equal share are refused. Otherwise the budget would close connections, which come back with handshakes and all their calls.
+type crowd struct {
+	unanswered, callers atomic.Int32
+	most                int
+}
+
 // line is one connection of a caller.
 type line struct {
+	crowd      *crowd
 	caller     *caller
 	unanswered atomic.Int32
 }
@@ -44,7 +55,11 @@ func (l *line) enter(advice *govern.Advice) bool {
 		l.caller.connections.Add(1)
 	}
 	all, limit := int(l.caller.unanswered.Add(1)), advice.Limit()
-	if advice.Saw(all); all > limit || 2*all > limit && own*int(l.caller.connections.Load()) > limit {
+	if all == 1 {
+		l.crowd.callers.Add(1)
+	}
+	crowded := int(l.crowd.unanswered.Add(1)) > l.crowd.most && all*int(l.crowd.callers.Load()) > l.crowd.most
+	if advice.Saw(all); crowded || all > limit || 2*all > limit && own*int(l.caller.connections.Load()) > limit {
 		l.leave()
 		return false
 	}
@@ -52,7 +67,10 @@ func (l *line) enter(advice *govern.Advice) bool {
 }
 
 func (l *line) leave() {
-	if l.caller.unanswered.Add(-1); l.unanswered.Add(-1) == 0 {
+	if l.crowd.unanswered.Add(-1); l.caller.unanswered.Add(-1) == 0 {
+		l.crowd.callers.Add(-1)
+	}
+	if l.unanswered.Add(-1) == 0 {
 		l.caller.connections.Add(-1)
 	}
 }

@@ -11,6 +11,9 @@ func TestTheBusyConnectionsOfACallerGetEqualParts(t *testing.T) {
 	const limit = 40
 	advice, shared, lines := new(govern.Advice), new(caller), make([]line, 4)
 	advice.Set(limit, nil)
+	for i := range lines {
+		lines[i].crowd = &crowd{most: govern.NoLimit}
+	}
 	fill := func(l *line) int {
 		for l.caller = shared; l.enter(advice); {
 		}
