@@ -8,7 +8,7 @@
 Still open: if the cluster has shrunk to one member, or to half of the others that the voter knew, too few are left to convince it. Believing fewer would let one stolen key stop a replica. It raises an alarm, and an operator must stop it. Lists that an operator signs would close this.
 Also open: voters know no observer's address, so an observer that knows only removed voters needs a fresh `cluster.json`.
 
-**Test.** `removed-voter-knows-nobody.txt`, which fails without the fix, and `removed-voter-told-by-too-few.txtar` for the alarm. The audit's excuse is gone, but the audit was not run. The simulator's operator no longer stops a voter that knows nobody. It stops one that has been told by too few, as happened in seeds 1133 and 1140 of the first 1,300.
+**Test.** `removed-voter-knows-nobody.txt`, which fails without the fix, and `removed-voter-told-by-too-few.txtar` for the alarm. The audit's excuse is gone, and one small run with eleven changes, from release 1.1.0, passed. The simulator's operator no longer stops a voter that knows nobody. It stops one that has been told by too few, as happened in seeds 1133 and 1140 of the first 1,300.
 `removed-voter-outlives-its-witnesses.txt` is expected to fail.
 
 **Cost.** Each voter makes one connection every five seconds for each removed voter, for ever. Another replica that listens there, and is no member, logs a warning.
