@@ -8,6 +8,7 @@
 The same mistake was in a stream whose window had been full for long, and in the Diameter gateway's events. Both now do the same.
 What waits outside the replica, in a proxy, in gRPC's client or behind a pipelined HTTP/1.1 request, cannot be dated here. Its caller must state a deadline.
 
-**Test.** `TestATryAtAFrozenReplicaDoesNotRunAgain` freezes for 9 s, which the grace alone covers. So `TestATryThatOutlastsItsReceiptInASocketDoesNotRunAgain` (`long`) freezes for 70 s. Also `TestAStreamThatWasHeldBackCannotDateItsCalls` and `frozen-gateway.txtar` (`long`).
+**Test.** `TestATryAtAFrozenReplicaDoesNotRunAgain` freezes for 9 s, which the grace alone covers. So `TestATryThatOutlastsItsReceiptInASocketDoesNotRunAgain` (`long`) freezes a lone voter for 75 s. With three voters it passed even without the watch, on a busy machine.
+Also `TestAStreamThatWasHeldBackCannotDateItsCalls` and `frozen-gateway.txtar` (`long`). All four failed without their part of the fix.
 
 **Cost.** After a stall of 10 s, or a step of the wall clock by as much, each older connection loses one round of keyed calls to a retryable refusal. So does a stream that ignores `Answers.limit` for 10 s and gives ids without deadlines. One lock and one reading of the clock for each such call, not measured.

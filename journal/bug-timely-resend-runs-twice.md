@@ -10,6 +10,6 @@ Operators' commands get the same. HTTP callers may state `Idempotency-Deadline`.
 We did not lengthen every receipt, which would double the memory for the ids that the Go client chooses, and nobody else sends those again. Nor did we subtract the minute at the front door, since a key of 25 hours could then not be kept, and two releases would state different times.
 Below level 3 the front door asks for a life that is a minute longer, where no limit is passed. That protects the lifetime that was asked for, but not the last minute before `kept_until`.
 
-**Test.** `TestAResendThatIsSentInTimeNeverRunsAgain`, which failed without the fix; `late-copy.txtar`, now under `TestCopiesThatWait` with the tag `long`; `TestAReceiptOutlastsItsStatedTimeByItsGrace`; `TestAnHTTPCallerMayStateADeadline`.
+**Test.** `TestAResendThatIsSentInTimeNeverRunsAgain` and `late-copy.txtar`, which both failed without the fix. The second is now under `TestCopiesThatWait` with the tag `long`. Also `TestAReceiptOutlastsItsStatedTimeByItsGrace` and `TestAnHTTPCallerMayStateADeadline`.
 
 **Cost.** A receipt with a caller's own key takes memory and quota for a minute longer: a fifth more at the default lifetime, and far more for lifetimes of seconds. A Go call with its own `ID`, and a Diameter event, can no longer first run after an outage of over a minute or 45 s: it ends as unknown. Format level 3. Speed was not measured.
