@@ -1,6 +1,10 @@
 package machine
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/rulebook/api/protocol"
+)
 
 // A schedule that is due takes effect at a restored cluster's first command, though its voters have yet to vote.
 func TestARefoundedClusterKeepsItsSchedule(t *testing.T) {
@@ -18,5 +22,22 @@ func TestARefoundedClusterKeepsItsSchedule(t *testing.T) {
 	}
 	if votes := m.Catalog().Find(other[0].Module).Votes; votes[0].Cast() {
 		t.Errorf("a module that is not scheduled has the votes %+v", votes)
+	}
+}
+
+// A schedule whose module the voters have since refused lapses in a restored cluster, as it would have in the old one.
+func TestARefoundedClusterKeepsARefusal(t *testing.T) {
+	for _, incapable := range []bool{false, true} {
+		m, chunks := startBank(t), chunksOf(variant(t, "dearer"))
+		hash := chunks[0].Module
+		apply(t, m, append(chunks, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: 1, At: second})...)
+		apply(t, m, Command{Kind: Ready, Module: hash, Voter: 1, Refusal: "not with this binary", Incapable: incapable})
+		m.options.Loader = &loader{map[protocol.Hash]bool{hash: true}}
+		if err := m.Refound(3); err != nil {
+			t.Fatal(err)
+		}
+		if err := m.Apply(second, [][]byte{(&Command{Kind: Ping}).Append(nil)}, nil); err != nil || m.Catalog().Schedule.Pending() {
+			t.Errorf("the first command met %v, and the schedule is %+v", err, m.Catalog().Schedule)
+		}
 	}
 }
