@@ -1,6 +1,10 @@
 package machine
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/rulebook/internal/proof/known"
+)
 
 // Batches that replace many different records must be settled as they go, so a turn stops between them.
 func TestATurnStopsWhileMuchIsUnsettled(t *testing.T) {
@@ -25,5 +29,26 @@ func TestATurnStopsWhileMuchIsUnsettled(t *testing.T) {
 	}
 	if m.Rewind(before.Index); observe(m) != before {
 		t.Errorf("rewinding led to %+v, want %+v", observe(m), before)
+	}
+}
+
+// Nor may one batch hold much more than a turn may, whatever share of the records it replaces.
+func TestOneBatchHoldsLittleOfALargeState(t *testing.T) {
+	if known.Bug(t, `holds a copy of \d+ MiB of records`) {
+		return
+	}
+	const records, recordBytes = 1500, 60_000
+	m := startBank(t)
+	var commands [][]byte
+	for i := range records {
+		apply(t, m, call(t, m, "set", `{"key": "%d", "pad": %d}`, i, recordBytes))
+		remove := call(t, m, "remove", `{"key": "%d"}`, i)
+		commands = append(commands, remove.Append(nil))
+	}
+	if err := m.ApplySome([]Batch{{Commands: commands}}); err != nil {
+		t.Fatal(err)
+	}
+	if held := m.Replaced().Bytes(); held > mostUnsettled {
+		t.Errorf("one batch holds a copy of %d MiB of records", held>>20)
 	}
 }

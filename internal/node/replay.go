@@ -106,18 +106,19 @@ func (r *Replay) Run(batches []consensus.Batch, until Until, emit Emit) (reached
 		for ; n < min(len(batches), turnBatches) && bytes < turnBytes; n++ {
 			bytes += len(batches[n].Data)
 		}
-		reached, err = r.turn(batches[:n], until, emit)
+		n, reached, err = r.turn(batches[:n], until, emit)
 		batches = batches[n:]
 	}
 	return reached || r.Index() == until.Index, err
 }
 
-func (r *Replay) turn(batches []consensus.Batch, until Until, emit Emit) (reached bool, err error) {
+// turn returns how many batches it ran whole. It stops early if they leave much to settle.
+func (r *Replay) turn(batches []consensus.Batch, until Until, emit Emit) (whole int, reached bool, err error) {
 	r.last = turn{r.at, r.Index(), batches, until}
 	r.machine.Settle(r.Index())
 	r.programs.Keep(modulesInUse(r.Catalog()))
-	if reached, err = r.apply(batches, until, emit); err != nil || r.Catalog().Active().Number <= until.Version {
-		return reached, err
+	if whole, reached, err = r.apply(r.machine.ApplySome, batches, until, emit); err != nil || r.Catalog().Active().Number <= until.Version {
+		return whole, reached, err
 	}
 	// Only running the log shows where a version begins, so the turn is undone, and run again up to there.
 	next := r.Catalog().Versions[until.Version]
@@ -125,7 +126,7 @@ func (r *Replay) turn(batches []consensus.Batch, until Until, emit Emit) (reache
 		until.Index-- // that command brought the version about, whereas a schedule takes no index
 	}
 	r.last.until = until
-	return true, r.runAgain()
+	return whole, true, r.runAgain()
 }
 
 func (r *Replay) rewind() {
@@ -135,7 +136,7 @@ func (r *Replay) rewind() {
 
 func (r *Replay) runAgain() error {
 	r.rewind()
-	_, err := r.apply(r.last.batches, r.last.until, nil)
+	_, _, err := r.apply(r.machine.ApplyAll, r.last.batches, r.last.until, nil)
 	return err
 }
 
@@ -159,7 +160,7 @@ func (r *Replay) Confirm(batches []consensus.Batch, seal wire.Seal) (err error) 
 		}
 	}
 	for some := range slices.Chunk(ahead, turnBatches) {
-		if _, err = r.apply(some, End, nil); err != nil {
+		if _, _, err = r.apply(r.machine.ApplyAll, some, End, nil); err != nil {
 			break
 		}
 	}
@@ -169,14 +170,14 @@ func (r *Replay) Confirm(batches []consensus.Batch, seal wire.Seal) (err error) 
 	return cmp.Or(err, r.runAgain())
 }
 
-func (r *Replay) apply(batches []consensus.Batch, until Until, emit Emit) (reached bool, err error) {
+func (r *Replay) apply(run func([]machine.Batch) error, batches []consensus.Batch, until Until, emit Emit) (whole int, reached bool, err error) {
 	var work []machine.Batch
 	var differs error
-	room := until.Index - r.Index()
+	room, end := until.Index-r.Index(), r.Index()
 	for i := 0; i < len(batches) && !reached; i++ {
 		b := &r.parsed[i]
 		if err := b.Parse(batches[i].Data); err != nil {
-			return false, err
+			return 0, false, err
 		}
 		if b.Time > until.Time {
 			room = 0
@@ -188,13 +189,13 @@ func (r *Replay) apply(batches []consensus.Batch, until Until, emit Emit) (reach
 		if reached = len(next.Commands) < len(b.Commands) || b.Time > until.Time; !reached {
 			next.Done = func() {
 				r.at, r.results[batches[i].Index] = batches[i].Position, result{r.machine.Chain(), r.Index()}
-				differs = cmp.Or(differs, r.Check(b.Seal))
+				whole, differs = whole+1, cmp.Or(differs, r.Check(b.Seal))
 			}
 		}
-		work, room = append(work, next), room-uint64(len(next.Commands))
+		work, room, end = append(work, next), room-uint64(len(next.Commands)), end+uint64(len(next.Commands))
 	}
-	err = r.machine.ApplyAll(work)
-	return reached, cmp.Or(differs, err)
+	err = run(work)
+	return whole, reached && r.Index() == end, cmp.Or(differs, err)
 }
 
 // Check compares the results with a seal, if that is for a recent batch which has been run.
