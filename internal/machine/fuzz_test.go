@@ -33,9 +33,10 @@ func FuzzCommand(f *testing.F) {
 	for _, c := range everyKind {
 		f.Add(c.Append(nil))
 	}
+	f.Add(binary.AppendUvarint((&Command{Kind: Ping, ID: ID{1}, Life: second}).Append(nil)[:1+len(ID{})+deadlineBytes], hasGrace))
 	options := Options{Loader: loadAny(f, "whole")}
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		m, err := New(Genesis{Voters: 7, Time: 1_800_000_000e9, Module: []byte("one")}, options)
+	try := func(t *testing.T, encoded []byte, level int) {
+		m, err := New(Genesis{Voters: 7, Level: level, Time: 1_800_000_000e9, Module: []byte("one")}, options)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -51,11 +52,16 @@ func FuzzCommand(f *testing.F) {
 		if invalid == nil && (again.Parse(c.Append(nil)) != nil || !reflect.DeepEqual(c, again)) {
 			t.Fatalf("%+v came back as %+v", c, again)
 		}
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		for level := release.First; level <= release.Highest; level++ {
+			try(t, encoded, level)
+		}
 	})
 }
 
-// smallSnapshot has something of everything, in a few kilobytes.
-func smallSnapshot(t testing.TB) ([]byte, Options) {
+// smallSnapshot has something of everything, in a few kilobytes. Some of it is from before a raise to its level.
+func smallSnapshot(t testing.TB, level uint32) ([]byte, Options) {
 	l := loadAny(t, "whole")
 	m, err := New(Genesis{Voters: 1, Module: []byte("one")}, Options{Loader: &l, PartitionBits: 1})
 	if err != nil {
@@ -65,6 +71,8 @@ func smallSnapshot(t testing.TB) ([]byte, Options) {
 	stuck := call(t, m, "set", `{"key": "p", "note": "panic"}`)
 	stuck.ID[0] = 1
 	apply(t, m, stuck, call(t, m, "spread", `{"key": "k", "amount": 5}`))
+	apply(t, m, Command{Kind: RaiseLevel, Level: level}, Command{Kind: SetRelays, Relays: []string{"*"}})
+	apply(t, m, Command{Kind: Ping, ID: ID{2}, Life: second, Grace: level >= release.Mended})
 	l = loadAny(t, "tenths")
 	upgrade(t, m, []byte("two"))
 	apply(t, m, Command{Kind: Sweep, Records: 4}, chunksOf([]byte("three"))[0], chunksOf(make([]byte, protocol.ChunkSize+1))[1])
@@ -72,7 +80,12 @@ func smallSnapshot(t testing.TB) ([]byte, Options) {
 }
 
 func TestRestoreRefusesWhatIsCutOrChanged(t *testing.T) {
-	saved, options := smallSnapshot(t)
+	refuseDamage(t, release.First)
+	refuseDamage(t, release.Highest)
+}
+
+func refuseDamage(t *testing.T, level uint32) {
+	saved, options := smallSnapshot(t, level)
 	sound := restore(t, saved, options)
 	defer sound.Close()
 	for i := range saved {
@@ -90,17 +103,26 @@ func TestRestoreRefusesWhatIsCutOrChanged(t *testing.T) {
 	}
 }
 
+// addSnapshots seeds a fuzzer with the parts of a snapshot at the first level, and of one at the highest.
+func addSnapshots(f *testing.F) (options Options) {
+	for _, level := range []uint32{release.First, release.Highest} {
+		var saved []byte
+		saved, options = smallSnapshot(f, level)
+		d := decoder{rest: saved[bytes.IndexByte(saved, '\n')+1:]}
+		for d.bytes() != nil {
+		}
+		blobs := saved[:len(saved)-len(d.rest)]
+		header := d.bytes()
+		f.Add(blobs, header[:len(header)-table.SumBytes], d.rest)
+	}
+	return options
+}
+
 // FuzzRestore checks that no input panics, and that whatever is restored can be
 // saved again. It seals the header itself, or nothing would get past that hash.
 // Its inputs are large, so run it with -fuzzminimizetime=1x.
 func FuzzRestore(f *testing.F) {
-	saved, options := smallSnapshot(f)
-	d := decoder{rest: saved[bytes.IndexByte(saved, '\n')+1:]}
-	for d.bytes() != nil {
-	}
-	blobs := saved[:len(saved)-len(d.rest)]
-	header := d.bytes()
-	f.Add(blobs, header[:len(header)-table.SumBytes], d.rest)
+	options := addSnapshots(f)
 	f.Fuzz(func(t *testing.T, blobs, header, rest []byte) {
 		header = table.Hash(header, 0).Append(slices.Clone(header))
 		input := slices.Concat(blobs, binary.AppendUvarint(nil, uint64(len(header))), header, rest)
@@ -120,14 +142,8 @@ func FuzzRestore(f *testing.F) {
 // FuzzListing requires that an export, which streams a snapshot's records, accepts whatever a replica would load.
 // Like FuzzRestore, it seals the header itself.
 func FuzzListing(f *testing.F) {
-	saved, options := smallSnapshot(f)
-	d := decoder{rest: saved[bytes.IndexByte(saved, '\n')+1:]}
-	for d.bytes() != nil {
-	}
-	blobs := saved[:len(saved)-len(d.rest)]
-	header := d.bytes()
-	f.Add(header[:len(header)-table.SumBytes], d.rest)
-	f.Fuzz(func(t *testing.T, header, rest []byte) {
+	options := addSnapshots(f)
+	f.Fuzz(func(t *testing.T, blobs, header, rest []byte) {
 		header = table.Hash(header, 0).Append(slices.Clone(header))
 		input := slices.Concat(blobs, binary.AppendUvarint(nil, uint64(len(header))), header, rest)
 		listing, err := OpenListing(bytes.NewReader(input))

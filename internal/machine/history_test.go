@@ -56,7 +56,11 @@ func (a *author) apply(c Command) {
 	if c.At != 0 { // The time may have jumped during staging, and a schedule for the past is refused.
 		c.At = max(c.At, a.now+1)
 	}
-	now := moment{time: a.now, command: c.Append(nil)}
+	a.applyEncoded(c.Append(nil))
+}
+
+func (a *author) applyEncoded(command []byte) {
+	now := moment{time: a.now, command: command}
 	if err := a.m.Apply(a.now, [][]byte{now.command}, func(_ int, r *Receipt) { now.receipt = text(r) }); err != nil {
 		a.t.Fatal(err)
 	}
@@ -193,42 +197,46 @@ func expect(t *testing.T, m *Machine, history []moment) {
 func TestRewindLeavesNoTrace(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(seeds()) {
-		history, r := compose(t, seed), rand.New(rand.NewPCG(seed, 2))
-		m := start(t, genesis(t, seed), Options{PartitionBits: int(seed * 3 % 10), TraceSteps: 100, Workers: 4 - int(seed), Grain: 1})
-		boundaries := []uint64{0} // from the last one settled
-		var snapshots []*Snapshot
-		for m.Index() < uint64(len(history)-1) {
-			switch r.IntN(12) {
-			case 0:
-				stray(t, m, history, r)
-			case 1:
-				boundaries = boundaries[:max(len(boundaries)-r.IntN(5), 1)]
-				m.Rewind(boundaries[len(boundaries)-1])
-			case 2, 3:
-				boundaries = boundaries[r.IntN(len(boundaries)):]
-				m.Settle(boundaries[0])
-			case 4:
-				if snapshots = append(snapshots, m.Snapshot()); len(snapshots) > 2 {
-					expectSnapshot(t, snapshots[0], history)
-					snapshots = snapshots[1:]
-				}
-			case 5:
-				convertAhead(m)
-			default:
-				replay(t, m, history, 1+r.IntN(20))
-				boundaries = append(boundaries, m.Index())
+		replayAstray(t, compose(t, seed), seed)
+	}
+}
+
+func replayAstray(t *testing.T, history []moment, seed uint64) {
+	r := rand.New(rand.NewPCG(seed, 2))
+	m := start(t, genesis(t, seed), Options{PartitionBits: int(seed * 3 % 10), TraceSteps: 100, Workers: 4 - int(seed%4), Grain: 1})
+	boundaries := []uint64{0} // from the last one settled
+	var snapshots []*Snapshot
+	for m.Index() < uint64(len(history)-1) {
+		switch r.IntN(12) {
+		case 0:
+			stray(t, m, history, r)
+		case 1:
+			boundaries = boundaries[:max(len(boundaries)-r.IntN(5), 1)]
+			m.Rewind(boundaries[len(boundaries)-1])
+		case 2, 3:
+			boundaries = boundaries[r.IntN(len(boundaries)):]
+			m.Settle(boundaries[0])
+		case 4:
+			if snapshots = append(snapshots, m.Snapshot()); len(snapshots) > 2 {
+				expectSnapshot(t, snapshots[0], history)
+				snapshots = snapshots[1:]
 			}
-			expect(t, m, history)
-			for _, step := range m.Trace(0, m.Index()) {
-				if step.Chain != history[step.Index].after.Chain {
-					t.Fatalf("the trace has another chain at index %d", step.Index)
-				}
+		case 5:
+			convertAhead(m)
+		default:
+			replay(t, m, history, 1+r.IntN(20))
+			boundaries = append(boundaries, m.Index())
+		}
+		expect(t, m, history)
+		for _, step := range m.Trace(0, m.Index()) {
+			if step.Chain != history[step.Index].after.Chain {
+				t.Fatalf("the trace has another chain at index %d", step.Index)
 			}
 		}
-		m.Close()
-		for _, s := range snapshots {
-			expectSnapshot(t, s, history)
-		}
+	}
+	m.Close()
+	for _, s := range snapshots {
+		expectSnapshot(t, s, history)
 	}
 }
 
@@ -274,8 +282,11 @@ func expectSnapshot(t *testing.T, s *Snapshot, history []moment) {
 // Each command runs on a machine that was restored just before it.
 func TestRestoreAtEveryIndex(t *testing.T) {
 	t.Parallel()
-	history := compose(t, 100)
-	m := start(t, genesis(t, 100), Options{})
+	replayRestored(t, compose(t, 100), 100)
+}
+
+func replayRestored(t *testing.T, history []moment, seed uint64) {
+	m := start(t, genesis(t, seed), Options{})
 	for m.Index() < uint64(len(history)-1) {
 		replay(t, m, history, 1)
 		if testing.Short() && m.Index()%20 != 0 {

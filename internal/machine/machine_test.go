@@ -232,6 +232,7 @@ var everyKind = []Command{
 	{Kind: Pause},
 	{Kind: Resume},
 	{Kind: Ping, ID: ID{1}, Deadline: 5e9, Life: 300e9},
+	{Kind: Ping, ID: ID{1}, Deadline: 1_800_000_005e9, Life: 300e9, Grace: true},
 	{Kind: Call, ID: ID{1}, Deadline: 5e9, Sequence: 300, Method: "add"},
 	{Kind: SetRelays, Relays: []string{"web", "shop:topup"}},
 	{Kind: SetQuotas, Quotas: Quotas{Records: 1 << 34, LongReceipts: 5}},

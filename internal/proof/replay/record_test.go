@@ -12,6 +12,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/examples/lanterna/model"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -22,6 +23,7 @@ type plan struct {
 	calls    int // under each version
 	sweep    pace
 	credit   bool // whether most calls are credit-control requests
+	raise    bool // whether the format level goes from the first to the highest, in the middle of a migration
 }
 
 // A pace is how many records a sweep step may convert, and how many calls come between steps.
@@ -157,6 +159,10 @@ func (r *recorder) call(calls ...model.Args) {
 		r.callOnce(args)
 		if r.made++; r.sweeping() && r.made%r.sweep.every == 0 {
 			r.expect(machine.Command{Kind: machine.Sweep, Records: r.sweep.records}, machine.OK, "")
+		}
+		if g := r.machine.Catalog().Migration; r.raise && g != nil && g.Left < g.Total && r.machine.Catalog().Level < release.Highest {
+			r.expect(machine.Command{Kind: machine.RaiseLevel, Level: release.Highest}, machine.OK, "")
+			r.seen["a raise"]++
 		}
 	}
 }

@@ -50,6 +50,17 @@ func TestOneHistoryGivesOneResult(t *testing.T) {
 	}
 }
 
+// The accounts agree with the model at the highest format level too, and a raise falls at one index however the log is run.
+func TestARaiseGivesOneResult(t *testing.T) {
+	h := record(t, plan{seed: 9, versions: []string{"v3-bad", "v5"}, calls: 2000, sweep: trickle, raise: true})
+	if h.seen["a raise"] == 0 {
+		t.Error("the history never met a raise")
+	}
+	way{engine: compiler, batch: math.MaxInt, workers: 8}.replay(t, h)
+	way{engine: compiler, batch: 40, workers: 4, bits: 5, rewinds: true, restores: true}.replay(t, h)
+	way{engine: interpreter, batch: 64}.replay(t, h)
+}
+
 func TestAccountsEndTheSameWheneverTheSweepCame(t *testing.T) {
 	p := wholeHistory()
 	p.seed, p.calls = 2, p.calls/2
