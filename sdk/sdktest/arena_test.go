@@ -1,6 +1,7 @@
 package sdktest
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
@@ -56,4 +57,25 @@ func TestBulkyArgumentsAreNoFailureOfTheRules(t *testing.T) {
 	expect(t, b.Call("count", lists(nearlyAll)), "refused", protocol.BadArguments)
 	expect(t, b.Call("make", size{1}), "ok", "")
 	b.Call("count", lists(nearlyAll)).OK(size{1})
+}
+
+// A refusal would hold up its sequence for ever. So there a bulky call fails, and still does not count against a probation.
+func TestBulkyArgumentsHoldUpNoSequence(t *testing.T) {
+	b := Start(t, "testdata/nested")
+	first := b.machine.Catalog().Active()
+	b.apply(machine.Command{Kind: machine.Stage, Module: first.Module, Size: first.Size})
+	b.apply(machine.Command{Kind: machine.Ready, Module: first.Module, Voter: 1})
+	b.apply(machine.Command{Kind: machine.Activate, Module: first.Module, Replaces: 1, Probation: protocol.UsualTerms})
+	call := machine.Command{Kind: machine.Call, Method: "count", ID: machine.ID{1}, Deadline: b.now.UnixNano(), Sequence: 1}
+	call.Args = bytes.Repeat([]byte{1<<3 | 2, 0}, 2000)
+	if r := b.apply(call); r.Outcome != machine.Failed || r.Reason != "out_of_memory" {
+		t.Errorf("the bulky call got %+v", r)
+	}
+	call.Args, call.Sequence = nil, 2
+	if r := b.apply(call); r.Outcome != machine.OK {
+		t.Errorf("the next call got %+v", r)
+	}
+	if tally := b.machine.Usage().Probation; tally != (protocol.Tally{Calls: 1}) {
+		t.Errorf("the probation has counted %+v", tally)
+	}
 }
