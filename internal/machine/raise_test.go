@@ -47,18 +47,20 @@ func composeRaise(t *testing.T, seed uint64, level uint32, after int) []moment {
 	defer a.m.Close()
 	a.history = []moment{{after: observe(a.m)}}
 	for i, stage := range []func(){
-		func() { a.busy(300) },
-		func() { a.upgrade("dearer", false) },
-		func() { a.activate("dearer", Command{Probation: protocol.Terms{Window: 1000, Allowed: 8}}) },
-		func() { a.upgrade("tenths", false) },
-		func() { a.apply(Command{Kind: Sweep, Records: 60}) },
-		func() { a.activate("fixed", Command{Repair: true, At: a.now + 2*second}) },
+		func() { a.busy(300); a.meddle(100) },
+		func() { a.upgrade("dearer", false); a.meddle(100) },
+		func() {
+			a.activate("dearer", Command{Probation: protocol.Terms{Window: 1000, Allowed: 8}})
+			a.meddle(150)
+		},
+		func() { a.upgrade("tenths", false); a.meddle(15) },
+		func() { a.apply(Command{Kind: SetQuotas, Quotas: Quotas{Records: 1}}); a.busy(100); a.meddle(200) },
+		func() { a.activate("fixed", Command{Repair: true, At: a.now + 2*second}); a.meddle(100) },
 	} {
 		if i == after {
 			a.apply(Command{Kind: RaiseLevel, Level: level})
 		}
 		stage()
-		a.meddle(120)
 	}
 	return a.history
 }
