@@ -15,3 +15,7 @@ The script now waits two minutes for the cluster, as other scripts do.
 
 **Cost.** A file that grows is slower to sync. In two alternating runs of `BenchmarkSave` with 40 KiB, on a busy machine, the median save went from 0.36 and 0.37 ms to 0.56 and 0.52 ms.
 Where the stamp cannot be read, damage that the mark does not yet cover is reported as a doubt, and not as certain. That is so in a file of an earlier release, if the file's first stamp is itself hit, or if the only later record begins at the very end of a block.
+
+**Attack.** An independent reviewer flipped, cut and zeroed the newest file at every byte of a few small saves, and around the end of a block: 25,544 disks, closed and not, with a fresh mark and a stale one. Some 37,000 power cuts during the repair changed no verdict.
+That found [one silent loss](bug-flipped-padding-loses-saves.md), which does not come from the stamp. Otherwise only a save that vanished whole, beyond the mark, went unnoticed. The same held for 4,560 harms to logs that 1.1.0 had written, one of them in a reused file.
+In those, and where the only later stamp straddles two blocks, damage beyond the mark is a doubt and not a certainty, as the cost above says. No way for a caller to learn the stamp was found, by reading.

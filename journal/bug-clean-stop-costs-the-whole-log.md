@@ -11,3 +11,6 @@ That is then recorded as damage, as when the mark shows it, and the floor is low
 `TestDamageNeverYieldsWrongData` took every shorter log after a clean close for a silent loss. It now allows one, but only if a write-ahead file was harmed and the disk reports certain damage.
 
 **Cost.** None.
+
+**Attack.** An independent reviewer ran the same harms as for [the planted records](bug-caller-forges-log-records.md). After a clean stop every lost save was reported as certain damage, but [a flipped bit in a block's padding](bug-flipped-padding-loses-saves.md) still cost the whole log, and is mended.
+`TestDamageNeverYieldsWrongData` still fails for any shorter log that is not reported. Its new exception now also wants the rest of the disk to be readable, and the doubt to begin within the log.

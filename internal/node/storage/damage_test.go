@@ -53,7 +53,7 @@ func (u usedDisk) judge(t *testing.T, fs vfs.FS) string {
 	switch err := errors.Join(m.readBack(t, d), snapshotErr); {
 	case m.blank:
 		return "blank"
-	case m.last() < u.whole().last() && d.Doubt() != nil && d.Doubt().Damaged:
+	case m.last() < u.whole().last() && err == nil && d.Doubt() != nil && d.Doubt().Damaged && d.Doubt().After <= m.last():
 		return "older, and damaged"
 	case m.last() < u.whole().last():
 		return "older"

@@ -126,8 +126,9 @@ func (w walFile) replayable() (end int) {
 		if kind == 0 {
 			return end
 		}
-		if room := walBlockSize - next%walBlockSize; room < fragmentHeader {
-			next += room // padding
+		// Pebble may stop at padding that is not zero. So do we, since no fragment fits there.
+		if room := walBlockSize - next%walBlockSize; room < fragmentHeader && allZero(w.data[next:min(next+room, len(w.data))]) {
+			next += room
 		}
 		if at = next; kind == wholeRecord || kind == recordEnd {
 			end = at
