@@ -10,3 +10,6 @@ A disk with a damaged label still starts by itself. The shelf also ignores every
 **Test.** `not-a-disk.txtar`, which now asks for the refusal and no longer sleeps. `TestAFolderThatIsNoDiskIsLeftAlone` and `TestADiskRemovesOnlyTheSnapshotsThatItNamed` failed without the fix.
 
 **Cost.** A disk that has lost its label, and has a stray file among its snapshots, needs an operator. A refused folder is left with an empty file, `lock`.
+
+**Attack.** An independent reviewer tried a folder in which `log`, `log.new` or `snapshots` is a plain file, such as a process's redirected output. It could not be listed, so it passed for absent, and the folder was taken over.
+Whatever cannot be listed is now refused, and `TestAFolderThatIsNoDiskIsLeftAlone` has those cases.

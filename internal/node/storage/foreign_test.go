@@ -15,7 +15,7 @@ func plant(t *testing.T, fs vfs.FS, name string) {
 }
 
 func TestAFolderThatIsNoDiskIsLeftAlone(t *testing.T) {
-	for _, name := range []string{"log/syslog", "log/000001.log", "log.new/syslog", "snapshots/monday.backup", "snapshots/monday.snapshot", "identity"} {
+	for _, name := range []string{"log/syslog", "log/000001.log", "log.new/syslog", "snapshots/monday.backup", "snapshots/monday.snapshot", "identity", "log", "log.new", "snapshots"} {
 		fs := vfs.NewMem()
 		plant(t, fs, name)
 		before := files(t, fs, testDir)
