@@ -10,3 +10,6 @@ We did not have them wait longer: the log would grow meanwhile, and a caller cou
 **Test.** `TestOnlyAStallOrAFullDiskCutsOffTheReaderOfAnOldSnapshot` and `TestAChunkMayTakeLongerThanAStall`, which fail without their fixes, and `slow-copy.txtar`, among the long scripts.
 
 **Cost.** Slow readers can hold old snapshots on the disk, in space that is spare. On a disk without that space, a copy still has only a minute and one or two periods.
+
+**Attack.** An independent reviewer read the shelf for races between readers, removal and a crash, and found none. The case without room stays open, as `TestASlowCopyEndsOnADiskWithoutRoomForAThirdSnapshot`, which is expected to fail.
+On such a disk either the copy or the next snapshot must give way. Letting the snapshot wait was not tried: the log would then fill the little space that is left, at the pace of the slowest reader.

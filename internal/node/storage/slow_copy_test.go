@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -59,6 +60,41 @@ func TestOnlyAStallOrAFullDiskCutsOffTheReaderOfAnOldSnapshot(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A copy that is getting on must end, on a disk that has room for only the two snapshots that it is promised.
+func TestASlowCopyEndsOnADiskWithoutRoomForAThirdSnapshot(t *testing.T) {
+	if known.Bug(t, `removed while being read`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: spareRoom, TotalBytes: 2 * spareRoom})
+		s, err := openShelf(folder{fs, testDir}, slog.New(slog.DiscardHandler))
+		check(t, err)
+		defer s.close()
+		write := func() {
+			_, err := s.write(t.Context(), consensus.SnapshotMeta{}, strings.NewReader("state"), new(pacer))
+			check(t, err)
+		}
+		write()
+		reader, err := s.borrow()
+		check(t, err)
+		copied := make(chan error)
+		go func() {
+			var err error
+			for ; err == nil; time.Sleep(patience / 10) {
+				_, err = reader.Read(make([]byte, 1))
+			}
+			reader.Close()
+			copied <- err
+		}()
+		write()
+		write()
+		if err := <-copied; err != io.EOF {
+			t.Errorf("the copy ended with: %v", err)
+		}
+	})
 }
 
 func TestAChunkMayTakeLongerThanAStall(t *testing.T) {
