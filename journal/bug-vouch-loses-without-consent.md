@@ -14,3 +14,6 @@ Between its question and its act, `vouch` checks that no replica has restarted. 
 In the scripts and the audit, each plain `vouch` gained `--accept-loss`, and each `--accept-loss` gained `--force`. So every refusal that they expect is still for the reason that they name.
 
 **Cost.** Operators' scripts need the new flags. The `vouch` of 1.1.0 is refused by a replica of 1.2.0, so use the newer command during a roll. `VouchRequest` and the status each gain a field.
+
+**Attack.** An independent reviewer ran both releases' commands against a voter of each, after a power cut, in `override-in-a-roll.txtar`. The new command asks for consent, and with it the cluster serves and has lost nothing.
+The new replica refuses the old command. Every script, audit episode and page that vouches was read for its flags, and none had become less strict.

@@ -46,6 +46,7 @@ type Report struct {
 	Checkpoint    machine.Checkpoint
 
 	Released, Last, Snapshot uint64 // batches
+	Offered                  uint64 `json:",omitempty"` // the last batch whose seal it gave its observers, if it has not released that itself
 	Withheld                 bool   `json:",omitempty"` // its snapshot is not to be copied
 	Witnessed                bool   `json:",omitempty"` // it would count as proven after a restart of its process
 	Vacancy                  int    `json:",omitempty"` // the least depth at which its observers have a free place
@@ -165,11 +166,11 @@ func (r *Roster) Following() iter.Seq2[int, *Peer] { return r.those(r.voters|r.l
 
 func always(int) bool { return true }
 
-// GoneSince names the voters that are out of reach, or are not the boots that a roll names.
+// GoneSince names the voters and learners that are out of reach, or are not the boots that a roll names.
 // The others remember all that they have released since that roll.
 func (r *Roster) GoneSince(packed consensus.PackedRoll) (names []string) {
 	seats := packed.Unpack(r.file.Founders()).Seats
-	for voter := range r.voters.All() {
+	for voter := range (r.voters | r.learners).All() {
 		var boot uint64
 		if voter == r.self {
 			boot = r.boot
@@ -177,6 +178,16 @@ func (r *Roster) GoneSince(packed consensus.PackedRoll) (names []string) {
 			boot = r.peers[voter].reportedBy
 		}
 		if boot == 0 || !slices.ContainsFunc(seats, func(s consensus.Seat) bool { return s.Voter == voter && s.Boot == boot }) {
+			names = append(names, r.Name(voter))
+		}
+	}
+	return names
+}
+
+// Beyond names the other voters and learners that have released a later batch, or have let their observers do so.
+func (r *Roster) Beyond(batch uint64) (names []string) {
+	for voter, p := range r.Everyone() {
+		if p.Report != nil && max(p.Report.Released, p.Report.Offered) > batch {
 			names = append(names, r.Name(voter))
 		}
 	}
@@ -412,6 +423,6 @@ func (r *Roster) Follow(h consensus.History) {
 // forgetProgress is for a voter of another history. Its indexes are not ours, so
 // there is no catching up with it, and no copying its snapshot.
 func (p *Peer) forgetProgress() {
-	p.Report.Index, p.Report.Released, p.Report.Snapshot = 0, 0, 0
+	p.Report.Index, p.Report.Released, p.Report.Offered, p.Report.Snapshot = 0, 0, 0, 0
 	p.Base, p.Checkpoints = 0, [2]machine.Checkpoint{}
 }
