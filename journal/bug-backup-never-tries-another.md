@@ -13,3 +13,5 @@ A replica whose disk hangs still answers such requests, so it fails the backup i
 **Test.** `backup-elsewhere.txtar` and `backup-tries-another.txtar`; among the long scripts, `backup-frozen.txtar` and `backup-leaves-frozen.txtar`, which now has the scripts' usual limit on a wait; and `TestABackupWaitsForASlowSnapshotAndNotForAStuckOne`.
 
 **Cost.** A link must carry one part, of 256 KiB, in 30 s.
+
+**Attack.** An independent reviewer read the timers, and what a second try does to a file that was half written, and found nothing. A copy is taken for silent if one part, of 256 KiB, takes 30 s, so a link must carry 9 kB/s. Only its own tests were run.

@@ -9,3 +9,5 @@
 **Test.** `private-files.txtar`, which failed without the fix.
 
 **Cost.** A tool that copies a disk must run as the replica's user.
+
+**Attack.** An independent reviewer read the change, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestALogInANewerFormatOfPebbleIsLeftAlone`, which failed without the fix, and now also checks the message. `TestALogIsInTheFormatOfPebbleThatEveryReleaseOpens` holds the number.
 
 **Cost.** A flipped bit that raises the number in that name needs an operator, as an unknown format of a snapshot does.
+
+**Attack.** An independent reviewer read the check, and opened logs that 1.1.0 had written, which are still taken. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `failed-log-then-closed-connection.txt`.
 
 **Cost.** None.
+
+**Attack.** An independent reviewer read the replica's other ways in for a use of the log that nothing catches, and found none. Only its own story was run.

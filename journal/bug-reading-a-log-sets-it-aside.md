@@ -9,3 +9,5 @@
 **Test.** `reading-a-rotten-log.txt`, which failed without the fix. `log-rots-while-running.txt` now also checks that a replica's own read sets the log aside.
 
 **Cost.** None.
+
+**Attack.** An independent reviewer read every reader of the log for whether it should set a damaged one aside, and found nothing. Only its own stories were run.

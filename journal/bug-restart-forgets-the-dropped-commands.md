@@ -12,3 +12,5 @@ The lists themselves, the evidence of forks and a restore's `restored.json` were
 **Test.** `dropped-list-survives-a-restart.txt`, its control, and `dropped-alarm-survives-a-restart.txt`. The house rule "records are synced", in `TestRules`, keeps `os.WriteFile` out of the replica and the restore, since no test here can cut the power under the real file system.
 
 **Cost.** Two more syncs, once, when a replica drops the end of its log. One new file, which earlier releases ignore.
+
+**Attack.** An independent reviewer read the order of the writes, for a crash between any two, and what a damaged `dropped.batches` would do, and found nothing. Only its own stories were run.

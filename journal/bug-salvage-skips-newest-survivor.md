@@ -13,3 +13,5 @@ An observer that is in no file, and whose parent is lost, cannot be found. The w
 The first lets observers relay calls, which a new cluster no longer does by itself.
 
 **Cost.** Up to three more rounds of statuses, of at most three seconds each.
+
+**Attack.** An independent reviewer read how survivors are found and ranked, with a learner, an observer of a lost history, and a replica whose log cannot be read, and found nothing. Only its own tests were run.
