@@ -16,3 +16,6 @@ A version whose arena is too small for honest calls now refuses them, and is not
 **Test.** The script `caller-undoes-upgrade` failed before the fix. `TestBulkyArgumentsAreNoFailureOfTheRules` holds both levels and the arguments that only just fit. The script `caller-undoes-upgrade-at-level-2` holds the client port.
 
 **Cost.** A result changes at level 3. Below it, each call during a probation is decoded once more at the client port, which was not measured, and bulky arguments are refused then even if they would have run.
+
+**Attack.** An independent reviewer sent Lanterna 118,482 calls with long lists, long strings and extreme numbers at level 3, and those of them that the client port would let in at level 2. None failed.
+The fix had a new bug: a refusal does not advance a sequence, so one bulky line would have stopped `call --batch` for ever. In a sequence such a call now fails, as it did before, and still does not count against a probation. `TestBulkyArgumentsHoldUpNoSequence` failed before that.

@@ -18,3 +18,5 @@ The refusal holds at every level. A log that reaches it had no result before: ap
 
 **Cost.** One map update for each key that is added or removed, and a scan of one page if its partition is nearly full: not measured. A crowd grows its directory to 16 MiB, and a look-up in it reads up to 400 records.
 Someone who knows the seed can fill the crowd of a key that does not exist yet, and so keep it from being made until some of those records are deleted.
+
+**Attack.** An independent reviewer read the count of a crowd against commits, splits, rewinds and optimistic executions, reran the tests on busy cores, and found no fork. By reading only: a caller who knows the seed can still give many ids one hash, and each look-up of such an id then walks the overflow list.

@@ -11,3 +11,5 @@ It does not seal the long-lived ones, since each would waste a page for a day. A
 **Test.** `TestTheQuotaBoundsTheMemoryOfReceipts` failed before the fix. `TestAnOpenViewHoldsOnlyItsOwnReceipts` holds the second part, and fails without the sealing.
 
 **Cost.** A block of large replies that follows a backlog of small receipts clears many of them at once: up to about 700,000 after 16 MiB of replies. That pause was not measured.
+
+**Attack.** An independent reviewer read the clearing against open views, rewinds and loads, ran histories whose snapshots stay open while receipts expire, and found no fault.

@@ -9,3 +9,5 @@
 **Test.** `TestAReusedKeyIsToldFromAResend` finds such a pair. At level 2 the second command gets the first one's receipt, which is the old behaviour. At level 3 it gets `id_reused`, after a snapshot too.
 
 **Cost.** Four bytes more for each receipt, in its quota and in snapshots: 69 MiB for five minutes of 60,000 commands a second.
+
+**Attack.** An independent reviewer ran histories that keep and resend receipts across a raise, with rewinds and snapshots, fuzzed snapshots that hold both widths, and found no fault. At levels 1 and 2, 50,440 commands, some with flipped bits, gave the same running hashes in release 1.1.0.

@@ -9,3 +9,5 @@
 **Test.** `TestASlotReachesAllOfAPool` takes addresses up to the pool's end to a slot and back. With a unit of 8 it fails from 32 GiB on.
 
 **Cost.** A receipt takes four bytes more of memory, on average.
+
+**Attack.** An independent reviewer read the unit against the size of a page and of a pool, and found no fault. No pool was driven to 32 GiB.

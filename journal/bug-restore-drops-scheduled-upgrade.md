@@ -12,3 +12,6 @@ Waiting for votes instead would have run commands under the old rules after thei
 **Test.** The scripts `restored-schedule` and `restore-keeps-schedule` failed before the fix. They wait for a real schedule, so they are among the long ones, and their schedules now lie further ahead, for a busy machine. `TestARefoundedClusterKeepsItsSchedule` holds the same on the state machine.
 
 **Cost.** A new voter that cannot run the scheduled module halts at the first command, as it already did when the voters matched.
+
+**Attack.** An independent reviewer scheduled a module, had the voters decline it afterwards, and restored to other voters. The fix overruled those votes, so the new cluster activated the module, and halted at its first command if it could not run it.
+The founders now count as ready only if the old votes still allowed a majority. `TestARefoundedClusterKeepsARefusal` failed before that.

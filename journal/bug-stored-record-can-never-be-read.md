@@ -13,3 +13,6 @@ No check at the client port can protect level 2, since only the rules know what 
 **Test.** `TestARecordThatWasStoredCanBeRead` failed before the fix. `TestLevel3StoresOnlyWhatItCanRead` and `TestAStuckRecordCanBeRemoved` hold both levels across a raise, and `TestPackingForetellsTheCostOfUnpacking` checks the estimate against random values.
 
 **Cost.** Results change at level 3. A record that takes over 768 KiB in memory can no longer be written back without shrinking. Packing does a few additions more, which was not measured.
+
+**Attack.** An independent reviewer ran 600 random calls on nested lists near the arena's limits, on one worker and on four, and at levels 1 and 2 through release 1.1.0 too. The running hashes agreed.
+`TestARaiseIsTheSameForEveryReplica` now replaces and deletes stuck records across a raise, with rewinds, snapshots and workers, and `FuzzHostCalls` runs at level 3. Neither found a fault.

@@ -12,3 +12,7 @@ So a batch holds at most a megabyte and one copy of each record that it replaces
 
 **Cost.** The old record is now copied by the one goroutine that gives calls their turns, and not by the workers. In two runs each of `BenchmarkWorkers`, with two workers, 300,000 accounts and batches of 120, a command took 3.2 and 4.0 µs before and 3.4 and 3.4 µs after, with the other changes to the machine included.
 The host was busy, so that shows only that the cost is small. More workers were not measured, and would feel it more.
+
+**Attack.** An independent reviewer read the log against sweep steps, changes of layout within a batch and the rehearsal's use of it, and found no fault there.
+The replay outside a cluster, which archivers and restores use, held 322 MiB for 11 MiB of records. It now ends its turns as a replica does, and `TestAReplayHoldsFewCopiesOfTheState` failed before that. Only its run from a bound to the next seal cannot settle.
+One batch can still hold a copy of every record that it replaces. That stays open, and `TestOneBatchHoldsLittleOfALargeState` is expected to fail: a batch may be replaced until it is released, so either the old records stay, or a rewind must rebuild the state from a snapshot.

@@ -31,7 +31,7 @@ The arguments below come from reading the code, unless they name a test.
 | Keys, records, replies, records touched | That call fails |
 | Arguments, modules, chunks, relays, quotas, a receipt's life | That command is refused |
 | Fuel, 16 MiB of memory, the meter's stack, the arena | That call fails, or that record is stuck. [Bulky arguments](bug-caller-undoes-an-upgrade.md) are refused, and [what is stored can be read](bug-stored-record-can-never-be-read.md) |
-| The engine's stack: 50 MB compiled, 2,000 frames interpreted | The meter allows 1,500 frames, and [a module whose frames could pass 37 MB](bug-wide-calls-halt-every-replica.md) is refused |
+| The engine's stack: 50 MB compiled, 2,000 frames interpreted | The meter allows 1,500 frames, and [a module whose frames could pass 37 MB](bug-wide-calls-halt-every-replica.md) is refused, or interpreted if it is a version already |
 | The meter's and a description's limits | The module is refused |
 | 400 keys in a crowd | That call is refused |
 | A cell's size in 16 bits, a value's length in 24, a partition's bytes in 32 | A record takes at most 4,113 units, and a partition 400 records |
@@ -50,7 +50,9 @@ The arguments below come from reading the code, unless they name a test.
 
 ## What can still stop every replica
 
-- **A conversion that makes the records far larger.** The quota refuses no conversion, so an operator's rewrite can take more memory than the hosts have, or in theory more than a pool. Only its rehearsal guards against that.
-- **Quotas above the hosts' memory.** Nothing in the state knows what the hosts have. At the very highest quotas of receipts, a snapshot that stays open while all of them expire and are replaced could also fill their pool.
-- **One batch that replaces much of a large state.** Its undo log holds a copy of each record until the batch is released.
-- **A module with huge frames that an earlier release let in.** It is still loaded, so that its log replays.
+- **A conversion that makes the records far larger, below level 3.** Those logs must replay as they did, so only [the rehearsal](bug-rewrite-outgrows-the-quota-unseen.md) guards against it. From level 3 the quota does (`TestAMigrationWaitsForRoom`).
+- **Quotas above the hosts' memory.** `rulebook quotas` refuses to raise them that far, but `init` cannot know the hosts, and a later host may be smaller. No result may depend on a host's memory, so the state cannot guard against it, and a test would have to exhaust a host.
+  At the very highest quotas of receipts, a snapshot that stays open while all of them expire and are replaced could also fill their pool.
+- **One batch that replaces much of a large state.** Its undo log holds a copy of each record until the batch is released. `TestOneBatchHoldsLittleOfALargeState` is expected to fail.
+
+**Attack.** An independent reviewer closed a fourth way: a version with huge frames is now [interpreted](bug-wide-calls-halt-every-replica.md). The fuzzers of commands, snapshots and host calls ran only at level 1. They now run at level 3 too, and in about half a minute each found no panic.
