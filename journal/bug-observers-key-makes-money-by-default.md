@@ -10,3 +10,5 @@ An old cluster must keep its results, so it keeps its empty list. From level 3 o
 **Test.** `TestAnObserverMayPassOnNothingByDefault`, which fails without the fix, and `relays.txtar` and `relays-of-an-old-cluster.txtar`. The scripts, the drill and the audit that call through observers now run `rulebook relays '*'` first.
 
 **Cost.** One more step when the first observer is added. It is part of level 3. A listed call can still be forged, which only signatures by callers would end.
+
+**Attack.** An independent reviewer ran the state machine's part in histories that change the list of relays across a raise, with a snapshot at every index, and at levels 1 and 2 through release 1.1.0 too, and found no fork.

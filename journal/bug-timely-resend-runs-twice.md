@@ -13,3 +13,5 @@ Below level 3 the front door asks for a life that is a minute longer, where no l
 **Test.** `TestAResendThatIsSentInTimeNeverRunsAgain` and `late-copy.txtar`, which both failed without the fix. The second is now under `TestCopiesThatWait` with the tag `long`. Also `TestAReceiptOutlastsItsStatedTimeByItsGrace` and `TestAnHTTPCallerMayStateADeadline`.
 
 **Cost.** A receipt with a caller's own key takes memory and quota for a minute longer: a fifth more at the default lifetime, and far more for lifetimes of seconds. A Go call with its own `ID`, and a Diameter event, can no longer first run after an outage of over a minute or 45 s: it ends as unknown. Format level 3. Speed was not measured.
+
+**Attack.** An independent reviewer ran the state machine's part in histories that ask for the grace before and after a raise, and at levels 1 and 2 through release 1.1.0 too, and found no fork. A life of exactly 2^31 seconds was encoded again as one second less, which `FuzzCommand` would have reported. That is mended; both are refused.
