@@ -28,7 +28,7 @@ const (
 type Config struct {
 	Cluster client.Config // its replicas must have their own names
 	Store   store.Store
-	// SnapshotEvery and Keep are in logged time.
+	// SnapshotEvery and Keep are in logged time. While that stands still, snapshots go by the archiver's own clock.
 	SnapshotEvery, Keep time.Duration
 	// SnapshotRate bounds the bytes a second of a snapshot, so that segments and commands get past it. 0 is no bound.
 	SnapshotRate int64
