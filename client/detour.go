@@ -14,6 +14,7 @@ type detours struct {
 	observers map[string]bool // those that have refused such a call, whatever the configuration says of them
 	voter     string          // that takes them now
 	passed    int             // voters that have not served
+	sequence  ID              // of the latest such call that had one. Its other calls follow, or they would overtake
 }
 
 // note takes a replica's reason for not serving a call.
@@ -45,11 +46,25 @@ func (c *Client) voterLink() *link {
 	return c.linkTo(voter)
 }
 
+// awaitVoter keeps a late link to that voter for as long as it sends pulses. The next voter would be as slow
+// if the cluster is, and one that has lost the majority soon refuses.
+func (c *Client) awaitVoter(l *link, now time.Time) {
+	if c.takeCallsFrom(l); !now.After(l.pulseBy) {
+		return
+	}
+	if l.pulseDue {
+		c.drop(l, l.stalled())
+	} else {
+		l.askForPulse(silentAfter)
+	}
+}
+
 // detour sends a call to a voter, or fails it for the given reason.
 func (c *Client) detour(k *call, why *Error) {
 	if l := c.voterLink(); l != nil {
 		l.enqueue(k)
 	} else {
+		c.detours.sequence = ID{} // the list may change before it is tried again
 		c.fail(k, why)
 	}
 }
