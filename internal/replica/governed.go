@@ -55,12 +55,12 @@ func (r *voting) condition(v *govern.Vitals, grace int) {
 		v.Ending = "it is being removed"
 	case r.standstill.lasts():
 		v.Unfit = "it orders none of the commands that wait"
-	case r.compiler.Incapable(grace):
-		v.Ending = govern.Outdated
 	case !r.roster.VotesHere():
 		v.Unfit = "it does not vote"
 	case r.queue.Crowded():
 		v.Unfit = "too many observers have started in its term"
+	case r.compiler.Incapable(grace): // last, since an outdated voter may still lead
+		v.Ending = govern.Outdated
 	}
 }
 
