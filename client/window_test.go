@@ -112,6 +112,18 @@ func TestAHeldCallIsGivenUpBeforeItIsTooLate(t *testing.T) {
 	}
 }
 
+// On slow disks an answer may take half of a call's time. That is no reason to give up on one that has most of it left.
+func TestAHeldCallIsGivenUpOnlyInItsLastTenth(t *testing.T) {
+	d := newDesk(t)
+	d.offer(1)
+	d.round(0)
+	d.waits.usual, d.calls[1].expires = d.config.Timeout/2, time.Now().Add(d.config.Timeout/5)
+	d.hear(d.link, &api.Answers{Limit: 1, Time: 1})
+	if served, _ := d.round(1); len(served) != 1 {
+		t.Errorf("it failed with %v", d.failed)
+	}
+}
+
 func TestPatienceFollowsTheCluster(t *testing.T) {
 	const ms = time.Millisecond
 	d := newDesk(t)

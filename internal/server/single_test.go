@@ -181,3 +181,23 @@ func (f friendless) Status() status.Status {
 	own.Peers = nil
 	return own
 }
+
+// To pass a call on, a replica must keep it, and no budget would count a large one.
+func TestALargeCallIsNotPassedToANeighbour(t *testing.T) {
+	t.Parallel()
+	l, config := startLaggard(t, servertest.Start(t, false, "a", "a", "b"), false)
+	l.advice.SetLags(true)
+	c, answer := speaking(t, 1, l.address, config), make(chan string, 1)
+	go func() {
+		got, err := c.do("POST /v1/call/get", `{"account": "ann"`+strings.Repeat(" ", 4<<10)+`}`)
+		answer <- fmt.Sprint(got, err)
+	}()
+	select {
+	case h := <-l.held:
+		if l.run(h); !strings.HasPrefix(<-answer, "200 ") {
+			t.Error("it was not served here either")
+		}
+	case got := <-answer:
+		t.Errorf("a neighbour answered %s", got)
+	}
+}

@@ -1,0 +1,92 @@
+package order
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/loop"
+	"example.com/rulebook/internal/replica/wire"
+)
+
+// loneLeader returns the only voter of a cluster, once it leads.
+func loneLeader(t *testing.T) *consensus.Node {
+	n := consensus.New(consensus.Config{
+		Self: 1, Voters: 1, Boot: 1, CacheBytes: 1 << 20, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler),
+		Saved:    consensus.Saved{HardState: consensus.HardState{Term: 2, Commit: 5}, Base: consensus.Position{Term: 2, Index: 5}, Last: 5},
+		Released: func() consensus.Position { return consensus.Position{} }, Name: strconv.Itoa, Send: func(consensus.Packet) {},
+	})
+	for range 1000 {
+		if n.Tick(); n.TakeWrites() != nil {
+			n.Saved()
+		}
+	}
+	if !n.Leads() {
+		t.Fatal("it does not lead")
+	}
+	return n
+}
+
+// A deposed leader may have copied a snapshot from a later term, whose batches its own log lacks. If it sealed that
+// state, and its batch were kept, the seal would contradict the batch that the log has at that index.
+func TestALeaderSealsNothingThatALaterTermDecided(t *testing.T) {
+	for _, later := range []bool{false, true} {
+		for _, commands := range []bool{false, true} {
+			raft, clock := loneLeader(t), new(Clock)
+			clock.agreed.Store(1)
+			q, released := NewQueue(raft, clock), Released{Seal: wire.Seal{Index: raft.Last()}, Command: 9, Decided: raft.Term()}
+			if later {
+				released.Decided++
+			}
+			if commands {
+				q.AddOwn(1, (&machine.Command{Kind: machine.Ping}).Append(nil))
+			}
+			before := raft.Last()
+			q.Order(time.Second, Pace{Window: 10}, released)
+			var b wire.Batch
+			if raft.Last() > before {
+				if err := b.Parse(raft.Batches(before+1, before+2, 0)[0].Data); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if sealed := b.Seal.Index != 0; sealed == later || commands != (len(b.Commands) == 1) {
+				t.Errorf("decided later %v, commands waiting %v: it ordered %d commands under the seal %v", later, commands, len(b.Commands), b.Seal)
+			}
+		}
+	}
+}
+
+// recorder is a Route that notes the numbers of the parcels, in the order of their sending.
+type recorder struct {
+	term uint64
+	sent []uint64
+}
+
+func (r *recorder) Term() (uint64, bool) { return r.term, true }
+
+func (r *recorder) Deliver(p wire.Parcels) {
+	for parcels := (wire.Reader{Rest: p.Data}); len(parcels.Rest) > 0; parcels.Sized() {
+		parcels.Fixed()
+		r.sent = append(r.sent, parcels.Number())
+	}
+}
+
+func TestAfterAnElectionTheOldestCommandsGoFirst(t *testing.T) {
+	route := &recorder{term: 2}
+	in := NewIntake(loop.New(nil, nil, 0), route, "a1", 1, nil)
+	admit := func(executedTerm uint64) {
+		in.Admit((&machine.Command{Kind: machine.Ping}).Append(nil), func(machine.Receipt, error) {})
+		in.Forward(0, 0, executedTerm)
+	}
+	admit(2)
+	route.term, route.sent = 3, nil
+	admit(2) // before it is known that the new leader lacks the first
+	if in.Forward(0, 0, 3); !slices.Equal(route.sent, []uint64{1, 2}) {
+		t.Errorf("the new leader got the parcels %v", route.sent)
+	}
+}
