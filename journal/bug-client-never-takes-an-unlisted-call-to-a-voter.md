@@ -9,3 +9,8 @@
 **Test.** `TestTheClientTakesAnUnlistedCallToAVoter`, which fails without the fix, and `relays.txtar`.
 
 **Cost.** Each such call is first refused through the observer, so it takes two trips through the log.
+
+**Attack.** An independent reviewer found three faults, each with a test in `client/detour_test.go` that failed before its fix.
+A client with no answer yet left each voter after 750 ms, so a cluster that is slower than that could never answer the call. It now stays while the voter sends pulses, and leaves a silent one.
+In a file that mixed listed and unlisted calls, the listed ones overtook the others and were refused. On real processes 4,000 calls took 61,890 commands, in one run. The rest of a sequence now follows to the voter, and they took at most 4,042 in four runs.
+And a call that reached no voter timed out without saying that it needed one.

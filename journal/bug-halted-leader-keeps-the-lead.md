@@ -9,3 +9,5 @@
 **Test.** `halted-leader-with-the-best-reach.txt` and `halted-leader-that-cannot-hand-over.txt`. Both fail without the fix.
 
 **Cost.** The voter that reached only the old leader is unserved until its links are mended.
+
+**Attack.** An independent reviewer read the governor's cases, and what a leader without a state does with attestations, and ran both stories. Nothing was found.

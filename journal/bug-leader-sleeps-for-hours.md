@@ -10,3 +10,5 @@ As a backstop for causes that we do not know, a leader that is idle, has command
 **Test.** `one-long-turn.txt`, and `TestALeaderThatOrdersNothingSaysSoAndHandsOver` for the backstop. Both fail without the fix.
 
 **Cost.** None in speed. A voter that is catching up gets at most two seconds between batches.
+
+**Attack.** An independent reviewer read the queue and the backstop, and ran their tests, and found no way round either. By the code, the backstop also fires if the followers that pace an idle leader spend over ten seconds on one turn. That costs a hand-over, and was not run.

@@ -9,3 +9,5 @@
 **Test.** `may-restart-a-needed-voter.txt`, which fails without the fix.
 
 **Cost.** It may now warn about a halted voter that could be restarted, while fewer than a majority of the others serve their own clients.
+
+**Attack.** An independent reviewer read the margin, and how the command combines the voters' verdicts, and ran the story. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `TestAnObserverWithAHungDiskTakesOnlySoMuchOfTheLog`, which fails without the fix.
 
 **Cost.** Such an observer now falls behind and stops serving, where it served until it was killed.
+
+**Attack.** An independent reviewer found a new bug. Such an observer counted as behind only after 500 more batches, so under a light load its children stayed with it, and answered nobody. It now says that it is behind as soon as it is full. `TestObserversLeaveAParentWithAHungDisk` fails without that.

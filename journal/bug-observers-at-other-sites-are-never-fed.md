@@ -10,3 +10,5 @@ Three levels hold 126 sites beneath seven voters, and 63 beneath four. That is w
 **Test.** `TestEveryOutpostIsFed`, which fails without the fix. We added the case of 40 sites.
 
 **Cost.** An observer may send the log to four other sites, where it sent it to one.
+
+**Attack.** An independent reviewer ran the test once with 100 sites, and once with 60 and three voters lost. Every observer served.

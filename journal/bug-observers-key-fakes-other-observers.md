@@ -13,3 +13,9 @@ That needs parcels that are signed, which we have not built. `TestAnObserverCann
 **Test.** `TestAnObserverCannotAnswerAnothersClients` and `TestAnObserverCannotCrashAnother` in the simulator, and `TestAnObserverCannotPassForAnother` on real processes. All fail without the fix.
 
 **Cost.** An observer copies its own commands once more. We have not measured that. No format changes.
+
+**Attack.** An independent reviewer got a stale answer past the comparison. A read has no id, so its bytes can be guessed. The key ordered one in advance, under the next parcel number of an observer that lagged, and that observer gave the old receipt to a later read.
+An observer now puts a random stamp on the first command of each parcel, and compares that too. `TestAnObserverCannotGiveAnothersClientsAStaleRead` fails without it. It costs 11 bytes a parcel, and no new format: on real processes, such calls ran through an observer and a voter of release 1.1.0.
+
+The new draws changed what the seeds of `TestRecklessVouchesNeverReuseAName` play, and seed 2 then failed. A voter had joined a new history, then heard late attestations for a batch which that lacked, saved it in a snapshot, and parted, as it should.
+The oracle had checked that snapshot against the new history. It now checks it against the batch's own, and requires the replica to part.

@@ -9,3 +9,5 @@
 **Test.** `TestAnObserverLeavesAParentThatGivesItNoSnapshot`, which fails without the fix.
 
 **Cost.** An observer whose own disk is at fault now tries one parent after another.
+
+**Attack.** An independent reviewer read the fix, and ran its test. By the code, a new observer whose disk hangs in the middle of its first copy never counts a failure, so the empty ones beneath it wait until it is stopped. The simulator cannot hang a copy, so that was neither shown nor mended.

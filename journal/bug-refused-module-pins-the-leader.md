@@ -10,3 +10,5 @@ That minority still advises its clients to go elsewhere while the module is stag
 **Test.** `refused-module-cut-link.txt`, `refused-module-remove-leader.txtar`, and `outdated-site-takes-the-lead.txt` for the minority. All fail without the fix.
 
 **Cost.** If the module is activated while such a voter leads, it halts and then hands over, which is one more pause.
+
+**Attack.** An independent reviewer found a new bug. A voter reports only one condition, and being outdated came before being unfit. So an outdated leader that remembered no more observers now kept the lead, and ordered nothing for new ones. Being outdated now comes last. `outdated-leader-in-a-crowd.txt` fails without that.

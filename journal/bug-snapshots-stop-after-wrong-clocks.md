@@ -9,3 +9,6 @@
 **Test.** `snapshots-after-wrong-clocks.txt` and `snapshots-while-time-stands-still.txt`. Both fail without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent reviewer found that the archiver had the same fault: its snapshots went by logged time alone. It now also counts its own clock, if the state has moved on. `TestSnapshotsGoOnWhileLoggedTimeStandsStill` fails without that.
+By the code, `--keep` still goes by logged time, so a jump ahead ages the history before it, and no log is pruned while time stands still. docs/archive.md says the first. The replicas' fix was read, and its stories run.
