@@ -34,7 +34,7 @@ func (c *Client) ChangeVoters(ctx context.Context, change voters.Change) (list v
 // It takes none from an observer, whose key could otherwise turn the client away from the voters for good.
 func (c *Client) follow(from Replica, text string) {
 	var list voters.List
-	if c.config.Pinned || from.Observer || json.Unmarshal([]byte(text), &list) != nil || !list.Replaces(c.revision) {
+	if c.config.Pinned || from.Observer || json.Unmarshal([]byte(text), &list) != nil || !c.isNews(list) {
 		return
 	}
 	c.revision = list.Revision
@@ -57,6 +57,14 @@ func (c *Client) follow(from Replica, text string) {
 		c.listed.Store(&listed)
 		c.preferred = preferred
 	}
+}
+
+// isNews takes the first voters for news only after a change, which an override has then lost.
+func (c *Client) isNews(list voters.List) bool {
+	if list.Changes == 0 {
+		return c.revision.Changes != 0
+	}
+	return list.Replaces(c.revision)
 }
 
 // isVoter goes by the role in a replica's certificate, since an address in the configuration may lead to an observer.

@@ -9,3 +9,5 @@
 **Test.** `add-with-another-clusters-folder.txtar`, which fails on the commit before the fix. It now requires the refusal.
 
 **Cost.** None.
+
+**Attack.** An independent reviewer read where the command checks the folder, and what a handshake's list can still do, and found nothing. The tests were run again on busy cores, and no new case was run.

@@ -9,3 +9,5 @@
 **Test.** `bootstrap-after-moves.txtar`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent reviewer read how the command picks its list when the file or the replicas are behind, and found nothing. The tests were run again on busy cores, and no new case was run.

@@ -9,3 +9,5 @@
 **Test.** `add-through-the-learner.txtar`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent reviewer read the wait and the check of the majority as the learner itself makes them, and found nothing. The tests were run again on busy cores, and no new case was run.

@@ -10,3 +10,5 @@ A learner's certificate is a voter's, since it becomes one without a restart. So
 **Test.** `TestAListOfVotersCountsOnlyWithAVotersCertificate`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. The learner's half now has `TestALearnersKeyHasNoOperatorsRights`, which is expected to fail.

@@ -9,3 +9,5 @@
 **Test.** `feed-follows-voters.txtar`, which fails without the fix, and `feed-follows-a-lone-voter.txtar`.
 
 **Cost.** `FeedPart` gains a field. A source that runs 1.1.0 sends none.
+
+**Attack.** An independent reviewer found that the fix let [a replica that no longer serves tell new clients its old list](bug-client-takes-a-list-left-behind.md), and ran the scripts again after mending that.

@@ -9,3 +9,5 @@
 **Test.** `observer-becomes-voter.txtar`, which fails without the fix, and `TestAnObserverGivesWayToAMemberThatHasItsNameOrPort`. No test covers the warning.
 
 **Cost.** None.
+
+**Attack.** An independent reviewer read when an observer is dropped from a file, and what happens if one cannot be saved, and found nothing. The tests were run again on busy cores, and no new case was run.

@@ -9,3 +9,5 @@
 **Test.** `rival-list.txtar`, `rival-history-list.txtar` and the two tests in `rivallist_test.go`. They fail on the commit before the fix. The scripts wait for the halt, and no longer sleep, and the first goes on to rejoin. Their `vouch` passes `--accept-loss`, which it now needs.
 
 **Cost.** None known.
+
+**Attack.** An independent reviewer found, by reading and then with two unit tests, that [clients could get the wrong list after an override](bug-client-takes-a-list-left-behind.md). Both scripts were run again. A `cluster.json` from an abandoned history on a voter that stays was only read.

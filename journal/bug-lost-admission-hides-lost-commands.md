@@ -9,3 +9,5 @@
 **Test.** `lost-admission-hides-commands.txtar`, which fails on the commit before the fix. It now also salvages, and tries to rejoin, and its `vouch` passes `--accept-loss`, which it now needs. `mistaken-vouch-loses-a-voter.txt` required the exit, and now requires the halt, with an untouched disk.
 
 **Cost.** If every voter that serves runs 1.1.0, such a voter only raises an alarm, and `lost` refuses it.
+
+**Attack.** An independent reviewer found in the simulator that the fix let [any voter's key halt a replica with a forged history](bug-keys-that-no-list-ends.md), even a learner's or one on no list. Now only a voter on the replica's own list can, or those whose word would remove it anyway. The script was run again after that change.

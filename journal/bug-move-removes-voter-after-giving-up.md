@@ -9,3 +9,5 @@
 **Test.** `move-given-up.txtar`, which fails without the fix, and `TestAVoterIsNotRemovedForASuccessorThatWasGivenUp`.
 
 **Cost.** The request gains a field. A replica of 1.1.0 ignores it, which leaves only the command's own checks.
+
+**Attack.** An independent reviewer read both orders of a move, with the newcomer removed at each step and the command repeated, and found nothing. The tests were run again on busy cores, and no new case was run.

@@ -9,3 +9,5 @@
 **Test.** `namesake.txtar`, which fails without the fix.
 
 **Cost.** Such a revocation takes a change of voters first.
+
+**Attack.** An independent reviewer read the fix, and found that revoking a name did nothing on the peer port for a voter's key that is on no list. [It now does](bug-keys-that-no-list-ends.md).

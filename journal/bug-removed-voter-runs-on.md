@@ -12,3 +12,5 @@ Also open: voters know no observer's address, so an observer that knows only rem
 `removed-voter-outlives-its-witnesses.txt` is expected to fail.
 
 **Cost.** Each voter makes one connection every five seconds for each removed voter, for ever. Another replica that listens there, and is no member, logs a warning.
+
+**Attack.** An independent reviewer found that the simulator's `outlived` does excuse runs that passed before. No rule on unsigned lists can do without it: the last voter's true word is the same bytes as a forgery by a removed key. It also excused a voter whose only known peer was still there to convince it, and no longer does. The observer's half now has `TestAnObserverThatKnowsOnlyRemovedVotersFindsTheCluster`, which is expected to fail.

@@ -12,3 +12,5 @@ Not closed: until it has heard a majority, a replica that does not know of the r
 **Test.** `TestARemovedVotersKeyStaysDead` and `TestARemovedKeyCannotStopTheVotersThroughOneThatWasAway`, whose sleeps became waits. The first also asks the replica that forgot. Both fail on the commit before the fix. `sleeper-finds-the-cluster.txt` holds what must not be lost.
 
 **Cost.** A removed voter needs a majority to stop, and not one peer: see [what is left of that](bug-removed-voter-runs-on.md). A handshake's answer gains the field `serves`, which 1.1.0 ignores. Replicas of 1.1.0 still believe each other. Speed is unmeasured: the loop checks one context at each turn.
+
+**Attack.** An independent reviewer forged handshakes and packets in the simulator, with the keys of a learner, a removed voter and a member on no list. Two ways in were closed, and four stay open, each with a test: see [the keys that no list ends](bug-keys-that-no-list-ends.md).

@@ -9,3 +9,5 @@
 **Test.** `TestStrangersOfOneHostCannotKeepVotersApart`, which fails without the fix unless the machine is too busy to flood, and `TestStrangersOfManyAddressesEvictNoPeer`.
 
 **Cost.** While the lobby is full, each new connection costs a pass over the 256. Unmeasured.
+
+**Attack.** An independent reviewer read the rule for making way, against one host, many hosts and IPv6. A voter whose calls leave from another address than it listens on has no share of its own, and competes as any one host. The tests were run again on busy cores, and no new case was run.

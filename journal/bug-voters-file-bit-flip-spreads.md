@@ -9,3 +9,5 @@
 **Test.** `flipped-voters-file.txtar`, which fails on the commit before the fix. It now also requires the warning.
 
 **Cost.** The file gains a field, which 1.1.0 ignores.
+
+**Attack.** An independent reviewer read which fields the checksum covers, and found that a replica uses no other but the cluster's id. `cluster.json` has none, since operators edit it. The script was run again on busy cores, and no new case was run.

@@ -111,7 +111,9 @@ func (w *world) followFile(h *host) {
 func (w *world) outlived(h *host) bool {
 	r := h.boot.replica
 	others := slices.DeleteFunc(r.File.Present(), func(m cluster.Replica) bool { return m.Name == h.who.Name || m.Stage == voters.Learner })
-	return w.file.Removed(h.who.Name) && len(w.file.Present()) <= max(len(others)/2, 1) && r.Book.Disowning(h.who.Name) != nil
+	left := slices.DeleteFunc(slices.Clone(others), func(m cluster.Replica) bool { return w.file.Removed(m.Name) })
+	tooFew := len(left) <= len(others)/2 && len(w.file.Present()) <= max(len(others)/2, 1)
+	return w.file.Removed(h.who.Name) && tooFew && r.Book.Disowning(h.who.Name) != nil
 }
 
 // ownFile returns the cluster file that a host starts with.

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/api/voters"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/proof/known"
+	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+// These tests send what only someone would who has the key of a learner, of a removed voter,
+// or of a stranger: a member whose admission an override has lost.
+
+// withThreeVoters tells the opening of a story, and plays a script from there.
+func withThreeVoters(t *testing.T, opening []string, script func(s *story)) {
+	s := &story{world: newWorld(rules(t), rand.New(rand.NewPCG(1, 0)), 3, tracer())}
+	s.weather, s.censor, s.backups = fairWeather, s.passes, map[*host]image{}
+	if err := s.play(replica.DefaultSizes(), func() {
+		s.call("open", args{Amount: accounts}, func() {})
+		s.settle("at the start")
+		s.allowChanges()
+		for _, s.place = range opening {
+			s.do(s.place)
+		}
+		script(s)
+	}); err != nil {
+		t.Fatalf("%s: %v", s.place, err)
+	}
+}
+
+// aloneAfterAPowerCut leaves r1 waiting for the others. The learner r4 is down.
+var aloneAfterAPowerCut = []string{"admit via r1", `until r4 say "serving"`, "pay 3", "wait 1s", "crash all", "start r1", "wait 1s"}
+
+// forge has a host hear from keys that claim to serve in a history. Their list is its own, with each of them, and without the removed voters.
+func (s *story) forge(h *host, keys []string, history consensus.History, removed ...int) {
+	list := h.boot.replica.File.Voters()
+	list.Changes++
+	for _, name := range keys {
+		if _, number := list.Find(name); number == 0 {
+			list.Members = append(list.Members, voters.Member{Name: name, Site: "A", Client: name + ":1", Peer: name + ":2"})
+		}
+	}
+	for _, voter := range removed {
+		list.Members[voter-1].Stage = voters.Removed
+	}
+	for _, name := range keys {
+		h.boot.replica.Book.Hear(name, cluster.Word{Voters: &list, Serves: new(string(history.Pack()))})
+	}
+	s.runFor(time.Second)
+}
+
+// mustNotFollow sends a host a leader's heartbeat under a number, if its transport would let that through.
+func (s *story) mustNotFollow(t *testing.T, h *host, voter int) {
+	var envelope consensus.Packet
+	s.censor = func(p *replica.Packet) bool {
+		if p.From == h.voter {
+			envelope = p.Packet
+		}
+		return true
+	}
+	s.runFor(100 * time.Millisecond)
+	beat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(voter)), To: new(uint64(h.voter)), Term: new(envelope.Term + 100)}
+	if h.knows(voter) {
+		h.boot.replica.Receive(replica.Packet{Packet: consensus.Packet{From: voter, To: h.voter, FromBoot: 1, ToBoot: envelope.FromBoot, History: envelope.History, Raft: beat}})
+	}
+	if leader := h.boot.replica.Status().Leader; leader != "" {
+		t.Errorf("%s takes %s for its leader, and would save any log that it sent", h.who.Name, leader)
+	}
+}
+
+func TestOnlyAKnownVotersHistoryHaltsAReplica(t *testing.T) {
+	for _, key := range []string{"r4", "stranger"} {
+		withThreeVoters(t, aloneAfterAPowerCut, func(s *story) {
+			r1 := s.machines[1]
+			if s.forge(r1, []string{key}, consensus.History{Began: 1 << 53}); r1.boot.replica.Status().State == status.Halted {
+				t.Errorf("the word of %s alone has halted r1", key)
+			}
+		})
+	}
+}
+
+// Whoever convinces a voter of its removal must also be heard on the history, or it would exit with commands that were lost.
+func TestAVoterThatStandInsRemoveFromAnotherHistoryHalts(t *testing.T) {
+	withThreeVoters(t, aloneAfterAPowerCut, func(s *story) {
+		r1 := s.machines[1]
+		r1.mayHalt = true
+		if s.forge(r1, []string{"r5", "r6"}, consensus.History{Began: 1 << 53}, 1); r1.boot == nil || !r1.boot.replica.Status().Parted {
+			t.Error("r1 has not parted")
+		}
+	})
+}
+
+func TestTwoKeysThatNeverVotedCannotRemoveAVoter(t *testing.T) {
+	if known.Bug(t, "r1 has stopped for good") {
+		return
+	}
+	withThreeVoters(t, aloneAfterAPowerCut, func(s *story) {
+		r1 := s.machines[1]
+		if s.forge(r1, []string{"r4", "stranger"}, consensus.History{}, 1); r1.disk.removed {
+			t.Error("r1 has stopped for good")
+		}
+	})
+}
+
+func TestAStrangersKeyCannotLead(t *testing.T) {
+	if known.Bug(t, "r1 takes stranger for its leader") {
+		return
+	}
+	withThreeVoters(t, aloneAfterAPowerCut, func(s *story) {
+		s.forge(s.machines[1], []string{"stranger"}, consensus.History{})
+		s.mustNotFollow(t, s.machines[1], 5)
+	})
+}
+
+func TestARemovedVotersKeyCannotLeadAnEmptyDisk(t *testing.T) {
+	if known.Bug(t, "r1 takes r3 for its leader") {
+		return
+	}
+	withThreeVoters(t, []string{"remove r3 via r1", "settled 2", "crash r2", "wipe r1"}, func(s *story) { s.mustNotFollow(t, s.machines[1], 3) })
+}
+
+func TestALearnersKeyHasNoOperatorsRights(t *testing.T) {
+	if known.Bug(t, "a learner's key has revoked the operator") {
+		return
+	}
+	withThreeVoters(t, []string{"admit via r1", `until r4 say "serving"`}, func(s *story) {
+		revoke := machine.Command{Kind: machine.Revoke, By: "nobody", Name: "operator"}
+		s.machines[4].boot.replica.Submit(revoke.Append(nil), func(machine.Receipt, error) {})
+		s.runFor(time.Second)
+		if _, revoked := s.machines[1].boot.replica.Catalog().Revoked["operator"]; revoked {
+			t.Error("a learner's key has revoked the operator")
+		}
+	})
+}
+
+// An observer is down while every voter that it knows is replaced.
+func TestAnObserverThatKnowsOnlyRemovedVotersFindsTheCluster(t *testing.T) {
+	if known.Bug(t, "the observer never finds the cluster") {
+		return
+	}
+	withThreeVoters(t, []string{"observers 1"}, func(s *story) {
+		o := s.observers[0]
+		o.crash()
+		for _, s.place = range []string{
+			"admit via r1", `until r4 say "serving"`, "promote r4 via r1", "settled 4", "remove r1 via r4", "settled 3", "remove r2 via r4", "settled 2", "remove r3 via r4", "settled 1",
+		} {
+			s.do(s.place)
+		}
+		if o.start(); !s.runUntil(30*time.Second, func() bool { return o.boot.replica.Status().State == status.Serving }) {
+			t.Error("the observer never finds the cluster")
+		}
+	})
+}
