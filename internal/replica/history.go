@@ -26,7 +26,7 @@ type namedEra struct {
 
 // historyName names the history of an era. A restore makes a new cluster, and so new names.
 func (r *Replica) historyName(era consensus.Era) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d", r.File.ID, era))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d", r.clusterID, era))
 	return hex.EncodeToString(sum[:8])
 }
 
