@@ -51,6 +51,8 @@ type Report struct {
 	Witnessed                bool   `json:",omitempty"` // it would count as proven after a restart of its process
 	Vacancy                  int    `json:",omitempty"` // the least depth at which its observers have a free place
 
+	Endings []uint64 `json:",omitempty"` // the boots that it knows to have ended
+
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.
 	RoundTrips []time.Duration
 	// Sent is the sender's clock, and Echo the receiver's last Sent plus the
