@@ -1,14 +1,14 @@
-# A voter whose override came to nothing halts when it returns, although it holds nothing that was lost
+# A voter whose override came to nothing halted when it returned, although it held nothing that was lost
 
-**How it showed.** In the simulator, a founder raises its term, and is cut off before anyone hears of it. Others then complete an override, in a lower era. The first returns, halts with the alarm of a contradicting history, and needs `rulebook rejoin`.
-Seed 1361 of `TestWideVouch` met it too, the only one of 1,800. No answer is lost, and the others serve. This bug is open.
+**How it showed.** In the simulator, a founder raises its term, and is cut off before anyone hears of it. Others then complete an override, in a lower era. The first returned, halted with the alarm of a contradicting history, and needed `rulebook rejoin`.
+Seed 1361 of `TestWideVouch` met it too, and so did seed 47 once other fixes had changed its course. No answer was lost, and the others served.
 
 **Cause.** A voter cannot follow a leader of a lower term, and a serving majority ignores a higher era (rule 4 of [history.go](../internal/replica/consensus/history.go)).
 
-**Fix.** None yet. The majority must not move to the higher era, since that would change the history's name with no operator at work.
-The voter could lower its term instead, which is to forget its promises as an old disk does. That is safe only in a new boot, with its witness voided, and the replica has no way to ask for one.
-A stop that had the same cause is [mended](bug-override-cut-short.md).
+**Fix.** The majority must not move to the higher era, since that would change the history's name with no operator at work. So the voter lowers its term, where it used to halt, if neither its log nor its snapshot has anything of a later term than the majority's.
+That forgets promises, as an old disk does. So it draws a new nonce, voids its witness, and counts only once a roll has proven it. Rule 3 then still halts it if the majority's history lacks one of its final batches.
+A stop that had the same cause is [mended too](bug-override-cut-short.md).
 
-**Test.** `founder-returns-late.txt` is expected to fail.
+**Test.** `founder-returns-late.txt` failed without the fix, and seed 47 passes with it. The model has the step as a restart on an old disk, but has no rival overrides. It was not tried on real processes, and nobody but its author has attacked it.
 
-**Cost.** One voter is out of action until an operator rejoins it.
+**Cost.** Until it is proven, that voter is one of the old disks that the cluster withstands, as it was after a `rejoin`. No format changes.

@@ -10,7 +10,8 @@ package consensus
 //     the replica knows to be final. Otherwise it parts from the cluster: it changes
 //     nothing more on its disk, and sends nothing.
 //  4. A proven majority ignores a voter of another history whose era is higher. That
-//     voter parts, since a later override has left its history behind.
+//     voter parts, since a later override has left its history behind. If it has no batch
+//     of that era, it forgets the era instead, and begins a new boot as if on an old disk.
 //  5. After a power cut nobody is proven. So while its own history may have a majority, a voter
 //     also takes no campaign and no term from a rival: a higher history that did not come after
 //     its own, and whose leader would make it part.
@@ -308,9 +309,33 @@ func (n *Node) checkOutcast() {
 	})
 	if at < 0 {
 		n.outcast = 0
-	} else if n.outcast++; n.outcast > outcastTicks {
-		n.parted = new(n.peers[at].history)
+		return
 	}
+	n.outcast++
+	switch theirs := n.peers[at]; {
+	case n.outcast <= outcastTicks:
+	case max(n.log.position(n.log.last).Term, n.snapshot.Term, n.snapshot.Decided) > theirs.term:
+		n.parted = &theirs.history
+	case len(n.writes) == 0:
+		n.startOver(theirs.term)
+	}
+}
+
+// startOver goes back to a lower term. That forgets promises, as an old disk does, so it takes a new boot with a void witness.
+func (n *Node) startOver(term uint64) {
+	n.cfg.Log.Warn("giving up an override that came to nothing, since a majority serves without it")
+	cfg, snapshot := n.cfg, n.snapshot
+	cfg.Boot = cfg.Rand.Uint64() | 1
+	cfg.Saved = Saved{
+		HardState: HardState{Term: term, Commit: n.hard.Commit}, Blank: cfg.Saved.Blank && n.Standing() != Proven, Doubt: n.Doubt(),
+		History: n.history, Rolls: n.rolls.pack(), Base: n.log.base, Terms: n.log.terms, Last: n.log.last,
+	}
+	if n.cfg.Saved.Witness != nil {
+		cfg.Saved.Witness = &Witness{}
+	}
+	*n = *New(cfg)
+	n.SetSnapshot(snapshot)
+	n.save(Write{})
 }
 
 // Meet takes the history of a replica that offers to feed this observer, from a voter that

@@ -383,6 +383,9 @@ func (r *Roster) Publish(own Report, envelope func(to int) consensus.Packet, sen
 	}
 }
 
+// SetBoot says which boot the other voters' reports must be addressed to.
+func (r *Roster) SetBoot(boot uint64) { r.boot = boot }
+
 // Take notes another voter's report.
 func (r *Roster) Take(envelope consensus.Packet, report *Report) {
 	report.RoundTrips = forAny(report.RoundTrips)
