@@ -14,4 +14,4 @@ The first lets observers relay calls, which a new cluster no longer does by itse
 
 **Cost.** Up to three more rounds of statuses, of at most three seconds each.
 
-**Attack.** An independent reviewer read how survivors are found and ranked, with a learner, an observer of a lost history, and a replica whose log cannot be read, and found nothing. Only its own tests were run.
+**Attack.** An independent reviewer read how survivors are found and ranked, with a learner, an observer of a lost history, and a replica whose log cannot be read, and found nothing. Both of its scripts were seen to fail when `salvage` asks only as it used to.
