@@ -213,7 +213,10 @@ func (a *audit) garble() {
 		send := func(i int) history.Attempt { return a.call(i, &api.Command{Method: "heap", Arguments: wire}) }
 		a.mustReject(fmt.Sprint("a list of ", len(wire), " bytes"), send)
 		for n := range int(terms.Allowed) {
-			send(n % len(members))
+			if got := send(n % len(members)); got.Answer != nil {
+				a.fail("arguments", "%s let a list of %d bytes run: %+v", roster[n%len(members)], len(wire), *got.Answer)
+				break
+			}
 		}
 	}
 	if active := a.active(); active.Number != version {
