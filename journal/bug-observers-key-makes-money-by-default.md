@@ -13,5 +13,5 @@ An old cluster must keep its results, so it keeps its empty list. From level 3 o
 
 **Attack.** An independent reviewer ran the state machine's part in histories that change the list of relays across a raise, with a snapshot at every index, and at levels 1 and 2 through release 1.1.0 too, and found no fork.
 
-**Attack.** An independent reviewer found that below level 3, `rulebook relays -` still let an observer call any method in the name `-`. No replica now takes a command in that name from an observer, which protects such a cluster once all its voters run 1.2.0.
+Another found that below level 3, `rulebook relays -` still let an observer call any method in the name `-`. No replica now takes a command in that name from an observer, which protects such a cluster once all its voters run 1.2.0.
 `TestAnObserverCannotCallInNobodysName` fails without that. The other ways to make a first state were only read.

@@ -10,3 +10,5 @@ That alone would let the kill miss the load on slow cores. So the test has the r
 **Test.** `TestALateUpgradeDoesNotHangTheRestore` submits the upgrade as the load ends. We did not run the hang again; it was seen with the same delay at commit 1ae3293.
 
 **Cost.** This test no longer compiles the module under load. The other drills do.
+
+**Attack.** An independent reviewer ran both tests on three cores. v3 was active at 1.1 s, and at 10.1 s in the late one, and neither hung. One core was not tried.

@@ -11,10 +11,9 @@ func TestSnapshotsGoOnWhileLoggedTimeStandsStill(t *testing.T) {
 	l := newLedger(t, "a")
 	k, ctx := &keeper{archiver: &archiver{Config: l.configFor(t, folder(t, l.dir), time.Hour, time.Hour)}}, t.Context()
 	defer k.drop()
+	l.archive(t, k.Store, 1000000*time.Hour, time.Hour) // for the log, and the first snapshot
 	follow := func() (last, saved uint64) {
-		stop := l.archive(t, k.Store, 1000000*time.Hour, time.Hour)
 		last = l.addAndAwait(t)
-		stop()
 		archive := open(t, l.dir)
 		head, err := archive.lastSegment(ctx, nil)
 		must(t, err)
