@@ -99,7 +99,7 @@ func TestAVoterThatStandInsRemoveFromAnotherHistoryHalts(t *testing.T) {
 }
 
 func TestTwoKeysThatNeverVotedCannotRemoveAVoter(t *testing.T) {
-	if known.Bug(t, "r1 has stopped for good") {
+	if t.Parallel(); known.Bug(t, "r1 has stopped for good") {
 		return
 	}
 	withThreeVoters(t, aloneAfterAPowerCut, func(s *story) {
@@ -111,7 +111,7 @@ func TestTwoKeysThatNeverVotedCannotRemoveAVoter(t *testing.T) {
 }
 
 func TestAStrangersKeyCannotLead(t *testing.T) {
-	if known.Bug(t, "r1 takes stranger for its leader") {
+	if t.Parallel(); known.Bug(t, "r1 takes stranger for its leader") {
 		return
 	}
 	withThreeVoters(t, aloneAfterAPowerCut, func(s *story) {
@@ -121,14 +121,14 @@ func TestAStrangersKeyCannotLead(t *testing.T) {
 }
 
 func TestARemovedVotersKeyCannotLeadAnEmptyDisk(t *testing.T) {
-	if known.Bug(t, "r1 takes r3 for its leader") {
+	if t.Parallel(); known.Bug(t, "r1 takes r3 for its leader") {
 		return
 	}
 	withThreeVoters(t, []string{"remove r3 via r1", "settled 2", "crash r2", "wipe r1"}, func(s *story) { s.mustNotFollow(t, s.machines[1], 3) })
 }
 
 func TestALearnersKeyHasNoOperatorsRights(t *testing.T) {
-	if known.Bug(t, "a learner's key has revoked the operator") {
+	if t.Parallel(); known.Bug(t, "a learner's key has revoked the operator") {
 		return
 	}
 	withThreeVoters(t, []string{"admit via r1", `until r4 say "serving"`}, func(s *story) {
@@ -143,7 +143,7 @@ func TestALearnersKeyHasNoOperatorsRights(t *testing.T) {
 
 // An observer is down while every voter that it knows is replaced.
 func TestAnObserverThatKnowsOnlyRemovedVotersFindsTheCluster(t *testing.T) {
-	if known.Bug(t, "the observer never finds the cluster") {
+	if t.Parallel(); known.Bug(t, "the observer never finds the cluster") {
 		return
 	}
 	withThreeVoters(t, []string{"observers 1"}, func(s *story) {
