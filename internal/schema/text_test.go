@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"unicode/utf8"
 )
 
 func TestJSONThatCouldMeanTwoThingsIsRefused(t *testing.T) {
@@ -55,4 +56,28 @@ func TestAStringThatIsNotUTF8AlsoLeavesAsBytes(t *testing.T) {
 	if text, err := typ.ToJSON(nil, wire); err != nil || string(text) != want {
 		t.Errorf("got %s (%v)", text, err)
 	}
+}
+
+// The reader must take any text as it takes encoding/json's own writing of it, or refuse it as meaning two things.
+func FuzzJSONAgainstTheStandardLibrary(f *testing.F) {
+	typ := descriptionOf[everything](f).Record
+	f.Add([]byte(sampleJSON))
+	f.Add([]byte(` { "text" : "\ud83d\ude00\\\"]," , "\u00758":"1", "parts":[ null,{"units":[ 1 ,null]} ],"part":null } `))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		wire, err := typ.FromJSON(nil, text)
+		var tree any
+		if decodeJSON(text, &tree) != nil {
+			if err == nil && len(bytes.TrimSpace(text)) > 0 {
+				t.Fatalf("%q is malformed, and became %x", text, wire)
+			}
+			return
+		}
+		if err != nil && (strings.Contains(err.Error(), "is given twice") || !utf8.Valid(text) || hasLoneSurrogate(text)) {
+			return
+		}
+		plain, _ := json.Marshal(tree)
+		if want, wantErr := typ.FromJSON(nil, plain); (err == nil) != (wantErr == nil) || err == nil && !bytes.Equal(wire, want) {
+			t.Fatalf("%q became %x (%v), and %s became %x (%v)", text, wire, err, plain, want, wantErr)
+		}
+	})
 }
