@@ -39,7 +39,7 @@ func (s *Server) newHTTP() *http.Server {
 	mux.Handle("GET /v1/status", endpoint(func(*http.Request) (any, *api.Refusal) { return s.status(), nil }))
 	mux.HandleFunc("GET /v1/feed", s.getFeed)
 	mux.Handle("GET /v1/record", endpoint(s.getRecord))
-	mux.Handle("GET /v1/vitals", endpoint(s.getVitals))
+	mux.Handle("GET /v1/vitals", newTurns().takeForCallers(s.getVitals))
 	mux.Handle("GET /v1/survey", surveys.take(s.getSurvey))
 	for _, path := range monitorPaths {
 		mux.Handle(path, s.monitor)

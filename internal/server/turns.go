@@ -6,11 +6,12 @@ import (
 	"sync"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/internal/cluster"
 )
 
 const surveysAtOnce, surveysOfAName = 4, 8
 
-// turns bounds the requests that have this replica ask all the others. An operator's commands take no turn.
+// turns bounds the requests that gather much, here or from all the other replicas. An operator's commands take no turn.
 type turns struct {
 	running chan struct{}
 
@@ -29,13 +30,24 @@ func (t *turns) add(name string, n int) int {
 	return t.taken[name]
 }
 
+// takeForCallers is take, but lets replicas and operators straight in, so that no caller can hold up their surveys.
+func (t *turns) takeForCallers(next endpoint) endpoint {
+	inTurn := t.take(next)
+	return func(r *http.Request) (any, *api.Refusal) {
+		if connOfRequest(r).member.Role == cluster.Caller {
+			return inTurn(r)
+		}
+		return next(r)
+	}
+}
+
 // take has an endpoint wait for its turn, before it has gathered anything.
 func (t *turns) take(next endpoint) endpoint {
 	return func(r *http.Request) (any, *api.Refusal) {
 		name := connOfRequest(r).member.Name
 		defer t.add(name, -1)
 		if t.add(name, 1) > surveysOfAName {
-			return nil, &api.Refusal{Code: api.CodeOverloaded, Retryable: true, Message: fmt.Sprintf("%s has %d surveys under way at this replica already: wait for one to end", name, surveysOfAName)}
+			return nil, &api.Refusal{Code: api.CodeOverloaded, Retryable: true, Message: fmt.Sprintf("%s has %d such requests under way at this replica already: wait for one to end", name, surveysOfAName)}
 		}
 		select {
 		case t.running <- struct{}{}:
