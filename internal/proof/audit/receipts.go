@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/rulebook/client"
@@ -38,11 +39,11 @@ func (a *audit) knock(replica int, key uint64, lifetime time.Duration) history.A
 // Until kept_until each must get its first answer, and a resend that asks for more must not move that time.
 func (a *audit) lifetime() {
 	var stops []func()
-	for _, life := range []time.Duration{0, 1, 1, 2, 3, 5, 8, 13, 360, 361, 25 * 3600} {
-		life *= time.Second
+	var expired atomic.Int32
+	resend := func(life, pause time.Duration) {
 		key, first := a.tokens.Add(1), history.Attempt{}
 		stops = append(stops, a.repeat(func(random *rand.Rand) {
-			time.Sleep(20 * time.Millisecond)
+			time.Sleep(pause)
 			got := a.knock(random.IntN(len(members)), key, life)
 			switch least := map[bool]time.Duration{true: 5 * time.Minute, false: life}[life == 0]; {
 			case got.Answer == nil:
@@ -52,6 +53,9 @@ func (a *audit) lifetime() {
 			case got.KeptUntil < got.Answer.Time+int64(least):
 				a.fail("kept", "a key with a life of %v ran at %d, and is kept until %d", life, got.Answer.Time, got.KeptUntil)
 			case first.Answer == nil || got.Answer.Time >= first.KeptUntil:
+				if first.Answer != nil {
+					expired.Add(1)
+				}
 				first = got
 			case *got.Answer != *first.Answer || got.KeptUntil != first.KeptUntil:
 				a.fail("kept", "%+v was to be kept until %d, and became %+v until %d", *first.Answer, first.KeptUntil, *got.Answer, got.KeptUntil)
@@ -59,6 +63,19 @@ func (a *audit) lifetime() {
 			}
 		}))
 	}
+	resendAll := func() {
+		for _, life := range []time.Duration{0, 1, 1, 2, 3, 5, 8, 13, 360, 361, 25 * 3600} {
+			resend(life*time.Second, 20*time.Millisecond)
+		}
+	}
+	// A receipt lasts a minute beyond its kept_until. So the faults meet the true ends of keys
+	// that began a minute earlier, one for each second that follows, and the stated ends of new ones.
+	resendAll()
+	for range 60 {
+		resend(time.Second, 500*time.Millisecond)
+		time.Sleep(time.Second)
+	}
+	resendAll()
 	time.Sleep(2 * time.Second)
 	a.startSnapshots(voters...)()
 	a.kill(members...)
@@ -69,6 +86,9 @@ func (a *audit) lifetime() {
 	time.Sleep(5 * time.Second)
 	for _, stop := range stops {
 		stop()
+	}
+	if a.say("  keys expired %d times", expired.Load()); expired.Load() == 0 {
+		a.fail("kept", "no key with a life of a second had expired after a minute")
 	}
 }
 
