@@ -10,3 +10,5 @@ Each link and each feed reads its replies by its own stream's descriptions. A ca
 **Test.** `TestAClientForgetsTheVersionsOfALostHistory`, which failed without the fix. It has no TLS, and so does not cover the pong.
 
 **Cost.** Each link holds a few pointers more. A change of history costs a request for each older version that is needed again.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

@@ -9,3 +9,5 @@
 **Test.** `TestTheConsoleShowsNoRecordsUnasked`, which failed without the fix. `console.txtar` now gives `--records`, since it looks at a plan.
 
 **Cost.** Without `--records`, the page shows no rehearsal, and says why.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

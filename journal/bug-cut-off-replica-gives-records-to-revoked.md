@@ -10,3 +10,5 @@ The status stays readable, for monitoring. Operators are exempt, since `vouch` a
 **Test.** `TestACutOffReplicaGivesARevokedCallerNoRecords`, which failed without the fix. It cuts only the peer ports, so [asking the voters](bug-halted-replica-never-learns-of-revocations.md) now passes it too. `TestAReplicaThatHearsNobodyGivesRecordsOnlyToOperators` holds the lease alone.
 
 **Cost.** While no replica serves, a reader of the feed or an archiver that is more than 10 s behind gets the rest only once a majority is back.
+
+**Attack.** An independent reviewer read which requests give out records, and found a check in each. With the client ports out of reach too, a run showed [what remains](bug-revoked-name-at-a-replica-that-reaches-nobody.md).

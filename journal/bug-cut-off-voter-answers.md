@@ -10,3 +10,5 @@ After 2 s the call is refused as `no_majority` and unknown, and is not tried her
 **Test.** `TestAVoterThatIsCutOffAnswersNothingEvenIfItLags`, with the tag `faults`, which failed without the fix. It now waits up to 20 s, in place of 2, for the voter to begin passing calls on, so that a busy machine does not make it pass for nothing.
 
 **Cost.** Voters report every 50 ms, and held answers are looked at every 20 ms. So a call that is passed on takes about 50 to 100 ms even where the neighbour is faster. Not measured.
+
+**Attack.** An independent reviewer read how reports are dated and counted, and each way in which a call that was passed on can end, and reran the test. That found nothing.

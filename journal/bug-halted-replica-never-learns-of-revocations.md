@@ -11,3 +11,5 @@ We did not put the names in the voters' reports, since observers get those only 
 **Test.** `TestAHaltedReplicaShutsOutARevokedName` (`long`), which failed without the fix.
 
 **Cost.** Six requests a second from each voter that does not serve. An operator's request to a replica that does not serve may wait up to a second for silent voters. A revoked operator keeps its access there for up to a second, or five at an observer. No format changes.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

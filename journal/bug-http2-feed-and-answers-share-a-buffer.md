@@ -9,3 +9,5 @@
 **Test.** `TestAnAnswerDoesNotOverwriteTheNextPartOfAStream` and `TestTheFeedAndCallsShareAnHTTP2Connection`. Both failed without the fix. The second now waits for its last write in the feed, in place of a sleep, and runs beside other tests.
 
 **Cost.** One allocation for each part of a feed over HTTP/2. Not measured.
+
+**Attack.** An independent reviewer read the fix and the handler's other hand-overs of its buffer, and ran the tests under the race detector. That found nothing here.

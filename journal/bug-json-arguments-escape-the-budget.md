@@ -9,3 +9,5 @@
 **Test.** `TestArgumentsInJSONStayWithinTheBudget`, which failed without the fix, `TestALongListIsGivenUp` and `TestSpacesAndEscapesChangeNoArgument`.
 
 **Cost.** None known. Flat arguments take the same short way as before. Speed was not measured.
+
+**Attack.** An independent reviewer fuzzed the reader for [its results](bug-two-names-in-json-become-one-account.md), and only read its bounds on memory. That found nothing.

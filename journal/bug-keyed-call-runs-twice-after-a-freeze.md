@@ -12,3 +12,5 @@ What waits outside the replica, in a proxy, in gRPC's client or behind a pipelin
 Also `TestAStreamThatWasHeldBackCannotDateItsCalls` and `frozen-gateway.txtar` (`long`). All four failed without their part of the fix.
 
 **Cost.** After a stall of 10 s, or a step of the wall clock by as much, each older connection loses one round of keyed calls to a retryable refusal. So does a stream that ignores `Answers.limit` for 10 s and gives ids without deadlines. One lock and one reading of the clock for each such call, not measured.
+
+**Attack.** An independent reviewer froze a real process while a copy waited for its TLS handshake, and [it ran twice](bug-copy-waits-for-its-handshake.md). That is fixed. The watch for stalls and the held-back stream were only read.

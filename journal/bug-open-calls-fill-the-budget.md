@@ -9,3 +9,5 @@
 **Test.** `TestOpenCallsAreRefusedBeforeTheyFillTheBudget`, which failed without the fix. The collapse itself was not run again.
 
 **Cost.** Refusals begin at about 43,000 open calls under the largest budget, and 11,000 under the smallest. Two more atomic operations for each single call, not measured.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

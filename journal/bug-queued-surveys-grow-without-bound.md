@@ -9,3 +9,5 @@
 **Test.** `TestSurveysThatWaitAreBounded`, which failed without the fix.
 
 **Cost.** A ninth survey at once under one name is refused as `overloaded`.
+
+**Attack.** An independent reviewer flooded `/v1/vitals` in the same way, and found that [it too escaped the budget](bug-vitals-escape-the-budget.md). That is fixed.

@@ -9,3 +9,5 @@
 **Test.** `TestAVoterIsNotReadyJustAfterAStall`, which failed without the fix. It stands in for the stall, and does not make one.
 
 **Cost.** None known.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

@@ -9,3 +9,5 @@
 **Test.** `TestAForbiddenRequestIsNotDecoded` (`long`), which failed without the fix, and `TestARequestWithALongListIsNotDecoded`. `TestEveryListInARequestIsCounted` walks the descriptors, so that no later list escapes the count.
 
 **Cost.** Permissions are checked twice for each unary call. Not measured. The bytes of a request that is refused unread may stay charged to its connection.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

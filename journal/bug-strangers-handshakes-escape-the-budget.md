@@ -10,3 +10,5 @@ We did not charge them to the budget itself: a stranger could then have a member
 **Test.** `TestStrangersHandshakesStayWithinTheBudget`, with the tag `long`, since it takes 16,000 handshakes. It failed without the fix.
 
 **Cost.** During such a flood from its own host, a caller whose certificate lists very many methods may have to connect again.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

@@ -15,3 +15,5 @@ Below level 3 the front door asks for a life that is a minute longer, where no l
 **Cost.** A receipt with a caller's own key takes memory and quota for a minute longer: a fifth more at the default lifetime, and far more for lifetimes of seconds. A Go call with its own `ID`, and a Diameter event, can no longer first run after an outage of over a minute or 45 s: it ends as unknown. Format level 3. Speed was not measured.
 
 **Attack.** An independent reviewer ran the state machine's part in histories that ask for the grace before and after a raise, and at levels 1 and 2 through release 1.1.0 too, and found no fork. A life of exactly 2^31 seconds was encoded again as one second less, which `FuzzCommand` would have reported. That is mended; both are refused.
+
+**Attack.** An independent reviewer read how the grace is encoded, rounded and passed on, and ran copies with later deadlines on both kinds of stream and at level 2. They ran again [on streams](bug-deadline-alone-gets-no-grace.md), which is now fixed for gRPC, and [at level 2](bug-last-minute-at-level-2.md). The gateway's part was only read. No cluster of mixed releases was run.

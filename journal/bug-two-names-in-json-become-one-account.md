@@ -10,3 +10,5 @@ On the way out, a field with such a string is followed by `NAME:base64`, and the
 **Test.** `TestTwoNamesInJSONNeverBecomeOneAccount`, which failed without the fix, `TestJSONThatCouldMeanTwoThingsIsRefused`, `TestAStringThatIsNotUTF8AlsoLeavesAsBytes` and `TestKeysThatAreNotUTF8AlsoLeaveInBase64`.
 
 **Cost.** JSON that was taken before is now refused, even as the resend of a call that an older binary ran. The added fields appear only beside strings that are not UTF-8.
+
+**Attack.** An independent reviewer fuzzed the new reader against that of 1.1 (420,000 inputs) and against `encoding/json` (730,000, kept as `FuzzJSONAgainstTheStandardLibrary`), and searched the client, the command line and the server for other readers of arguments. The only differences were the intended refusals.

@@ -34,6 +34,14 @@ func (s *Server) date(from *conn, c *api.Command) *api.Refusal {
 	return nil
 }
 
+// askForGrace gives a lifetime to a call that has only a deadline, since a copy of it may come with a later one.
+// The framed protocol does without: there such calls are the Go client's, whose ids nobody else sends, and grace would double their receipts.
+func askForGrace(c *api.Command) {
+	if c.Deadline != 0 {
+		c.LifetimeSeconds = max(c.LifetimeSeconds, 1)
+	}
+}
+
 // identify gives a command the id, deadline and life of a call that has been dated.
 func identify(command *machine.Command, c *api.Command) *api.Refusal {
 	if len(c.Id) == 0 && c.Deadline == 0 && c.LifetimeSeconds == 0 && command.Sequence == 0 {

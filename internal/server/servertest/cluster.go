@@ -65,6 +65,12 @@ type Replica struct {
 // They are named after their site and their place: a1, a2, b3.
 func Start(t testing.TB, secure bool, sites ...string) *Cluster {
 	t.Helper()
+	return StartAt(t, release.Highest, secure, sites...)
+}
+
+// StartAt is Start, at a format level.
+func StartAt(t testing.TB, level int, secure bool, sites ...string) *Cluster {
+	t.Helper()
 	c := &Cluster{Dir: filepath.Join(t.TempDir(), "cluster")}
 	var entries []cluster.Replica
 	var clients, peers []net.Listener
@@ -79,7 +85,7 @@ func Start(t testing.TB, secure bool, sites ...string) *Cluster {
 	c.File, err = cluster.New(entries)
 	must(t, err)
 	must(t, cluster.Init(c.Dir, c.File))
-	must(t, node.CreateDisks(c.Dir, c.File, Module(t, "v1"), machine.Limits{}, release.Highest))
+	must(t, node.CreateDisks(c.Dir, c.File, Module(t, "v1"), machine.Limits{}, level))
 
 	log := slog.New(slog.DiscardHandler)
 	for i, r := range c.Replicas {
