@@ -14,3 +14,5 @@ The rule only withholds votes, which the model allows. It has no rival overrides
 **Test.** `abandoned-history-after-a-power-cut.txt` failed without the fix. `abandoned-history-is-needed.txt` and `abandoned-history-is-the-lower.txt` play the other two cases. The planted bugs are `elect-an-abandoned-history` and `minority-shuns`.
 
 **Cost.** None that we know of.
+
+**Attack.** An independent reviewer ran new seeds of the reckless storms, and found no fault. By reading, and not run: the rule does not cover a rival that was frozen while it led, whose appends halt voters that are not yet proven until they are restarted. And a wiped voter still takes the rival's term, so that the others shun it too.

@@ -9,3 +9,5 @@
 **Test.** `excused-voter-shows-up-after-a-power-cut.txt` and `parted-voter-shows-up-after-a-power-cut.txt` failed without the fix. The planted bug is `readmitted-without-a-majority`.
 
 **Cost.** A sound voter that returns with the power is readmitted one roll later.
+
+**Attack.** An independent reviewer read the policy for a readmission that could then never come, and found none. New seeds of the outages and the mixed storms found no stop of this kind.

@@ -12,3 +12,5 @@ We first checked that only as the snapshot landed. Seed 1265 of `TestWideReckles
 **Test.** `late-copy-is-backed-up.txt` and `late-copy-is-loaded.txt` failed without the fix. `TestASnapshotThatContradictsTheLogPartsTheReplica` and `TestARivalsSnapshotPartsTheReplicaOnceItsLogGoesOn` cover observers and the reverse case. The planted bug is `late-copy-unchecked`.
 
 **Cost.** Such a replica needs `rulebook rejoin`, although its log is sound. That was already so for a copy beyond the commit index.
+
+**Attack.** An independent reviewer read both checks for a false halt after a lost log, a wiped disk and a later override, ran new seeds of the reckless storms, and found no fault. By reading, a snapshot that was copied from a follower of an override which then came to nothing could halt a sound replica. That was not run.

@@ -11,3 +11,5 @@ Both checks are needed, since `voiceForRoll` hides a vouch from the first. The m
 **Test.** `old-leader-overtakes-a-vouch.txt` failed without the fix. The planted bugs are `roll-overtakes-a-vouch` and `election-overtakes-a-vouch`.
 
 **Cost.** A vouch that the missing voters' return has made needless still begins a history, about a second later, unless a proven majority is back.
+
+**Attack.** An independent reviewer told the story with an old leader that had itself been elected by an override, and [lost the payment again](bug-founder-overtakes-a-later-vouch.md). That is mended.

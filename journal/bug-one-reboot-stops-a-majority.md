@@ -17,3 +17,5 @@ We added no setting that trusts a disk, since it would trade a stop for a silent
 **Test.** `four-connected-after-a-reboot.txt` is expected to fail. `four-connected-after-a-relaunch.txt`, in which only the process restarts, passes. The planted bug `bare-majority` is the rule that would serve, and `forgotten-vote.txt` catches it.
 
 **Cost.** The cluster waits until the missing voters return, or an operator vouches. `status` says beforehand which machines must not be rebooted.
+
+**Attack.** An independent reviewer checked the argument, by reading alone, and found it sound. The two runs differ only in what the lost site and the voter's former memory held. A lease would tell them apart only if the other three were party to every answer, which is again more than four disks.

@@ -9,3 +9,5 @@
 **Test.** `power-cut-while-removing-the-excused.txt` failed without the fix. The planted bug is `readmitted-by-removal`. Two older planted bugs quote the changed line, and were brought up to date.
 
 **Cost.** None.
+
+**Attack.** An independent reviewer read the new count against rules 12 to 15, for a voter that is promoted, removed, added again or pardoned among the rolls in force, and found no voter done without before its excusal is committed. New seeds of the mixed storms found none either.

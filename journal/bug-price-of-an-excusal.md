@@ -18,5 +18,7 @@ The model shows it too (`NO_12_ACKS`, `NO_12_VOTES`, and events 2 and 9). Excusi
 Older stories that needed a silent voter to be excused now stop it, or forge the evidence with the verb `reject`. `excused-voter-returns-as-the-fourth.txt` shows what is open, and is expected to fail.
 
 **Cost.** Availability. A machine that dies in silence, by its power, kernel or cable, is no longer excused. Until it returns or is removed, a power cut waits for it, and `status` says so.
-The same holds if the leader did not see the process end, since voters do not pass evidence on. Tests that stand in for a power cut by killing a process leave evidence, which a real one does not: the stories' verb for that is `vanish`.
+Below format level 3, the same holds if [the leader did not see the process end](bug-evidence-lost-in-a-restart.md). Tests that stand in for a power cut by killing a process leave evidence, which a real one does not: the stories' verb for that is `vanish`.
 No format changes: the handshake has one more reason for a refusal.
+
+**Attack.** An independent reviewer found that [a leader which started after the voter's end never excused it](bug-evidence-lost-in-a-restart.md). Five of 1,200 new seeds of `TestOutages` also ended stuck. In the two that were traced, a packet of the dead boot came after the simulator's one report of its end, and withdrew the evidence. The transport repeats its report for two seconds, and the simulator now does too. The transport itself was only read.

@@ -9,3 +9,5 @@
 **Test.** `promotion-of-a-loading-newcomer.txt` failed without the fix. The planted bug is `promote-without-a-state`.
 
 **Cost.** A change of voters waits while too few of the new voters serve.
+
+**Attack.** An independent reviewer read the new condition for a change that it would hold back for good, and found none. New seeds of the changes of voters and the mixed storms showed none.

@@ -10,3 +10,5 @@ Commands wait meanwhile, so the pause between two attempts grows by twice that t
 **Test.** `slow-disks-remove-leader.txtar` failed without the fix. `slow-leader-is-removed.txt` plays it in the simulator, and catches the planted bug `hand-over-within-a-lease`.
 
 **Cost.** With slow disks, a hand-over may hold commands up for about three syncs more. With fast ones nothing changes. Not measured.
+
+**Attack.** An independent reviewer read the longer hand-over for one that never ends, and found it bounded, also if the heir dies. New seeds of the storms with slow disks passed.

@@ -12,3 +12,5 @@ Votes that a candidate holds back come *from* boots that may have ended, which t
 **Test.** `TestAVoteGoesOnlyToTheBootThatAskedForIt` and `vote-for-an-earlier-boot.txt` both failed without the fix. The planted bug is `vote-for-a-later-boot`.
 
 **Cost.** None.
+
+**Attack.** An independent reviewer read every path by which a message is kept, delayed or answered later, against the model's rules 1 and 2, and found no second way to misaddress an answer. Reading the code against the model's other assumptions found one false: a hand-over could make a candidate of a voter with no batch of the era. [That is mended](bug-override-cut-short.md).
