@@ -108,7 +108,7 @@ func (a *archiver) report() client.ArchiveReport {
 	}
 	var id string
 	if a.archive != nil {
-		id = a.archive.id
+		id = cmp.Or(a.archive.id, "none") // To a replica, an empty id may stand for any.
 	}
 	return client.ArchiveReport{
 		Name: a.Store.String(), ID: id, Level: release.Highest, Batch: a.saved.batch, Index: a.saved.index, Time: a.saved.time,

@@ -225,7 +225,11 @@ func (s *shipper) skip(from string, log client.ReleasedLog) error {
 func (s *shipper) save(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, storeWithin)
 	defer cancel()
-	err := s.Store.Create(ctx, s.draft.name(), s.draft.encode())
+	archive, _ := s.head()
+	err := archive.stillThere(ctx)
+	if err == nil {
+		err = s.Store.Create(ctx, s.draft.name(), s.draft.encode())
+	}
 	follows := err == nil
 	if follows && s.tail.sum != "" {
 		// A number is also free once it has been pruned. The one before has then gone too.

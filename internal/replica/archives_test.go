@@ -48,3 +48,14 @@ func TestARecalledArchiveHoldsAllTheLogUntilItsArchiverHasLooked(t *testing.T) {
 		}
 	}
 }
+
+// Release 1.1.0 reports no id, whichever release began the archive.
+func TestAnArchiveIsTheSameOnceItsArchiverIsUpgraded(t *testing.T) {
+	var as archives
+	as.note(ArchiveReport{Name: "vault", Batch: 10, Time: 1}, 0)
+	as.note(ArchiveReport{Name: "vault", Level: 3}, time.Minute)
+	as.note(ArchiveReport{Name: "vault", Level: 3, ID: "real", Batch: 20, Time: 2}, time.Minute)
+	if len(as) != 1 || as.wanted(0) != 20 {
+		t.Errorf("the archives are %+v", as)
+	}
+}
