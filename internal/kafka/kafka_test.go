@@ -8,6 +8,7 @@ import (
 	"iter"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,5 +89,39 @@ func TestAWriteOfAnySizeIsDelivered(t *testing.T) {
 		if err := json.Unmarshal(records[i].Value, &w); err != nil || fmt.Sprint(w.Index, w.Omitted) != want || string(records[i].Key) != "ann" {
 			t.Errorf("got %.200s under the key %s, and want %s", records[i].Value, records[i].Key, want)
 		}
+	}
+}
+
+// Any caller can make lines of nearly a megabyte.
+func TestWhatWaitsForKafkaIsBoundedInBytes(t *testing.T) {
+	brokers, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(1, "charges"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer brokers.Close()
+	const keyBytes, parts = 800_000, 200
+	large := write(0, 1)
+	large.Keys = append(large.Keys, bytes.Repeat([]byte("k"), keyBytes))
+	var read, delivered atomic.Int64
+	var most int64
+	e := Exporter{
+		Options: []kgo.Opt{kgo.SeedBrokers(brokers.ListenAddrs()...)}, Topic: "charges", Log: slog.New(slog.DiscardHandler),
+		OnDelivered: func(*client.FeedPart, time.Duration) {
+			// The first delivery lasts until the exporter stops reading. Too short a wait only makes the test easier to pass.
+			for before := int64(0); delivered.Load() == 0 && before != read.Load(); time.Sleep(500 * time.Millisecond) {
+				before = read.Load()
+			}
+			delivered.Add(1)
+		},
+		Source: func(context.Context, client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+			return func(yield func(client.FeedPart, error) bool) {
+				for large.Index = 1; large.Index <= parts && yield(part("h", large), nil); large.Index++ {
+					most = max(most, read.Add(1)-delivered.Load())
+				}
+			}
+		},
+	}
+	if err := e.Run(t.Context()); err != nil || delivered.Load() != parts || most*keyBytes > 64<<20 {
+		t.Errorf("%d writes were delivered, up to %d MB waited, and it ended with %v", delivered.Load(), most*keyBytes/1e6, err)
 	}
 }
