@@ -183,7 +183,7 @@ func (a *audit) outcast() {
 	for _, i := range append(apart, halted) {
 		reader, s := thieves[0], a.account(i)
 		got := map[string]bool{
-			"feed":         reader.get(i, fmt.Sprintf("/v1/feed?after=%d&until=%d", s.Feed.Oldest, s.Feed.Oldest+1)) == http.StatusOK,
+			"feed":         reader.get(i, fmt.Sprintf("/v1/feed?after=%d&until=%d&history=%s", s.Feed.Oldest, s.Feed.Oldest+1, s.History)) == http.StatusOK,
 			"record":       reader.get(i, "/v1/record?key=a0") == http.StatusOK,
 			"snapshot":     reader.clients[0].CopySnapshot(ctx, roster[i], io.Discard) == nil,
 			"released log": errorOf(reader.clients[0].ReadReleased(ctx, roster[i], client.LogPosition{})) == nil,
