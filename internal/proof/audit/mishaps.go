@@ -39,7 +39,7 @@ func (a *audit) interleave() {
 		after := a.highest.Load()
 		r, patient := history.Reading{Via: roster[i] + " over HTTP/2", After: after, Through: after}, *k.web2
 		patient.Timeout = 10 * time.Second
-		if response, err := patient.Get(fmt.Sprintf("https://%s/v1/feed?after=%d", a.Address(i), after)); err == nil {
+		if response, err := patient.Get(fmt.Sprintf("https://%s/v1/feed?after=%d&history=%s", a.Address(i), after, a.latestHistory())); err == nil {
 			a.scan(&r, "", response.Body)
 			response.Body.Close()
 		}
