@@ -15,7 +15,7 @@ import (
 	"example.com/rulebook/internal/proof/story"
 )
 
-// TestCopiesThatWait runs the stories in which a copy of an event waits for a long time.
+// TestCopiesThatWait runs the stories in which a copy of a request waits for a long time.
 func TestCopiesThatWait(t *testing.T) {
 	t.Parallel()
 	var peer *diameter.Conn
