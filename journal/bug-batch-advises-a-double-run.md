@@ -10,3 +10,5 @@ Otherwise it says not to repeat the command, how many calls have run, and how ma
 **Test.** `batch-changed-advice.txtar`. In place of pausing the run in time, it holds it with a pipe for its answers. It also replaces a file. The reproduction was seen to fail without the fix.
 
 **Cost.** A run that fails or is interrupted reads its file once more before it exits.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

@@ -9,3 +9,5 @@
 **Test.** `batch-unchecked-line.txtar`, unchanged. The reproduction was seen to fail without the fix.
 
 **Cost.** One new field in `PositionReply`.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

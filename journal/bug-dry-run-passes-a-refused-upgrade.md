@@ -10,3 +10,5 @@ The front door's refusal to repeat the active rules below level 3 was missing to
 **Test.** `dry-run-paused.txtar` and `dry-run-refusals.txtar`, which now also check the reasons, and that a scheduled upgrade may wait. `repeated-upgrade-at-level-2.txtar` has a dry run. The reproduction was seen to fail without the fix.
 
 **Cost.** One new field in `Direction`. A replica of an earlier release ignores it, and judges as before.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

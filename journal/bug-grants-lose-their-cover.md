@@ -20,3 +20,5 @@ The model was changed from RULES.md alone, by someone who had not seen the tarif
 **Cost.** The records of all three layouts have new fields, and take a byte more. **So a cluster that runs the Lanterna of 1.1.0 is refused an upgrade to these modules,** with `record_changed` or `missing_conversion`,
 and would need a conversion written for it. Lanterna is an example, and we kept its five versions as they are numbered. Money that an overtaken report may need stays held for up to 300 s if that report never comes.
 The speed was not measured. A fifth `usage` session still takes the place of the oldest, by design, and that one's grant is then uncovered.
+
+**Attack.** An independent reviewer read the tariff against RULES.md, for requests that cross, repeat or outlive their session, and ran two further ways to lose cover: [a late answer](bug-late-grant-outlasts-its-cover.md), now fixed, and [a fifth `usage` session](bug-fifth-usage-session-takes-the-firsts-money.md), which is open.

@@ -9,3 +9,5 @@
 **Test.** `full-quota.txtar`. The reproduction failed before the fix. Its sleep is gone: the gateway's timeout is now a minute, and the event must be refused within half of that.
 
 **Cost.** An event no longer waits for a receipt to expire while the quota is full.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

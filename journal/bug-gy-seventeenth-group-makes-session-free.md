@@ -10,3 +10,5 @@ To fit in a command's fuel, the tariff adds up the reservations once for each re
 **Test.** `many_groups_test.go` is the reproduction, unchanged. `TestTheLongestReportOfTheFullestAccountHasFuelToSpare` sends 64 entries to an account with 256 sessions and 320 reservations, which took 655,000 of 1,000,000 fuel. The reproduction was seen to fail without the fix.
 
 **Cost.** One session of a pooled account gets 4010 for a 33rd reservation. A request that reports usage in over 64 entries, or exceeds the gateway's 8 KiB, is still refused whole.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

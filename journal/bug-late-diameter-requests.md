@@ -18,3 +18,5 @@ Refusing every old request would have been simpler, but would lose all the event
 
 **Cost.** A stored event that comes after a later request, and after `--keep-events`, used to be charged and now gets 5012. So may the requests of a network whose clock is over five minutes slow.
 An account keeps up to 32 abandoned sessions for good, or 256 if it is pooled. All gateways need the same `--keep-events`.
+
+**Attack.** An independent reviewer read the rule for copies. It rests on the network's clock, as the gateway's page says: by the code, a request that is dated over a minute ahead can be charged again between the end of its receipt and `made + kept`. That was not run.

@@ -9,3 +9,5 @@
 **Test.** `quiet_test.go`, unchanged. The reproduction was seen to fail without the fix.
 
 **Cost.** A burst just before a rehearsal counts as the present traffic, and may block heavier rules as `too_slow`.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

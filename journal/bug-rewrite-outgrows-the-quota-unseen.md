@@ -14,3 +14,5 @@ A sweep step that grows the records beyond that pauses the migration. A call who
 **Cost.** A change of results at level 3. Beyond the overdraft, even reads of unconverted records are refused until an operator raises the quota, and the sweep must be resumed by hand.
 
 **Attack.** An independent reviewer ran the machine's part in histories whose quota rises and falls during a migration, across a raise, with rewinds, snapshots and up to six workers. They found no fork, and no difference from release 1.1.0 at levels 1 and 2.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.

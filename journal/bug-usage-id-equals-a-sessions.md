@@ -9,3 +9,5 @@
 **Test.** `TestUsageLeavesTheReservationsOfASessionAlone`.
 
 **Cost.** None beyond that of the grants' cover.
+
+**Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.
