@@ -9,3 +9,5 @@
 **Test.** `TestSlowSnapshotsDoNotLeaveTheKeeperFurtherAndFurtherBehind` failed without the fix. It no longer sleeps for 40 s: it holds one snapshot up, and requires the next to have all that was logged meanwhile. `TestSnapshotsThatTrailAreAnAlarm` covers the alarm.
 
 **Cost.** Fewer snapshots within a stretch that the archiver catches up on.
+
+**Attack.** An independent reviewer read the fix and the rewritten test, and reran that on busy cores. Nothing was found.

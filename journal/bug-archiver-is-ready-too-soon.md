@@ -9,3 +9,5 @@
 **Test.** `TestReadyMeansThatItsIndexCanBeRestored` spoils the first new segment, and failed without the fix. `gap.txtar` is unchanged.
 
 **Cost.** `ready` comes later by the replay of one segment.
+
+**Attack.** An independent reviewer read the fix, and reran its test on busy cores and under the race detector. Nothing was found.

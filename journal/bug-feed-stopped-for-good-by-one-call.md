@@ -9,3 +9,5 @@
 **Test.** `TestUndecodableArgumentsDoNotStopTheFeed` and `TestAWriteWithMalformedArgumentsHasALine` both failed without the fix. The script's cluster is at level 2, whose results cannot change. No test reaches the new error mark, since no input is known to.
 
 **Cost.** A new field in the lines of those writes alone. A reader that runs an older binary still stops at one.
+
+**Attack.** An independent reviewer read the line, the JSON form of the RPC and the end of an HTTP feed, and found nothing. No other malformed call was tried.

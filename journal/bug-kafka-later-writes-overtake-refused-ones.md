@@ -9,3 +9,5 @@
 **Test.** `TestNoWriteOvertakesOneThatKafkaRefused` failed without the fix.
 
 **Cost.** Each round waits for the slowest partition, which adds up to one round trip of lag. A round has up to 129 parts. The effect on throughput is unmeasured.
+
+**Attack.** An independent reviewer found that the fix had removed the bound of 64 MiB on what waits for Kafka, leaving only one of 256 parts, while any caller can make lines of nearly a megabyte. `TestWhatWaitsForKafkaIsBoundedInBytes` saw 127 MB wait, and the bound is back. The rounds and the gate were only read, and no way to overtake was found.

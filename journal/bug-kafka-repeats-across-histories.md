@@ -9,3 +9,5 @@
 **Test.** `TestAConsumerTakesEachWriteOnceAcrossAnOverride`. With the index in place of the header, as the old rule had it, it fails. `kcat.txtar` expects the new header too.
 
 **Cost.** About 48 bytes for each record, before compression.
+
+**Attack.** An independent reviewer ran `kcat.txtar`, which reads the new header with a real kcat, and it passed. The rest was only read. The order across histories rests on the new history's clocks being later than the lost writes' times.

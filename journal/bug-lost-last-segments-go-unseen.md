@@ -9,3 +9,5 @@
 **Test.** `TestTheLossOfTheLastSegmentsIsReported` failed without the fix.
 
 **Cost.** Two more requests to the store for each segment, so four a second. Their effect on the lag is unmeasured. Older binaries ignore the new folder, and write no marks.
+
+**Attack.** An independent reviewer had real archivers of releases 1.1.0 and 1.2.0 take over each other's archives, which leaves marks that are old or absent, and both binaries verified both. The tests with S3 passed with the empty marks.

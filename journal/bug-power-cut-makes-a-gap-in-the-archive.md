@@ -9,3 +9,5 @@
 **Test.** `TestHeldLog` and `TestAFolderThatIsNotMountedAtTheStartIsNotBegunAgain` failed without the fix. The second now waits for the alarm, and not for five seconds, and also requires an empty mount point. `remembered.txtar` covers both faults at once, and retiring. `TestAnArchiveHoldsTheLogUntilItIsForgotten` required the forgetting, and now forbids it. No test fills the 4 GiB across a restart.
 
 **Cost.** An archive that is merely stopped is now an alarm, and holds 4 GiB at each replica, until it is retired. One small synced write every ten seconds. The file, the id, the RPC and its fields are ignored by release 1.1.0, so they need no level.
+
+**Attack.** An independent reviewer tried changing the disk under a running archiver, and found that it wrote into another archive and reported that as progress: see [that bug](bug-archiver-follows-a-swapped-disk.md). A unit test also showed that an archive which a 1.1.0 archiver had reported on was remembered twice once that archiver was upgraded, so that the first entry held the log and an alarm until it was retired. An empty id now matches any, and an archive that has none is reported as `none` (`TestAnArchiveIsTheSameOnceItsArchiverIsUpgraded`). Real archivers of both releases took over each other's archives, and both binaries verified both. The counting of earlier boots' log was only read.

@@ -9,3 +9,5 @@
 **Test.** `TestALevelIsNotRaisedAboveAnArchivers` fails without the check. `remembered.txtar` raises the level beside a present archiver.
 
 **Cost.** An old archive that was never retired blocks the raise until it is.
+
+**Attack.** An independent reviewer ran a real 1.1.0 archiver against a cluster at level 2, and the raise was refused. The new field in the status had broken two patterns in `s3.txtar`, which now expect it.

@@ -9,3 +9,5 @@
 **Test.** `TestARestoreFailsIfTheArchiveVanishesUnderIt` failed without the fix.
 
 **Cost.** One more request for each listing.
+
+**Attack.** An independent reviewer found that a reader noticed only an archive that had vanished, and not another in its place. The same check now compares the cluster and the id. It is [tested with an archiver](bug-archiver-follows-a-swapped-disk.md), and not with a restore.

@@ -9,3 +9,5 @@
 **Test.** `TestAnArchiverThatWasOvertakenLeavesTheArchiveSound` failed without the fix, in both cases. So did `TestASegmentAmongThePrunedIsNoFlaw`, for the third.
 
 **Cost.** One more segment is read for each snapshot. An archiver that is stopped goes on reading the log until its first snapshot is saved, within its ten seconds.
+
+**Attack.** An independent reviewer read the order of naming, listing and pruning, reran the tests several times on busy cores and under the race detector, and found nothing. No new stress with real processes was run.

@@ -9,3 +9,5 @@
 **Test.** `until-is-checked.txtar` and `TestAnArchiveClaimsOnlyWhatReplays` failed without the fix. The script's `resolve` now accepts the loss, as it must with a voter missing.
 
 **Cost.** A few batches are run three times. A right state is refused if the difference lies between it and its first seal.
+
+**Attack.** An independent reviewer exported about 140 indexes of a real archive, some of them on either side of a scheduled upgrade and of a migration, and the states before both versions. Each was the same as release 1.1.0 gave, which does not run ahead and come back. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `TestVerifyFindsNoFlawInAnArchiveThatGoesOn` and `TestVerifyBeginsAgainIfItsLogIsPruned` failed without the fix.
 
 **Cost.** A `verify` that is slower than the log grows may begin again for as long as that lasts.
+
+**Attack.** An independent reviewer read the cases in which verify begins again, for a real flaw that they might hide, and found none. The tests were rerun on busy cores and under the race detector.

@@ -9,3 +9,5 @@
 **Test.** `verify-after-resolve.txtar` failed without the fix. Its `resolve` now accepts the loss, as it must with a voter missing. So did `TestAnArchiveClaimsOnlyWhatReplays`, which gives the log contradicting seals, and restores every index to compare with the claim. No test plays a `resolve` that contradicts released results on real processes.
 
 **Cost.** `verify` fails until that segment is pruned, as it does for a gap.
+
+**Attack.** An independent reviewer read how a stretch is ended, and reran the tests. Nothing was found. No real resolve that contradicts a released result was tried.
