@@ -10,4 +10,4 @@
 
 **Cost.** A reader that names no history waits for one ping, which takes an index, and cannot begin without a majority. After an override, `--after` needs `--history`. The status gains `overridden`.
 
-**Attack.** An independent reviewer read every reader of the feed in the project, and found three checks that the fix had changed unnoticed. `TestACutOffReplicaGivesARevokedCallerNoRecords` and the audit asked a cut-off replica for the feed with no history, which is now refused to anybody, so they no longer tested the revocation. The audit's `interleave` would have been refused after any override. All three now name the history. By reading, an observer passes on the ping whatever its list of relays.
+**Attack.** An independent reviewer read every reader of the feed in the project, and found four checks that the fix had changed unnoticed. `TestACutOffReplicaGivesARevokedCallerNoRecords` and the audit asked a cut-off replica for the feed with no history, which is now refused to anybody, so they no longer tested the revocation. The audit's `interleave` and `kafka` would have been refused after any override. All four now name the history. By reading, an observer passes on the ping whatever its list of relays.

@@ -192,7 +192,7 @@ func (a *audit) kafka() {
 	defer brokers.Close()
 	_, credentials := a.admit("--read", "feed")
 	exporter := a.Program(s.folder+".kafka", a.Binary, "kafka", "--brokers", strings.Join(brokers.ListenAddrs(), ","),
-		"--after", fmt.Sprint(s.from), "--archive", s.folder, "--credentials", credentials)
+		"--after", fmt.Sprint(s.from), "--history", a.latestHistory(), "--archive", s.folder, "--credentials", credentials)
 	check(exporter.Start(2))
 	defer rig.Crash(exporter)
 	var waits []func() error
