@@ -99,3 +99,128 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [What the drill's checks trust](drill-checks.md): indexes, unknown fates and other machines' clocks.
 - [The drill's history](drill-history.md): on disk, and checked afterwards.
 - [Three sites on one machine](drill-network.md): delaying proxies, and their error.
+
+**The bugs of 1.1.0**
+
+- [Every panic and fixed limit in the log's way](panics-and-limits.md)
+- [Checking the promises from outside](promise-check.md)
+- [After a power cut, one halted voter of an abandoned history took the lead, and halted the other six](bug-abandoned-history-after-a-power-cut.md)
+- [`voters add` with one cluster's credentials and another's folder stopped that other cluster](bug-add-with-wrong-folder-stops-other-cluster.md)
+- [Slow snapshots left the archive's newest one further and further behind](bug-archive-snapshots-fall-behind-for-ever.md)
+- [A running archiver went on in whichever archive appeared at its path](bug-archiver-follows-a-swapped-disk.md)
+- [The archiver said "ready" for an index that could not be restored](bug-archiver-is-ready-too-soon.md)
+- [`backup` and `export` failed on one replica's fault, or hung on it, although the others could serve](bug-backup-never-tries-another.md)
+- [When its file changed, `call --batch` said that repeating the command was safe](bug-batch-advises-a-double-run.md)
+- [`call --batch` started a file with a line that was too large, and could never finish it](bug-batch-check-misses-oversized-line.md)
+- [`bootstrap` failed on a healthy cluster once another operator had moved most of the voters](bug-bootstrap-fails-after-moves.md)
+- [A caller could plant bytes that the next start took for damage, or replayed as the log](bug-caller-forges-log-records.md)
+- [An ordinary caller could roll back sound rules, by the bulk of its arguments](bug-caller-undoes-an-upgrade.md)
+- [A repeated change of voters waited for ever if its client talked to the learner itself](bug-change-waits-for-ever-at-the-learner.md)
+- [Keys that hash alike ended every replica, at every restart](bug-chosen-keys-crash-every-replica-for-good.md)
+- [After a clean stop, one flipped bit in the last write discarded the whole log](bug-clean-stop-costs-the-whole-log.md)
+- [A client that was given an observer by its address took that observer's list of voters](bug-client-believes-an-observer.md)
+- [The Go client kept the descriptions of a lost history's versions](bug-client-keeps-lost-descriptions.md)
+- [Where observers outnumbered voters, the Go client never took a `not_relayed` call to a voter](bug-client-never-takes-an-unlisted-call-to-a-voter.md)
+- [After an override, a client could follow a list of voters that the cluster had given up](bug-client-takes-a-list-left-behind.md)
+- [`rulebook console` gave any local user every record and the whole feed](bug-console-filter-is-bypassed.md)
+- [A keyed call that waited for a frozen replica's handshake ran a second time](bug-copy-waits-for-its-handshake.md)
+- [A cut-off replica gave a revoked caller the feed and every record](bug-cut-off-replica-gives-records-to-revoked.md)
+- [A voter that lagged answered calls while it was cut off from every other voter](bug-cut-off-voter-answers.md)
+- [A stream's command with a deadline and no lifetime runs again, if a timely copy has a later deadline](bug-deadline-alone-gets-no-grace.md)
+- [`upgrade --dry-run` passed upgrades that were then refused](bug-dry-run-passes-a-refused-upgrade.md)
+- [A voter whose process had ended was never excused, if the leader had started since](bug-evidence-lost-in-a-restart.md)
+- [After a power cut, an excused voter that showed itself for a moment stopped the cluster](bug-excused-voter-shows-up-after-a-power-cut.md)
+- [Expired receipts were freed by count, so their memory outgrew the quota](bug-expired-receipts-outgrow-their-quota.md)
+- [A reader of the feed did not hear of changes of voters, and lost the cluster](bug-feed-reader-loses-the-cluster.md)
+- [After an override, a halted replica gave new readers the lost writes](bug-feed-serves-a-lost-history.md)
+- [One malformed call stopped the feed for good](bug-feed-stopped-for-good-by-one-call.md)
+- [A fifth session of `usage` is granted the money that the first still holds](bug-fifth-usage-session-takes-the-firsts-money.md)
+- [A flipped bit between two saves lost the later ones in silence, or cost the whole log](bug-flipped-padding-loses-saves.md)
+- [A leader that an earlier override had elected overtook a later `vouch`, so an answer was lost and the history kept its name](bug-founder-overtakes-a-later-vouch.md)
+- [A voter whose override came to nothing halted when it returned, although it held nothing that was lost](bug-founder-returns-late.md)
+- [`voters add` at the address of a former front door failed halfway, and could not be repeated](bug-front-door-address-breaks-voters-add.md)
+- [In four ways, a grant of Lanterna's that was used in time went unpaid](bug-grants-lose-their-cover.md)
+- [While the quota of long receipts was full, one event made the gateway refuse every session](bug-gy-full-event-quota-refuses-all-sessions.md)
+- [Two services of one rating group were granted the same money twice](bug-gy-grants-exceed-balance-in-one-rating-group.md)
+- [A session that was granted 17 rating groups could not be terminated, and its last usage was free](bug-gy-seventeenth-group-makes-session-free.md)
+- [A halted leader that reached one voter more than the others kept the lead, and stopped the cluster](bug-halted-leader-keeps-the-lead.md)
+- [A halted replica never learned of a revocation, and gave the revoked name all later data](bug-halted-replica-never-learns-of-revocations.md)
+- [Naming an answer's history raced with a change to the list of voters](bug-history-named-in-a-race.md)
+- [Over HTTP/2, the feed and the answers to calls overwrote each other](bug-http2-feed-and-answers-share-a-buffer.md)
+- [A caller made a replica take 2.6 GB with 64 MiB of JSON](bug-json-arguments-escape-the-budget.md)
+- [After Kafka refused a batch, later writes overtook it](bug-kafka-later-writes-overtake-refused-ones.md)
+- [After an override, Kafka's documented consumer dropped the new history's writes](bug-kafka-repeats-across-histories.md)
+- [One declined call stopped `rulebook kafka` for good](bug-kafka-stopped-for-good-by-one-call.md)
+- [A keyed call that waited in a frozen replica's socket ran a second time](bug-keyed-call-runs-twice-after-a-freeze.md)
+- [A key that is no present voter's could halt or lead a replica that did not serve](bug-keys-that-no-list-ends.md)
+- [Below format level 3, a copy that is sent just before `kept_until` can run again](bug-last-minute-at-level-2.md)
+- [A snapshot of a lost history that landed after an override was shown and backed up as the new history's](bug-late-copy-of-a-lost-history.md)
+- [A late copy of a Diameter request was charged again, and a late report was not charged at all](bug-late-diameter-requests.md)
+- [A grant that was answered late stayed valid after its reservation had gone](bug-late-grant-outlasts-its-cover.md)
+- [After one slow batch, the leader ordered nothing for minutes or days](bug-leader-sleeps-for-hours.md)
+- [One voter of an abandoned history stopped the serving cluster's newer voters](bug-list-of-an-abandoned-history.md)
+- [In an existing data folder, every user of the machine could read the log](bug-log-is-readable-by-all.md)
+- [A voter whose admission was lost exited as removed, with the only copy of answered commands](bug-lost-admission-hides-lost-commands.md)
+- [Nothing showed that an archive's last segments had been deleted](bug-lost-last-segments-go-unseen.md)
+- [`status --may-restart` approved a voter that every answer needed](bug-may-restart-approves-a-needed-voter.md)
+- [Giving up on the newcomer of a move removed the voter that it was to replace](bug-move-removes-voter-after-giving-up.md)
+- [A caller whose name was later given to a voter could never be revoked](bug-name-that-can-never-be-revoked.md)
+- [A key that was reused for another command got the first one's answer, once in 2^32 times](bug-narrow-fingerprint.md)
+- [A log in a newer format of Pebble was discarded as damaged](bug-newer-pebble-format-counts-as-damage.md)
+- [An observer whose disk hung filled its memory without bound](bug-observer-with-a-hung-disk.md)
+- [Observers at more than six sites without a voter were never fed](bug-observers-at-other-sites-are-never-fed.md)
+- [One observer's key made another answer `ok` for a call that never ran, or crashed it](bug-observers-key-fakes-other-observers.md)
+- [In a new cluster, any observer's key could call any method in any name](bug-observers-key-makes-money-by-default.md)
+- [One observer with too small a disk kept every new observer beneath it from serving](bug-observers-wait-beneath-a-barren-parent.md)
+- [A leader from before an outage overtook a `vouch`, so answers were lost and the history kept its name](bug-old-leader-overtakes-a-vouch.md)
+- [A vouched voter's old witness let two commands share one index of one history](bug-old-witness-in-a-new-history.md)
+- [With a site of three lost, one reboot stops the cluster, although four sound voters are connected](bug-one-reboot-stops-a-majority.md)
+- [Open HTTP calls alone could fill the budget, and have connections closed](bug-open-calls-fill-the-budget.md)
+- [A power cut during an override stopped the cluster, even when every voter returned on its true disk](bug-override-cut-short.md)
+- [A voter that had halted for a failed log panicked when its leader's connection closed](bug-panic-after-a-failed-log.md)
+- [An override failed, or began a history every second, while one of its voters caught up](bug-pardon-of-a-laggard.md)
+- [Replicas forgot an archive at a restart, and an unmounted one was begun again](bug-power-cut-makes-a-gap-in-the-archive.md)
+- [Removing an excused voter ended its excusal, so a power cut at that moment waited for it for ever](bug-power-cut-while-removing-the-excused.md)
+- [Four connected voters did not serve, because one of them had been silent for five seconds](bug-price-of-an-excusal.md)
+- [The leader gave a vote to a newcomer that had the log but no state, and the cluster stopped answering](bug-promotion-of-a-loading-newcomer.md)
+- [Surveys that waited for a turn grew without bound, and blocked the operator](bug-queued-surveys-grow-without-bound.md)
+- [A quiet spell hid the present traffic from a rehearsal](bug-quiet-spell-hides-the-traffic.md)
+- [`level --raise` did not check archivers](bug-raise-does-not-check-archivers.md)
+- [`lost` and `salvage` could cost a replica its log](bug-reading-a-log-sets-it-aside.md)
+- [`/readyz` could say "serving" just after a stall, when the replica did not](bug-ready-after-a-stall.md)
+- [From 32 GiB of receipts, the index led to the wrong places](bug-receipt-references-wrap.md)
+- [After one refused upgrade, the lead never moved again](bug-refused-module-pins-the-leader.md)
+- [A removed voter that knew only removed voters ran on for ever](bug-removed-voter-runs-on.md)
+- [A removed voter's key made itself a voter's again, or stopped every voter](bug-removed-voters-key-returns.md)
+- [Running an upgrade twice made its rollback return to the same rules](bug-repeated-upgrade-defeats-rollback.md)
+- [`resolve` contradicted what a learner or an observer had released](bug-resolve-contradicts-an-observer.md)
+- [`resolve` contradicted an answer that had been given](bug-resolve-forgets-an-answer.md)
+- [A restart erased the only record of answered commands that an override lost](bug-restart-forgets-the-dropped-commands.md)
+- [On slow cores, the drill's test of a restore hung](bug-restore-drill-hangs-on-slow-cores.md)
+- [A restore let a scheduled upgrade lapse, and the cluster charged by the old rules](bug-restore-drops-scheduled-upgrade.md)
+- [A restore left out the whole log if the archive's folder vanished while it loaded](bug-restore-ends-early-in-silence.md)
+- [A revoked caller made a replica take 2.8 GB, with gRPC requests that it may not make](bug-revoked-caller-escapes-the-budget-by-grpc.md)
+- [A replica that reaches no voter still obeys a revoked name](bug-revoked-name-at-a-replica-that-reaches-nobody.md)
+- [A rewrite could grow the records to many times their quota, and its rehearsal passed](bug-rewrite-outgrows-the-quota-unseen.md)
+- [`salvage` passed over the survivor with the newest log](bug-salvage-skips-newest-survivor.md)
+- [`serve --data` on a folder that was no replica's moved its files away, and deleted the large ones](bug-serve-destroys-a-foreign-folder.md)
+- [A copy of a snapshot was cut off although it was getting on](bug-slow-copies-are-cut-off-for-ever.md)
+- [With slow disks the leader could never be removed, and that blocked every other change of voters](bug-slow-disks-leader-cannot-leave.md)
+- [Once four clocks had been ahead, no replica wrote a snapshot or trimmed its log](bug-snapshots-stop-after-wrong-clocks.md)
+- [A write that was answered ok could leave a record that nothing could read, convert or delete](bug-stored-record-can-never-be-read.md)
+- [A stranger made a replica take several times its budget, in unfinished handshakes](bug-strangers-handshakes-escape-the-budget.md)
+- [A stranger with no credentials kept voters at different sites from connecting](bug-strangers-keep-voters-apart.md)
+- [A copy that was sent before `kept_until` ran again, if it reached the log after it](bug-timely-resend-runs-twice.md)
+- [With `--keep 0`, the slower of two archivers could leave a snapshot without its log](bug-two-archivers-race-with-retention.md)
+- [Two different names in a JSON call reached the rules as one](bug-two-names-in-json-become-one-account.md)
+- [The undo log kept a copy of a record for every write, so one burst took gigabytes](bug-undo-log-takes-gigabytes.md)
+- [A restore to an index gave a state that the cluster never had](bug-until-index-is-never-checked.md)
+- [A `usage` whose id equalled that of a session's reservations removed one in the tariff, and all in the model](bug-usage-id-equals-a-sessions.md)
+- [`verify` reported flaws in a sound archive whose archiver was running](bug-verify-fails-on-a-live-archive.md)
+- [After a `resolve`, `verify` stopped, and listed nothing that could be restored](bug-verify-gives-up-after-a-resolve.md)
+- [A caller's requests for vitals took memory far beyond the budget](bug-vitals-escape-the-budget.md)
+- [A vote that waited for a lease elected the candidate's next boot, and an answered command was lost](bug-vote-for-an-earlier-boot.md)
+- [One flipped bit in `data/voters.json` spread to every replica](bug-voters-file-bit-flip-spreads.md)
+- [`vouch` lost an answered write without asking for `--accept-loss`](bug-vouch-loses-without-consent.md)
+- [A witness that a vouched voter left on another machine can undo the override's answers](bug-vouched-voter-left-a-witness.md)
+- [A valid module of 3 KB halted every replica, and one of 41 KB took 1.6 GB to compile](bug-wide-calls-halt-every-replica.md)

@@ -20,6 +20,7 @@ var (
 	heading  = regexp.MustCompile(`(?m)^#+ (.*)`)
 	unlinked = regexp.MustCompile(`[^\pL\pN_ -]`) // what a heading loses in its anchor
 	testName = regexp.MustCompile(`(?m)^func (Test\w+)`)
+	openBug  = regexp.MustCompile(`known\.Bug\(t`)
 	evidence = regexp.MustCompile("`(Test\\w+|[\\w-]+\\.(?:txt|txtar|json))`")
 )
 
@@ -116,6 +117,29 @@ func TestGuaranteesNameWhatExists(t *testing.T) {
 	for _, name := range matches(evidence, text(t, "docs/guarantees.md")) {
 		if !slices.Contains(known, name) {
 			t.Errorf("docs/guarantees.md rests on %s, which does not exist", name)
+		}
+	}
+}
+
+func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
+	var open []string
+	for _, name := range filesEnding(t, "_test.go") {
+		for _, function := range strings.Split(text(t, name), "\nfunc ")[1:] {
+			if openBug.MatchString(function) && !strings.HasPrefix(function, "TestStories(") {
+				open = append(open, matches(testName, "func "+function)...)
+			}
+		}
+	}
+	for _, name := range filesEnding(t, ".txt") {
+		if strings.Contains(text(t, name), "# Open bug, which fails with:") {
+			open = append(open, path.Base(name))
+		}
+	}
+	_, section, _ := strings.Cut(text(t, "README.md"), "\n## Known issues")
+	listed := matches(evidence, strings.Split(section, "\n## ")[0])
+	for _, name := range slices.Concat(open, listed) {
+		if name != "cluster.json" && slices.Contains(open, name) != slices.Contains(listed, name) {
+			t.Errorf("%s must be both marked as an open bug and among the README's known issues, or neither", name)
 		}
 	}
 }
