@@ -9,7 +9,7 @@
 Four cases stay open. In each, the replica has nothing by which to tell the key from an honest member that it must obey:
 
 - A key on no list, and not revoked, can name itself a member, and lead a replica that does not serve. So does a real newcomer, which may need that replica's vote.
-- A removed voter's key can lead a replica on an empty or old disk, until a majority has told it. Waiting for that majority would strand one whose known voters have all gone. By reading, that key can also have it save forged revocations.
+- A removed voter's key can lead a replica on an empty or old disk, until a majority has told it. Waiting for that majority would strand one whose known voters have all gone. By reading, that key can also have it turn names away, [until it serves or restarts](bug-one-voters-word-revokes-for-good.md).
 - Two keys of learners, or on no list, can stand in to stop a replica as removed. Its data stays, and its error says which files to delete.
 - A learner's key can order an operator's command. A learner serves clients, and may have to lead.
 

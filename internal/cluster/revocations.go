@@ -16,21 +16,31 @@ import (
 // must close when a name is added. The replicated state is the authority on them. The
 // copy is also kept in a file, so that it holds from the moment a replica starts, before
 // that has loaded its state or found a majority. Names are never removed, so the copy can
-// be behind but not wrong. The zero value is empty, and all methods are safe for concurrent use.
+// be behind but not wrong. What others say may be wrong, so it is held apart, and never saved.
+// The zero value is empty, and all methods are safe for concurrent use.
 type Revocations struct {
 	mu      sync.RWMutex
 	revoked map[string]bool
+	heard   map[string][]string         // by speaker: the latest
 	open    map[string]map[*func()]bool // how to close each connection, by the name at its other end
 
-	path   string
 	saving sync.Mutex
 	saved  []string // guarded by mu
 }
 
-// Has reports whether a name is revoked.
+// Has reports whether a name is revoked, or is said to be.
 func (r *Revocations) Has(name string) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	return r.has(name)
+}
+
+func (r *Revocations) has(name string) bool {
+	for _, names := range r.heard {
+		if slices.Contains(names, name) {
+			return true
+		}
+	}
 	return r.revoked[name]
 }
 
@@ -39,7 +49,7 @@ func (r *Revocations) Has(name string) bool {
 func (r *Revocations) Track(name string, end func()) (forget func(), ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.revoked[name] {
+	if r.has(name) {
 		return func() {}, false
 	}
 	if r.open == nil {
@@ -69,8 +79,7 @@ func (r *Revocations) Connections() map[string]int {
 	return counts
 }
 
-// Add revokes a name, and reports whether that was news. It closes the name's
-// connections on another goroutine, since there may be thousands.
+// Add revokes a name, and reports whether that was news.
 func (r *Revocations) Add(name string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -80,27 +89,43 @@ func (r *Revocations) Add(name string) bool {
 	if r.revoked == nil {
 		r.revoked = map[string]bool{}
 	}
-	open := r.open[name]
 	r.revoked[name] = true
+	r.hangUp(name)
+	return true
+}
+
+// hangUp closes a name's connections on another goroutine, since there may be thousands.
+func (r *Revocations) hangUp(name string) {
+	open := r.open[name]
+	if open == nil {
+		return
+	}
 	delete(r.open, name)
 	go func() {
 		for end := range open {
 			(*end)()
 		}
 	}()
-	return true
 }
 
-// Learn adds the names that another replica knows to be revoked. If any is news, it saves them where Load looked.
-func (r *Revocations) Learn(names []string) error {
-	news := false
+// Hear turns away the names that a voter says are revoked, until it says otherwise or ForgetHearsay is called.
+func (r *Revocations) Hear(voter string, names []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.heard == nil {
+		r.heard = map[string][]string{}
+	}
+	r.heard[voter] = names
 	for _, name := range names {
-		news = CheckName("name", name) == nil && r.Add(name) || news
+		r.hangUp(name)
 	}
-	if !news || r.path == "" {
-		return nil
-	}
-	return r.Save(r.path)
+}
+
+// ForgetHearsay is for a replica that serves, and so knows the names from its own state.
+func (r *Revocations) ForgetHearsay() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heard = nil
 }
 
 // Saved returns the names that would outlast a restart, in order. The caller must not change them.
@@ -127,9 +152,8 @@ func (r *Revocations) Save(path string) error {
 	return nil
 }
 
-// Load adds the names that Save wrote, if it has written any. Call it before any other method.
+// Load adds the names that Save wrote, if it has written any.
 func (r *Revocations) Load(path string) error {
-	r.path = path
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

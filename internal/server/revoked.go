@@ -68,10 +68,6 @@ func (s *Server) askAboutRevocations() {
 	if own.State == status.Serving {
 		return
 	}
-	s.surveyor.Revoked(s.stopping, &own, func(names []string) {
-		if err := s.revocations.Learn(names); err != nil {
-			s.log.Error("cannot save which credentials are revoked, so after a restart that must be heard again", "error", err)
-		}
-	})
+	s.surveyor.Revoked(s.stopping, &own, s.revocations.Hear)
 	s.heardUntil.Store(int64(time.Since(s.began) + heardWithin))
 }

@@ -12,8 +12,8 @@ import (
 const revokedWithin = time.Second
 
 // Revoked asks the other voters which names are revoked, and calls found with each list, from several goroutines.
-// A revocation is permanent, so it believes only a voter's certificate, and no voter that is left in another history.
-func (s *Surveyor) Revoked(ctx context.Context, own *status.Status, found func(names []string)) {
+// It believes only a voter's certificate, and no voter that is left in another history.
+func (s *Surveyor) Revoked(ctx context.Context, own *status.Status, found func(voter string, names []string)) {
 	ctx, done := context.WithTimeout(ctx, revokedWithin)
 	defer done()
 	var all sync.WaitGroup
@@ -22,7 +22,7 @@ func (s *Surveyor) Revoked(ctx context.Context, own *status.Status, found func(n
 			var theirs status.Status
 			err := s.getFrom(ctx, peer.Name, peer.Address, "/v1/status", mostVitalBytes, &theirs)
 			if err == nil && (theirs.State == status.Serving || theirs.History == own.History) {
-				found(theirs.Revoked)
+				found(peer.Name, theirs.Revoked)
 			}
 		})
 	}
