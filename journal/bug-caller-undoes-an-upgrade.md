@@ -19,3 +19,4 @@ A version whose arena is too small for honest calls now refuses them, and is not
 
 **Attack.** An independent reviewer sent Lanterna 118,482 calls with long lists, long strings and extreme numbers at level 3, and those of them that the client port would let in at level 2. None failed.
 The fix had a new bug: a refusal does not advance a sequence, so one bulky line would have stopped `call --batch` for ever. In a sequence such a call now fails, as it did before, and still does not count against a probation. `TestBulkyArgumentsHoldUpNoSequence` failed before that.
+A second reviewer read that change, and found no fault in it. By reading, below level 3 the client port still refuses such a line, so there it holds up its sequence until the probation ends.

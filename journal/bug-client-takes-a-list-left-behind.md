@@ -10,3 +10,5 @@ And if an override lost every change of voters, no client was told, so none took
 **Test.** `TestOnlyAClientThatWasServedIsToldTheVoters`, `TestAClientIsToldThatAnOverrideLostEveryChange` and `TestAClientGoesBackToTheFirstVotersOnlyIfItLeftThem`. They are unit tests, and failed before the fix. The last two were then adjusted to the list without its era.
 
 **Cost.** A client that first connects to a voter in the moment between its last answer and its exit is not told of the others.
+
+**Attack.** An independent reviewer read the fix, and found no fault that lasts. After an override, a voter that has yet to execute the first change can send a client back to the first voters, until it has. That was not run.

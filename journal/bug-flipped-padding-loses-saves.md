@@ -10,3 +10,5 @@ After a clean stop, the same flip had the whole log set aside.
 **Test.** `TestDamageBetweenTwoSavesIsReportedAndKeepsTheFirst`, which was seen to fail without the fix.
 
 **Cost.** Pebble does not read the shortest padding. A flip there was harmless, and now costs the saves after it, which is reported.
+
+**Attack.** An independent reviewer read the fix, and found no fault. No new case was run.

@@ -10,3 +10,5 @@ The id itself never changes, and we saw no wrong name.
 **Test.** None of its own. The tests of `internal/server` under `-race` show it now and then.
 
 **Cost.** None.
+
+**Attack.** An independent reviewer read the fix, and found no fault: the copy is made once, before any other goroutine can read it.

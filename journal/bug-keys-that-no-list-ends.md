@@ -19,3 +19,5 @@ Lists that an operator signs, and new credentials at each promotion, would narro
 Expected to fail, in the order above: `TestAStrangersKeyCannotLead`, `TestARemovedVotersKeyCannotLeadAnEmptyDisk`, `TestTwoKeysThatNeverVotedCannotRemoveAVoter` and `TestALearnersKeyHasNoOperatorsRights`.
 
 **Cost.** A voter whose admission was lost halts only once a voter that it knows serves. No format changes.
+
+**Attack.** An independent reviewer read the fix, and found no wrong halt. Only the latest history is kept, so a stranger that keeps shaking hands could delay a true halt. That was not run.

@@ -15,3 +15,5 @@ The command also promised that no answer would change when it spoke to a replica
 **Test.** `resolve-asks-the-learner.txt` and `resolve-minds-the-observers.txt`, which were seen to fail without the fix, and each have a planted bug. `override-in-a-roll.txtar` has the real 1.1.0.
 
 **Cost.** A report has one more field, at every level, and only while its sender lags. Reports are JSON, and 1.1.0 ignores it. While a learner is away, `resolve` needs the flag.
+
+**Attack.** An independent reviewer read the fix, and found no fault. What a voter has offered is only in its memory, but a restart since then already needs the flag.

@@ -15,3 +15,4 @@ Waiting for votes instead would have run commands under the old rules after thei
 
 **Attack.** An independent reviewer scheduled a module, had the voters decline it afterwards, and restored to other voters. The fix overruled those votes, so the new cluster activated the module, and halted at its first command if it could not run it.
 The founders now count as ready only if the old votes still allowed a majority. `TestARefoundedClusterKeepsARefusal` failed before that.
+A second reviewer read that change, and found no fault: the old votes are counted against the old voters, before those are replaced.

@@ -13,3 +13,4 @@ A disk with a damaged label still starts by itself. The shelf also ignores every
 
 **Attack.** An independent reviewer tried a folder in which `log`, `log.new` or `snapshots` is a plain file, such as a process's redirected output. It could not be listed, so it passed for absent, and the folder was taken over.
 Whatever cannot be listed is now refused, and `TestAFolderThatIsNoDiskIsLeftAlone` has those cases.
+A second reviewer read that change, and found no fault. A disk that has lost its identity, and whose log cannot be listed, is now refused too, which loses nothing.

@@ -17,3 +17,4 @@ A replica still loads a marked module that is a version already. One that an ear
 
 **Attack.** An independent reviewer searched nine shapes of calls, blocks, loops and branches with 128 values for the largest module that is accepted, and ran each compiled. All met the meter's limit on the stack first. The most memory was about 0.5 GiB, and the longest compile 13 s, for 5,683 wide loops.
 A marked module that was a version already did still halt the replica, with no way out. It is now interpreted, which gives the same results, far more slowly (not measured). `TestAVersionWithWideFramesFailsOneCommand` halted before that.
+A second reviewer read that change, and found no fault. Nothing tells an operator that a version is interpreted.
