@@ -9,3 +9,5 @@
 **Test.** `TestARunningArchiverLeavesAnotherDiskAlone` swaps in an empty folder, another cluster's archive, and another of the same cluster. The first two were seen to fail without the fix.
 
 **Cost.** One more small read from the store for each segment, which is unmeasured.
+
+**Attack.** An independent reviewer read the fix, ran nothing, and found nothing.

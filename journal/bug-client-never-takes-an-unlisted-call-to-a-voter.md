@@ -14,3 +14,5 @@
 A client with no answer yet left each voter after 750 ms, so a cluster that is slower than that could never answer the call. It now stays while the voter sends pulses, and leaves a silent one.
 In a file that mixed listed and unlisted calls, the listed ones overtook the others and were refused. On real processes 4,000 calls took 61,890 commands, in one run. The rest of a sequence now follows to the voter, and they took at most 4,042 in four runs.
 And a call that reached no voter timed out without saying that it needed one.
+
+A second reviewer read those three fixes, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestATryThatOutlastsItsReceiptInASocketDoesNotRunAgain` (`long`) has such a call now, and failed without the fix.
 
 **Cost.** For a second after a stall of 10 s, a new connection too loses one round of keyed calls to a retryable refusal.
+
+**Attack.** An independent reviewer read the fix, ran nothing, and found nothing.

@@ -13,3 +13,5 @@ A new field could say which is which, but an old client would not set it. The Go
 **Test.** `TestADeadlineOnAGRPCStreamIsEnoughForGrace`, which failed without the fix. `TestADeadlineInTheFramedProtocolIsEnoughForGrace` is expected to fail.
 
 **Cost.** Such a receipt from a gRPC stream takes memory and quota for a minute longer. That includes the Go client's on a cluster without TLS. Not measured.
+
+**Attack.** An independent reviewer read the fix, ran nothing, and found nothing.

@@ -10,3 +10,5 @@ Below level 3 the bug is open.
 **Test.** `evidence-outlives-a-restart.txt` failed without the fix. The planted bug is `evidence-kept-to-oneself`. `evidence-is-lost-at-level-2.txt` is expected to fail.
 
 **Cost.** One more field in a report, while a voter is down. One voter's false evidence can now reach a leader that has never heard the accused.
+
+**Attack.** An independent reviewer read the fix, and that the transport repeats its evidence as the simulator now does, and saw the planted bugs caught. Nothing was found.

@@ -10,3 +10,5 @@ The check also looks at the acknowledgements themselves, since the vouched voter
 **Test.** `founder-overtakes-a-later-vouch.txt` failed without the fix. The planted bug is `founder-overtakes-a-vouch`.
 
 **Cost.** None that we know of.
+
+**Attack.** An independent reviewer read that the new rule accepts no roll which the old one refused, and saw the planted bugs caught. Nothing was found.

@@ -19,3 +19,5 @@ An observer now puts a random stamp on the first command of each parcel, and com
 
 The new draws changed what the seeds of `TestRecklessVouchesNeverReuseAName` play, and seed 2 then failed. A voter had joined a new history, then heard late attestations for a batch which that lacked, saved it in a snapshot, and parted, as it should.
 The oracle had checked that snapshot against the new history. It now checks it against the batch's own, and requires the replica to part.
+
+A second reviewer read the random stamp, and found nothing. That reviewer also saw seed 2 fail under the old check, and read in its log that the voter parts 6 ms after it joins. What it releases meanwhile is answered under the old history's name, so the old check was wrong. The planted bugs of histories are still caught.

@@ -12,3 +12,5 @@ By our reading, a boot that is both vouched for and witnessed is not doubted, so
 **Test.** `old-witness-in-a-new-history.txt` failed without the fix. The planted bug is `witness-of-an-earlier-era`.
 
 **Cost.** An override that is cut short between its first batch and its roll, about 10 ms, is no longer finished by a majority that has only witnesses. It waits for all the voters, or another `vouch`. A `resolve` logs one more roll.
+
+**Attack.** An independent reviewer read the fix, which only takes voices from a quorum and adds doubts to a roll, and saw its planted bug caught. Nothing was found.

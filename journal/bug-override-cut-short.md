@@ -17,3 +17,5 @@ It also still waits if the founder's disk is lost, since the rest then look just
 We ran 600 seeds of `TestWideVouch` with the field sent and without its last vouch, and two ended in this wait. In one the founder was a learner, whose word nobody asks for. In the other its disk failed, and kept the term without the vote, which only the simulator's disk can do.
 
 **Attack.** An independent reviewer gave the two other remainders their stories, `override-cut-short-at-level-2.txt` and `override-cut-short-by-a-learner.txt`, which are expected to fail. `override-cut-short-is-run-again.txt` keeps the second `vouch`, which the older story had tested. The claim that only a founder votes for itself without a batch was false, since a hand-over skips the pre-vote. `TestAHandOverMakesNoCandidateOfAVoterThatMissedTheOverride` failed until such a voter ignored it.
+
+A second reviewer read the refusal of such a hand-over, which only withholds a message, and found nothing.

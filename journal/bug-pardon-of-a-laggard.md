@@ -15,3 +15,5 @@ An override that is founded again before any batch of its era is committed keeps
 **Cost.** None.
 
 **Attack.** An independent reviewer found a stop that the fix had caused. A founder waited for ever for one voter that was heard and saved nothing, even after two more had returned and been vouched for. It now gives up once a majority has saved its roll without the laggard. `founder-is-relieved.txt` failed before that, and the planted bug is `founder-never-gives-up`.
+
+A second reviewer read that fix, and saw its planted bug caught. Nothing was found.

@@ -10,7 +10,7 @@ package consensus
 //     the replica knows to be final. Otherwise it parts from the cluster: it changes
 //     nothing more on its disk, and sends nothing.
 //  4. A proven majority ignores a voter of another history whose era is higher. That
-//     voter parts, since a later override has left its history behind. If it has no batch
+//     voter parts, since a later override has left its history behind. If it has known no leader
 //     of that era, it forgets the era instead, and begins a new boot as if on an old disk.
 //  5. After a power cut nobody is proven. So while its own history may have a majority, a voter
 //     also takes no campaign and no term from a rival: a higher history that did not come after
@@ -311,10 +311,15 @@ func (n *Node) checkOutcast() {
 		n.outcast = 0
 		return
 	}
-	n.outcast++
-	switch theirs := n.peers[at]; {
+	theirs := n.peers[at]
+	for _, p := range n.peers { // the first may be a laggard
+		if EraOf(p.term) == EraOf(theirs.term) {
+			theirs.term = max(theirs.term, p.term)
+		}
+	}
+	switch n.outcast++; {
 	case n.outcast <= outcastTicks:
-	case max(n.log.position(n.log.last).Term, n.snapshot.Term, n.snapshot.Decided) > theirs.term:
+	case max(n.history.Began, n.log.position(n.log.last).Term, n.snapshot.Term, n.snapshot.Decided) > theirs.term:
 		n.parted = &theirs.history
 	case len(n.writes) == 0:
 		n.startOver(theirs.term)
