@@ -7,6 +7,7 @@
 **Fix.** Such a request first orders a ping, so a majority confirms the history. Looking only at whether the replica serves would miss one that has just woken. If an override began that history, an `after` above 0 is refused with `other_history` unless it names its history. Requiring the name always would have broken every `after=I` on clusters where an index is not in doubt. `feed --archive --after N` still takes the archive's history at that index, since an archive holds one chain.
 
 **Test.** `feed-of-lost-history.txtar` and `unnamed-history.txtar` both failed without the fix. The first no longer sleeps after the halt, which is stricter, and its `vouch` accepts the loss. `testFeed` now reads the last index once, since each of its requests takes one.
+The first reproduction now needs `--accept-loss` on its `vouch`, and passes with only that change.
 
 **Cost.** A reader that names no history waits for one ping, which takes an index, and cannot begin without a majority. After an override, `--after` needs `--history`. The status gains `overridden`.
 

@@ -7,6 +7,7 @@
 **Fix.** A line of over 900,000 bytes loses its arguments, then its reply, then its keys, until it fits, and lists them under `omitted`. The reply stays if it can, since billing reads that. Raising the client's limit would have let ordinary batches outgrow the brokers'. A topic whose limit is below the usual still stops the exporter, until the limit is raised.
 
 **Test.** `kafka-large-write.txtar` failed without the fix. It now sends 20,001 services and not 24,001, since Lanterna's services have gained a field, and the longer list no longer fits in the rules' memory. Its line has 1,040,334 bytes, which is more than before. `TestAWriteOfAnySizeIsDelivered` checks what the record holds.
+The first reproduction now needs the shorter list, and passes with only that change.
 
 **Cost.** A consumer must fetch the omitted part from the feed.
 

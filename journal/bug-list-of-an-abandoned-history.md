@@ -7,6 +7,7 @@
 **Fix.** [The book's four rules](bug-removed-voters-key-returns.md) keep the list from spreading. For a file that comes from the abandoned history, `rejoin` deletes `voters.json`, and a replica that has served for two seconds takes its state's list whatever the revisions. Clients and the operator's files take any list of another era from a cluster that serves.
 
 **Test.** `rival-list.txtar`, `rival-history-list.txtar` and the two tests in `rivallist_test.go`. They fail on the commit before the fix. The scripts wait for the halt, and no longer sleep, and the first goes on to rejoin. Their `vouch` passes `--accept-loss`, which it now needs.
+Both first reproductions now need that flag, and pass with only that change.
 
 **Cost.** None known.
 

@@ -7,6 +7,7 @@
 **Fix.** A voter that serves now gives its history in each handshake, even with a refusal. One whose final batches that history has not kept parts, as it would on a leader's message. A voter that has parted never exits as removed, so that also covers one that was removed in the new history. `rejoin` refuses a replica that is no member, and no message advises deleting a folder.
 
 **Test.** `lost-admission-hides-commands.txtar`, which fails on the commit before the fix. It now also salvages, and tries to rejoin, and its `vouch` passes `--accept-loss`, which it now needs. `mistaken-vouch-loses-a-voter.txt` required the exit, and now requires the halt, with an untouched disk.
+The first reproduction now needs `--accept-loss` on its `vouch`, and passes with only that change.
 
 **Cost.** If every voter that serves runs 1.1.0, such a voter only raises an alarm, and `lost` refuses it.
 

@@ -11,6 +11,7 @@ An observer that is in no file, and whose parent is lost, cannot be found. The w
 
 **Test.** `salvage-asks-observer.txtar` and `salvage-asks-new-voter.txtar`. The second no longer sleeps to make the stale voter answer first: it names that voter with `--addr`, and checks `status` while the new one is paused.
 The first lets observers relay calls, which a new cluster no longer does by itself.
+The first reproduction now needs a list of relays, and passes with only that change.
 
 **Cost.** Up to three more rounds of statuses, of at most three seconds each.
 

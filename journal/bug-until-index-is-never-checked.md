@@ -7,6 +7,7 @@
 **Fix.** `State.Advance` finds the first seal that covers the bound, in a later batch or a segment's header. The replay runs on to it, checks it, rewinds, and runs up to the bound again. That holds for a bound within a batch, and for one at a snapshot that the archiver computed. With no such seal, or one beyond what this binary can run, the command warns that its last commands are unchecked. The archive's feed holds each part back until a seal has confirmed it.
 
 **Test.** `until-is-checked.txtar` and `TestAnArchiveClaimsOnlyWhatReplays` failed without the fix. The script's `resolve` now accepts the loss, as it must with a voter missing.
+The first reproduction now needs `--accept-loss` on its `resolve`, and passes with only that change.
 
 **Cost.** A few batches are run three times. A right state is refused if the difference lies between it and its first seal.
 

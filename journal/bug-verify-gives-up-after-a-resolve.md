@@ -7,6 +7,7 @@
 **Fix.** It is a flaw of the kind `differs`. The stretch ends at the last segment's end that a seal confirmed, and the next begins at the next snapshot. The archiver copies one at once, unless its results differed within the last two periods too, and keeps its alarm as for a gap. Nothing can replay the indexes in between on this host, so they are not claimed.
 
 **Test.** `verify-after-resolve.txtar` failed without the fix. Its `resolve` now accepts the loss, as it must with a voter missing. So did `TestAnArchiveClaimsOnlyWhatReplays`, which gives the log contradicting seals, and restores every index to compare with the claim. No test plays a `resolve` that contradicts released results on real processes.
+The first reproduction now needs `--accept-loss` on its `resolve`, and passes with only that change.
 
 **Cost.** `verify` fails until that segment is pruned, as it does for a gap.
 
