@@ -11,3 +11,5 @@
 **Cost.** One new field in `PositionReply`.
 
 **Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.
+
+**Attack.** A second reviewer ran lines whose arguments take 65,536 and 65,537 bytes, and lines that escapes or spaces swell to 390 KB, 1 MiB and 2 MB. Each file either ran to its end or was refused before anything was sent.

@@ -12,3 +12,5 @@ The front door's refusal to repeat the active rules below level 3 was missing to
 **Cost.** One new field in `Direction`. A replica of an earlier release ignores it, and judges as before.
 
 **Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.
+
+**Attack.** A second reviewer ran dry runs with a time that has passed, with nothing to repair (also with `--at`), and with a layout skipped. Each was refused.

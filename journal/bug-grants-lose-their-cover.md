@@ -22,3 +22,5 @@ and would need a conversion written for it. Lanterna is an example, and we kept 
 The speed was not measured. A fifth `usage` session still takes the place of the oldest, by design, and that one's grant is then uncovered.
 
 **Attack.** An independent reviewer read the tariff against RULES.md, for requests that cross, repeat or outlive their session, and ran two further ways to lose cover: [a late answer](bug-late-grant-outlasts-its-cover.md), now fixed, and [a fifth `usage` session](bug-fifth-usage-session-takes-the-firsts-money.md), which is open.
+
+**Attack.** A second reviewer ran 200 random histories in which sessions begin, end and cross while events, charges and purchases take all that is free, the peak begins, a bundle expires and the rules are upgraded. Nothing went unpaid. `busy_test.go` keeps 40 of them, and fails if an ended reservation is released while a report is missing.

@@ -12,3 +12,5 @@ A network may be granted a whole group and report by service, or the other way r
 **Cost.** Gateways and rules must be of one release. A new gateway refuses to start on older rules, and says why. While an old gateway runs beside a new one, a copy that crosses between them gets 5012 if it names a service or a time.
 
 **Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.
+
+**Attack.** A second reviewer reported on one service what had been granted to several, and found [that it is not covered](bug-report-on-part-of-a-grant-is-uncovered.md).

@@ -12,3 +12,6 @@ To fit in a command's fuel, the tariff adds up the reservations once for each re
 **Cost.** One session of a pooled account gets 4010 for a 33rd reservation. A request that reports usage in over 64 entries, or exceeds the gateway's 8 KiB, is still refused whole.
 
 **Attack.** An independent reviewer read the fix, and found no way round it. No new attack was run.
+
+**Attack.** A second reviewer sent 64 entries to an account with 260 sessions and 320 reservations, with ids as long as a gateway's, also as the first touch after an upgrade and with half of the reservations just expired (`fullest_test.go`).
+The record fitted, and the most fuel was 676,000. **A report of 65 entries is still not charged at all,** which a network can cause by reporting each service of a group apart. `TestAReportOfMoreThan64EntriesIsCharged` is expected to fail.

@@ -20,3 +20,5 @@ Refusing every old request would have been simpler, but would lose all the event
 An account keeps up to 32 abandoned sessions for good, or 256 if it is pooled. All gateways need the same `--keep-events`.
 
 **Attack.** An independent reviewer read the rule for copies. It rests on the network's clock, as the gateway's page says: by the code, a request that is dated over a minute ahead can be charged again between the end of its receipt and `made + kept`. That was not run.
+
+**Attack.** A second reviewer ran that case, and found another: see [dated requests that are charged twice](bug-dated-request-is-charged-twice.md).

@@ -214,6 +214,9 @@ func TestSessionsAreForgotten(t *testing.T) {
 	s.now += 100 * day // silence alone forgets none
 	s.do(cc("update", 9, 1), cc("termination", 4, 1))
 	s.declines(cc("termination", 0, 1), "unknown_session")
+	s.do(&TopupArgs{"a", 1e6}, cc("event", 0, 0, texts(0, 1)))
+	s.same(s.sessionIDs(), []uint64{1, 2, 3, 9, 4})
+	s.same(s.account("a").Sessions[3], Session{ID: 9, Latest: 1, Heard: s.now})
 
 	// One that has skipped a number outlasts those that are complete.
 	s.do(cc("initial", 5, 0), cc("termination", 5, 2))

@@ -1,0 +1,69 @@
+package tariff_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/internal/proof/known"
+)
+
+// A whole group is granted 65 s, and 65 of its services each report one.
+func TestAReportOfMoreThan64EntriesIsCharged(t *testing.T) {
+	if known.Bug(t, "65 s were charged as 0") {
+		return
+	}
+	book := withAda(t, "v1", 1_000_000)
+	ask(book, "initial", 7, 0, seconds(0, 65)).OK(nil)
+	var entries []tariff.ServiceUse
+	for part := range uint64(65) {
+		entries = append(entries, tariff.ServiceUse{Group: 100, Part: 1 + part, Service: "voice", Used: 1})
+	}
+	ask(book, "termination", 7, 1, entries...)
+	if got := ada(book).VoiceUsed; got != 65 {
+		t.Errorf("65 s were charged as %d", got)
+	}
+}
+
+// The grant is to two Service-Identifiers together, and the report names each alone, so the three have different parts.
+func TestAReportOnOneServiceDrawsOnTheGrantToSeveral(t *testing.T) {
+	if known.Bug(t, "could not pay for what it was granted") {
+		return
+	}
+	book := withAda(t, "v1", 3_000_000)
+	book.Call("buy", `{"account": "ada", "offer": "data-week"}`).OK(nil)
+	ask(book, "initial", 7, 0, tariff.ServiceUse{Group: 1, Part: 12, Service: "data", Want: 1e9}).OK(nil)
+	ask(book, "update", 7, 1, tariff.ServiceUse{Group: 1, Part: 1, Service: "data", Used: 5e8}, tariff.ServiceUse{Group: 1, Part: 2, Service: "data", Used: 5e8}).OK(nil)
+	requirePaid(t, book)
+}
+
+// A network that goes on without an answer can report before its initial request arrives.
+func TestADatedReportThatOvertookItsInitialRequestIsChargedOnce(t *testing.T) {
+	if known.Bug(t, "10 s were charged as 20") {
+		return
+	}
+	n := newNetwork(t)
+	initial, report := n.request("initial", 7, 0, seconds(0, 10)), n.request("termination", 7, 1, seconds(10, 0))
+	n.send(report)
+	n.send(initial)
+	n.wait(10 * time.Minute) // its receipt has gone
+	n.send(report)
+	if got := ada(n.Book).VoiceUsed; got != 10 {
+		t.Errorf("10 s were charged as %d", got)
+	}
+}
+
+func TestAnEventFromAFastClockIsChargedOnce(t *testing.T) {
+	if known.Bug(t, "1 message was charged as 2") {
+		return
+	}
+	n := newNetwork(t)
+	event := n.request("event", 1, 0, oneText)
+	event.Made += 3600
+	n.send(event).OK(nil)
+	n.wait(10 * time.Minute) // its receipt has gone
+	n.send(event)
+	if got := ada(n.Book).SMSUsed; got != 1 {
+		t.Errorf("1 message was charged as %d", got)
+	}
+}
