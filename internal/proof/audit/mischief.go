@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -16,6 +20,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
@@ -82,24 +88,60 @@ func lookalikes(random *rand.Rand) string {
 }
 
 // heartbeat lets a burst of receipts expire, and then has the only caller use one key each second, as a health check might.
+// It speaks the framed protocol itself, since every other way in keeps a caller's key for a minute longer.
 func (a *audit) heartbeat() {
 	a.stopLoad()
 	defer func() { a.stopLoad = a.startLoad() }()
-	through, round := a.clients[0], a.tokens.Add(1)
-	read := func(key int, life time.Duration) client.Command {
-		return client.Command{Method: "read", Args: history.Args{Account: "a0"}, ID: client.KeyID(fmt.Sprint(round, "-", key)), Deadline: time.Now().Add(life)}
+	config, round := tlsConfig(a.home+"/caller", a.home+"/caller"), a.tokens.Add(1)
+	config.NextProtos = []string{"rulebook/1"}
+	conn := must(tls.Dial("tcp", a.Address(a.lineup()[0]), config))
+	defer conn.Close()
+	read := func(first, count int, life time.Duration) (last *api.Answer, err error) {
+		asks := &api.Commands{}
+		for key := range count {
+			id := client.KeyID(fmt.Sprint(round, "-", first+key))
+			asks.Commands = append(asks.Commands, &api.Command{Method: "read", Json: `{"account":"a0"}`, Id: id[:], Deadline: time.Now().Add(life).UnixNano()})
+		}
+		return exchange(conn, asks)
 	}
-	flood(through, 100_000, func(n int) client.Command { return read(n+1, 3*time.Second) })
+	for n := range 200 {
+		must(read(1+500*n, 500, 3*time.Second))
+	}
 	time.Sleep(4 * time.Second)
 	a.did("reuse a key")
-	for runs, last := map[uint64]bool{}, a.now(); len(runs) < 420; time.Sleep(300 * time.Millisecond) {
-		if got, err := through.Do(context.Background(), read(0, 500*time.Millisecond)); err == nil && !runs[got.Index] {
-			runs[got.Index], last = true, a.now()
-		} else if a.now()-last > patience {
-			a.fail("reuse", "a key has run %d times, and does not run again: %v", len(runs), err)
+	for runs, until := map[uint64]bool{}, time.Now().Add(15*time.Minute); len(runs) < 420; time.Sleep(300 * time.Millisecond) {
+		got, err := read(0, 1, 500*time.Millisecond)
+		if err != nil || time.Now().After(until) {
+			a.fail("reuse", "a key has run only %d times: %v, %v", len(runs), got, err)
 			return
 		}
+		if got.Refusal == nil {
+			runs[got.Index] = true
+		}
 	}
+}
+
+// exchange sends commands by the framed protocol, waits for all their answers, and returns the last.
+func exchange(conn net.Conn, asks *api.Commands) (last *api.Answer, err error) {
+	frame := must(proto.Marshal(asks))
+	check(conn.SetDeadline(time.Now().Add(patience)))
+	if _, err := conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame...)); err != nil {
+		return nil, err
+	}
+	for open := len(asks.Commands); open > 0; {
+		var size uint32
+		if err := binary.Read(conn, binary.BigEndian, &size); err != nil {
+			return nil, err
+		}
+		frame, got := make([]byte, size), &api.Answers{}
+		if err := errors.Join(errorOf(io.ReadFull(conn, frame)), proto.Unmarshal(frame, got)); err != nil {
+			return nil, err
+		}
+		for _, last = range got.Answers {
+			open--
+		}
+	}
+	return last, nil
 }
 
 // collide stores records in another cluster under long keys that are chosen to have one XXH3 hash. Every call must be answered.
