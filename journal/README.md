@@ -126,6 +126,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [A keyed call that waited for a frozen replica's handshake ran a second time](bug-copy-waits-for-its-handshake.md)
 - [A cut-off replica gave a revoked caller the feed and every record](bug-cut-off-replica-gives-records-to-revoked.md)
 - [A voter that lagged answered calls while it was cut off from every other voter](bug-cut-off-voter-answers.md)
+- [In two ways, a Diameter request with an Event-Timestamp is charged twice](bug-dated-request-is-charged-twice.md)
 - [A stream's command with a deadline and no lifetime runs again, if a timely copy has a later deadline](bug-deadline-alone-gets-no-grace.md)
 - [`upgrade --dry-run` passed upgrades that were then refused](bug-dry-run-passes-a-refused-upgrade.md)
 - [A voter whose process had ended was never excused, if the leader had started since](bug-evidence-lost-in-a-restart.md)
@@ -175,6 +176,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [A leader from before an outage overtook a `vouch`, so answers were lost and the history kept its name](bug-old-leader-overtakes-a-vouch.md)
 - [A vouched voter's old witness let two commands share one index of one history](bug-old-witness-in-a-new-history.md)
 - [With a site of three lost, one reboot stops the cluster, although four sound voters are connected](bug-one-reboot-stops-a-majority.md)
+- [One voter's word revoked a name for good at a replica that did not serve](bug-one-voters-word-revokes-for-good.md)
 - [Open HTTP calls alone could fill the budget, and have connections closed](bug-open-calls-fill-the-budget.md)
 - [A power cut during an override stopped the cluster, even when every voter returned on its true disk](bug-override-cut-short.md)
 - [A voter that had halted for a failed log panicked when its leader's connection closed](bug-panic-after-a-failed-log.md)
@@ -193,6 +195,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [A removed voter that knew only removed voters ran on for ever](bug-removed-voter-runs-on.md)
 - [A removed voter's key made itself a voter's again, or stopped every voter](bug-removed-voters-key-returns.md)
 - [Running an upgrade twice made its rollback return to the same rules](bug-repeated-upgrade-defeats-rollback.md)
+- [A report on one service does not draw on a grant that was made to several](bug-report-on-part-of-a-grant-is-uncovered.md)
 - [`resolve` contradicted what a learner or an observer had released](bug-resolve-contradicts-an-observer.md)
 - [`resolve` contradicted an answer that had been given](bug-resolve-forgets-an-answer.md)
 - [A restart erased the only record of answered commands that an override lost](bug-restart-forgets-the-dropped-commands.md)
