@@ -96,21 +96,22 @@ func (a *audit) heartbeat() {
 	config.NextProtos = []string{"rulebook/1"}
 	conn := must(tls.Dial("tcp", a.Address(a.lineup()[0]), config))
 	defer conn.Close()
-	read := func(first, count int, life time.Duration) (last *api.Answer, err error) {
+	read := func(first, count int, deadline time.Time) (last *api.Answer, err error) {
 		asks := &api.Commands{}
 		for key := range count {
 			id := client.KeyID(fmt.Sprint(round, "-", first+key))
-			asks.Commands = append(asks.Commands, &api.Command{Method: "read", Json: `{"account":"a0"}`, Id: id[:], Deadline: time.Now().Add(life).UnixNano()})
+			asks.Commands = append(asks.Commands, &api.Command{Method: "read", Json: `{"account":"a0"}`, Id: id[:], Deadline: deadline.UnixNano()})
 		}
 		return exchange(conn, asks)
 	}
-	for n := range 200 {
-		must(read(1+500*n, 500, 3*time.Second))
+	expiry := time.Now().Add(30 * time.Second) // of the whole burst, so that none of it clears the rest away
+	for n := range 400 {
+		must(read(1+500*n, 500, expiry))
 	}
-	time.Sleep(4 * time.Second)
+	time.Sleep(time.Until(expiry) + 2*time.Second)
 	a.did("reuse a key")
 	for runs, until := map[uint64]bool{}, time.Now().Add(15*time.Minute); len(runs) < 420; time.Sleep(300 * time.Millisecond) {
-		got, err := read(0, 1, 500*time.Millisecond)
+		got, err := read(0, 1, time.Now().Add(500*time.Millisecond))
 		if err != nil || time.Now().After(until) {
 			a.fail("reuse", "a key has run only %d times: %v, %v", len(runs), got, err)
 			return
