@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 [The list](../internal/proof/audit/promises.md) has 89 promises. This page has the runs of [the audit](../internal/proof/audit/README.md) against it while the bugs of 1ae3293 were being fixed, by someone who wrote none of the system and none of the fixes.
-**79 promises held in these records, 2 are broken, and 8 were not checked.** *Held* means only that the named runs showed no violation.
+**80 promises held in these records, 2 are broken, and 7 were not checked.** *Held* means only that the named runs showed no violation.
 A test that is expected to fail overrules it: those show open bugs that need faults which the audit does not deal, and the README's known issues list them.
 
 Every run had seven voters and up to five observers as processes with TLS. Two to four runs shared five cores, so most had less than the usual 1,500 commands a second and 20,000 accounts.
@@ -9,7 +9,7 @@ A kill stands for a power cut: it destroys the witness, but drops no unsynced wr
 
 ## The new episodes can fail
 
-The audit had shown two of the 88 bugs, since its callers were polite and its operators careful. It gained 19 episodes, and a roll from 1.1.0. Each episode failed on the old code.
+The audit had shown two of the 88 bugs, since its callers were polite and its operators careful. It gained 19 episodes, and a roll from 1.1.0. Each episode failed on the old code, though heartbeat has been rewritten since: see the last runs.
 These runs had `-commit 1ae3293 -rate 500 -accounts 4000`, but for the first, which had the usual load.
 
 | Seed | `-only` | Commands | Result |
@@ -44,8 +44,11 @@ So one pass of collide is weak evidence. Nothing was planted for the roll from 1
 | I | baf6c75 | `-seed 300 -only leap,crash,partition,pause,thirds,laggard` | 400,333 | Passed, with leap unchanged |
 | J | baf6c75 | `-seed 334 -rate 300 -accounts 4000 -only heartbeat,reboot,relapse` | | **Failed** `majority` in reboot and relapse: finding 1. We stopped it in heartbeat, so its history was not checked. A fix now keeps the Go client's keys a minute longer, so that episode would have taken hours. It now uses the framed protocol |
 | K | 1d874eb | `-seed 333 -rate 500 -accounts 4000`, the episodes of D but laggard | 277,754 | Passed |
+| L | 790ccdf | `-seed 336 -rate 500 -accounts 6000 -changes 3` | 367,310 | Passed: from 1.0.0 to level 2, and twelve changes of voters at that level |
+| M | bb8f98e | `-seed 335 -rate 500 -accounts 4000 -only blackout,ghosts,diverge,migration,race,behind,shed,excusal,vouch,resolve,handover` | 382,713 | Passed |
+| | bb8f98e | `-seed 338 -rate 300 -accounts 1000 -only heartbeat`, by the framed protocol | 3,586 | Passed, **but so did the same at 1ae3293** (seed 339, 3,475 commands), so it proves nothing. Its burst was probably cleared too soon, and now expires all at once. That form has not been run. The evidence for a reused key is run B, with the form that failed at 1ae3293 |
 
-The runs had 89 of the 130 episodes. These were not run on the mended code: bare, behind, blackout, bystanders, collide, crowd, crush, deluded, diverge, downgrade, feeder, flap, ghosts, handover, idle, late, mend, migration, namesake, neighbours, oldhost, oldmajority, overload, phantom, queue, quorum, race, relay, retreat, rewind, rolling, shed, snapshot, stammer, stranded, sweep, tangle, tumult, unsweep, unwind, upgrade. Nor were `-upgrades` and `-cluster`.
+The runs had 97 of the 130 episodes. These were not run on the mended code: bare, bystanders, collide, crowd, crush, deluded, downgrade, feeder, flap, idle, late, mend, namesake, neighbours, oldhost, oldmajority, overload, phantom, queue, quorum, relay, retreat, rewind, rolling, snapshot, stammer, stranded, sweep, tangle, tumult, unsweep, unwind, upgrade. Nor were `-upgrades` and `-cluster`.
 
 ## Findings
 
@@ -64,61 +67,61 @@ Each row names its episodes, and the latest run above that had them. *Every run*
 
 | | Verdict | Limits of the check |
 |--:|---|---|
-| 1 | Held: plant (K); crash (I); sickdisk (G); amnesia, launder (E) | A kill does not drop unsynced writes here |
+| 1 | Held: blackout (M); plant (K); crash (I); sickdisk (G); amnesia, launder (E) | A kill does not drop unsynced writes here |
 | 2 | Held: every run |  |
 | 3 | Held: every run; probes (F) | `record` and `Position` were not judged |
 | 4 | Held: laggard, partition, pause, thirds (I); orphans (G) |  |
 | 5 | Held: every run |  |
 | 6 | Held: every run |  |
-| 7 | Held: every run |  |
-| 8 | Held: every run; rot (C) |  |
-| 9 | Held: every run; levels (H) |  |
+| 7 | Held: every run; race (M) |  |
+| 8 | Held: every run; diverge (M); rot (C) |  |
+| 9 | Held: every run; migration (M); levels (L) |  |
 | 10 | Held: stuck (F) |  |
 | 11 | Held: every run | By the statuses' counts of each step, and not by timing |
-| 12 | Held: leap (I); levels (H); stuck (F) |  |
-| 13 | Held: leap (I); snatch (C) | Thousands of commands behind, and not 2 million |
+| 12 | Held: migration (M); levels (L); leap (I); stuck (F) |  |
+| 13 | Held: behind (M); leap (I); snatch (C) | Thousands of commands behind, and not 2 million |
 | 14 | Held: backup (F) |  |
-| 15 | Held: figurehead (K); rot (C) |  |
+| 15 | Held: diverge (M); figurehead (K); rot (C) |  |
 | 16 | Held: outcast (K); oldobserver (G) |  |
 | 17 | Held: every run | One processor, on 1 to 4 threads. No module with wide calls |
 | 18 | Held: hostile (F) | And the load. No module with wide calls |
-| 19 | Held: levels (H); snatch (C) |  |
+| 19 | Held: behind (M); levels (L); snatch (C) |  |
 | 20 | Not checked: it needs many machines |  |
 | 21 | Held: the audit builds it with `go build` |  |
 | 22 | Held: every run; overdue (K); lifetime (F) |  |
 | 23 | Held: every run; diameter (C) | In the audit's rules, and for Lanterna's events |
 | 24 | Held: every run | For the audit's reservations. Lanterna's sessions and bundles were not checked |
-| 25 | **Broken**: reboot, relapse (J). Both are known issues. The rest held: vanish, figurehead (K); leap (I); excusal (E); restarts (B) |  |
-| 26 | Held: levels (H); abandon (G); stuck (F) |  |
+| 25 | **Broken**: reboot, relapse (J). Both are known issues. The rest held: excusal (M); vanish, figurehead (K); leap (I); restarts (B) |  |
+| 26 | Held: race (M); levels (L); abandon (G); stuck (F) |  |
 | 27 | Held: premature (K); hostile, stuck (F); staging (C) |  |
-| 28 | Held: wreck (G); amnesia, launder, void (E); damage (B) |  |
+| 28 | Held: ghosts (M); wreck (G); amnesia, launder, void (E); damage (B) |  |
 | 29 | Not checked: `-upgrades` was not run |  |
 | 30 | Held: haste (K); wreck (G); bitflip, perjury, encore (E) |  |
 | 31 | Not checked: crush, overload and bare were not run, since the cores were shared |  |
-| 32 | Held: levels, reshape, apprentice, decay, interregnum (H) | haunt was not run |
+| 32 | Held: levels, haunt, reshape, apprentice, decay, interregnum (L) | Run L was at level 2 |
 | 33 | **Broken**: in outcast (K), observers that are cut off show a revoked name their status. That is a known issue. The rest held: outcast, garble (K); grants, eavesdrop (F); revoke (C); usurp (B) |  |
 | 34 | Held: diameter (C) | Events only. Sessions and late copies were not checked |
 | 35 | Held: every run; interleave, garble (K) |  |
-| 36 | Held: levels (H); archive (C) |  |
+| 36 | Held: levels (L); archive (C) |  |
 | 37 | Held: overdue (K); lifetime, quotas (F) |  |
 | 38 | Held: batch (F) |  |
-| 39 | Held: levels (H) |  |
-| 40 | Held: reshape, apprentice, decay, interregnum (H) | haunt was not run, so no removed voter came back |
-| 41 | Held: levels (H) | Between 1.1.0 and 1.2.0. `-from 1` was not run |
+| 39 | Held: levels (L) | And in H |
+| 40 | Held: reshape, haunt, apprentice, decay, interregnum (L) | Run L was at level 2. H had all but haunt at level 3 |
+| 41 | Held: levels (L) | From 1.0.0 in L, and from 1.1.0 in H |
 | 42 | Held: every run |  |
-| 43 | Held: every run; detour (H) |  |
-| 44 | Held: laggard (I); detour (H) | For the name and the key |
+| 43 | Held: every run; detour (L) |  |
+| 44 | Held: detour (L); laggard (I) | For the name and the key |
 | 45 | Held: misuse (C) |  |
 | 46 | Held: grants (F) |  |
 | 47 | Held: misuse (C) |  |
 | 48 | Held: lifetime (F) |  |
 | 49 | Held: every run; misuse (C) |  |
 | 50 | Held: interleave, ambiguity (K); multiplex (F) |  |
-| 51 | Held: leap (I); standby (C) |  |
+| 51 | Held: shed (M); leap (I); standby (C) |  |
 | 52 | Held: every run | No clock was wrong |
-| 53 | Held: bloat, plant (K); hoard (G); heartbeat, siege (B) | collide was not run |
+| 53 | Held: bloat, plant (K); hoard (G); heartbeat, siege (B) | Chosen keys are barely checked |
 | 54 | Held: quotas (F) |  |
-| 55 | Held: stepback (G); twins (F) |  |
+| 55 | Held: race (M); stepback (G); twins (F) |  |
 | 56 | Held: abandon (G) |  |
 | 57 | Held: echo, garble (K); noreturn (G); probation (F) | At level 3. See run 325 for level 2 |
 | 58 | Held: echo (K); stepback (G) |  |
@@ -127,28 +130,28 @@ Each row names its episodes, and the latest run above that had them. *Every run*
 | 61 | Held: rehearse (B) |  |
 | 62 | Held: every run |  |
 | 63 | Held: retire (G); hostile (F) |  |
-| 64 | Held: plant, haste (K); levels (H); restarts (B) | No override was cut short |
+| 64 | Held: blackout (M); levels (L); plant, haste (K); restarts (B) | No override was cut short |
 | 65 | Not checked: the audit judges no time under 45 s. The service did resume: premature, vanish (K); triangle (C) |  |
-| 66 | Not checked: handover was not run |  |
-| 67 | Held: levels (H); parents, oldobserver, cramped (G); snatch, dawdle (C); damage (B) |  |
-| 68 | Held: figurehead (K); rot (C) |  |
+| 66 | Held: handover (M) |  |
+| 67 | Held: levels (L); parents, oldobserver, cramped (G); snatch, dawdle (C); damage (B) |  |
+| 68 | Held: diverge (M); figurehead (K); rot (C) |  |
 | 69 | Held: every run; perjury, encore (E) |  |
 | 70 | Held: bitflip, perjury, encore (E) |  |
-| 71 | Held: resolve (C) | No replica restarted just before it |
+| 71 | Held: resolve (M) | No replica restarted just before it |
 | 72 | Held: every run; linchpin (K); probes (F); margin (C) |  |
 | 73 | Held: bootstrap (F) |  |
 | 74 | Held: rotate (G) |  |
 | 75 | Held: every run; orphans (G) | No observer was hostile |
 | 76 | Held: spy (F); relays (C) |  |
-| 77 | Held: detour (H) | No observer was hostile |
+| 77 | Held: detour (L) | No observer was hostile |
 | 78 | Held: every run; interleave (K) |  |
 | 79 | Held: kafka (F) | The broker is a stand-in |
 | 80 | Held: backup (F); salvage (E) |  |
-| 81 | Not checked: no archive was spoilt. Sound ones passed `verify`, and restored exactly: levels (H); archive (C) |  |
+| 81 | Not checked: no archive was spoilt. Sound ones passed `verify`, and restored exactly: levels (L); archive (C) |  |
 | 82 | Held: backup (F) | For receipts and old replicas. Revocations were not checked |
 | 83 | Not checked: the audit has rules of its own |  |
 | 84 | Held: diameter (C) | Events only |
-| 85 | Held: vouch (E) | With three voters. An empty fourth disk was not tried |
+| 85 | Held: vouch (M) | With three voters. An empty fourth disk was not tried |
 | 86 | Not checked: no backup was taken from a replica with spoilt memory |  |
 | 87 | Held: noreturn (G) | Through crashes. Not across a restore |
 | 88 | Held: duel (C) |  |
