@@ -47,8 +47,9 @@ So one pass of collide is weak evidence. Nothing was planted for the roll from 1
 | L | 790ccdf | `-seed 336 -rate 500 -accounts 6000 -changes 3` | 367,310 | Passed: from 1.0.0 to level 2, and twelve changes of voters at that level |
 | M | bb8f98e | `-seed 335 -rate 500 -accounts 4000 -only blackout,ghosts,diverge,migration,race,behind,shed,excusal,vouch,resolve,handover` | 382,713 | Passed |
 | | bb8f98e | `-seed 338 -rate 300 -accounts 1000 -only heartbeat`, by the framed protocol | 3,586 | Passed, **but so did the same at 1ae3293** (seed 339, 3,475 commands), so it proves nothing. Its burst was probably cleared too soon, and now expires all at once. That form has not been run. The evidence for a reused key is run B, with the form that failed at 1ae3293 |
+| N | 548f3f7 | `-seed 337 -rate 300 -accounts 1000 -only collide` | 2,990 | Passed, with 1.2 million calls to its own cluster |
 
-The runs had 97 of the 130 episodes. These were not run on the mended code: bare, bystanders, collide, crowd, crush, deluded, downgrade, feeder, flap, idle, late, mend, namesake, neighbours, oldhost, oldmajority, overload, phantom, queue, quorum, relay, retreat, rewind, rolling, snapshot, stammer, stranded, sweep, tangle, tumult, unsweep, unwind, upgrade. Nor were `-upgrades` and `-cluster`.
+The runs had 98 of the 130 episodes. These were not run on the mended code: bare, bystanders, crowd, crush, deluded, downgrade, feeder, flap, idle, late, mend, namesake, neighbours, oldhost, oldmajority, overload, phantom, queue, quorum, relay, retreat, rewind, rolling, snapshot, stammer, stranded, sweep, tangle, tumult, unsweep, unwind, upgrade. Nor were `-upgrades` and `-cluster`.
 
 ## Findings
 
@@ -63,7 +64,7 @@ The runs had 97 of the 130 episodes. These were not run on the mended code: bare
 
 ## Verdicts
 
-Each row names its episodes, and the latest run above that had them. *Every run* means a check of the whole history, which no episode is needed for.
+Each row names its episodes, and the latest run above that had them. *Every run* means a check of the whole history, which needs no episode of its own, and held in all but the failures above.
 
 | | Verdict | Limits of the check |
 |--:|---|---|
@@ -119,7 +120,7 @@ Each row names its episodes, and the latest run above that had them. *Every run*
 | 50 | Held: interleave, ambiguity (K); multiplex (F) |  |
 | 51 | Held: shed (M); leap (I); standby (C) |  |
 | 52 | Held: every run | No clock was wrong |
-| 53 | Held: bloat, plant (K); hoard (G); heartbeat, siege (B) | Chosen keys are barely checked |
+| 53 | Held: collide (N); bloat, plant (K); hoard (G); heartbeat, siege (B) | Chosen keys are barely checked |
 | 54 | Held: quotas (F) |  |
 | 55 | Held: race (M); stepback (G); twins (F) |  |
 | 56 | Held: abandon (G) |  |
