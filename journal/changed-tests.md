@@ -491,3 +491,47 @@ Five lines were added after its last step, which failed until `feed --archive` c
 It twice waits for an archive whose status ends with a lag under two seconds, and so has no trouble. Since the status gained `by` after the lag, neither pattern could match.
 Both now require `by` there, and still allow no trouble. No limit, timing or load changed.
 **Review:** as strict. The bound on the lag is the same, and `trouble`, which stands between the two fields, still prevents a match.
+
+## Release 1.2.0
+
+Someone who had not made the change reviewed each of these, and someone else again reviewed the reviewers' own edits. Many reviews were by reading alone. The entry of each bug says how its first reproduction was changed.
+
+**Easier than before.** Each follows from a promise that was given up, or from an open bug.
+
+| Change | Why | Review |
+|---|---|---|
+| The simulator's `lastOutage` closes the connections of the voter that it loses | [A silent death is no longer excused](bug-price-of-an-excusal.md) | Weaker by design. `machine-dies-in-silence.txt` has the other side |
+| The simulator's operator stops a removed voter that is `outlived`, in place of one that is `forsaken` | One peer's word no longer removes a voter, which is [an open bug](bug-removed-voter-runs-on.md) | An easing for that case, which the reviewer narrowed. The old excuse is gone, and so is the audit's |
+
+**Changed after they failed, since the test was wrong.**
+
+| Change | Why | Review |
+|---|---|---|
+| The oracle checks a snapshot against its own history, and requires the replica to part if the new one lacks it | Seed 2 of `TestRecklessVouchesNeverReuseAName` blamed a voter that parted 6 ms later, as it should | The old check was wrong. The new one does not fire if the boot dies within 100 ms |
+| The simulator repeats the evidence of a voter's end for two seconds | Five new seeds of `TestOutages` lost the only report, where the transport makes many | Faithful to the transport. No limit or seed changed |
+| `checkFinal` names a snapshot by its own era | A snapshot may reach the disk before the log's history | It also eased the check of logs, so the reviewer added one for that |
+| `TestDamageNeverYieldsWrongData` allows a shorter log after a clean close, if the disk reports certain damage | The sound part of a log is now kept | As strict about silence. The rest must now be readable, and the doubt must begin within it |
+| `s3.txtar` and `kcat.txtar` expect a new field and a new header | The status and the records gained them | As strict |
+
+**They required the bug, and now forbid it.** All were found stricter: `override-cut-short.txt` (its second vouch moved to `override-cut-short-is-run-again.txt`), `mistaken-vouch-loses-a-voter.txt`,
+`TestAnArchiveHoldsTheLogUntilItIsRetired`, the codec's `checkWire`, `FuzzNews`, and the audit's `mustRetire`.
+
+**Their set-up follows a new rule.** All were found as strict.
+
+- `vouch` and `resolve` gained `--accept-loss` or `--force` in `override`, `bootstrapped`, `damage`, `damaged-logs`, `empty-volumes`, `excused`, `failed-log`, `flipped-bit`, `missed-override`, `mistaken-vouch`, `vouch`, `feed`, `resolve` and `new-history`, and in the audit.
+  The story verbs `vouch` and `resolve` accept the loss unless told otherwise, and the oracle is not told that they did.
+- `rulebook relays '*'` comes first in `bootstrapped`, `mistaken-vouch`, `caller-names`, `observers`, `permissions`, `revoke` and `relays`, and in the drill and the audit.
+- Five stories and `sendAway` forge the evidence that a voter has ended, where silence was enough: `pardon`, `excused-voter-returns-to-three`, `uncommitted-excusal`, `readmitted-when-another-leaves` and `readmission-not-known-committed`.
+  `price-of-an-excusal.txt` and `excused.txtar` stop the voter. Their planted bugs are still caught.
+- Readers name their history in `testFeed`, in the test of a cut-off replica's revocations, and in three of the audit's episodes. `console.txtar` gives `--records`.
+- The audit's `lifetime` begins its keys a minute earlier, and fails unless one expires. That is stricter.
+- Lanterna's tests, the model's and the replay's generator follow the new RULES.md. The reviewer restored two checks that `TestSessionsAreForgotten` had lost. `schedule.txtar` expects its warning in a new form.
+- The planted bugs `waived-on-append`, `waived-while-readmitted`, `roll-overtakes-a-vouch` and `old-evidence` quote the new code, and `yield-to-a-higher-era` has a new story.
+- The tests of `table`, `kept`, the server's lines, the transport's news and the list of voters follow changed signatures. `sdktest` runs at the highest level.
+
+**Made steady, or wider.** All were found as strict or stricter.
+
+- The story verb `upgrade` waits for the activation. `skew` also takes minutes. `log-rots-while-running.txt`, `resolve-begins-a-history.txt` and `chosen-replays-wrongly.txt` check more.
+- `TestAClusterIsDestroyedAndRestored` has its module compiled before the load. `roll.txtar` builds the old release without `-trimpath`. The archive's tests compile the rules once.
+- The machine's histories and fuzzers, and the sandbox's, also run at level 3.
+- Reviewers restored two time limits that the project's copies of reproductions had lost, in `backup-leaves-frozen.txtar` and `flipped-voters-file.txtar`, and one step of `full-quota.txtar`.
