@@ -156,7 +156,10 @@ type Command struct {
 	// Goes with JSON. The reply's 64-bit integers are strings, which JavaScript does not round.
 	IntegersAsStrings bool `protobuf:"varint,9,opt,name=integers_as_strings,json=integersAsStrings,proto3" json:"integers_as_strings,omitempty"`
 	// Only a voter may set this, when it passes on the call of another.
-	Caller        string `protobuf:"bytes,10,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller string `protobuf:"bytes,10,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Goes with a deadline and no lifetime. The sender made up the id, and every copy has this same
+	// deadline. So the receipt does without the extra minute, and kept_until holds only for such copies.
+	FixedDeadline bool `protobuf:"varint,11,opt,name=fixed_deadline,json=fixedDeadline,proto3" json:"fixed_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +262,13 @@ func (x *Command) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *Command) GetFixedDeadline() bool {
+	if x != nil {
+		return x.FixedDeadline
+	}
+	return false
 }
 
 // Answer is the result of a command that was ordered, saved and attested.
@@ -4926,7 +4936,7 @@ var File_rulebook_proto protoreflect.FileDescriptor
 
 const file_rulebook_proto_rawDesc = "" +
 	"\n" +
-	"\x0erulebook.proto\x12\vrulebook.v1\"\xa0\x02\n" +
+	"\x0erulebook.proto\x12\vrulebook.v1\"\xc7\x02\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x1c\n" +
@@ -4938,7 +4948,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bsequence\x18\b \x01(\x04R\bsequence\x12.\n" +
 	"\x13integers_as_strings\x18\t \x01(\bR\x11integersAsStrings\x12\x16\n" +
 	"\x06caller\x18\n" +
-	" \x01(\tR\x06caller\"\xb9\x02\n" +
+	" \x01(\tR\x06caller\x12%\n" +
+	"\x0efixed_deadline\x18\v \x01(\bR\rfixedDeadline\"\xb9\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +

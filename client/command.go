@@ -95,7 +95,8 @@ type Answer struct {
 	History string
 	Version uint32 // that ran the command
 	Time    time.Time
-	// KeptUntil is the time before which the same id may be sent again, and will not run again. It is zero if there was no id.
+	// KeptUntil is the time before which the same id may be sent again, and will not run again.
+	// It is zero if there was no id, or if the client chose the id and there was no Lifetime.
 	KeptUntil time.Time
 	Outcome   Outcome
 	Reason    string // why it was declined, or failed
@@ -157,7 +158,7 @@ type Error struct {
 	// Retryable is set if the same command may succeed later.
 	Retryable bool `json:"retryable"`
 	// Unknown is set if the command may have run, or may yet. Sending it again
-	// under the same id before its deadline tells which. If it is not set, nothing
+	// with the ID and Deadline below, before that time, tells which. If it is not set, nothing
 	// that this call sent has changed anything, or ever will.
 	Unknown bool `json:"unknown"`
 	// Index is set if the command was ordered and then refused.

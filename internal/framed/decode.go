@@ -71,6 +71,8 @@ func (d *decoder) command(b []byte, c *api.Command) error {
 			c.Deadline = int64(r.number)
 		case 7<<3 | varint:
 			c.LifetimeSeconds = uint32(r.number)
+		case 11<<3 | varint:
+			c.FixedDeadline = r.number != 0
 		default:
 			r.leaveTo(c)
 		}

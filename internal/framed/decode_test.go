@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	usualCommand = &api.Command{Tag: 900, Method: "charge", Arguments: make([]byte, 26), Id: make([]byte, 16), Deadline: 1 << 60, LifetimeSeconds: 300}
+	usualCommand = &api.Command{Tag: 900, Method: "charge", Arguments: make([]byte, 26), Id: make([]byte, 16), Deadline: 1 << 60, LifetimeSeconds: 300, FixedDeadline: true}
 	usualAnswer  = &api.Answer{Tag: 900, Index: 1 << 30, Version: 2, Time: 1 << 60, Outcome: 2, Reason: "no", Reply: make([]byte, 12), KeptUntil: 1 << 61}
 )
 

@@ -21,6 +21,9 @@ var undatable = &api.Refusal{
 // date gives a deadline to a call that has an id and none, and so to every copy that is made of it later.
 // It refuses a call that may have lain unread for long. Nothing tells which of those behind it are new, so the connection ends.
 func (s *Server) date(from *conn, c *api.Command) *api.Refusal {
+	if c.Deadline != 0 && !c.FixedDeadline {
+		c.LifetimeSeconds = max(c.LifetimeSeconds, 1) // a copy may have a later deadline, and only a life gets grace
+	}
 	if len(c.Id) == 0 || c.Deadline != 0 {
 		return nil
 	}
@@ -32,14 +35,6 @@ func (s *Server) date(from *conn, c *api.Command) *api.Refusal {
 	c.LifetimeSeconds = cmp.Or(c.LifetimeSeconds, uint32(api.KeyLife/time.Second))
 	c.Deadline = now.Add(min(time.Duration(c.LifetimeSeconds)*time.Second, protocol.ArrivalWait)).UnixNano()
 	return nil
-}
-
-// askForGrace gives a lifetime to a call that has only a deadline, since a copy of it may come with a later one.
-// The framed protocol does without: there such calls are the Go client's, whose ids nobody else sends, and grace would double their receipts.
-func askForGrace(c *api.Command) {
-	if c.Deadline != 0 {
-		c.LifetimeSeconds = max(c.LifetimeSeconds, 1)
-	}
 }
 
 // identify gives a command the id, deadline and life of a call that has been dated.

@@ -1,12 +1,12 @@
 package server_test
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -48,13 +48,47 @@ func TestADeadlineOnAGRPCStreamIsEnoughForGrace(t *testing.T) {
 
 func TestADeadlineInTheFramedProtocolIsEnoughForGrace(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, `sent before kept_until ran again`) {
-		return
-	}
 	cluster := servertest.Start(t, true, "a")
 	conn := dialFramed(t, cluster, "caller")
 	checkCopyWithALaterDeadline(t, cluster.Replicas[0], func(c *api.Command) *api.Answer {
 		conn.send(&api.Commands{Commands: []*api.Command{c}})
 		return conn.await(t, func(m *api.Answers) bool { return len(m.Answers) > 0 }).Answers[0]
 	})
+}
+
+// Grace would double the receipts of the ids that the Go client chooses. They get none, and so no time is promised for them.
+func TestTheGoClientsOwnIDsGetNoGrace(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, true, "a")
+	config, err := client.Load(filepath.Join(cluster.Dir, "caller"))
+	must(t, err)
+	attempts := make(chan client.Attempt, 1)
+	config.OnAttempt = func(a client.Attempt) {
+		if a.Tag != nil && a.Err == nil {
+			attempts <- a
+		}
+	}
+	c, err := client.New(config)
+	must(t, err)
+	defer c.Close()
+
+	pay := client.Command{Method: "add", Args: servertest.Change{Account: "ann", Amount: 5}, Tag: "first"}
+	var first client.Answer
+	servertest.Eventually(t, "a command runs in time", func() bool {
+		pay.Deadline = cluster.Replicas[0].Node.Now().Add(time.Second)
+		first, err = c.Do(t.Context(), pay)
+		return err == nil
+	})
+	if !first.KeptUntil.IsZero() {
+		t.Errorf("an id without grace is said to be kept until %v", first.KeptUntil)
+	}
+	other := client.Command{Method: "add", Args: servertest.Change{Account: "bob"}}
+	servertest.Eventually(t, "the deadline has passed", func() bool {
+		a, err := c.Do(t.Context(), other)
+		return err == nil && a.Time.Sub(pay.Deadline) > 2*time.Second
+	})
+	other.ID = (<-attempts).ID
+	if _, err := c.Do(t.Context(), other); err != nil {
+		t.Errorf("the receipt outlasted its deadline: %v", err)
+	}
 }
