@@ -7,8 +7,13 @@ Both were run against the rules, with no receipt for the copy.
 Stray reports came with [the fix for late requests](bug-late-diameter-requests.md). Before it, this one was declined, and charged only if a copy came.
 In the second, a receipt lasts from when the request ran, but the rules take it to last from the request's date.
 
-**Fix.** None yet, and none was tried. A stray report could be remembered as a session whose earlier numbers are missing. For the second, the gateway's page asks for a clock that is right.
+**Fix.** The first is fixed. A session keeps `prior`, the account's `dated` when it opened, and declines as `too_late` a request that is past its receipt and no newer than that. This also covers a session that was forgotten and opened again.
+Remembering a stray report as a session with its earlier numbers missing was rejected: those may have run before the session was forgotten.
 
-**Test.** `TestADatedReportThatOvertookItsInitialRequestIsChargedOnce` and `TestAnEventFromAFastClockIsChargedOnce`, which are expected to fail.
+The second is open, and the gateway's page asks for a clock that is right. Three fixes were weighed, and none was built. Refusing a date in the future leaves the usage uncharged.
+Noting when `dated` last rose protects only an account that has been idle since. Noting how far ahead a date has been lets one fast clock have the requests of right ones refused.
+What is left to try is for the gateway to keep the receipt until `kept` after the request's date.
 
-**Cost.** None.
+**Test.** `TestADatedReportThatOvertookItsInitialRequestIsChargedOnce`, which failed before the fix, and `overtake` in the history that compares the tariff with the model. `TestAnEventFromAFastClockIsChargedOnce` is expected to fail.
+
+**Cost.** One more field in each stored session, and in the reply of `account`. A report that first arrives after its receipt would have gone is refused if, before its session opened, the account ran a request that was no older. Speed was not measured.

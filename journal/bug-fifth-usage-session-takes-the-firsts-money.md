@@ -6,7 +6,7 @@
 
 **Cause.** RULES.md has a fifth `usage` reservation (a 65th, if the account is pooled) take the place of the oldest, which it presumes lost.
 
-**Fix.** Not tried. Declining the fifth would close it. That changes RULES.md, the tariff and the model, and the tests and workloads that rely on the eviction.
+**Fix.** Not tried. Declining the fifth would close it. That changes RULES.md, the tariff and the model, and the tests and workloads that rely on the eviction: `TestAFifthSessionReplacesTheLongestSilent` and `TestTheOldestReservationMakesWay` require it.
 
 **Test.** `TestAFifthUsageSessionIsNotGrantedTheFirstOnesMoney` is expected to fail.
 

@@ -5,8 +5,12 @@
 **Cause.** RULES.md. An entry's `part` is a hash of the services that it names, and it draws only on reservations of the same part or of the whole group. So the report finds none, and its own reservation keeps it from the bundle.
 Parts came with [the fix for two services of one group](bug-gy-grants-exceed-balance-in-one-rating-group.md), whose fault was the more common.
 
-**Fix.** None yet, and none was tried. An entry with no reservation of its own or of its whole group could draw on the group's others. That changes RULES.md, the tariff and the model.
+**Fix.** An entry with no reservation of its own or of its whole group draws on the group's others, but for those that another entry of the request names.
 
-**Test.** `TestAReportOnOneServiceDrawsOnTheGrantToSeveral`, which is expected to fail.
+One case is open. A hash does not tell which services a grant was made to, so the entry may draw on the grant of a service that reports later, and that one then goes short.
+Letting every entry go on to the group's others was rejected, since a service that overran its grant would take its neighbour's cover. An exact fix needs the services themselves in the request and the reservation.
 
-**Cost.** None.
+**Test.** `TestAReportOnOneServiceDrawsOnTheGrantToSeveral`, which failed before the fix, `TestAReportOnOneServiceLeavesAnotherEntrysGrantAlone`, and `overtake` in the history that compares the tariff with the model.
+`TestAReportOnOneServiceLeavesASilentServicesGrantAlone` is expected to fail.
+
+**Cost.** Usage that had no grant at all can now take the cover of another service in its group. Speed was not measured.

@@ -114,6 +114,8 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 			}
 		} else if reason := s.place(args.Number); reason != "" {
 			return nil, reason
+		} else if c.mayBeCopy(a, args) && args.Made <= s.Prior {
+			return nil, "too_late"
 		}
 	case c.mayBeCopy(a, args):
 		return nil, "too_late"
@@ -125,13 +127,13 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 	case !list.makeRoom(a.creditLimit(), c.now):
 		return nil, "too_many_sessions"
 	default:
-		opened = true
+		s.Prior, opened = a.dated, true
 	}
 	s.Heard, s.Closed = c.now, s.Closed || args.Kind == "termination"
 
 	draws := make([]draw, len(entries))
 	for i, e := range entries {
-		draws[i] = a.drawFor(&s, args.Number, e)
+		draws[i] = a.drawFor(&s, args.Number, e, entries)
 	}
 	a.releaseFor(s, args.Number, entries)
 	for i, e := range entries {
@@ -158,7 +160,7 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 }
 
 // drawFor draws what an entry of the request with this number has used.
-func (a *account) drawFor(s *Session, number uint32, e entry) draw {
+func (a *account) drawFor(s *Session, number uint32, e entry, entries []entry) draw {
 	n := e.used
 	if e.service == data {
 		n = s.kilobytes(e.used)
@@ -174,15 +176,22 @@ func (a *account) drawFor(s *Session, number uint32, e entry) draw {
 		return a.draw(e.terms, n, withPart(e.part))
 	case e.part == 0:
 		return a.draw(e.terms, n, candidate)
+	case slices.ContainsFunc(a.reservations, withPart(0)):
+		return a.draw(e.terms, n, withPart(0))
 	}
-	return a.draw(e.terms, n, withPart(0))
+	return a.draw(e.terms, n, func(r reservation) bool { return candidate(r) && !names(entries, r) })
+}
+
+// names reports whether some entry has a reservation's group and part.
+func names(entries []entry, r reservation) bool {
+	return slices.ContainsFunc(entries, func(e entry) bool { return e.group == r.Group && e.part == r.Part })
 }
 
 // releaseFor ends the reservations that a request has reported on, and removes those that no other may still report on.
 func (a *account) releaseFor(s Session, number uint32, entries []entry) {
 	a.reservations = slices.Clone(a.reservations)
 	for i, r := range a.reservations {
-		reported := r.Number <= number && slices.ContainsFunc(entries, func(e entry) bool { return e.group == r.Group && e.part == r.Part })
+		reported := r.Number <= number && names(entries, r)
 		if s.owns(r) && (s.Closed || reported) {
 			a.reservations[i].Ended = true
 		}

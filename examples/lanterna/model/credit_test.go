@@ -173,6 +173,22 @@ func TestADatedRequestIsChargedOnce(t *testing.T) {
 	s.same(len(s.account("a").Sessions), 0)
 }
 
+func TestAReportThatOvertookItsSessionIsChargedOnce(t *testing.T) {
+	s := newStory(t)
+	report := dated(noon, cc("update", 1, 1, texts(1, 0)))
+	s.do(&TopupArgs{"a", 1e6}, report, dated(noon-1, cc("initial", 1, 0)), dated(noon+1, cc("update", 1, 2)))
+	s.now += 300
+	s.declines(report, "too_late")
+}
+
+func TestAReportDrawsOnAGrantToSeveralServices(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 80_000}, cc("initial", 1, 0, ServiceUse{1, "sms", 0, 2, 78}))
+	abroad := cc("termination", 1, 1, ServiceUse{1, "sms", 1, 0, 7})
+	abroad.Zone = "world"
+	s.ok(abroad, granted(40_000, 40_000, Grant{}))
+}
+
 func TestASessionThatGetsNothingIsNotOpened(t *testing.T) {
 	s := newStory(t)
 	s.declines(cc("initial", 1, 0, texts(0, 0), octets(0, 1)), "insufficient_funds")

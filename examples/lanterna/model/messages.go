@@ -213,6 +213,7 @@ type Session struct {
 	Spare   int64  `json:"spare"`   // octets paid for and not yet used
 	Heard   int64  `json:"heard"`
 	Closed  bool   `json:"closed"`
+	Prior   int64  `json:"prior"` // the account's Dated when it was opened
 }
 
 // ProvisionArgs opens up to 32 numbered accounts with made-up subscribers.

@@ -54,8 +54,30 @@ func (r *recorder) tradeCredit() {
 			r.request(g.next())
 		}
 	}
+	r.overtake(firstAccount + 2)
 	r.crowd(firstAccount+1, 32)
 	r.crowd(firstAccount+pooledEvery, 256)
+}
+
+// overtake makes sessions whose first reports arrive before their initial requests, and again later.
+// Their services share a group, and are seldom reported on as they were granted.
+func (r *recorder) overtake(number uint64) {
+	g, account := &r.gateway, strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e9})
+	for range 8 {
+		id, requests := g.Uint64(), make([]*model.CreditControlArgs, 8)
+		for i := range requests {
+			requests[i] = &model.CreditControlArgs{Account: account, Kind: "update", Session: id, Number: uint32(i), Made: r.now/int64(time.Second) + int64(i), Kept: 300}
+			for range 1 + g.IntN(3) {
+				use := model.ServiceUse{Group: 1, Part: g.Uint64N(6), Service: oneOf(g.customers, "voice", "voice", "sms"), Used: 1 + g.Int64N(9), Want: 20}
+				requests[i].Services = append(requests[i].Services, use)
+			}
+		}
+		requests[0].Kind = "initial"
+		r.request(requests[1], requests[0], requests[3], requests[4], requests[5], requests[6])
+		r.now += int64(oneOf(g.customers, 300*time.Second, 301*time.Second, 310*time.Second))
+		r.request(requests[1], requests[2], requests[7], requests[7])
+	}
 }
 
 // crowd opens more sessions than an account may hold, and then tries again as the first fall silent.
