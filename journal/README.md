@@ -127,7 +127,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [A cut-off replica gave a revoked caller the feed and every record](bug-cut-off-replica-gives-records-to-revoked.md)
 - [A voter that lagged answered calls while it was cut off from every other voter](bug-cut-off-voter-answers.md)
 - [In two ways, a Diameter request with an Event-Timestamp is charged twice](bug-dated-request-is-charged-twice.md)
-- [A stream's command with a deadline and no lifetime runs again, if a timely copy has a later deadline](bug-deadline-alone-gets-no-grace.md)
+- [A stream's command with a deadline and no lifetime ran again, if a timely copy had a later deadline](bug-deadline-alone-gets-no-grace.md)
 - [`upgrade --dry-run` passed upgrades that were then refused](bug-dry-run-passes-a-refused-upgrade.md)
 - [A voter whose process had ended was never excused, if the leader had started since](bug-evidence-lost-in-a-restart.md)
 - [After a power cut, an excused voter that showed itself for a moment stopped the cluster](bug-excused-voter-shows-up-after-a-power-cut.md)

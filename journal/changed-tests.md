@@ -511,6 +511,7 @@ Someone who had not made the change reviewed each of these, and someone else aga
 | The simulator repeats the evidence of a voter's end for two seconds | Five new seeds of `TestOutages` lost the only report, where the transport makes many | Faithful to the transport. No limit or seed changed |
 | `checkFinal` names a snapshot by its own era | A snapshot may reach the disk before the log's history | It also eased the check of logs, so the reviewer added one for that |
 | `TestDamageNeverYieldsWrongData` allows a shorter log after a clean close, if the disk reports certain damage | The sound part of a log is now kept | As strict about silence. The rest must now be readable, and the doubt must begin within it |
+| The scripts' `pause` waits until the process has stopped | On a busy machine `frozen-gateway.txtar` got an answer. We infer that its event was read before the signal took hold | REVIEW |
 | `s3.txtar` and `kcat.txtar` expect a new field and a new header | The status and the records gained them | As strict |
 
 **They required the bug, and now forbid it.** All were found stricter: `override-cut-short.txt` (its second vouch moved to `override-cut-short-is-run-again.txt`), `mistaken-vouch-loses-a-voter.txt`,
@@ -533,5 +534,6 @@ Someone who had not made the change reviewed each of these, and someone else aga
 
 - The story verb `upgrade` waits for the activation. `skew` also takes minutes. `log-rots-while-running.txt`, `resolve-begins-a-history.txt` and `chosen-replays-wrongly.txt` check more.
 - `TestAClusterIsDestroyedAndRestored` has its module compiled before the load. `roll.txtar` builds the old release without `-trimpath`. The archive's tests compile the rules once.
+- The audit's checker counts repeated upgrades to one module as one step of a rollback, where it would have required the bug. Its roll also starts from 1.1.0.
 - The machine's histories and fuzzers, and the sandbox's, also run at level 3.
 - Reviewers restored two time limits that the project's copies of reproductions had lost, in `backup-leaves-frozen.txtar` and `flipped-voters-file.txtar`, and one step of `full-quota.txtar`.

@@ -100,7 +100,19 @@ func pause(ts *testscript.TestScript, negated bool, names []string) {
 		signal = syscall.SIGCONT
 	}
 	for _, name := range names {
-		ts.Check(running(ts)[name].Process.Signal(signal))
+		process := running(ts)[name].Process
+		if ts.Check(process.Signal(signal)); !negated {
+			awaitStop(ts, process.Pid)
+		}
+	}
+}
+
+// awaitStop waits for all the threads of a process that was not paused already. On a busy machine they run on for a while after the signal.
+func awaitStop(ts *testscript.TestScript, pid int) {
+	var status syscall.WaitStatus
+	_, err := syscall.Wait4(pid, &status, syscall.WUNTRACED, nil)
+	if ts.Check(err); status.Exited() || status.Signaled() {
+		ts.Fatalf("process %d had ended before it was paused", pid)
 	}
 }
 
