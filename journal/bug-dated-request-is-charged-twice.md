@@ -17,3 +17,6 @@ What is left to try is for the gateway to keep the receipt until `kept` after th
 **Test.** `TestADatedReportThatOvertookItsInitialRequestIsChargedOnce`, which failed before the fix, and `overtake` in the history that compares the tariff with the model. `TestAnEventFromAFastClockIsChargedOnce` is expected to fail.
 
 **Cost.** One more field in each stored session, and in the reply of `account`. A report that first arrives after its receipt would have gone is refused if, before its session opened, the account ran a request that was no older. Speed was not measured.
+
+**Attack.** An independent reviewer sent the requests of seven sessions in 30 random orders, with copies after their receipts had gone, and none was charged twice.
+That is now `TestDatedRequestsInAnyOrderAreChargedAtMostOnce`, which fails on the rules from before the fix. It uses a right clock and no gateway.

@@ -23,3 +23,5 @@ At level 3 that load fills the quota with receipts of about 600 bytes, where it 
 So where such clients use much of the quota, upgrade them or raise the quota before raising the level. The minute never moves a receipt to the small quota.
 
 **Attack.** An independent reviewer read the first fix, for gRPC, ran nothing, and found nothing.
+Another read the second fix: the front door, operators' commands, sequences, calls that are passed on, and calls that the client encodes again. They ran the server's tests of grace and deadlines, and the roll from 1.1.0 and back under load, and found nothing.
+They did not measure the receipts, or send a late copy at level 2.

@@ -10,3 +10,5 @@ One that is older than its whole reservation still carries its grant, for 1 s, s
 **Test.** `old-grant.txtar` in `TestCopiesThatWait` (`long`), which failed without the fix.
 
 **Cost.** After such an answer the network reports sooner.
+
+**Attack.** An independent reviewer read the fix and ran nothing against it. They noted what it admits: a copy that is answered after 300 s carries a grant of 1 s that has no cover.

@@ -11,3 +11,5 @@ A removed voter's key at its old address could do the same to a replica on an em
 
 **Cost.** A halted replica that restarts must hear the names again, and obeys a revoked operator if it then [reaches no voter](bug-revoked-name-at-a-replica-that-reaches-nobody.md). `rulebook revoke` names it as one that has not confirmed.
 A false word still turns a name away while the replica does not serve. A restart ends that, if the speaker has gone. No format changes.
+
+**Attack.** Nobody has attacked this fix.

@@ -14,3 +14,6 @@ Letting every entry go on to the group's others was rejected, since a service th
 `TestAReportOnOneServiceLeavesASilentServicesGrantAlone` is expected to fail.
 
 **Cost.** Usage that had no grant at all can now take the cover of another service in its group. Speed was not measured.
+
+**Attack.** An independent reviewer ran two more cases against the rules. One report on two services that had a grant each is now paid, and was not before.
+The open case needs no third service: if one of two that share a grant reports and gets its own, the other's report draws on that newer grant first, and some usage goes unpaid. Twice as much did before the fix.

@@ -9,3 +9,5 @@
 **Test.** `TestACallerGathersFewVitalsAtOnce`, which failed without the fix.
 
 **Cost.** A caller's ninth request at once is refused as `overloaded`.
+
+**Attack.** Nobody has attacked this fix.

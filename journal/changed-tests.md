@@ -511,7 +511,7 @@ Someone who had not made the change reviewed each of these, and someone else aga
 | The simulator repeats the evidence of a voter's end for two seconds | Five new seeds of `TestOutages` lost the only report, where the transport makes many | Faithful to the transport. No limit or seed changed |
 | `checkFinal` names a snapshot by its own era | A snapshot may reach the disk before the log's history | It also eased the check of logs, so the reviewer added one for that |
 | `TestDamageNeverYieldsWrongData` allows a shorter log after a clean close, if the disk reports certain damage | The sound part of a log is now kept | As strict about silence. The rest must now be readable, and the doubt must begin within it |
-| The scripts' `pause` waits until the process has stopped | On a busy machine `frozen-gateway.txtar` got an answer. We infer that its event was read before the signal took hold | REVIEW |
+| The scripts' `pause` waits until the process has stopped | On a busy machine `frozen-gateway.txtar` got an answer. We infer that its event was read before the signal took hold | Stricter, and the inference holds. On crowded cores 16 of 96 events were answered without the wait, each read before the gateway stopped, and none of 96 with it. No script pauses twice or through a wrapper. The audit's `bystanders` still allows the signal 200 ms. One later run failed in another way, and is unexplained: the connection closed, yet the event was charged. 48 repeats did not show it, and the script now prints the gateway's log |
 | `s3.txtar` and `kcat.txtar` expect a new field and a new header | The status and the records gained them | As strict |
 
 **They required the bug, and now forbid it.** All were found stricter: `override-cut-short.txt` (its second vouch moved to `override-cut-short-is-run-again.txt`), `mistaken-vouch-loses-a-voter.txt`,
@@ -527,6 +527,7 @@ Someone who had not made the change reviewed each of these, and someone else aga
 - Readers name their history in `testFeed`, in the test of a cut-off replica's revocations, and in three of the audit's episodes. `console.txtar` gives `--records`.
 - The audit's `lifetime` begins its keys a minute earlier, and fails unless one expires. That is stricter.
 - Lanterna's tests, the model's and the replay's generator follow the new RULES.md. The reviewer restored two checks that `TestSessionsAreForgotten` had lost. `schedule.txtar` expects its warning in a new form.
+- The replay's generator gains `overtake`, which shifts its random history, and must still meet every state. The framed protocol's usual command also sets `fixed_deadline`. Three tests are no longer expected to fail. By reading, all are as strict or stricter.
 - The planted bugs `waived-on-append`, `waived-while-readmitted`, `roll-overtakes-a-vouch` and `old-evidence` quote the new code, and `yield-to-a-higher-era` has a new story.
 - The tests of `table`, `kept`, the server's lines, the transport's news and the list of voters follow changed signatures. `sdktest` runs at the highest level.
 
