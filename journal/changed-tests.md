@@ -511,7 +511,7 @@ Someone who had not made the change reviewed each of these, and someone else aga
 | The simulator repeats the evidence of a voter's end for two seconds | Five new seeds of `TestOutages` lost the only report, where the transport makes many | Faithful to the transport. No limit or seed changed |
 | `checkFinal` names a snapshot by its own era | A snapshot may reach the disk before the log's history | It also eased the check of logs, so the reviewer added one for that |
 | `TestDamageNeverYieldsWrongData` allows a shorter log after a clean close, if the disk reports certain damage | The sound part of a log is now kept | As strict about silence. The rest must now be readable, and the doubt must begin within it |
-| The scripts' `pause` waits until the process has stopped | On a busy machine `frozen-gateway.txtar` got an answer. We infer that its event was read before the signal took hold | Stricter, and the inference holds. On crowded cores 16 of 96 events were answered without the wait, each read before the gateway stopped, and none of 96 with it. No script pauses twice or through a wrapper. The audit's `bystanders` still allows the signal 200 ms. One later run failed in another way, and is unexplained: the connection closed, yet the event was charged. 48 repeats did not show it, and the script now prints the gateway's log |
+| The scripts' `pause` waits until the process has stopped | On a busy machine `frozen-gateway.txtar` got an answer. We infer that its event was read before the signal took hold | Stricter, and the inference holds. On crowded cores 16 of 96 events were answered without the wait, each read before the gateway stopped, and none of 96 with it. No script pauses twice or through a wrapper. The audit's `bystanders` still allows the signal 200 ms. One later run closed the connection, yet charged the event. The shell that had started it ended during the pause. Done on purpose, that dropped the connections of six frozen gateways of six, so we infer that it woke and ended that one. 147 undisturbed runs passed. The script now prints the gateway's log |
 | `s3.txtar` and `kcat.txtar` expect a new field and a new header | The status and the records gained them | As strict |
 
 **They required the bug, and now forbid it.** All were found stricter: `override-cut-short.txt` (its second vouch moved to `override-cut-short-is-run-again.txt`), `mistaken-vouch-loses-a-voter.txt`,
