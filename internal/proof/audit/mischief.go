@@ -100,7 +100,7 @@ func (a *audit) heartbeat() {
 		asks := &api.Commands{}
 		for key := range count {
 			id := client.KeyID(fmt.Sprint(round, "-", first+key))
-			asks.Commands = append(asks.Commands, &api.Command{Method: "read", Json: `{"account":"a0"}`, Id: id[:], Deadline: deadline.UnixNano()})
+			asks.Commands = append(asks.Commands, &api.Command{Method: "read", Json: `{"account":"a0"}`, Id: id[:], Deadline: deadline.UnixNano(), FixedDeadline: true})
 		}
 		return exchange(conn, asks)
 	}
