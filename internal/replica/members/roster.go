@@ -58,6 +58,7 @@ type Report struct {
 	// Sent is the sender's clock, and Echo the receiver's last Sent plus the
 	// time for which the sender held it. It is 0 unless that came from the receiver's present boot.
 	Sent, Echo time.Duration
+	Held       time.Duration `json:",omitempty"` // that part of Echo. Releases before 1.2.0 leave it out
 }
 
 // Answering reports whether the sender takes commands, or has some left to answer.
@@ -270,7 +271,8 @@ func (r *Roster) Informed() bool {
 	return fresh >= r.Majority()
 }
 
-// MajorityHeardAt returns a time, by this replica's clock, after which a majority has made reports that have arrived.
+// MajorityHeardAt returns a time, by this replica's clock, after which a majority has heard from it and reported back.
+// Hearing them is not enough, since a voter can be cut off in one direction.
 // This voter counts as one, with the time of the call.
 func (r *Roster) MajorityHeardAt() time.Duration {
 	made := make([]time.Duration, 0, 16)
@@ -278,7 +280,7 @@ func (r *Roster) MajorityHeardAt() time.Duration {
 		made = append(made, r.loop.Elapsed())
 	}
 	for _, p := range r.Reporting() {
-		made = append(made, min(p.Report.Echo, p.ReportedAt))
+		made = append(made, min(p.Report.Echo-p.Report.Held, p.ReportedAt))
 	}
 	if len(made) < r.Majority() {
 		return 0
@@ -377,7 +379,8 @@ func (r *Roster) Publish(own Report, envelope func(to int) consensus.Packet, sen
 	for voter, p := range r.Everyone() {
 		report, to := own, envelope(voter)
 		if p.Report != nil && p.reportedBy == to.ToBoot {
-			report.Echo = p.Report.Sent + now - p.ReportedAt
+			report.Held = now - p.ReportedAt
+			report.Echo = p.Report.Sent + report.Held
 		}
 		send(to, &report)
 	}

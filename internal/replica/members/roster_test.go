@@ -67,3 +67,35 @@ func TestAVoterDoesNotBlameOthersForItsOwnSilence(t *testing.T) {
 		t.Error("a voter that never hears us again stays in reach")
 	}
 }
+
+func TestAVoterThatNobodyHearsHasNoMajority(t *testing.T) {
+	clock, file := new(stopwatch), cluster.File{Replicas: make([]cluster.Replica, 3)}
+	rosters := map[int]*Roster{}
+	for voter := 1; voter <= 2; voter++ {
+		rosters[voter] = NewRoster(loop.New(clock, nil, 0), file, voter, uint64(voter))
+	}
+	// report delivers one voter's report to another, a little later than the last.
+	report := func(from, to int) {
+		clock.now += 50 * time.Millisecond
+		envelope := func(to int) consensus.Packet {
+			return consensus.Packet{From: from, To: to, FromBoot: uint64(from), ToBoot: uint64(to)}
+		}
+		rosters[from].Publish(Report{}, envelope, func(p consensus.Packet, r *Report) {
+			if p.To == to {
+				rosters[to].Take(p, r)
+			}
+		})
+	}
+	report(1, 2)
+	cut := clock.now
+	report(2, 1)
+	report(2, 1)
+	if at := rosters[1].MajorityHeardAt(); at > cut {
+		t.Errorf("nobody has heard it since %v, and it counts on a majority at %v", cut, at)
+	}
+	report(1, 2)
+	report(2, 1)
+	if rosters[1].MajorityHeardAt() <= cut {
+		t.Error("a report each way did not bring the majority back")
+	}
+}
