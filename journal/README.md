@@ -104,6 +104,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 
 - [Every panic and fixed limit in the log's way](panics-and-limits.md)
 - [Checking the promises from outside](promise-check.md)
+- [What the fixes of 1.2.0 cost](what-the-fixes-cost.md)
 - [After a power cut, one halted voter of an abandoned history took the lead, and halted the other six](bug-abandoned-history-after-a-power-cut.md)
 - [`voters add` with one cluster's credentials and another's folder stopped that other cluster](bug-add-with-wrong-folder-stops-other-cluster.md)
 - [Slow snapshots left the archive's newest one further and further behind](bug-archive-snapshots-fall-behind-for-ever.md)

@@ -12,3 +12,8 @@ After 2 s the call is refused as `no_majority` and unknown, and is not tried her
 **Cost.** Voters report every 50 ms, and held answers are looked at every 20 ms. So a call that is passed on takes about 50 to 100 ms even where the neighbour is faster. Not measured.
 
 **Attack.** An independent reviewer read how reports are dated and counted, and each way in which a call that was passed on can end, and reran the test. That found nothing.
+
+**It showed again.** A later run of the audit (seed 354, at commit 9e4c96c) had four gRPC calls answered by a lagging voter whose *outgoing* links were cut. It still heard the others, and an echo includes the time for which its sender held it, so every report looked fresh.
+A report now also says how long that was, and the answer waits until a majority has heard this voter too. That takes about 50 ms more, by our reckoning. `TestAVoterThatNobodyHearsHasNoMajority` fails without it, and the same run of the audit passes.
+Another reviewer ran the episode laggard with such cuts: 387 violations before, and none after, at level 2 as well. The episode now includes them.
+Voters of release 1.1.0 do not send the new field, so during a roll the gap remains for as long as they and the mute voter make a majority. That has no test.

@@ -536,5 +536,6 @@ Someone who had not made the change reviewed each of these, and someone else aga
 - The story verb `upgrade` waits for the activation. `skew` also takes minutes. `log-rots-while-running.txt`, `resolve-begins-a-history.txt` and `chosen-replays-wrongly.txt` check more.
 - `TestAClusterIsDestroyedAndRestored` has its module compiled before the load. `roll.txtar` builds the old release without `-trimpath`. The archive's tests compile the rules once.
 - The audit's checker counts repeated upgrades to one module as one step of a rollback, where it would have required the bug. Its roll also starts from 1.1.0.
+  Its episode laggard also cuts only the outgoing links, and heartbeat asks for no grace.
 - The machine's histories and fuzzers, and the sandbox's, also run at level 3.
 - Reviewers restored two time limits that the project's copies of reproductions had lost, in `backup-leaves-frozen.txtar` and `flipped-voters-file.txtar`, and one step of `full-quota.txtar`.

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 [The list](../internal/proof/audit/promises.md) has 89 promises. This page has the runs of [the audit](../internal/proof/audit/README.md) against it while the bugs of 1ae3293 were being fixed, by someone who wrote none of the system and none of the fixes.
-**80 promises held in these records, 2 are broken, and 7 were not checked.** *Held* means only that the named runs showed no violation.
+**80 promises held in these records, 2 are broken, and 7 were not checked.** One of the 80, promise 4, was [broken in a late run](#the-repeat-after-the-last-fixes), and mended. *Held* means only that the named runs showed no violation.
 A test that is expected to fail overrules it: those show open bugs that need faults which the audit does not deal, and the README's known issues list them.
 
 Every run had seven voters and up to five observers as processes with TLS. Two to four runs shared five cores, so most had less than the usual 1,500 commands a second and 20,000 accounts.
@@ -49,7 +49,26 @@ So one pass of collide is weak evidence. Nothing was planted for the roll from 1
 | | bb8f98e | `-seed 338 -rate 300 -accounts 1000 -only heartbeat`, by the framed protocol | 3,586 | Passed, **but so did the same at 1ae3293** (seed 339, 3,475 commands), so it proves nothing. Its burst was probably cleared too soon, and now expires all at once. That form has not been run. The evidence for a reused key is run B, with the form that failed at 1ae3293 |
 | N | 548f3f7 | `-seed 337 -rate 300 -accounts 1000 -only collide` | 2,990 | Passed, with 1.2 million calls to its own cluster |
 
-The runs had 98 of the 130 episodes. These were not run on the mended code: bare, bystanders, crowd, crush, deluded, downgrade, feeder, flap, idle, late, mend, namesake, neighbours, oldhost, oldmajority, overload, phantom, queue, quorum, relay, retreat, rewind, rolling, snapshot, stammer, stranded, sweep, tangle, tumult, unsweep, unwind, upgrade. Nor were `-upgrades` and `-cluster`.
+The runs had 98 of the 130 episodes. These were left to the repeat, below: bare, bystanders, crowd, crush, deluded, downgrade, feeder, flap, idle, late, mend, namesake, neighbours, oldhost, oldmajority, overload, phantom, queue, quorum, relay, retreat, rewind, rolling, snapshot, stammer, stranded, sweep, tangle, tumult, unsweep, unwind, upgrade. Nor were `-upgrades` and `-cluster`.
+
+## The repeat after the last fixes
+
+These ran side by side on a busy machine, most at 500 or 700 commands a second. With them, every episode has run on mended code, though not all on one commit.
+
+| Commit | Seed | Episodes | Commands | Result |
+|---|--:|---|--:|---|
+| 9e4c96c | 341 | The roll from 1.1.0, level 3, and changes of voters | 245,065 | Passed |
+| 9e4c96c | 300 | leap, crash, partition, pause, thirds, laggard, vanish, figurehead, linchpin, premature, excusal, margin | 628,577 | Passed |
+| 9e4c96c | 343 | plant, ambiguity, garble, bloat, interleave, overdue, outcast, echo, folders, collide | 196,770 | Passed |
+| 9e4c96c | 344 | haste, vouch, bitflip, perjury, encore, salvage, survivors, resolve, amnesia, launder, wreck | 198,775 | Passed |
+| 9e4c96c | 345 | lifetime, diameter, batch, quotas, kafka, archive | 320,183 | Passed |
+| 9e4c96c | 351 | bare, bystanders, deluded, downgrade, feeder, flap, idle, late | 227,553 | Passed |
+| 9e4c96c | 352 | crowd, mend, namesake, neighbours, oldhost, oldmajority, phantom, queue | 120,385 | Passed |
+| 9e4c96c | 353 | crush, quorum, relay, retreat, rewind, rolling, snapshot, stammer | 229,687 | Passed |
+| 9e4c96c | 354 | overload, stranded, sweep, tangle, tumult, unsweep, unwind, upgrade | 164,220 | **Failed** `minority` in unsweep, for four calls: [a voter that nobody heard](bug-cut-off-voter-answers.md) handed back its neighbour's answers |
+| c4c1423 | 354 | The same, after the fix | | Passed |
+| 9e4c96c | 1 | heartbeat | | Stopped: a later fix had given its keys the minute of grace, so it would have taken hours. It now asks for none |
+| f8aa3dd | 1 | heartbeat | | Passed. In both forms it crashes the replicas of 1ae3293 |
 
 ## Findings
 
@@ -71,7 +90,7 @@ Each row names its episodes, and the latest run above that had them. *Every run*
 | 1 | Held: blackout (M); plant (K); crash (I); sickdisk (G); amnesia, launder (E) | A kill does not drop unsynced writes here |
 | 2 | Held: every run |  |
 | 3 | Held: every run; probes (F) | `record` and `Position` were not judged |
-| 4 | Held: laggard, partition, pause, thirds (I); orphans (G) |  |
+| 4 | Held: laggard, partition, pause, thirds (I); orphans (G). Broken in unsweep at 9e4c96c, and held there once mended | Not with a one-way cut during a roll from 1.1.0 |
 | 5 | Held: every run |  |
 | 6 | Held: every run |  |
 | 7 | Held: every run; race (M) |  |
@@ -98,7 +117,7 @@ Each row names its episodes, and the latest run above that had them. *Every run*
 | 28 | Held: ghosts (M); wreck (G); amnesia, launder, void (E); damage (B) |  |
 | 29 | Not checked: `-upgrades` was not run |  |
 | 30 | Held: haste (K); wreck (G); bitflip, perjury, encore (E) |  |
-| 31 | Not checked: crush, overload and bare were not run, since the cores were shared |  |
+| 31 | Not checked: crush, overload and bare passed in the repeat, but on shared cores and at half the usual load |  |
 | 32 | Held: levels, haunt, reshape, apprentice, decay, interregnum (L) | Run L was at level 2 |
 | 33 | **Broken**: in outcast (K), observers that are cut off show a revoked name their status. That is a known issue. The rest held: outcast, garble (K); grants, eavesdrop (F); revoke (C); usurp (B) |  |
 | 34 | Held: diameter (C) | Events only. Sessions and late copies were not checked |

@@ -142,7 +142,7 @@ func (a *audit) laggard() {
 	steady := a.stutter(30*time.Millisecond, i)
 	for range 15 {
 		a.linger(3 * time.Second)
-		heal := a.isolate([]string{"both", "deaf"}[a.random.IntN(2)], i)
+		heal := a.isolate([]string{"both", "deaf", "mute"}[a.random.IntN(3)], i)
 		time.Sleep(500 * time.Millisecond)
 		heal()
 	}
