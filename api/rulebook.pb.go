@@ -2452,8 +2452,10 @@ type Migration struct {
 	// The first 1,000.
 	StuckKeys [][]byte `protobuf:"bytes,7,rep,name=stuck_keys,json=stuckKeys,proto3" json:"stuck_keys,omitempty"`
 	// Only stuck records are left.
-	Swept         bool `protobuf:"varint,8,opt,name=swept,proto3" json:"swept,omitempty"`
-	Paused        bool `protobuf:"varint,9,opt,name=paused,proto3" json:"paused,omitempty"`
+	Swept  bool `protobuf:"varint,8,opt,name=swept,proto3" json:"swept,omitempty"`
+	Paused bool `protobuf:"varint,9,opt,name=paused,proto3" json:"paused,omitempty"`
+	// A repair was rolled back, so no record is converted until another repair comes.
+	RepairNeeded  bool `protobuf:"varint,10,opt,name=repair_needed,json=repairNeeded,proto3" json:"repair_needed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2547,6 +2549,13 @@ func (x *Migration) GetSwept() bool {
 func (x *Migration) GetPaused() bool {
 	if x != nil {
 		return x.Paused
+	}
+	return false
+}
+
+func (x *Migration) GetRepairNeeded() bool {
+	if x != nil {
+		return x.RepairNeeded
 	}
 	return false
 }
@@ -3347,7 +3356,9 @@ type ChangeVotersRequest struct {
 	// Allows a change after which the cluster no longer survives the loss of any one site.
 	Force bool `protobuf:"varint,6,opt,name=force,proto3" json:"force,omitempty"`
 	// To remove a voter that is being replaced: the member that replaces it. The step is refused if that has been given up.
-	Successor     string `protobuf:"bytes,7,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor string `protobuf:"bytes,7,opt,name=successor,proto3" json:"successor,omitempty"`
+	// To promote or remove, from format level 3 on: the step under the operator's signature, as JSON. The Go client makes it.
+	Order         string `protobuf:"bytes,8,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3427,6 +3438,13 @@ func (x *ChangeVotersRequest) GetForce() bool {
 func (x *ChangeVotersRequest) GetSuccessor() string {
 	if x != nil {
 		return x.Successor
+	}
+	return ""
+}
+
+func (x *ChangeVotersRequest) GetOrder() string {
+	if x != nil {
+		return x.Order
 	}
 	return ""
 }
@@ -4431,7 +4449,9 @@ type ReleasedLog struct {
 	// The cluster's history lacks the caller's last batch.
 	Contradicts bool `protobuf:"varint,12,opt,name=contradicts,proto3" json:"contradicts,omitempty"`
 	// In the reply to a report: this replica remembers an archive in that place.
-	Remembers     bool `protobuf:"varint,13,opt,name=remembers,proto3" json:"remembers,omitempty"`
+	Remembers bool `protobuf:"varint,13,opt,name=remembers,proto3" json:"remembers,omitempty"`
+	// By era, which is the high bits of a term: a number that tells it from another override's that drew the same.
+	Marks         map[uint64]uint64 `protobuf:"bytes,14,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4555,6 +4575,13 @@ func (x *ReleasedLog) GetRemembers() bool {
 		return x.Remembers
 	}
 	return false
+}
+
+func (x *ReleasedLog) GetMarks() map[uint64]uint64 {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
 }
 
 type ArchiveReport struct {
@@ -5129,7 +5156,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12\x1c\n" +
 	"\tincapable\x18\x04 \x01(\bR\tincapable\x12\x12\n" +
-	"\x04away\x18\x05 \x01(\bR\x04away\"\xf0\x01\n" +
+	"\x04away\x18\x05 \x01(\bR\x04away\"\x95\x02\n" +
 	"\tMigration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vfrom_layout\x18\x02 \x01(\rR\n" +
@@ -5141,7 +5168,9 @@ const file_rulebook_proto_rawDesc = "" +
 	"\n" +
 	"stuck_keys\x18\a \x03(\fR\tstuckKeys\x12\x14\n" +
 	"\x05swept\x18\b \x01(\bR\x05swept\x12\x16\n" +
-	"\x06paused\x18\t \x01(\bR\x06paused\"\xe8\x01\n" +
+	"\x06paused\x18\t \x01(\bR\x06paused\x12#\n" +
+	"\rrepair_needed\x18\n" +
+	" \x01(\bR\frepairNeeded\"\xe8\x01\n" +
 	"\n" +
 	"Activation\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1a\n" +
@@ -5193,7 +5222,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"'\n" +
 	"\x0fRaiseLevelReply\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xb1\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xc7\x01\n" +
 	"\x13ChangeVotersRequest\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -5201,7 +5230,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x06client\x18\x04 \x01(\tR\x06client\x12\x12\n" +
 	"\x04peer\x18\x05 \x01(\tR\x04peer\x12\x14\n" +
 	"\x05force\x18\x06 \x01(\bR\x05force\x12\x1c\n" +
-	"\tsuccessor\x18\a \x01(\tR\tsuccessor\"'\n" +
+	"\tsuccessor\x18\a \x01(\tR\tsuccessor\x12\x14\n" +
+	"\x05order\x18\b \x01(\tR\x05order\"'\n" +
 	"\x11ChangeVotersReply\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\tR\x04json\"C\n" +
 	"\x0fDownloadRequest\x12\x18\n" +
@@ -5261,7 +5291,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\bposition\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"A\n" +
 	"\x0fReleasedRequest\x12.\n" +
-	"\x05after\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\x05after\"\x95\x03\n" +
+	"\x05after\x18\x01 \x01(\v2\x18.rulebook.v1.LogPositionR\x05after\"\x8a\x04\n" +
 	"\vReleasedLog\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x12\n" +
@@ -5276,7 +5306,12 @@ const file_rulebook_proto_rawDesc = "" +
 	" \x01(\x04R\rsnapshotIndex\x12/\n" +
 	"\abatches\x18\v \x03(\v2\x15.rulebook.v1.LogBatchR\abatches\x12 \n" +
 	"\vcontradicts\x18\f \x01(\bR\vcontradicts\x12\x1c\n" +
-	"\tremembers\x18\r \x01(\bR\tremembers\"\xdd\x01\n" +
+	"\tremembers\x18\r \x01(\bR\tremembers\x129\n" +
+	"\x05marks\x18\x0e \x03(\v2#.rulebook.v1.ReleasedLog.MarksEntryR\x05marks\x1a8\n" +
+	"\n" +
+	"MarksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdd\x01\n" +
 	"\rArchiveReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x14\n" +
@@ -5356,7 +5391,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: rulebook.v1.Outcome
 	(Action)(0),                  // 1: rulebook.v1.Action
@@ -5433,6 +5468,7 @@ var file_rulebook_proto_goTypes = []any{
 	(*RejoinReply)(nil),          // 72: rulebook.v1.RejoinReply
 	nil,                          // 73: rulebook.v1.Answers.DescriptionsEntry
 	nil,                          // 74: rulebook.v1.FeedPart.DescriptionsEntry
+	nil,                          // 75: rulebook.v1.ReleasedLog.MarksEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
@@ -5465,73 +5501,74 @@ var file_rulebook_proto_depIdxs = []int32{
 	60, // 27: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
 	60, // 28: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
 	63, // 29: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
-	2,  // 30: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	5,  // 31: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	8,  // 32: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
-	10, // 33: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	12, // 34: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
-	15, // 35: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	18, // 36: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	22, // 37: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	24, // 38: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	26, // 39: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	32, // 40: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	34, // 41: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	35, // 42: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	41, // 43: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	43, // 44: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	45, // 45: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
-	47, // 46: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	37, // 47: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	39, // 48: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	48, // 49: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	51, // 50: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	50, // 51: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	64, // 52: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	66, // 53: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	67, // 54: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
-	54, // 55: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	56, // 56: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	58, // 57: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	61, // 58: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	71, // 59: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	69, // 60: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	3,  // 61: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 62: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 63: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 64: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 65: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	16, // 66: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	19, // 67: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	23, // 68: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	25, // 69: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	27, // 70: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	33, // 71: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	33, // 72: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	36, // 73: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	42, // 74: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	44, // 75: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	46, // 76: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	24, // 77: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	38, // 78: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	40, // 79: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	49, // 80: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	52, // 81: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	53, // 82: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	65, // 83: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	65, // 84: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	68, // 85: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
-	55, // 86: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	57, // 87: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	59, // 88: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	62, // 89: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	72, // 90: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	70, // 91: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	61, // [61:92] is the sub-list for method output_type
-	30, // [30:61] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	75, // 30: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
+	2,  // 31: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	5,  // 32: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	8,  // 33: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
+	10, // 34: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	12, // 35: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
+	15, // 36: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	18, // 37: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	22, // 38: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	24, // 39: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	26, // 40: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	32, // 41: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	34, // 42: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	35, // 43: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	41, // 44: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	43, // 45: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	45, // 46: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	47, // 47: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	37, // 48: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	39, // 49: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	48, // 50: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	51, // 51: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	50, // 52: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	64, // 53: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	66, // 54: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	67, // 55: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	54, // 56: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	56, // 57: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	58, // 58: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	61, // 59: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	71, // 60: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	69, // 61: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	3,  // 62: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 63: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 64: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 65: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 66: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	16, // 67: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	19, // 68: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	23, // 69: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	25, // 70: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	27, // 71: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	33, // 72: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	33, // 73: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	36, // 74: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	42, // 75: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	44, // 76: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	46, // 77: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	24, // 78: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	38, // 79: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	40, // 80: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	49, // 81: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	52, // 82: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	53, // 83: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	65, // 84: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	65, // 85: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	68, // 86: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	55, // 87: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	57, // 88: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	59, // 89: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	62, // 90: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	72, // 91: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	70, // 92: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	62, // [62:93] is the sub-list for method output_type
+	31, // [31:62] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }
@@ -5546,7 +5583,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   73,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

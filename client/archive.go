@@ -21,6 +21,8 @@ type ReleasedLog struct {
 	// The replica's snapshot ends with this batch, and this command.
 	Snapshot      LogPosition
 	SnapshotIndex uint64
+	// Marks has, by era, a number that tells it from another override's that drew the same.
+	Marks map[uint64]uint64
 
 	Batches []LogBatch
 	// Contradicts says that the cluster's history lacks the batch that they were to follow.
@@ -58,6 +60,9 @@ func (c *Client) ReportArchive(ctx context.Context, name string, r ArchiveReport
 	})
 }
 
+// Ping orders a command that does nothing but give the log a later time.
+func (c *Client) Ping(ctx context.Context) error { return c.invoke(ctx, false, c.justPing) }
+
 // RetireArchive has one replica forget the archive in a place, and reports whether it knew of one.
 func (c *Client) RetireArchive(ctx context.Context, replica, place string) (known bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
@@ -84,7 +89,7 @@ func (c *Client) askReleased(ctx context.Context, name string, ask func(context.
 	log := ReleasedLog{
 		Cluster: reply.Cluster, History: reply.History, Role: status.Role(reply.Role), Serving: reply.Serving, Time: reply.Time,
 		Base: reply.Base, Released: reply.Released, Snapshot: logPosition(reply.Snapshot), SnapshotIndex: reply.SnapshotIndex,
-		Batches: logBatches(reply.Batches), Contradicts: reply.Contradicts, Remembers: reply.Remembers,
+		Batches: logBatches(reply.Batches), Contradicts: reply.Contradicts, Remembers: reply.Remembers, Marks: reply.Marks,
 	}
 	copy(log.Hash[:], reply.Hash)
 	return log, nil

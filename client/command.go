@@ -54,8 +54,12 @@ type Command struct {
 	// Caller names whose call this is. Only a voter may set it, when it passes on the call of another.
 	Caller string
 	// Once allows no second attempt.
+	// It is off because resending is what hides a replica's failure. Set it if you choose the next replica yourself.
+	// Its gain was not measured. See journal/client-failover.md.
 	Once bool
 	// FailIfFull returns the first "receipts_full", where the client would otherwise wait for room.
+	// That keeps waiting commands from crowding out others. It is off because room usually comes soon. Set it for long lifetimes, whose quota frees slowly.
+	// Its gain was not measured. See journal/bug-gy-full-event-quota-refuses-all-sessions.md.
 	FailIfFull bool
 	// Tag is handed to Config.OnAttempt.
 	Tag any

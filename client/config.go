@@ -31,6 +31,8 @@ type Config struct {
 	Site string
 
 	// Pinned keeps the client to these Replicas. Otherwise it follows the changes of voters: it forgets those that are removed, and learns of new ones.
+	// It is off because a pinned client is stranded once its voters have moved. Set it to ask particular replicas, or if only those can be reached.
+	// Its gain was not measured. See journal/changing-the-voters.md.
 	Pinned bool
 
 	// Timeout is how long a command is tried, and how long the cluster keeps its

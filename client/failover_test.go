@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -108,7 +110,12 @@ func TestFailover(t *testing.T) {
 				t.Errorf("a command went to %s", attempt.Replica)
 			}
 		}
-		_, err := c.Do(t.Context(), client.Command{Method: "add", Args: change{Account: "bob", Amount: 1}, Replica: "b2", Once: true})
+		var err error
+		servertest.Eventually(t, "b2 answers, and has not just been held up", func() bool {
+			_, err = c.Do(t.Context(), client.Command{Method: "add", Args: change{Account: "bob", Amount: 1}, Replica: "b2", Once: true})
+			e, _ := errors.AsType[*client.Error](err)
+			return e == nil || e.Code != client.CodeStalled && (e.Code != "joining" || e.Unknown || !strings.Contains(e.Message, "was held up"))
+		})
 		wantError(t, err, "no_majority", false)
 		for _, r := range cluster.Replicas {
 			r.Peers.Open()

@@ -78,7 +78,7 @@ func (u *upgrade) awaitVotes(ctx context.Context) (*api.ProgressReply, error) {
 		}
 		switch {
 		case u.Voters-against < majority && inherited && time.Since(began) < u.options.Grace && mendable(state.Staged.Votes):
-			// Those hosts may have been mended since, and then vote again once they have compiled.
+			// Those hosts may have been mended since, and then withdraw those votes as soon as they serve.
 		case u.Voters-against < majority:
 			return state, nil
 		case ready >= majority && (!slices.ContainsFunc(state.Staged.Votes, awaited) || time.Since(majorityAt) >= u.options.Grace):

@@ -61,6 +61,7 @@ func (c *Client) Outlook(ctx context.Context) (Outlook, error) {
 	if m := state.Migration; m != nil {
 		o.Migration = &Migration{StuckKeys: []string{}, Migration: status.Migration{
 			Version: m.Version, From: m.FromLayout, To: m.ToLayout, Total: m.Total, Converted: m.Total - m.Left, Stuck: m.Stuck, Paused: m.Paused,
+			RepairNeeded: m.RepairNeeded,
 		}}
 		for _, key := range m.StuckKeys {
 			o.Migration.StuckKeys = append(o.Migration.StuckKeys, string(key))

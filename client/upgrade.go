@@ -11,6 +11,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 )
 
 const (
@@ -30,7 +31,9 @@ type UpgradeOptions struct {
 	// Replaces is the version to replace. The default is the one active when the
 	// upgrade begins. If it is still to come, the upgrade waits for it.
 	Replaces uint32
-	// Repair replaces the running migration's conversion, and retries its stuck records.
+	// Repair replaces the running migration's conversion, and retries its stuck records. If the sweep is paused, the upgrade ends with Progress.Paused.
+	// It is off because an upgrade should otherwise wait for the migration to end. Set it when records are stuck.
+	// Its gain was not measured. See journal/convert-on-touch.md.
 	Repair bool
 	// Rehearsal is kept with the version, to say what came of rehearsing it.
 	Rehearsal string
@@ -279,7 +282,7 @@ func (u *upgrade) follow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := u.checkProbation(state.Active); err != nil {
+		if err := u.checkProbation(state); err != nil {
 			return err
 		}
 		m := state.Migration
@@ -288,7 +291,10 @@ func (u *upgrade) follow(ctx context.Context) error {
 			u.enter(Done)
 			return nil
 		}
-		u.count(m)
+		if u.count(m); u.options.Repair && u.Paused {
+			u.enter(Done) // as far as it can be, until the sweep is resumed
+			return nil
+		}
 		u.enter(Migrating)
 		if m.Swept {
 			return u.stuck(fmt.Sprintf("version %d is active, but its migration cannot end", u.Version))
@@ -297,15 +303,18 @@ func (u *upgrade) follow(ctx context.Context) error {
 }
 
 // checkProbation fails if the new version has.
-func (u *upgrade) checkProbation(active *api.Version) error {
+func (u *upgrade) checkProbation(state *api.ProgressReply) error {
 	var outcome string
-	switch {
+	switch active := state.Active; {
 	case active.Number == u.Version+1 && active.Why == string(protocol.ByProbation):
 		outcome = fmt.Sprintf("the rules of version %d have returned, as version %d", active.Restores, active.Number)
 	case active.Number == u.Version && active.Probation.GetVerdict() == string(protocol.ProbationFailed):
 		outcome = "the previous rules cannot return, so it is still active, and any sweep is paused"
 	default:
 		return nil
+	}
+	if state.Migration.GetRepairNeeded() {
+		outcome += ". " + status.RepairAdvice
 	}
 	return &Error{Code: CodeProbationFailed, Message: fmt.Sprintf("version %d failed its probation: %s", u.Version, outcome)}
 }

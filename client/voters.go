@@ -20,7 +20,10 @@ import (
 func (c *Client) ChangeVoters(ctx context.Context, change voters.Change) (list voters.List, err error) {
 	m := change.Member
 	request := &api.ChangeVotersRequest{Step: string(change.Step), Name: m.Name, Site: m.Site, Client: m.Client, Peer: m.Peer, Force: change.Force, Successor: change.Successor}
-	err = c.voters().invoke(ctx, true, func(ctx context.Context, rpc api.RulebookClient) error {
+	err = c.voters().invoke(ctx, true, func(ctx context.Context, rpc api.RulebookClient) (err error) {
+		if request.Order, err = c.sign(ctx, rpc, change); err != nil {
+			return err
+		}
 		reply, err := rpc.ChangeVoters(ctx, request)
 		if err != nil {
 			return err
@@ -28,6 +31,25 @@ func (c *Client) ChangeVoters(ctx context.Context, change voters.Change) (list v
 		return json.Unmarshal([]byte(reply.Json), &list)
 	})
 	return list, err
+}
+
+// sign returns an operator's order for a change, in the history that a replica follows.
+func (c *Client) sign(ctx context.Context, rpc api.RulebookClient, change voters.Change) (string, error) {
+	own := c.credentials.Load()
+	if own == nil || own.Role != cluster.Operator || change.Step == voters.Admit {
+		return "", nil
+	}
+	reply, err := rpc.Status(ctx, &api.StatusRequest{})
+	if err != nil {
+		return "", err
+	}
+	var s Status
+	if err := json.Unmarshal([]byte(reply.Json), &s); err != nil {
+		return "", err
+	}
+	order, err := own.Sign(voters.Order{Step: change.Step, Name: change.Member.Name, Era: s.Voters.Era})
+	text, _ := json.Marshal(order) // plain data cannot fail
+	return string(text), err
 }
 
 // follow takes a list of voters, which a replica that serves sends at the start of a stream and after each change.

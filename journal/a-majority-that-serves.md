@@ -85,7 +85,7 @@ The machine was so overloaded that their waits say nothing, and one run raised a
 
 ### The outages, on real processes
 
-[outages.txtar](../cmd/rulebook/testdata/scripts/recovering/outages.txtar) plays the first seven on one busy machine, at 200 calls a second, and checks that every call ran once.
+[outages.txtar](../cmd/rulebook/testdata/scripts/starting/outages.txtar) plays the first seven on one busy machine, at 200 calls a second, and checks that every call ran once.
 These times are from one run, with a tiny state. They run from starting the replicas to the next answer, so a large state adds the time to load it.
 
 | Outage | Seconds |

@@ -3,6 +3,8 @@
 **How it showed.** In the simulator, two rival overrides left one voter halted with the abandoned history, whose era was the higher. After a power cut it had forgotten that it had parted, and its log counted as the longest.
 All six elected it, halted at its first append, and told the operator to discard the history that had been serving.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** Only a proven majority ignored a higher era, and after a power cut nobody is proven.
 
 **Fix.** Rule 5 of [history.go](../internal/replica/consensus/history.go): a voter takes neither a campaign nor a term from a higher, rival history that has lost its own last final batch. The six then elect one of their own, and the seventh parts as before.

@@ -4,6 +4,8 @@ This was found twice, as `backup-never-tries-another` and `backup-stays-with-a-b
 
 **How it showed.** With one follower that could not write a snapshot, every backup failed. With the source frozen, the command neither ended nor said anything.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** A replica's own failure has the code `cannot`, which is not retryable, and the command stopped at it. And a copy had no limit of any kind.
 
 **Fix.** The commands turn to the next replica after `cannot`, and after a file that fails its checksums. The client gives up on a replica that shows no life for 30 s, which also covers `salvage`, `lost` and the archiver.

@@ -2,6 +2,8 @@
 
 **How it showed.** A line was added during a run. The run stopped, and said "none will run twice". Repeating it ran 98,304 top-ups again.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** Every error got the same advice.
 
 **Fix.** A run that stops opens the file again, and gives that advice only if it is still the same batch. Going by the error would have missed a file that is replaced, or changed in a part that was already sent, when something else stops the run.

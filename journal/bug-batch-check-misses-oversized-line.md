@@ -2,6 +2,8 @@
 
 **How it showed.** Line 1 ran, and line 2, of 70,006 bytes, was refused at every try.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The check encoded each line's arguments, and did not look at their length.
 
 **Fix.** The answer to `Position` gives the cluster's limit, and the check compares each line with it. A replica of an earlier release gives none, and then the default of 64 KiB is assumed.

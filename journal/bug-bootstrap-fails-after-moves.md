@@ -2,6 +2,8 @@
 
 **How it showed.** It waited out its timeout for two voters that had been removed.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** It took the voters from the first operator's `cluster.json` alone.
 
 **Fix.** It starts from the later of that file and the folder's own, and then follows the list in the replicas' statuses, which also leaves out learners.

@@ -3,6 +3,8 @@
 **How it showed.** A caller that may only read sent names that held lookalikes of Pebble's records. After a clean restart all three voters reported damage, and the cluster waited for an operator.
 With a crash at the right offset, Pebble replayed the caller's record, and the disk opened with a log that the caller had written.
 
+**Who found it.** An independent review of release 1.1.0. That release's documents had admitted some of it.
+
 **Cause.** Arguments reach the write-ahead file as they are, and no checksum has a secret. Pebble wrote over old files without clearing them, so old payloads lay beyond the last record.
 And `ending` believed a sound record at any offset, so the payload of a save that a power cut tore could pass for a later save, even in a new file.
 

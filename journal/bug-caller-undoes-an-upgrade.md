@@ -2,6 +2,8 @@
 
 **How it showed.** After an upgrade, 101 calls with 30,000 empty services each failed as `out_of_memory`, and the probation brought the old prices back.
 
+**Who found it.** An independent review of release 1.1.0. That release's documents had admitted some of it.
+
 **Cause.** The host filled the arena while it placed the arguments, and reported that as the rules' failure.
 
 **Fix.** From level 3, such a call is refused as `bad_arguments`, and refusals do not count. Refusing only what cannot be placed would not do: a few services fewer fit, and leave no room for the first record.
@@ -10,7 +12,8 @@ Below level 3, the client port refuses arguments of over 256 KiB in memory while
 
 A caller can still fail a probation with rules that panic, or meet a limit, on some small input. We did not count only the failures that the previous rules would not have had, nor only those of several callers.
 A probation promises a rollback whenever over 1% of the calls fail, and its tests hold it to that with one caller and a method that panics in every version. That is what `--no-probation` is for.
-Counting by caller would also spare a version that fails only for the gateway, which is one caller. This part stays open, and `TestOneCallerCannotFailAProbationAlone` is expected to fail.
+Counting by caller would also spare a version that fails only for the gateway, which is one caller. No rule can pass that test and keep what [a probation promises](../docs/after-an-upgrade.md#probation): its calls are 101 failures among a version's first 10,000, after which the previous rules must return.
+Running each failed call under the previous rules too, and counting it only if it succeeds there, would be a different promise. It would also leave a new method that panics to any one caller. This part stays open, and `TestOneCallerCannotFailAProbationAlone` is expected to fail.
 A version whose arena is too small for honest calls now refuses them, and is not rolled back for it. The SDK's arena is the same in every version.
 
 **Test.** The script `caller-undoes-upgrade` failed before the fix. `TestBulkyArgumentsAreNoFailureOfTheRules` holds both levels and the arguments that only just fit. The script `caller-undoes-upgrade-at-level-2` holds the client port.

@@ -2,6 +2,8 @@
 
 **How it showed.** The learner served, and the command went on waiting for it to catch up.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** It looked for the learner among the `learners` of the replica that its client used, and a replica does not list itself there.
 
 **Fix.** That replica's own state counts too. The server's check of the majority already allowed for this.

@@ -4,6 +4,8 @@ This covers `chosen-keys-crash-every-replica-for-good` and `reused-key-crashes-e
 
 **How it showed.** A caller stored 401 keys of 255 bytes that it had chosen to collide, or used one idempotency key 401 times while expired receipts waited to be cleared. Every replica ended with `pages: too many keys hash to ...`.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** An index page holds 400 slots, and was split until the new one fitted. Slots with the same top 22 bits cannot be parted, and the split panicked. XXH3's collisions above 240 bytes can be guessed without the seed, and whoever has a backup knows the seed.
 
 **Fix.** The panic is gone, and each of the two owners of an index deals with a full one.

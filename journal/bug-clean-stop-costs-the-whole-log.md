@@ -2,6 +2,8 @@
 
 **How it showed.** A log of 422 batches with a bit flipped in the last kept 421 after a power cut, and none after a clean stop. The loss was reported, but an operator who then needed that disk lost all since its snapshot.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** A clean close raises the floor to the last save, and any log below its floor was taken for one that had lost whole files.
 
 **Fix.** Pebble ends a file with a trailer before it begins the next. So a log below its floor has lost files if its newest one leads to a trailer, and otherwise has lost only its end.

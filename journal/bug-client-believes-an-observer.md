@@ -2,6 +2,8 @@
 
 **How it showed.** By reading: such an observer's key could send the client away from the voters.
 
+**Who found it.** The documents of release 1.1.0 admitted it, and an independent review of that release listed it.
+
 **Cause.** The client went by its configuration, which does not say what answers at a bare address.
 
 **Fix.** It takes a list only over a connection whose certificate is a voter's.
@@ -11,4 +13,4 @@ A learner's certificate is a voter's, since it becomes one without a restart. So
 
 **Cost.** None.
 
-**Attack.** An independent reviewer read the fix, and found no way round it. The learner's half now has `TestALearnersKeyHasNoOperatorsRights`, which is expected to fail.
+**Attack.** An independent reviewer read the fix, and found no way round it. The learner's half now has `TestALearnersKeyHasNoOperatorsRights`, which passes since [the signed orders](bug-keys-that-no-list-ends.md). Below level 3 that stays open (`TestALearnersKeyHasNoOperatorsRightsAtLevel2`).

@@ -2,6 +2,8 @@
 
 **How it showed.** With one voter and four observers, a call that was not on the list of relays timed out after a minute, and 29 refusals.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The refusal began a search, which ends at the first replica that orders a ping. Observers may always do that, and are tried first.
 
 **Fix.** Such a call, or a request such as `Position`, goes to a voter, and the client stays with its observer for the rest. It moves on to the next voter if that one does not serve, and fails the call at once if it knows none.

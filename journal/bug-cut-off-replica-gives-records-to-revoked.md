@@ -2,6 +2,8 @@
 
 **How it showed.** Fifteen seconds after a revocation, a voter that was cut off gave the revoked caller its feed and its snapshot.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** Neither needs a majority, and the only check was the replica's own copy of the revoked names.
 
 **Fix.** A replica that has not served for 10 s, or not since it started, gives only operators the feed, a snapshot, the released log or a rehearsal's plan. Open feeds and copies are checked at each part.

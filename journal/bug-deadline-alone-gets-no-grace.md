@@ -2,6 +2,8 @@
 
 **How it showed.** A command was sent on a stream with an id and a deadline. A copy with a later deadline, such as a caller would set just before `kept_until`, arrived just after that time and ran again.
 
+**Who found it.** An independent reviewer of [the fix for timely resends](bug-timely-resend-runs-twice.md).
+
 **Cause.** Only a receipt with a lifetime gets [the extra minute](bug-timely-resend-runs-twice.md). A single gRPC call was given one, and a stream's command was not.
 
 **Fix.** The front door gives a lifetime of a second to every command with a deadline, in the one place that dates them all. That covers both kinds of stream, and operators' commands.

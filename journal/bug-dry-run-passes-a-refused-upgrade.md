@@ -2,6 +2,8 @@
 
 **How it showed.** It exited with 0 for `--at` while another upgrade was scheduled, and for a change of layout behind a paused migration.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The rehearsal tried the activation as an immediate one, and took a paused migration for one that would end.
 
 **Fix.** The client says whether the activation would be scheduled, and the replica tries it that way. Only a migration that is sweeping is waited for. So a scheduled change of layout may now also be rehearsed behind a stuck one.

@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator, the power returned to a broken, excused voter too. Its process ran for a second, and the other six then waited for it for ever. A voter that halts at every start did the same.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** With no proven majority, the leader readmitted any excused voter that it heard. That roll needs all the voters, and it stayed at the end of the longest logs, so every later election needed them too.
 
 **Fix.** While there is no proven majority, the leader leaves the excusals as they are. The six prove each other, and then readmit the voter without its help. This is policy: the model in Spin allows any.

@@ -2,6 +2,8 @@
 
 **How it showed.** Under a quota of 16 MiB, 100,000 small receipts expired, and then came replies of 60 KB that were kept for a second each. After 150 s the receipts took 867 MiB.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** Receipts are cleared oldest first, at two for each command, whatever their size. An open snapshot also stopped the clearing of everything that expired after it began.
 
 **Fix.** Clearing now also goes on until it has passed twice the bytes that were kept since it last ran. So the set cannot grow while expired receipts wait.

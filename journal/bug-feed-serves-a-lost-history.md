@@ -2,6 +2,8 @@
 
 **How it showed.** A voter that had missed an override returned and halted. `rulebook feed --after 0 --until now` at its site printed 1,000 top-ups that the ledger had lost, and exited with 0. Separately, a reader that resumed without naming a history was never told of an override.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** For a request that named no history, a replica took its own, even if it did not serve.
 
 **Fix.** Such a request first orders a ping, so a majority confirms the history. Looking only at whether the replica serves would miss one that has just woken. If an override began that history, an `after` above 0 is refused with `other_history` unless it names its history. Requiring the name always would have broken every `after=I` on clusters where an index is not in doubt. `feed --archive --after N` still takes the archive's history at that index, since an archive holds one chain.

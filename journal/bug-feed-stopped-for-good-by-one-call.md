@@ -2,6 +2,8 @@
 
 **How it showed.** A gRPC call with a list that fills the arena, and then a stray byte, was logged as failed. `rulebook feed`, `feed --archive` and `kafka` all ended at it, on every replica. Over HTTP the feed ended with no error at all.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The call fails before its arguments have all been read, and the feed assumed that every write's arguments decode. `getFeed` wrote nothing for an error that was not a refusal.
 
 **Fix.** `Write.AppendLine`, which every reader's line comes from, shows such arguments as `"args":{}` with their bytes in `args_base64`. The RPC's JSON form does the same. An HTTP feed ends with an error mark on any error. Replies are encoded by the host, and need no such form. Logs that already hold such a call are readable too.

@@ -1,13 +1,15 @@
-# A fifth session of `usage` is granted the money that the first still holds
-
-**Open.**
+# A fifth session of `usage` was granted the money that the first still held
 
 **How it showed.** An account with money for 40 s was granted 10 s in each of five sessions. All used their grants, and a fifth of the usage went unpaid. Diameter's sessions are not evicted, but such a report may take money that they hold.
 
-**Cause.** RULES.md has a fifth `usage` reservation (a 65th, if the account is pooled) take the place of the oldest, which it presumes lost.
+**Who found it.** An independent reviewer of [the fix for uncovered grants](bug-grants-lose-their-cover.md).
 
-**Fix.** Not tried. Declining the fifth would close it. That changes RULES.md, the tariff and the model, and the tests and workloads that rely on the eviction: `TestAFifthSessionReplacesTheLongestSilent` and `TestTheOldestReservationMakesWay` require it.
+**Cause.** RULES.md had a fifth `usage` reservation (a 65th, if the account is pooled) take the place of the oldest, which it presumed lost.
 
-**Test.** `TestAFifthUsageSessionIsNotGrantedTheFirstOnesMoney` is expected to fail.
+**Fix.** No reservation is removed to make room. The fifth is declined with `too_many_reservations`, or charged and granted nothing if it reports usage.
 
-**Cost.** None.
+**Test.** `TestAFifthUsageSessionIsNotGrantedTheFirstOnesMoney`, which failed before the fix. The two tests that required the eviction now forbid it: `TestAFifthSessionWaitsForAPlace` and the model's `TestNoReservationMakesWay`.
+
+**Cost.** Four lost sessions keep a fifth waiting for up to 300 s. The drill's workloads use two ids for an account, or 64 if it is pooled, so they never meet this.
+
+**Attack.** Nobody has attacked this fix.

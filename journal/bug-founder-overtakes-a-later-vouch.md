@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator, as in [the bug that it varies](bug-old-leader-overtakes-a-vouch.md). The old leader had founded the present history, and was still in its first term.
 
+**Who found it.** An independent reviewer of [the fix for old leaders](bug-old-leader-overtakes-a-vouch.md).
+
 **Cause.** The check that no other leader proves vouched boots exempted every founder's first term, which lasts for as long as that founder leads.
 
 **Fix.** Where a majority rests on an operator's word, a roll is accepted only on a majority of proven boots and of those that elected this leader, and never because all are present.

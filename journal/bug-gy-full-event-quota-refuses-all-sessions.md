@@ -2,6 +2,8 @@
 
 **How it showed.** With `--keep-events 2h` and that quota full, one text message got a running session's termination 3004 on an idle cluster.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The Go client waits for room when it gets `receipts_full`. The event meanwhile was the oldest request in admission, which takes that for overload.
 
 **Fix.** A command can set `FailIfFull`, and the gateway does for events with long receipts. They get 3004 at once. `Once` would also have given up when a replica fails.

@@ -2,6 +2,8 @@
 
 **How it showed.** 190 s were granted on money for 100 s, when one service reported while the other was still using its grant.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The gateway reduced an entry's Rating-Group and Service-Identifiers to one number, and a report released every reservation with that number.
 
 **Fix.** An entry has a `part` beside its `group`: 64 bits of a hash of its Service-Identifiers and of whether it has a Rating-Group, or 0 if it names no service. A report ends only the reservations of its own part.

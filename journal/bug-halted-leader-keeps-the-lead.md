@@ -2,6 +2,8 @@
 
 **How it showed.** One voter could reach only the leader, which then halted. Five sound voters answered a few thousand more commands, and then none.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The governor compared reach before it asked whether the leader serves. And a voter with no state dropped attestations, so a leader without one saw its window fill and never open.
 
 **Fix.** A leader that does not serve hands over to any fit voter that reaches a majority. It also notes attestations with or without a state, so it goes on ordering if it cannot hand over.

@@ -2,6 +2,8 @@
 
 **How it showed.** A voter that could not run a new version went on saving the log and fetching snapshots. It gave both to names that had been revoked since it halted.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** It learned the names only from its released state, which no longer advanced, but served what was on its disk, which did.
 
 **Fix.** A voter that does not serve asks the other voters for their revoked names every second, at their client ports. It holds them [in memory until it serves](bug-one-voters-word-revokes-for-good.md), and closes their connections at both of its ports. It believes only a voter's certificate, and only a voter that serves or shares its history.

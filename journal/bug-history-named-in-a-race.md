@@ -2,6 +2,8 @@
 
 **How it showed.** `TestHTTPAcrossAnUpgrade` failed once under the race detector, in a run of all of `internal/server`.
 
+**Who found it.** The race detector. Who ran it was not recorded.
+
 **Cause.** Any goroutine may ask for the history's name, which is made from the cluster's id. That was read from the replica's cluster file, which its loop replaces whenever the book of voters changes.
 The id itself never changes, and we saw no wrong name.
 

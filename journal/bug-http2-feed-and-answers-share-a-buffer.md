@@ -2,6 +2,8 @@
 
 **How it showed.** A program that read `GET /v1/feed` and made calls on one HTTP/2 connection got lines of the feed as answers, and answers in place of lines of the feed, with no error.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The connection's writer keeps each response's body as the buffer for the next. A handler that flushed went on appending to the body that it had just handed over.
 
 **Fix.** A flush gives its buffer away. We read the other buffers that the client port reuses: the writer's frames, a stream's results and answers, and the bytes that `sortHTTP2` replays. Each has one owner at a time.

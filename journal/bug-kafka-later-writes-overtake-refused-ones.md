@@ -2,6 +2,8 @@
 
 **How it showed.** A topic's limit was too low for one batch. Once it was raised and the exporter had finished, a consumer that dropped repeats as documented had dropped 20,076 of 100,203 writes.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The Kafka client fails what it holds for a partition when a batch is refused, and then takes new records as if nothing had happened. The exporter went on producing until it noticed.
 
 **Fix.** It sends in rounds of all that waits, and begins none until the last was taken whole. While it hands a round to the client, a hook holds back the brokers' replies, so a refusal always finds the whole round queued. Manual flushing was not used, since it stops only the start of the client's sending loop, and not one that is still running. The very first record goes alone, because the client queues records for an unknown topic while it already sends.

@@ -2,6 +2,8 @@
 
 **How it showed.** It was found by reading. A new history uses indexes again, so the rule of each key's highest index took its writes for repeats. A write that both histories share got a new `id` if it was sent again.
 
+**Who found it.** An independent review of release 1.1.0, by reading.
+
 **Cause.** Neither the index nor the `id` names one write across histories.
 
 **Fix.** Each record has a second header, `order`, with its logged time and its index, and the consumer's rule goes by that. A shared write keeps it, and a new history's writes are logged later than the lost ones, unless the clocks were set back by more than the outage. The `id` is unchanged, since consumers rely on it. A `resolve` that changes a result keeps its time and index, so the consumer must take that from the feed when the exporter stops with `other_history`.

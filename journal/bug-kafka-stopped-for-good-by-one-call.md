@@ -2,6 +2,8 @@
 
 **How it showed.** A call of 48 KB made a line of over a megabyte. The Kafka client refused it unsent, at every restart, and no setting of the brokers helped.
 
+**Who found it.** An independent review of release 1.1.0. That release's documents had admitted some of it.
+
 **Cause.** Nothing bounds a line, since JSON can be twenty times as large as the wire form.
 
 **Fix.** A line of over 900,000 bytes loses its arguments, then its reply, then its keys, until it fits, and lists them under `omitted`. The reply stays if it can, since billing reads that. Raising the client's limit would have let ordinary batches outgrow the brokers'. A topic whose limit is below the usual still stops the exporter, until the limit is raised.

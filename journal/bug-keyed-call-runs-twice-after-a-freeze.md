@@ -2,6 +2,8 @@
 
 **How it showed.** A top-up was sent to a stopped replica, and then to another, which answered. When the first went on, after the key's life, it read its copy and ran it.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** A call with a key and no deadline got one when it was read, however long it had lain unread.
 
 **Fix.** The [receipt's grace](bug-timely-resend-runs-twice.md) covers a stall of up to 10 s. Package `stall` notices longer ones, by both clocks, on the goroutine that reads the call. A keyed call with no deadline, on a connection that is older than the stall, is then refused, and the connection is closed.

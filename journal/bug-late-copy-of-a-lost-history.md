@@ -3,6 +3,8 @@
 **How it showed.** In the simulator, a voter returned after a mistaken `vouch`, began to copy a snapshot from a voter of the lost history, and then joined the new one. The copy landed once its commit index had passed it.
 Its backup then held 546 commands of the lost history, and none of the 60 payments answered since. If it loaded the copy, it showed the lost digest under the new name.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** `SetSnapshot` took any snapshot at or below the commit index for a part of the log. Observers did the same.
 
 **Fix.** Voters and observers check every snapshot that the log does not hold, and halt if the history has not kept it. A backup is never granted while a copy is under way, so none slips in before the check.

@@ -2,6 +2,8 @@
 
 **How it showed.** Every voter spent some seconds on one turn of its state machine. The leader then ordered one batch and stopped, while all said that they served. In the simulator its next batch was due in 219 hours.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** Measured speeds fall towards zero during a long turn. The leader worked out the time of its next batch once, from the top speed of that moment, and kept it for the term.
 
 **Fix.** The queue keeps the time and size of its last batch, and works out the wait from the present plan, with a bound of two seconds. Nothing else stores a time that comes from the plan.

@@ -2,6 +2,8 @@
 
 **How it showed.** This is `list-of-an-abandoned-history` and `rival-history-list-stops-the-cluster`. After two overrides that did not know of each other, a voter of the abandoned one returned. Every replica took its list, and the voters that had been added since exited as removed.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** Lists were ordered by era, but the higher era need not be the history that serves. A replica's own state could then never correct its book.
 
 **Fix.** [The book's four rules](bug-removed-voters-key-returns.md) keep the list from spreading. For a file that comes from the abandoned history, `rejoin` deletes `voters.json`, and a replica that has served for two seconds takes its state's list whatever the revisions. Clients and the operator's files take any list of another era from a cluster that serves.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a mistaken `vouch`, the newer voter exited within a second, and advised deleting its folder. `lost` and `salvage` could not reach it.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The new history's list lacked it, which counted as a removal. No leader spoke to it, so it never learned that its log contradicted the cluster's.
 
 **Fix.** A voter that serves now gives its history in each handshake, even with a refusal. One whose final batches that history has not kept parts, as it would on a leader's message. A voter that has parted never exits as removed, so that also covers one that was removed in the new history. `rejoin` refuses a replica that is no member, and no message advises deleting a folder.

@@ -2,6 +2,8 @@
 
 **How it showed.** With a site lost and one link cut, two of the four remaining voters showed as `joining`, yet their attestations were needed. Restarting one was approved, and stopped the cluster.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The margin took any voter that does not serve its own clients for dispensable.
 
 **Fix.** A voter is dispensable only if it is out of reach, or a majority serves without it.

@@ -2,6 +2,8 @@
 
 **How it showed.** A `voters move` waited for a machine that never started. Another operator removed the learner, and the waiting command removed the healthy voter.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The wait ended as soon as the newcomer was no learner any more, whatever it had become.
 
 **Fix.** The command fails if the newcomer is leaving or removed, after the wait and after its promotion. The removal also names its successor, and the replica refuses it if that has gone, against the very list that the change must follow.

@@ -2,6 +2,8 @@
 
 **How it showed.** `rulebook revoke` refused the name as a voter's, even after that voter had been removed.
 
+**Who found it.** The documents of release 1.1.0 admitted it, and an independent review of that release listed it.
+
 **Cause.** Revocation goes by name alone, and the cluster does not know which names were issued.
 
 **Fix.** A removed voter's name can be revoked, and the refusal says to move or remove the voter first. Revoking by role was rejected: commands carry only a name, so the state machine could not tell the two apart.

@@ -2,6 +2,8 @@
 
 **How it showed.** It was admitted in [kept-receipts.md](kept-receipts.md). A search finds two such amounts for one account in well under a second.
 
+**Who found it.** The documents of release 1.1.0 admitted it, and an independent review of that release listed it.
+
 **Cause.** A receipt kept four bytes of its command's hash.
 
 **Fix.** From level 3 it keeps eight. A bit of the outcome's byte marks the wider entry, so receipts from before the raise stay as they are, and are still compared by their four bytes until they expire.

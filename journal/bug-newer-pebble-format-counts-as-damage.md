@@ -2,6 +2,8 @@
 
 **How it showed.** A sound log whose marker named a later format opened with no batches. Any release that updated Pebble could have written one, and a rollback would then have cost each voter its log.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** We asked Pebble for its newest format, and took every error from it that was no errno for damage.
 
 **Fix.** The format is named, and a log whose marker names a later one is refused before anything reads or repairs it. We read the marker's name, and not the text of Pebble's error.

@@ -2,6 +2,8 @@
 
 **How it showed.** With its syncs hung, an observer held all 384 MiB that went through the log.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** It queued every batch for its disk, and confirmed to its parent what it held in memory.
 
 **Fix.** It takes no more while 64 MiB are unsaved. It does not ask for the rest meanwhile, so its parent's window shuts, and nothing is sent twice until there is room.

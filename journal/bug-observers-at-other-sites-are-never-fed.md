@@ -2,6 +2,8 @@
 
 **How it showed.** With one observer at each of ten such sites, four searched for ever. With six sites, two did once three voters were lost.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** A replica fed one guest from another site, and referred no asker to it.
 
 **Fix.** A replica that is full refers a guest to its other guests. An observer takes up to four, since a search asks at most 24 replicas and would not reach the end of a chain.

@@ -3,12 +3,18 @@
 **How it showed.** This was found twice, as `observers-key-fakes-other-observers` and `forged-parcel-answers-anothers-clients`. The key sent one ping under the boot and next parcel number of another observer, which it read in the log.
 That observer gave the ping's receipt to a caller's top-up, or panicked if it had sent more commands than the forger.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** A parcel is known by its boot and number alone, and its owner took whatever the log had under them.
 
 **Fix.** An observer compares the logged commands, without their stamps, byte for byte with those that it sent. If they differ, it fails its own as unknown, and logs a warning. Voters' boots were guarded already.
 
-**What is still open.** The leader drops the true parcel as a copy, so the key can make other observers' calls fail until it is revoked. The leader cannot tell the two apart by their stamps, since a parcel may be sent again through another parent.
-That needs parcels that are signed, which we have not built. `TestAnObserverCannotFailAnothersCalls` is expected to fail.
+The leader still dropped the true parcel as a copy, so the key could make other observers' calls fail. From level 3 the boot is a secret: the leader tells copies by it, but logs its hash, and an observer knows its parcels under either.
+Telling copies by the boot itself means that none runs twice as the level is raised. `TestAnObserverCannotFailAnothersCalls` failed before that. It costs the leader a hash and a copy for each observer's parcel, which we have not measured.
+
+**What is still open.** Observers that have passed on another's parcels know its boot, and all know one that was logged below level 3. The leader cannot tell their parcels from the true ones by the stamps, since a parcel may be sent again through another parent.
+That needs parcels that are signed, which we have not built. `TestAnObserverThatKnowsAnothersBootCannotFailItsCalls` is expected to fail.
+By reading, a key can also invent 8,192 boots in each term, which makes the leader hand over, and take no parcel of a new boot until it has.
 
 **Test.** `TestAnObserverCannotAnswerAnothersClients` and `TestAnObserverCannotCrashAnother` in the simulator, and `TestAnObserverCannotPassForAnother` on real processes. All fail without the fix.
 
@@ -21,3 +27,5 @@ The new draws changed what the seeds of `TestRecklessVouchesNeverReuseAName` pla
 The oracle had checked that snapshot against the new history. It now checks it against the batch's own, and requires the replica to part.
 
 A second reviewer read the random stamp, and found nothing. That reviewer also saw seed 2 fail under the old check, and read in its log that the voter parts 6 ms after it joins. What it releases meanwhile is answered under the old history's name, so the old check was wrong. The planted bugs of histories are still caught.
+
+**Attack.** An independent tester made 11,949 calls through real observers, across a roll, the raise and three killed leaders, and all were exact. The secret boot was not attacked with an observer's key, but [a learner's had the same power over voters](bug-learner-forges-a-voters-parcels.md).

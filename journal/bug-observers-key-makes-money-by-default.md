@@ -2,6 +2,8 @@
 
 **How it showed.** The key of an observer that was never started topped up an account, and the feed blamed the operator.
 
+**Who found it.** An independent review of release 1.1.0. That release's documents had admitted some of it.
+
 **Cause.** An empty list of relays allows everything, and that was a new cluster's list.
 
 **Fix.** A new cluster's list is `-`, which allows nothing. `rulebook credentials` and `rulebook status` say so when there are observers.

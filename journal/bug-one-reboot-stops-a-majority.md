@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator, site A is lost, and the other four serve. One of those reboots, with its disk intact. All four then wait for site A, or for `rulebook vouch`. This bug is open.
 
+**Who found it.** An independent review of release 1.1.0. That release's documents had admitted some of it.
+
 **Cause.** A voter that has rebooted has no witness, so it counts only once four others have proven it, or all the voters are present. Only three others are left.
 
 **Fix.** There is none while a disk may be an old copy, which the cluster must withstand. Call the voter that rebooted v, and compare two runs.

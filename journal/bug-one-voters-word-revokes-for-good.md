@@ -12,4 +12,4 @@ A removed voter's key at its old address could do the same to a replica on an em
 **Cost.** A halted replica that restarts must hear the names again, and obeys a revoked operator if it then [reaches no voter](bug-revoked-name-at-a-replica-that-reaches-nobody.md). `rulebook revoke` names it as one that has not confirmed.
 A false word still turns a name away while the replica does not serve. A restart ends that, if the speaker has gone. No format changes.
 
-**Attack.** Nobody has attacked this fix.
+**Attack.** An independent tester sent revoked names to real voters that were halted or empty. Those that reached the others refused them. But [a revocation from a lost history](bug-rejoin-keeps-a-lost-revocation.md) still stayed for good, by way of `rejoin`, and [a word that was only heard](bug-revoked-signer-stops-a-majority.md) stopped a majority. No attempt with a false word is recorded.

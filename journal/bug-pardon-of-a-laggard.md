@@ -3,6 +3,8 @@
 **How it showed.** In the simulator, an operator vouched for four voters and accepted a loss, and one of them was 32 MB behind. A leader was elected, gave up after a second, and none was elected again.
 A plain `vouch` went on instead, but began 41 histories in a minute while a voter copied a snapshot. A term can count only 4,095.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** A vouched boot counts only in the founder's first term, and rule 9 ended that term after a second without a commit. The override then had to be founded again.
 The second era was drawn without the bit that marks an accepted loss, so the excused voter was barred once more.
 

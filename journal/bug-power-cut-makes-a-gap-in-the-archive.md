@@ -2,6 +2,8 @@
 
 **How it showed.** Two ways led to a gap. In `power-cut-makes-a-gap-in-the-archive`, the voter restarted while the store was down, and kept only its usual 320 MiB of log. In `unmounted-archive-is-begun-again`, an archiver started on an empty mount point, and its progress was taken for the real archive's.
 
+**Who found it.** An independent review of release 1.1.0. That release's documents had admitted some of it.
+
 **Cause.** Replicas knew an archive only in memory, for an hour, and only by its path. An archiver made a manifest wherever there was none.
 
 **Fix.** Each replica saves its archives in `archives.json`, at once for a new one and every ten seconds after that, and forgets one only at `rulebook archive --retire`, or when its reporter is revoked. A saved position may lie before the log's start, which would pass for too late, so a replica keeps all its log until an archiver has looked where the archive ends. The log of earlier boots counts towards the 4 GiB, by its folder's size. The manifest has a random id, which reports carry. An archiver waits for every replica to answer or fail, and begins nothing where one remembers an archive. It needs no flag, so the very first start on a missing mount cannot be told from a wanted one.

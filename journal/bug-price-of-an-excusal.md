@@ -3,6 +3,8 @@
 **How it showed.** It was found twice, as `price-of-an-excusal` and `excused-voter-stops-a-majority`. One voter is cut off or paused for over five seconds, three others are lost, and the first returns.
 The four reach each other, none has restarted, and none answers. That showed in the simulator, on seven real processes, and in the audit's `leap`.
 
+**Who found it.** An independent review of release 1.1.0. That release's documents had admitted some of it.
+
 **Cause.** The leader excused any lone voter for its silence, and rule 12 then bars that voter until four others have readmitted it.
 
 **Fix.** The leader now also needs evidence that the voter's process has ended ([ending.go](../internal/node/transport/ending.go)). Either the voter closed its link and its address then turned a new connection away, or it says in the handshake that it has withdrawn.

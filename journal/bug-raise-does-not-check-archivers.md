@@ -2,6 +2,8 @@
 
 **How it showed.** It was admitted in the documents. After the raise an older archiver made no more snapshots.
 
+**Who found it.** The documents of release 1.1.0 admitted it, and an independent review of that release listed it.
+
 **Cause.** Its reports did not say which levels it supports.
 
 **Fix.** They carry its highest, the status shows the lowest among an archive's archivers, and the raise is refused below that. One that does not say is taken for level 2, so an archiver of release 1.0.0 is still not caught at the raise to 2.

@@ -2,6 +2,8 @@
 
 **How it showed.** Rules that needed a newer host were uploaded, and refused. From then on a cut link left a site unserved, and removing the leader waited for ever.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** A voter that cannot run any staged module counted as unfit to lead, even if the module could never be activated. When all were unfit, the leader had no successor.
 
 **Fix.** A module that too many voters have declined no longer counts. That alone would leave a minority marked for as long as a module stays staged. So such a voter may now take the lead if no other is fit, or if it reaches more voters, and it does not hand over to one that reaches fewer.

@@ -2,6 +2,8 @@
 
 **How it showed.** After `rulebook upgrade X` was run twice, a failed probation "returned" to X, with no probation. After a change of layout it did not pause the sweep either.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** `Fallback` looked for the first version with the active rules only through rollbacks, and never compared modules.
 
 **Fix.** From level 3 it also passes over a predecessor with the same module. The probation, `rulebook rollback`, the status and the compiler all ask `Fallback`, so they agree.

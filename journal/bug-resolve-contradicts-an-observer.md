@@ -4,6 +4,8 @@
 In a second story, the voters that got it wrong heard all four, and passed that seal to their observers, which released the result. Either way no voter had released it, none was missing, and `resolve` for a wrong voter was accepted without `--accept-loss`.
 In the second story the oracle then found a sound observer made to give up its state.
 
+**Who found it.** An independent reviewer of [the earlier fix of `resolve`](bug-resolve-forgets-an-answer.md).
+
 **Cause.** `resolve` asked only what the voters had released. A learner counts attestations for itself, and a voter offers its observers a majority's seal before it has executed that batch.
 
 **Fix.** Learners are held to the same checks as voters, for their boots and their progress. A voter remembers the furthest seal that it has offered, and reports it until it has released that batch itself.

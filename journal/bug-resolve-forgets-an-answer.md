@@ -2,6 +2,8 @@
 
 **How it showed.** A payment was answered, the power failed, and after the restart the voters split three ways. `resolve` was accepted for a replica that now got another result, even where the answer was 400 ms old.
 
+**Who found it.** An independent review of release 1.1.0. That release's documents had admitted some of it.
+
 **Cause.** An attestation exists only in memory, and only the leader writes seals. So `resolve` knew of an answer only from a seal, or from a replica that was still running.
 
 **Fix.** It refuses whenever it cannot know, unless the operator passes `--accept-loss`, and so does the RPC. It knows if every voter is in reach, and is the boot that the last roll in its own released state names.

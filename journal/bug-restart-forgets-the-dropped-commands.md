@@ -2,6 +2,8 @@
 
 **How it showed.** After a mistaken `vouch`, the voters that held an answered payment let the leader overwrite it while they were still loading their state. They were restarted during that load, and nobody ever listed the payment.
 
+**Who found it.** An independent review of release 1.1.0. That release's documents had admitted some of it.
+
 **Cause.** The dropped batches waited in memory for a catalog to read them by. The log was cut long before that.
 
 **Fix.** The batches go to `dropped.batches`, on the log's lane and before the write that joins the new history. If that fails, the log fails, and is not cut. Every start that finds the file lists the commands again, under the same name, and raises the alarm again.

@@ -2,6 +2,8 @@
 
 **How it showed.** `TestAClusterIsDestroyedAndRestored` destroys the cluster once v3 is active. If compiling v3 outlasted the load's ten seconds, it waited until Go's time limit ended the package.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** When a restore is expected, the drill cancelled any upgrade at the load's end, and then waited an hour for a restore that nobody had begun. It is a fault of the test, and not of the replicas.
 
 **Fix.** The drill lets an upgrade go on until no replica serves, and fails with a clear error if the cluster is never destroyed.

@@ -4,6 +4,8 @@ This covers `restore-drops-scheduled-upgrade` and `restore-lets-a-schedule-lapse
 
 **How it showed.** A backup with a schedule was restored after that was due. If the voters had ever changed, or their number differed, the schedule lapsed as `not_ready` at the first command.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** `Refound` cleared all votes on staged modules, and the schedule is judged before any new voter can vote.
 
 **Fix.** `Refound` gives the scheduled module a vote of ready from each founder. A majority was ready for it when it was scheduled. Other staged modules still lose their votes.

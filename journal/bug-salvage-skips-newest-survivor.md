@@ -2,6 +2,8 @@
 
 **How it showed.** Two sites were lost. At the third, one voter had been down, and an observer, or a voter that was promoted meanwhile, held everything. `salvage` replayed the stale voter, and an answered top-up was gone.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** It asked only voters. And the list of the first replica to answer replaced that of the operator's file, even if it was older.
 
 **Fix.** It asks every voter, learner and observer that the file or any status names, until no new name turns up. No replica's list removes a name, so an old disk cannot hide anyone. It also works when only an observer is left.

@@ -2,6 +2,8 @@
 
 **How it showed.** A voter was started on the archive's folder. Within seconds a snapshot of 300 MB in the archive no longer existed anywhere.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** A folder with `log/` or `snapshots/` and no `identity` was taken for a disk that had lost its label, and both were set aside. The shelf then shredded every large file among the snapshots that were set aside.
 
 **Fix.** Without a sound label, a folder is refused if its log has neither a mark nor a floor, if its snapshots have a name that no shelf gives, or if it has a stranger's `identity` and nothing of a disk.

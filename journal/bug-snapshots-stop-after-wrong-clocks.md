@@ -2,6 +2,8 @@
 
 **How it showed.** Four clocks were a year ahead for two seconds. Afterwards every log grew without bound, and nothing said so.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The schedule of snapshots waited for a turn after the latest time that it had ever seen. If a command was logged meanwhile, the cluster's time stood still there too.
 
 **Fix.** It forgets a time that is more than a period ahead. A turn also comes after two to three periods of the replica's own elapsed time.
@@ -11,4 +13,4 @@
 **Cost.** None.
 
 **Attack.** An independent reviewer found that the archiver had the same fault: its snapshots went by logged time alone. It now also counts its own clock, if the state has moved on. `TestSnapshotsGoOnWhileLoggedTimeStandsStill` fails without that.
-By the code, `--keep` still goes by logged time, so a jump ahead ages the history before it, and no log is pruned while time stands still. docs/archive.md says the first. The replicas' fix was read, and its stories run.
+`--keep` had [the same fault](bug-keep-follows-wrong-clocks.md). The replicas' fix was read, and its stories run.

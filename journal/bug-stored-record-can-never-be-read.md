@@ -2,6 +2,8 @@
 
 **How it showed.** An account's list of sessions, each with a list of its own, grew to 1,914 elements and 7,532 bytes. From then on every read was `out_of_memory`, its conversion was stuck, and deleting it was `record_stuck`.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** `put` checked only the packed size. Reading must place the record in an arena of 1 MiB, where each slice takes up to 512 bytes of spare capacity. And even a blind delete had to convert the record first.
 
 **Fix.** All three parts are from level 3 on, and rehearsals, exports and `sdktest` follow the level too.

@@ -2,6 +2,8 @@
 
 **How it showed.** 8,000 connections with no credentials each sent most of a certificate of 255 KiB, and a replica with a budget of 228 MiB took 1.3 GB.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** Until its handshake ended a connection was only counted, and Go's TLS gathers up to 256 KiB before it checks anything.
 
 **Fix.** A handshake may take 64 KiB. Those of over 8 KiB share a second, smaller limit, which allows them a quarter as much as the budget, and in which the host with the most loses its oldest.

@@ -2,6 +2,8 @@
 
 **How it showed.** müller and möller in Latin-1 were one account, so one spent the other's money. So were two halves of surrogate pairs. A field that was given twice took its last value in silence, and strings that are not UTF-8 left in replies, the feed and exports as U+FFFD, with no way to tell them apart.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** `encoding/json` replaces what is not text, in both directions, and decodes an object into a map.
 
 **Fix.** The [new decoder](bug-json-arguments-escape-the-budget.md) refuses such strings, and a repeated field, as `bad_arguments`. A file of calls refuses a line that repeats `method` or `args`.

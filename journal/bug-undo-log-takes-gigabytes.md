@@ -2,6 +2,8 @@
 
 **How it showed.** One batch of 3,500 moves between two records of 60 KB held 457 MiB until it was settled, on every replica.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** Each write copied the record that it replaced, and the batch's undo log kept every copy. A turn of the machine took up to 64 batches by their size in the log, and settled none of them meanwhile.
 
 **Fix.** The undo log now makes its own copies, and past its first megabyte it keeps each key once. The workers' copies, and the arena that dated them, are gone: sparing only the large records would have left the same bug at 8 KB.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a `resolve` for another host's results, `export --until-index` of the disputed command succeeded, with this host's results.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** A batch's seal is in a later batch, and the replay stopped at its bound.
 
 **Fix.** `State.Advance` finds the first seal that covers the bound, in a later batch or a segment's header. The replay runs on to it, checks it, rewinds, and runs up to the bound again. That holds for a bound within a batch, and for one at a snapshot that the archiver computed. With no such seal, or one beyond what this binary can run, the command warns that its last commands are unchecked. The archive's feed holds each part back until a seal has confirmed it.

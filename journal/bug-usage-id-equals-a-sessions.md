@@ -2,6 +2,8 @@
 
 **How it showed.** The tariff and the model disagreed, and RULES.md did not say which was right.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** Both methods kept their reservations under one kind of id, and a session may have several with the same one.
 
 **Fix.** Neither was right. A reservation says whether credit control made it, and `usage` never sees those that it did. See [the grants' cover](bug-grants-lose-their-cover.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** Two snapshots were saved while it ran, and it reported two earlier ones as missing.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** It listed the snapshots once, and retention thinned them out before it got there.
 
 **Fix.** For anything that is missing, it lists again. A snapshot that is no longer listed is passed over if the log leads past it. If it was to be the start, or the log itself has been pruned, `verify` begins again. An archive that has vanished is an error.

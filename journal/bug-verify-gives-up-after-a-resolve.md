@@ -2,6 +2,8 @@
 
 **How it showed.** It printed only that the results differ, with the advice to use another binary. The archiver waited a whole period before it copied a new snapshot, and then cleared its alarm. The documents also admitted that such an archive could not restore indexes that it claimed.
 
+**Who found it.** An independent review of release 1.1.0. That release's documents had admitted some of it.
+
 **Cause.** A difference was no `Flaw`, so it ended the run.
 
 **Fix.** It is a flaw of the kind `differs`. The stretch ends at the last segment's end that a seal confirmed, and the next begins at the next snapshot. The archiver copies one at once, unless its results differed within the last two periods too, and keeps its alarm as for a gap. Nothing can replay the indexes in between on this host, so they are not claimed.

@@ -3,6 +3,8 @@
 **How it showed.** In the simulator, a candidate asked for votes with a payment in its log that it had not yet synced. Two voters kept the request until their leases ended.
 Meanwhile its process restarted without the payment, and campaigned in the same term. The two granted the old request to the new boot, which then overwrote the payment everywhere.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** `endLease` replayed the kept request long after `receive` had checked its boots, and every answer is addressed to the boot that was last heard. That broke rule 2, which the model in Spin assumes.
 
 **Fix.** `receive` drops the kept request when it hears another boot of its sender. That also makes room for the new boot's own request.

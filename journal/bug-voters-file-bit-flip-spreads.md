@@ -2,6 +2,8 @@
 
 **How it showed.** `"changes": 3` became 7 on one disk, and then on all. `voters remove` did nothing, and exited with 0.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The file had no checksum, and the highest revision won everywhere.
 
 **Fix.** The file has a checksum, and one that fails it is logged and ignored. A file from 1.1.0 has none, but [the book's four rules](bug-removed-voters-key-returns.md) keep it from spreading, and the state replaces it once the replica has served for two seconds.

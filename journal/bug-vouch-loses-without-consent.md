@@ -2,6 +2,8 @@
 
 **How it showed.** After a power cut one disk lacked its last write, and showed no doubt. Site A, which held that write, stayed away. `rulebook vouch --yes` warned, exited with 0, and the answered top-up was gone.
 
+**Who found it.** An independent review of release 1.1.0. That release's documents had admitted some of it.
+
 **Cause.** The flag was needed only for a disk with a doubt, or an excused voter. But any disk that returns without its witness may have lost a synced write, and no replica can tell.
 
 **Fix.** `vouch` always needs `--accept-loss`, and names the voters that may hold more. The one case with no voter missing, where every disk has missed an override, lost an answer in `missed-override.txtar`, so it needs the flag too.

@@ -2,6 +2,8 @@
 
 **How it showed.** A recursive function held 1,000 calls that each passed and returned 128 values. Its first command overflowed the engine's stack before the meter's, which halts the replica. With 20,000 such calls, loading took 1,603 MiB.
 
+**Who found it.** An independent review of release 1.1.0.
+
 **Cause.** The compiler gives each value a stack slot of its own, and the meter counted neither a call's results nor the values that are made where branches meet.
 
 **Fix.** The meter now estimates both for each function. It marks a module if one has over a million values, or over 96 for each unit of stack that it is charged, which keeps the real stack under 37 MB of the engine's 50.

@@ -492,6 +492,122 @@ It twice waits for an archive whose status ends with a lag under two seconds, an
 Both now require `by` there, and still allow no trouble. No limit, timing or load changed.
 **Review:** as strict. The bound on the lag is the same, and `trouble`, which stands between the two fields, still prevents a match.
 
+## Twin histories replace `TestRivalOverridesNeverShareAnEra`
+
+That test was expected to fail, and asked for eras that never collide, which 21 bits cannot give. Its successors make them collide, and require two names and logs that do not mix. `twin-histories-at-level-2.txt` keeps the expected failure.
+After the verb `twins`, and only then, the simulator's oracle tells terms apart by their marks, and the reckless operator takes the alarm about a twin for that about a rival. In every run it now also checks that no mark is lost. A literal in `latecopy_test.go` names its fields. `TestStormsAtTheHighestLevel` gains the reckless storm.
+**Review:** as strict, by reading. Each new excuse is behind `twins`, which no earlier test sets, and `checkMarks` is a new check of every run. Under `twins` the check of final batches skips a disk that has yet to join the era, but answers are still compared by name and index. The 300 seeds of `TestTwinHistoriesNeverShareAName` passed.
+
+## `evidence-is-lost-at-level-2.txt` is no longer expected to fail
+
+It is now `evidence-outlives-a-restart-at-level-2.txt`. Only its comments changed, and it must pass.
+**Review:** stricter. Its steps are the same, by the diff.
+
+## The reckless operator vouches again where a whole history was lost
+
+`TestRecklessVouchesNeverReuseAName` was stuck with seed 720481. A third override had a leader, and every disk with a batch of it was then rolled back, but one voter kept its term.
+The fourth override lost one of its four voters, which halted, so it had no majority. That term then spread, and all seven asked for a `vouch`.
+They must: `old-disks-begin-no-history.txt` requires that wait, and [no rule can avoid it](bug-override-cut-short.md). The test's operator knew only `rejoin`, and not this step of the runbook.
+Seed 263 of `TestTwinHistoriesNeverShareAName` met the same wait by wiping a founder that had halted, which is the open `override-cut-short-loses-its-founder.txt`.
+The operator now vouches, but only if every voter asks for that, and the simulator's own records show that each disk with a batch of the era, or with its founder's vote, has been replaced. Any other wait still fails, and so does one that outlasts the `vouch`. No limit or seed changed.
+**Review:** an easing, after a failure, and a narrow one. Seed 720481 was seen to fail without it and to pass with it, at 8c452ee.
+The first case is beyond the promises, since a whole history's disks were replaced. The second is the open bug, which keeps its own expected failure. Only the wait is excused, and never an answer.
+With the new `vouch` taken out, all the seeds of CI still passed at 2a2e18f, so CI does not lean on it. With `only-the-founder-finishes` planted, it was not used in 150 seeds. Those did not catch that bug either, and its story did.
+
+## The audit's `noreturn` corrects the rules with a repair
+
+At level 3, [an upgrade after a failed change of layout must be a repair](bug-corrected-rules-keep-the-bad-conversion.md), so the episode now asks for one if the migration is still there. Its checks are unchanged.
+**Review:** as strict, and it passed, with one repair. It now asks for a repair at levels 1 and 2 as well, and does not itself check that a plain upgrade is refused.
+
+## A vouch during a roll needs force
+
+[A disk that 1.1.0 ran may have moved](bug-moved-disk-from-1.1.0-needs-no-force.md). So `override-in-a-roll.txtar` now requires a refusal without either flag, where it required one without `--accept-loss`, and vouches with both.
+The refusal's words changed with that.
+**Review:** stricter, by reading. It requires three refusals where it had one, and `vouch.txtar` still checks the old words.
+
+## An empty volume no longer learns a term from one voter
+
+`bootstrap-cut-short.txtar` waited until an empty voter had a1's term, and failed, since [an empty disk now takes no term from a voter that nobody seconds](bug-learners-last-term-crashes-voters-for-good.md).
+It now waits until that voter has a1's report. Its checks are unchanged. A first state that arrives after a term is still covered, by the storage's test of a bootstrap. **Review:** a small easing, after a failure. The old wait was for what the fix forbids, so it cannot come back as it was.
+But no script now sends the first state to a voter that has a term. The reviewer planted a bug by which `bootstrap` skips such a voter, and this script passed. By reading, the old one would have caught it.
+`TestABootstrapKeepsTheVoteOfAVoterThatWaited` covers only the disk's half. The case needs a new script, in which two voters have the state before a third returns.
+
+## The transport's harness could hang in `Close`
+
+`TestOnlyAnEndedPeerIsReported` hung once on a busy machine. `reach` had sent its greeting twice, and the harness's receiver held the second for a reader that never came, so closing the mesh waited for ever.
+The harness now drops such a frame when it closes a voter. No check or limit changed. **Review:** as strict, by reading, and that test passed.
+Three tests close a voter before they end, and none then looks at its frames. A `Close` that hangs for any other reason still hangs the test.
+
+## The console's script resumes the sweep after its repair
+
+`console-upgrades.txtar` paused the sweep, and relied on [a repair lifting that pause](bug-repair-unpauses-the-sweep.md), so it failed after that fix. It now requires the repair to report the pause, resumes, and waits for the migration's end.
+**Review:** as strict, by someone else's reading: every old check stays.
+
+## The history of credit control meets `too_many_reservations` on purpose
+
+`TestCreditControlAgreesWithTheModel` failed under `-short`: it requires that refusal to occur, and met it only by luck, which its new requests had shifted. The rules and the model agreed throughout.
+Its history now ends each version with two requests that cause the refusal. Its seed, its other steps and its checks are unchanged, though added steps can shift later draws.
+**Review:** as strict, by someone else's reading.
+
+## `TestOneVotersWordRevokesNobodyForGood` raced with a later fix
+
+It plants a name in one voter. Since [the fix for `rejoin`](bug-rejoin-keeps-a-lost-revocation.md), a voter drops the names that its state lacks, once, after two seconds of serving. On a busy machine that came before the other voter had heard, and the test failed in CI. A pause of 2.5 s made it fail at once.
+It now plants the name again if it has gone. Its checks and limits are the same. It passes with that pause, and fails if hearsay is never forgotten.
+**Review:** as strict. The name now stays planted to the end, so only the hearer can clear it. Run with hearsay never forgotten, it fails.
+
+## The tests of `--keep` also save dates
+
+`TestRetentionWithstandsAJumpOfEveryClock` is no longer expected to fail. Its snapshots now have the dates that an archiver saves, and its checks are the same. `TestRetentionWithstandsAWrongClock` runs each case both as before and with dates.
+**Review:** stricter. Run with the dates ignored, the first fails. It covers dated snapshots alone: those of release 1.1.0 have no defence against that jump.
+
+## `lossy/kafka.txtar` is no longer expected to fail
+
+It required an exporter to send some write with no word from the operator on where the histories part, which nothing records. It now gives that index, and requires the topic to hold exactly the kept writes and the new one. Its Go test is renamed `TestAnExporterCatchesUpAfterALoss`.
+**Review:** easier in one way, and stricter in another. The plain command, which the old form wanted to succeed, must now be refused, so the exporter does not recover unaided. But the old form took any one write, even the lost one, and the new one compares the whole topic. By reading.
+
+## `TestAMigrationWaitsForRoom` forbids the refusal of reads
+
+It required that a read of each unconverted record be refused, against promise 54. It now requires that each be answered, and that a write to each be refused.
+**Review:** stricter. The bound on the overdraft now holds after the reads and the writes together. Run without the fix, it fails.
+
+## `kafka-and-a-foreign-archive.txtar` names its history
+
+Two steps resumed on a restored cluster with no history, which [is now refused](bug-unnamed-reader-misses-a-restore.md). They name it, and their checks are the same.
+**Review:** as strict, by reading. `kafka-after-a-restore.txtar` requires the refusal.
+
+## Lanterna's tests follow the pools of cover
+
+See [the entry](pools-of-cover.md).
+**Review:** as strict. Run on the earlier tariff, `TestALoanHoldsNoMoreThanWasLent` and six of the tests that lost their marks were seen to fail. The model's tests were only read.
+Its two removed tests checked a rule that is gone, and `TestAServiceThatOverdrawsHasItsLendersRefilled` expects a lower charge, since the rules now cover the overdraft. Four open cases in `joint_test.go` are expected failures, three of them new.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestALoanHoldsNoMoreThanWasLent` | It requires three reservations of 40 s, and not four of up to 120 s | Less may be held |
+| `TestAJointReportLeavesAnOvertakenReportItsCover`, `TestServicesThatGoOnApartUseTheirBundleBeforeMoney`, `TestAGrantThatAServiceUsedUpHoldsNothingMore`, `TestAServiceDoesNotReleaseWhatMayBeARatingGroupsGrant`, `TestOneServiceDoesNotReleaseTheEarlierGatewaysJointGrant`, `TestAGrantOfRelease110CoversAReportThatWasOvertaken` | No longer expected to fail | The same steps |
+| `TestAServiceUsesTheBundleThatTheEarlierGatewayReserved`, `TestAServiceOfARatingGroupUsesTheBundleThatTheEarlierGatewayReserved` | Renamed, since the grant is not released. The second is no longer expected to fail | The same steps and checks |
+| `TestCreditControlAgreesWithTheModel` | Its plain case of a former group reports in group 0, as the gateway does, and not in group 2 | It still requires the other group's reservation to be gone |
+| Lanterna's model | It follows the new `RULES.md`: Draw, Give, `joined`, and steps 4 to 8 of a session's request. It was changed from that page alone | It compares every reply and field that it did, and agreed with the tariff at the first run |
+| The model's `TestALoanIsMadeUpFor` and `TestNoMoreIsHeldThanALoan` | The lender is repaid, where an ended reservation was kept beside it | The same steps, and the same units and money are held. The first also compares the loan before it is repaid |
+| The model's `TestAServiceBorrowsOnlyFromGrantsAfterItsOwn` | It is now `TestAServiceThatOverdrawsHasItsLendersRefilled`, since a service borrows from its whole pool | The same steps. It compares the charge, and now the reservations too |
+| The model's `TestAReportDrawsOnItsFormerGroup` and `TestOnlyTheFormerReservationsThatAreReachedEnd` | Removed, since the rules ignore `former` | `TestAJoinedReportBorrowsFromOtherGroups` and `TestALoanKeepsASessionJoined` check the rule that took its place. Three more new tests check the exchange, the mean price and the room in an upgrade |
+
+## `move-is-refused-halfway.txtar` also checks the JSON
+
+Its move gains `--json`, and one more check: a change that is partly made has `"unknown":true`. The other checks are the same.
+**Review:** stricter, by reading.
+
+## `mistaken-vouch.txtar` needs force
+
+It vouched without `--force` while a running observer held more, which is [the bug](bug-vouch-and-salvage-miss-the-observers.md) that has been fixed. So it failed in CI. It now requires that refusal, and then forces. Its other steps are the same.
+**Review:** stricter. The refusal must name the observer, the new wait is for a state that lasts, and every later check stands. The story passed. It no longer shows a vouch that succeeds without `--force`.
+
+## `TestFailover` waits out a replica that was just held up
+
+With every link cut, it required that one call to b2 get `no_majority`. But a replica whose process has just stood still says `joining` for a moment, by design, and a client gives up on a link that is late. It failed once in CI, with its message lost. With the process paused at random, it failed in 48 of 48 runs, each time with that `joining`.
+It now repeats the call while it gets one of those two, and then requires the same refusal. The balance still shows that none of the calls ran. With the same pauses, over 100 rounds passed.
+**Review:** as strict on what it checks, by reading. It no longer notices a replica that is merely late to refuse. That this caused the failure in CI is an inference.
+
 ## Release 1.2.0
 
 Someone who had not made the change reviewed each of these, and someone else again reviewed the reviewers' own edits. Many reviews were by reading alone. The entry of each bug says how its first reproduction was changed.
@@ -507,11 +623,23 @@ Someone who had not made the change reviewed each of these, and someone else aga
 
 | Change | Why | Review |
 |---|---|---|
+| The audit reads statuses and metrics as the operator, and not as a caller | Since 382b133 a replica that does not serve hides them from callers. So `perjury` failed `parted` although every replica had halted, and the checks of statuses skipped such replicas | As strict, and it sees more statuses. `perjury` and `outcast` passed. What a caller gets from such a replica is left to `TestAReplicaThatHearsNobodyGivesRecordsOnlyToOperators` |
+| The audit's check of an export also reads each record's notes, and `-rate` must be at least 100 | `taint` passed with a planted bug, since `flip_bit` spoils the notes. A lower rate sent no load | Stricter, by reading. It only adds a check, which [catches that bug](promise-check.md#the-episodes-of-228b29c-can-fail) |
+| The audit names the history when it reads the feed of an archive that began after an override | `archive` failed after `encore`: since c7a5884 that read is rightly refused without a name. With no override before, it reads as it did | As strict, by reading. The same writes are required |
+| The audit's `collide` accepts that exactly 400 of 1,024 new keys are stored, if all the rest are refused as `key_collides` | It failed when a guess fitted, since it counted the refusal of [the fix](bug-chosen-keys-crash-every-replica-for-good.md) as no answer. So it passed only when it missed | It accepts one more outcome, which is the documented one, and only with both exact counts. Any other unanswered call still fails. By reading |
 | The oracle checks a snapshot against its own history, and requires the replica to part if the new one lacks it | Seed 2 of `TestRecklessVouchesNeverReuseAName` blamed a voter that parted 6 ms later, as it should | The old check was wrong. The new one does not fire if the boot dies within 100 ms |
 | The simulator repeats the evidence of a voter's end for two seconds | Five new seeds of `TestOutages` lost the only report, where the transport makes many | Faithful to the transport. No limit or seed changed |
 | `checkFinal` names a snapshot by its own era | A snapshot may reach the disk before the log's history | It also eased the check of logs, so the reviewer added one for that |
 | `TestDamageNeverYieldsWrongData` allows a shorter log after a clean close, if the disk reports certain damage | The sound part of a log is now kept | As strict about silence. The rest must now be readable, and the doubt must begin within it |
 | The scripts' `pause` waits until the process has stopped | On a busy machine `frozen-gateway.txtar` got an answer. We infer that its event was read before the signal took hold | Stricter, and the inference holds. On crowded cores 16 of 96 events were answered without the wait, each read before the gateway stopped, and none of 96 with it. No script pauses twice or through a wrapper. The audit's `bystanders` still allows the signal 200 ms. One later run closed the connection, yet charged the event. The shell that had started it ended during the pause. Done on purpose, that dropped the connections of six frozen gateways of six, so we infer that it woke and ended that one. 147 undisturbed runs passed. The script now prints the gateway's log |
+| The gateway's test `site` lets a test replace its handler | New tests need a gateway that has stood still, or has other settings | As strict, by reading: the handler is the gateway's unless replaced |
+| `TestRequestsBecomeCalls` expects another `part`, and a `former`, for a service with no rating group | [The call has changed](bug-grants-lose-cover-across-upgrade.md) | As strict, by reading: the whole call is still compared |
+| `TestRequestsBecomeCalls`, `TestTheMostEntriesWithAFormerGroupFitInACommandsFuel`, `TestAServiceLeavesAnUndatedGrantToARatingGroupAlone` and the three tests of `guesses_test.go` that use `alone` have `former` as a list of the request | [The field has moved](bug-grants-lose-cover-across-upgrade.md). The values and the checks are the same | As strict, by reading. Each entry has the same `former` as before, and the gateway's test compares the new list in every case |
+| `TestAnEventFromAFastClockIsChargedOnceAcrossTheUpgrade` is no longer expected to fail | [Its case is fixed](bug-fast-clock-charges-twice-across-upgrade.md). The check is the same | Stricter, by reading: only the mark went |
+| Lanterna's model follows the new `RULES.md`, and so do its `TestAReportDrawsOnItsFormerGroup` and `TestAnEventThatRanUndatedIsKnownByItsDatedCopy`. Its other tests only lose the entries' `former` | The rules changed for [former groups](bug-service-releases-a-rating-groups-grant.md), [loans](bug-a-loan-piles-up-reservations-until-4010.md) and [fast clocks](bug-fast-clock-charges-twice-across-upgrade.md). The model was changed from that page alone. The first test keeps its cases and now compares what is left. The second expects one more refusal, and checks the old boundary on a dated event | Right, by reading each step against the page, and the tests pass. The first test gains three cases. It stopped requiring that the reservation ends, and does so again now. The second gives something up: an event that reuses the session and number of an undated one had to be charged 300 s later, and must now be refused. That is the fix's recorded cost |
+| `TestCreditControlAgreesWithTheModel` sends `former` as a list, and its history gains `alternate` and `undate` | To reach the new steps. The seed, the earlier kinds of request and the checks stay, and it must meet two more cases | Stricter. It had failed on the field that moved. At f013786 it passed, and caught two planted departures from the page: in which reservations count as former, and in when they end |
+| `TestAServiceDoesNotReleaseWhatMayBeARatingGroupsGrant` is expected to fail | The part of a fix that it tested [caused a worse bug](bug-stale-grant-bills-a-bundle-in-money.md), and was undone. Its requests and its check are the same | An easing: it had to pass, and now excuses money that is granted twice. It cannot be restored without the worse bug. The rules did the same at 21d78d4, the mark names the exact failure, and the README lists it |
+| Lanterna's model ends every former reservation that a draw reaches, and its `TestAReportDrawsOnItsFormerGroup` expects that | [`RULES.md` changed](bug-stale-grant-bills-a-bundle-in-money.md), and the model was changed from that page alone. The test keeps its cases. Each now also runs with a request missing, so that the ended reservation stays and what it has left is still compared | Right by the page, and it compares more. It requires the ending again, as at 21d78d4, so the model agrees with the open bug above |
 | `s3.txtar` and `kcat.txtar` expect a new field and a new header | The status and the records gained them | As strict |
 
 **They required the bug, and now forbid it.** All were found stricter: `override-cut-short.txt` (its second vouch moved to `override-cut-short-is-run-again.txt`), `mistaken-vouch-loses-a-voter.txt`,
@@ -539,3 +667,215 @@ Someone who had not made the change reviewed each of these, and someone else aga
   Its episode laggard also cuts only the outgoing links, and heartbeat asks for no grace.
 - The machine's histories and fuzzers, and the sandbox's, also run at level 3.
 - Reviewers restored two time limits that the project's copies of reproductions had lost, in `backup-leaves-frozen.txtar` and `flipped-voters-file.txtar`, and one step of `full-quota.txtar`.
+
+## `TestAReplicaThatFailsForAMomentMakesNoGap`
+
+Its second half required a gap as soon as the other replica had not served lately, which is [a bug](bug-archiver-makes-a-needless-gap.md). It now has a third voter, so that a majority lacks the log, and the gap comes once the archiver has waited its minute. Both assertions are unchanged.
+**Review:** right, by reading. The old second half required a gap on one voter's word, against promise 36. The first half is harder now, since two voters lack the log.
+
+## `TestARestoreCancelsAScheduleThatIsDue`
+
+`Unschedule` no longer returns an error, so the test checks none. Its other assertions are unchanged.
+**Review:** as strict, by reading.
+
+## The model of Lanterna follows `RULES.md`
+
+| Change | Why | Review |
+|---|---|---|
+| The model has `former`, an event's `life`, the date of an undated request, the new borrowing, and requests more than 64 behind | `RULES.md` changed. It was [written from the page alone](independent-model.md), and compares all that it did | As strict, by reading. It compares two more fields |
+| `TestNoNumberIsChargedTwice` expects `too_late`, and not `repeated`, for two undated requests more than 64 behind | [`repeated` told the network that they had been charged](bug-overtaken-report-gets-2001-uncharged.md). Both must still be declined | Right: `repeated` became a 2001, against promise 84 |
+| `TestCreditControlAgreesWithTheModel` makes more kinds of request, and must meet two more states | To compare the new steps. Its seed and its earlier kinds of request are unchanged, though the added draws shift the later ones | Stricter, by reading. Every state that it had to meet is still required |
+| `snapshot-from-a-later-term.txt` leaves a third voter within reach, with no part in Raft | Since [an empty disk waits for a second member](bug-keys-that-no-list-ends.md), r4 ignored the deposed leader, and the story no longer caught the planted bug `ignore-decided`. It does again | Stricter. With that bug planted, the old story passed and the new one fails. Both pass without it |
+
+## Further changes between fb0ebb2 and b9dd11e
+
+Someone who wrote none of them read every change to an existing test, commit by commit. A verdict is by reading, unless it says what was run.
+The reviewer's own additions, which are named below, are reviewed in the next section.
+
+**Easier than before.**
+
+| Change | Why | Review |
+|---|---|---|
+| `lanterna-from-1.1.0.txtar` expects a resend to state a `kept_until` exactly a minute before 1.1.0's (c6c4c28) | It failed once [answers left out the last minute](bug-last-minute-at-level-2.md) | An easing: the test was right by promise 48. The fix is worth that, since a command ran twice without it, but no test showed this half of the cost. The strict form is back as `TestAResendStatesWhatAnEarlierReleaseDid`, which is expected to fail, and does |
+| The audit's `kept` allows that minute while an earlier release runs (`statesTheLastMinute`). Its `lifetime` allows it for six minutes and 25 hours, at levels 1 and 2 (7b9c4e5) | The same fix | Easings, for two open bugs that now both have expected failures. Neither touches a run at level 3. The first cannot tell which release answered, so it would pass that minute from either. The reviewer planted a difference one nanosecond larger, in `TestPlantedViolationsAreFound`, and it is caught |
+| `TestTwoKeysThatNeverVotedCannotRemoveAVoter`, `TestAStrangersKeyCannotLead` and `TestALearnersKeyHasNoOperatorsRights` run at level 3, and must pass (18d90e2) | They were expected failures, and the fix needs that level | Only the second kept a form for level 2. The old forms of the other two still fail there, and pass at level 3. Both are back as expected failures, with names that end in `AtLevel2` |
+| `kafka-across-an-override.txtar` requires the exporter to stop (2a2e18f) | It required [a first fix that was wrong](bug-kafka-cannot-catch-up-across-an-override.md) | Right, but it also dropped three checks: a write that the archive lacks, a wrong history, and none. All are back, and pass |
+| `repair-undone.txt` requires a failed repair to stay, and `failed-conversion.txt` no longer rolls one back (b9dd11e) | They required [a first fix that was wrong](bug-rolled-back-repair-goes-on-converting.md) | The conversion is now safe, but promise 57 is narrower: the layout has not changed, and the previous rules do not return. `TestARepairThatFailsItsProbationIsRolledBack` shows that. It passes at level 2, and is expected to fail at level 3 |
+| `TestWideReckless` runs in CI, and forgives all but a panic after an election on a majority of old disks with too few vouches (1b63aea) | It ran only on request, and failed so | More than CI had, and that case is exception X6. Of 300 seeds, 21 met it and two were forgiven: 54 and 155, each a batch lost in the first era |
+
+**The promise or the behaviour changed.**
+
+| Change | Why | Review |
+|---|---|---|
+| `vouched-voter-left-a-witness.txt` requires a refusal, and `old-witness-in-a-new-history.txt` forces its vouch (623d19f) | A moved disk now refuses | Right by promise 30. The old story now stops at the refusal. Forced, it still loses an answer, but the command line then needs `--force` and names the machine. The Spin model allows more vouches than it did |
+| `TestAResendThatIsSentInTimeNeverRunsAgain` uses a clock set by hand (7b9c4e5) | Its HTTP half could skip itself on a slow machine | Stricter: two levels, no skip, and the exact answer. The old form passed on the new code. `TestACopyThatIsSentInTimeDoesNotRunAgainAtLevel2` only moved, and must pass |
+| `quotas.txtar` expects 200 from `/readyz` while one caller is full. It and `TestQuotasMustFitTheSmallestMachine` count more memory (c693844) | Room is kept for other callers | As strict. The 503 is still required once nobody has room, and the figures follow the new formula |
+| `kafka.txtar` kills the replica that must forget its feed (e2e52a7) | A clean stop now keeps the feed | As strict. The same refusal is required, and `feed-outlasts-a-roll.txtar` has the clean stop |
+| `TestASlowCopyEndsOnADiskWithoutRoomForAThirdSnapshot` expects the third snapshot to be put off (607e6e7) | It was an expected failure, and wanted room for three | Right. The copy must still end, and the next snapshot succeed |
+| `TestAReplicaThatHearsNobodyGivesRecordsOnlyToOperators` expects 503 for a caller's status, and `outcast` fails on a 200 (382b133) | Promise 33 | Stricter about revoked names. A monitor must still get it |
+| `TestAFifthSessionWaitsForAPlace`, `TestNoReservationMakesWay` and `TestAGrantKeepsItsTerms` expect a refusal, where a reservation made way (8757a6e) | That spent a grant's money twice | Right by promise 23. The first two were `TestAFifthSessionReplacesTheLongestSilent` and `TestTheOldestReservationMakesWay`, which required the bug |
+| `TestCreditControlChecksComeInOrder` and `TestRequestsBecomeCalls` follow the limit of 204 entries and the group 0. `dated.txtar` and `late_test.go` first fill the account's 16 events. The model follows (8757a6e) | `RULES.md` changed | As strict: each still crosses the limit, and a copy must still be refused. `fullest` and `TestCreditControlAgreesWithTheModel` only gain cases |
+| `TestAnObserverCannotFailAnothersCalls` runs at level 3, and must pass (e444f12) | The log no longer shows the boot | The old attack stays, as `TestAnObserverThatKnowsAnothersBootCannotFailItsCalls` |
+| `removed-voter-outlives-its-witnesses.txt` runs at level 3, and must pass (18d90e2) | Removals are signed | The old story stays, as `removed-voter-outlives-its-witnesses-at-level-2.txt` |
+| `only-voter-with-an-archive.txtar` waits for the restarted voter to serve before it calls it | The call raced the voter's start, and failed once on busy cores with "nothing listens there" | The call and every check stay. As strict, by reading. The wait follows a failure, but the script is about the removal, which must still be waiting afterwards |
+| The planted bug `proven-founders-era-spreads` names other code | The old text is gone | Planted, it fails its story. As strict, by reading: it removes the same statement, and has the same story |
+| The planted bugs `vouch-ignored-by-no-quorum` and `outcast-before-the-save` run new stories, `vouch-beside-an-excused-voter*-hears-all.txt` | In the old ones two voters are down, so [the founder now keeps its era](bug-given-up-era-stops-the-cluster-after-a-power-cut.md), and those bugs only delay it | Planted, each fails its new story. The old stories stay. As strict, by reading: the bugs are the same, and each new story differs only in starting two voters that cannot vote. The reviewer did not plant them |
+| The planted bug `only-the-founder-finishes` names other code (0ae36ef) | The old text is gone | Planted, it fails its story |
+| `repair-undone.txt` and `failed-conversion.txt` require a failed repair to be rolled back, and `TestARepairThatFailsItsProbationIsRolledBack` must pass | They required [a second fix that broke promise 57](bug-rolled-back-repair-goes-on-converting.md) | Every result is still compared. Accepting a conversion by resuming moved to `accepted-conversion.txt`. Stricter by promise 57, and they pass. They now require the previous rules, and a refusal of `resume`. `failed-repair.txt` shows that nothing is converted meanwhile |
+
+**Stricter.**
+
+- `outlived` is gone from the simulator (18d90e2). So `TestChangesOfVoters` can meet [the open bug of level 2](bug-removed-voter-runs-on.md): of 1,500 seeds, 898 did. CI runs the first 300, and a change that shifts the draws may bring such a seed among them.
+- The oracle's `checkStart` (1b63aea). The drill's excuse for a clock alarm, in `TestTheHostBearsOutOnlyWhatItSuffered` (6fe65f6).
+- The drill's links deliver abandoned connections again, so `TestALongCutLosesTheConnectionsThatWereGivenUp` is gone with the easing that it tested (565cb01).
+- The audit's `bystanders` waits for the freeze and not for 200 ms, and `-changes` ends with two more episodes (228b29c).
+- These were expected failures, and must now pass with the same steps: `override-cut-short-at-level-2.txt`, `override-cut-short-by-a-learner.txt`, `TestARemovedVotersKeyCannotLeadAnEmptyDisk`,
+  `TestAFifthUsageSessionIsNotGrantedTheFirstOnesMoney`, `TestAReportOfMoreThan64EntriesIsCharged`, `TestAReportOnOneServiceLeavesASilentServicesGrantAlone`, `TestAnEventFromAFastClockIsChargedOnce`, `TestAStoredEventIsChargedAfterALaterOne`
+  and `TestAnObserverThatKnowsOnlyRemovedVotersFindsTheCluster`. For the last, the simulator now plays the transport's call to an observer (f5a5583), so `observer-knows-nobody.txtar` is what tests the real one.
+- `TestRetentionWithstandsAWrongClock`, `TestABequestIsWholeOrUnused`, `TestAnObserverLeavesAParentThatGivesItNoSnapshot`, the stores' `conforms` and the list of planted bugs only gain cases.
+  So do `observer-and-revoked-names.txtar`, `vouch-for-a-moved-disk.txtar`, `TestARequestOfManyHeadersIsChargedWhatItTakes` and `TestAReplicaWithoutAMajorityDescribesNoVersionByItsNumber` (b9dd11e).
+
+**The same.**
+
+- Scripts moved to five new packages (f75d3b2, d3e3eed). None changed in the move, none is missing, and a test names each folder. `LONGEST_WAIT` was only the way from the flag `-longest-wait` to `ledger`, which now reads that flag, with the same default.
+- `TestNewSessionsAreRefusedBeforeRunningOnes` names its peer. The machine's scenarios may set a level. The simulator's disk tells its size, and where it was proven. The audit's `batch`, `diameter` and `export` were split for new episodes to share.
+- The Spin model notes a move only in searches with an override (d9188b2), and only an override reads it.
+
+## Further changes after 21d78d4
+
+A second reviewer, who wrote none of them, read every change to an existing test, commit by commit. Those that had a row have their verdict there. Two are easings: `bootstrap-cut-short.txtar` lost a case, and `TestAServiceDoesNotReleaseWhatMayBeARatingGroupsGrant` is now expected to fail.
+A verdict is by reading, unless it says what was run.
+
+| Change | After a failure? | Review |
+|---|---|---|
+| `failed-conversion.txt` expects other words for `repair_needed` (bf54783) | The message changed | As strict. The whole text is still compared |
+| `only-voter-with-an-archive.txtar` restarts the voter during the wait, and `lost-raise.txtar` tries a raise without a majority (2cd654d) | No | Both only gain steps. The second accepts any failure of that raise |
+| `TestADroppedCallIsListedIfItsMethodEverWrote` moves to the command line's package (ffea5c9) | Its assertion did not fail | As strict. It has the same two cases, on a real description |
+| `TestResendsAreToldFromLostCommandsBeforeASnapshot` gives commands a place in a sequence (ffea5c9) | No | Stricter. Its ten cases are unchanged, and it gains three |
+| The list of planted bugs gains six (2cd1863, e86de2d) | No | Stricter. None was removed, and the three that changed have rows above |
+| `signers_test.go`, `learnerskey_test.go`, `failed_repair_test.go`, `changes_test.go`, `fast_clock_test.go`, `guesses_test.go`, `events_test.go` and the model's `credit_test.go` gain tests | No | Some of the new ones are expected failures. The older tests there are unchanged, but for those with a row |
+| Lanterna's model marks each event that had no date (ac51793) | `RULES.md` changed | Right by the page. It compares one more field, refuses fewer new events, and its older tests are unchanged |
+
+**The first reviewer's own edits** (2d08429, cfd23c5) excuse nothing.
+
+| Change | Review |
+|---|---|
+| `TestTwoKeysThatNeverVotedCannotRemoveAVoterAtLevel2` and `TestALearnersKeyHasNoOperatorsRightsAtLevel2` | The same, line for line, as the tests before 18d90e2 |
+| `kafka-across-an-override.txtar` gets three checks back | Stricter. One pattern lacks its old words `and not elsewhere`. The reviewer put them back and ran it: the refusal is right, but is now worded otherwise |
+| `TestAResendStatesWhatAnEarlierReleaseDid` | Sound. Any difference between the answers counts as the known failure, but `lanterna-from-1.1.0.txtar` allows only the minute |
+| The new case of `TestPlantedViolationsAreFound` | It is at the boundary. Run without its extra nanosecond, it is not reported |
+| `TestARepairThatFailsItsProbationIsRolledBack` | Right by promise 57. It has lost its mark since, and passes with the same steps |
+
+## `repair-undone.txt` no longer expects a rollback to be refused
+
+That refusal [was a bug](bug-repair-cannot-be-rolled-back.md). A second `resume` takes its index, so every other expected line is unchanged. `repair-rolled-back.txt` requires the rollback, and that it converts nothing.
+**Review:** right by promise 58. Run with a rollback that keeps the conversion, both scenarios fail.
+
+## A script sends the first state to a voter that has a term again
+
+`bootstrap-meets-a-term.txtar` has five voters, so that two have the state, and second each other, before a third returns. It has the wait that `bootstrap-cut-short.txtar` lost, and the same checks.
+It fails with the planted bug by which `bootstrap` skips such a voter. The older script is unchanged.
+**Review:** it restores the case that was lost. Run with that planted bug, it fails.
+
+## The simulator's disk can owe a snapshot
+
+It always said that it owed none, and still does unless a test sets `owesSnapshot`. Only `TestASnapshotThatWasPutOffDoesNotWaitForItsTurn` does.
+**Review:** as strict, by reading. Nothing changes for any other test.
+
+## `TestWideReckless` forgives only a lost batch
+
+After an election on a majority of old disks that too few vouches cover, it forgave all but a panic. It now forgives only the violation `lost`, which is what the guarantees except there.
+Seeds 54 and 155 hide no bug. Each has three voters, two of them struck, and only one of those under a `vouch` at the election: in 155 a crash had undone the other's. The third voter then led without the batch.
+Of 1,500 seeds, 95 met such an election, three lost a batch, and none failed in another way. No seed or limit changed.
+The second `vouch` of the reckless operator stays, since [no rule can avoid that wait](bug-override-cut-short.md), and the case of the lost founder has its own expected failure. Seed 720481 no longer reaches it.
+**Review:** stricter, by reading. The kind `lost` also covers the oracle's check that no batch is committed under an earlier history's name, so that is still forgiven after such an election.
+
+## Tests that a busy machine could fail
+
+Each was found by overloading the machine or by injecting a delay, and not in CI.
+**Review:** as strict, all three. Run with a refusal that costs, the test of the pace fails. The other two were only read. The replicas of one test process now share their compiled code.
+
+| Change | Why | Why as strict |
+|---|---|---|
+| `servertest` compiles each module once for the process, before any replica starts. `Manual` loads its program once. The archive's `TestMain`, which did the first part, has gone | Under the race detector a compilation takes ten seconds of a core, and every replica repeated it within a client's timeout or the wait for it to serve. On overloaded cores that failed five tests of the gateway, `TestOpenAPIDescribesRealCalls` and others | No check, limit or load has changed. The stories still compile in each process |
+| `TestRequestsBeyondThePaceAreRefusedAndLeaveNoDebt` stops the clock by which the caller earns | It needed over 200 requests a second, and under the race detector it got about 280. With 6 ms for each request it failed | The same load. It now wants the exact number of refusals, and a request served 5 ms later. It fails if a refusal costs anything |
+| `failed-repair.txtar` calls at each replica before its last status | A replica that was 700 ms behind still showed the alarm | The same check, of all three |
+
+The test of the pace was first tried under `testing/synctest`. With hundreds of goroutines in the bubble, the race detector crashed twice in a few runs (golang/go#78156 has the same message).
+
+## Further changes after d98291b
+
+Someone who wrote none of them read every change to an existing test. Those that had an entry have their verdict there.
+
+| Change | Review |
+|---|---|
+| `TestCreditControlAgreesWithTheModel` names its last case otherwise, and gives it a part | As strict. It is the request that the gateway makes |
+| The list of planted bugs gains one. `learnerskey_test.go`, `lost_test.go`, `embedded_test.go`, `jump_test.go`, `joint_test.go`, `loan_test.go`, `lossy_test.go`, `mending_test.go`, `archiver_level_test.go` and `scheduled_probation_test.go` gain tests | Stricter. Some of the new ones are expected failures |
+| `kafka-after-a-restore.txtar`, `batch-credentials.txtar`, `salvage-between-histories.txtar`, `TestWhatAKilledArchiverLeftDoesNotStopTheNextSnapshot` and `TestAVoterSavesAnArchiveThatItHasOnlyHeardOf` gain steps | Stricter |
+| `TestALateReplicaStillAnswersACallOfASequence` skips its case "it never answers" under `-short` | That case no longer runs under the race detector. CI's full run has it |
+
+The reviewer mended two new tests that a busy machine could fail. Nobody else has reviewed these two changes.
+
+| Change | Why | Why as strict |
+|---|---|---|
+| `TestALateReplicaStillAnswersACallOfASequence` sends another call if the client took two seconds to move | By then it may rightly have dropped the silent replica. With the other replicas held for 3 s, it failed | Time alone decides that, before the answer is seen. Each call must have run once. It passes with that delay, and fails without the fix |
+| `retire-at-a-learner.txtar` waits until `voters add` waits for the learner, and then for the learner's own alarm | It could kill that command before it had written the learner's folder, and took the voter's alarm for the learner's | The same checks. Another engineer read this and the change to `client/sequence_test.go`, and found both as strict |
+
+## Changes between 1ae3293 and d98291b that were not named here
+
+These files lost lines. Several were covered above by a test's name, or in general words. Each verdict is by reading.
+
+| File | Change | Review |
+|---|---|---|
+| `api/voters/voters_test.go`, `table_test.go`, `flat_test.go`, `scenario_test.go` | They follow a signature. A scenario may set a level | As strict |
+| `changing_test.go`, `recovering_test.go` | They gain verbs, and either earlier release can be built | As strict. `drop-last-minute` serves an easing that is recorded above |
+| `framed/decode_test.go`, `kept_test.go` | The usual command sets one more field. Half of the fingerprints use the upper 32 bits | As strict |
+| `overlay_test.go` | It follows the recorder, and bounds the undo log | Stricter |
+| `transport/harness_test.go` | `Close` drops frames that nobody has taken | As strict |
+| `news_test.go`, `cluster/fuzz_test.go` | A peer's word no longer changes a replica's own list, so they wait for the removal, and check who is removed | Stricter. `FuzzNews` now calls `Hear`, and no longer `Follow` |
+| `lint_test.go`, `record_test.go`, `safety.pml` | New packages and a rule; three more states and a raise; a head start | Stricter |
+| `cold-start.txt`, `split-three-ways.txt`, `wrong-choice-after-restarts.txt` | Each `resolve` that must be refused accepts a loss, and the one that must succeed in the second story does not | As strict: the refusals stand even so. The third story's last `resolve` accepts a loss. Run without that, it is rightly refused, since every voter has restarted |
+| `hostcall_test.go`, `machine/fuzz_test.go` | They also run at level 3, where a bulky call may be refused | Stricter. Level 1 excuses nothing new |
+| `codec_test.go` | The JSON of a string that is not UTF-8 must not decode as another string | Stricter about U+FFFD. But it takes that refusal as proof of such a string, so it would miss a sound one that was written in base64 |
+| `server/feed_test.go` | It reads the index once | As strict, and steady |
+| `quotas_test.go`, `archive_test.go`, `archives_test.go`, `storage/damage_test.go`, `translate_test.go`, the model's `rules_test.go`, `tariff_test.go`, the drill's `archive_test.go` and `incident_test.go`, and `wan/link_test.go` | Recorded above, by the names of their tests | Those verdicts stand |
+| The audit's `archives.go`, `operators.go`, `overrides.go` and both files `steering.go` | Recorded above, by episode or flag | Those verdicts stand |
+| `sim/outage.go` | A voter that moves also takes its disk along if a blank one would break rule 16 for any membership (ba2c8e2) | As strict for a fixed, odd number of voters, where the older condition implies it. Its other two changes are recorded above |
+
+## Lanterna's tests of cover: one service has a single part
+
+The gateway now gives one service of a rating group the part 2^32 plus its identifier, so `translate_test.go` expects that in place of a hash.
+`TestAServiceThatOverrunsItsGrantLeavesItsNeighboursAlone` and `TestShortHistoriesKeepTheirCover` name single services in the same way, and their checks are as they were. Overshoots beside lists have new tests in `overshoot_test.go`.
+The search has three more kinds of network, and `TestTheFullestAccountFitsTheLimits` has more requests. See [the entry](pools-of-cover.md#overshoots).
+**Review:** `TestAServiceThatOverrunsItsGrantLeavesItsNeighboursAlone` is narrower. Run with its old parts, which now stand for lists of services, it fails: the neighbour lends 5 s, and keeps their money as a margin. For one service it is as strict.
+The rest is as strict, by reading. The search's five older kinds keep their checks. The three new ones check points 5 to 7 and the count of seconds, in place of points 1 to 4.
+
+## Lanterna's model: margins in place of refills
+
+The model follows the new RULES.md: `margin`, single parts, who may borrow, the allowance, pools in doubt, no refill step, and the room of a pooled account in an upgrade. It was changed from that page alone, without reading the tariff.
+Three of its tests expected the old rules, and still compare the exact charge and whole reservations:
+
+- `TestAServiceThatOverdrawsHasItsLendersRefilled` is now `TestTheLendersToAnOvershootKeepMargins`. It also checks that a margin cannot be granted, and follows the price.
+- `TestAnOvertakenRequestLeavesALaterGrantCovered` expects the same money to be set aside, one unit's worth of it as a margin.
+- In `TestAJoinedReportBorrowsFromOtherGroups`, a report under a rating group borrows from group 0 only through the earlier gateway. The case is kept for each gateway, and through the later one it now costs the price of the moment.
+
+Three new tests cover single parts, the allowance and room. `TestCreditControlAgreesWithTheModel` also requires that its history meets a margin; its workload and seed are unchanged.
+**Review:** as strict, by reading: the values are still exact. They were not checked against the page.
+
+## Lost requests in the search of short histories
+
+`TestShortHistoriesKeepTheirCover` has four more kinds of network, which lose requests or report usage that had no grant. Its requests through the later gateway now carry `former`, as that gateway's do.
+Where each entry names one service, it also checks that a request takes nothing from the others. The earlier kinds keep their seeds and checks. Eight tests of `doubt_test.go` and `joined_test.go` are no longer expected to fail, and one of them now shares its steps with a new one.
+**Review:** the checks are as strict, and the eight tests keep their steps and values. The new excuse, for lost requests, applies only to the new kinds.
+But `former` changes the requests of the earlier kinds, and their old form no longer passes: without it, "no group, in an upgrade" lacks cover at seed 542. The gateway does send `former`, so the new form is the truer one.
+With it, that kind fails at seed 6751, beyond CI's 1,500. So CI's pass does not show that cover holds in an upgrade: see [the open bug](bug-joined-session-bills-on-another-groups-terms.md), which has a test of its own. At seed 542 too, a report draws on a newer grant and leaves an older one to expire.
+
+## Lanterna's model: what is near an entry
+
+The model follows the new RULES.md: former groups, the newest request, what is near an entry, the two steps of borrowing, no `lent` from an entry that may not borrow, and room for 300 s after a joined request.
+It was changed from that page alone, without reading the tariff. The histories that compare the two are unchanged.
+
+One of its tests expected the old rules. In `TestAJoinedReportBorrowsFromOtherGroups`, a grant with group 0 and part 0 is not near a report in group 1, so it costs the same but now keeps its loan and a margin.
+That case is kept as "a grant not near". The old expectation is kept for a grant with the part 2^32 + 1. Both still compare the exact charge and the whole reservation.
+Three new tests cover the former group, the newest request and room.
+**Review:** as strict, by reading. The other four cases are unchanged, and all still compare exact values. The margin that "a grant not near" now expects is [a recorded cost](bug-joined-usage-with-no-grant-lets-money-be-granted-twice.md) of a fix.

@@ -50,7 +50,7 @@ The library's rule and the rule of Raft's thesis are both planted as bugs, and e
 
 All of this ran on one machine, with no delay between the sites, and on 20 cores that other work kept at a load of 100 or more. So the waits are upper bounds, and no measure of the system.
 
-The scripts in `cmd/rulebook/testdata/scripts/changing` send 500 to 600 top-ups a second and check every answer. Over three runs, the longest wait was 175 ms from three voters to seven and back,
+The scripts in `cmd/rulebook/testdata/scripts/moving`, and `roll.txtar`, send 500 to 600 top-ups a second and check every answer. Over three runs, the longest wait was 175 ms from three voters to seven and back,
 185 ms for the client of a site that moved, 230 ms with two leaders killed in mid-change, and 133 ms in the roll between releases. Their rewrites are of 5,000 accounts, and soon over.
 
 So we also ran the drill's checker against such a cluster, with 500,000 accounts and 5,000 commands a second. We paused and resumed one rewrite so that it lasted through ten changes:

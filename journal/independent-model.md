@@ -60,3 +60,11 @@ We found them by reading, and reproduced the first two on the model.
   opens it again, and copies of its updates are charged again. Only a kept receipt prevents that, as the page now says.
 - "A session's data costs `whole` of the sum of its octets" is true of kilobytes, but not of money: layout 1 rounds up each request's cost.
   The page now speaks of kilobytes.
+
+## Former groups, far overtaking and a changing `kept`
+
+The model followed these additions to `RULES.md` from the page alone, again without reading the rules' code. The generator now also makes
+entries with a `former` group, parts on both sides of the last single one, reports overtaken by more than 64 numbers, and events whose `kept` rises and falls.
+
+**Nothing disagreed,** on the test's own seed or on 20 others, which came to 1.2 million commands. Of 22 slips put into the model's new steps, the test caught 19 at first.
+The other three were at the edges of an event's `life`. The generator now meets those edges on purpose, and the test catches all 22.

@@ -53,8 +53,7 @@ The warning reads the author's own source, so it misses a use inside a library, 
 
 - What rules print is lost unless the command fails, in a test too. That is now documented.
 - Upgrading to the active rules makes a new version. The plan says so.
-- The client leaves a misspelt field of a reply zero.
-- The first Ctrl-C does not stop a backup that is being verified.
+- The client leaves a misspelt field of a reply zero. It cannot tell one from a field that the next version adds, and callers must be able to ship before the rules do. An error would also come after the write had run.
 - `go doc` gives the kit's packages an import path below the project's own, which is not the one to use.
 
 ## A second newcomer
@@ -83,7 +82,7 @@ The test had passed only because they happened to burn different fuel there, unt
 | A second schedule was refused only after the question, and a stale `RULEBOOK_CREDENTIALS` went unmentioned | Both are pointed out |
 
 Left as it is: a million fuel is little for the standard library. Sorting 1,000 integers does not fit, nor does checking one Ed25519 signature. The figure is part of the host level, and bounds how long one command holds up the rest.
-Fuel is traced only for a call in the kit, and not for a conversion. And `go test` does not see a change to the SDK's `_wasm.go` files in tests that build rules without the kit, so it may show a cached pass.
+Fuel is traced only for a call in the kit, and not for a conversion.
 
 ## A third newcomer, as an operator
 

@@ -1,13 +1,371 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the runs of [the audit](../internal/proof/audit/README.md) against it while the bugs of 1ae3293 were being fixed, by someone who wrote none of the system and none of the fixes.
+[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
+*Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
+[The journal's list](README.md) and the README's known issues have those.
+
+## The check after the fixes of d98291b
+
+**64 promises held, 22 are open, and three were not checked (20, 24, 83).** *Open* means that a test which is expected to fail shows a breach, though often only below level 3 or with a stolen key.
+Other testers had broken twelve at d98291b. By the journal, those breaches of 25, 30, 36, 38, 54, 78 and 81 are fixed, those of 45 and 59 are fixed at level 3, those of 35 and 79 are fixed except after a salvage, and that of 57 is open.
+The audit found no new bug in the system, in 950,200 commands. It has no episode for those breaches, and their reproductions were not repeated here, so it shows only that the fixes broke nothing that it sees.
+
+### The latest runs
+
+Two ran at a time, on four cores each, at 300 commands a second on 2,000 accounts. But X5 had the usual 1,500 on 20,000, and X11 has a load of its own. Each took a recent commit, so no one commit had them all, and X3 came before the last fixes to the archiver.
+
+| | Commit | Seed | Episodes | Commands | Result |
+|---|---|--:|---|--:|---|
+| X1 | 1ec326b | 9301 | `-changes 1 -from 2`: apprentice, decay, detour, gamble, interregnum, levels, quarrel, reshape | 113,480 | Passed |
+| X2 | 1ec326b | 9302 | `-upgrades 30` | 48,603 | **Failed** `level`: see below. Its history passed |
+| X3 | 1ec326b | 9303 | archive, backup, batch, bucket, kafka, quotas, salvage, vouch | 323,761 | Passed, and so did its restored cluster |
+| X4 | 24fd844 | 9304 | ambiguity, cancel, lifetime, mend, misuse, probation, rollback, schedule, stepback, stuck | 118,344 | Passed |
+| X5 | 24fd844 | 9305 | blackout, crash, partition, pause, thirds | 118,691 | Passed |
+| X6 | 1ec326b | 9302 | `-upgrades 120` | 127,208 | Passed |
+| X7 | 24fd844 | 9307 | lapse, noreturn, overdue, survivors | 28,571 | Passed |
+| X8 | 8762351 | 9308 | diameter | 4,984 | Passed |
+| X9 | 8762351 | 9309 | squall | 4,956 | Passed |
+| X10 | 8762351 | 9310 | archive, salvage | 49,842 | Passed |
+| X11 | 8762351 | 9311 | Lanterna | 11,760 | **Failed** against a model of the earlier rules: see below |
+
+In X2, a replica's memory rose from 335 MiB at the 6th upgrade to 507 at the 30th, where the check allows 491. The run was too short for that check, which takes only its first tenth for warming up, and is documented with 300 upgrades.
+X6 had the same seed, to tell warming up from a leak. Memory rose alike, to 508 MiB at the 36th, and from there by 1.5 MiB an upgrade, which is one module's size, [as before](retained-modules.md).
+The likely cause is the log's cache of 32 MiB, which some twenty modules fill, on a heap that may be four times its live size. That is inferred, with no profile. The check is unchanged.
+
+X11 used the second checker's model of Lanterna as it was at d98291b, before the rules had [pools of cover](pools-of-cover.md). It differed in 2,269 answers and 73 records, of 52 accounts, and no other check failed.
+Each account first differed at or after a `credit_control` call, and the first difference of all was a loan that the rules no longer kept. That fits the change, but could hide a bug. There was no time to update the model.
+
+### The latest verdicts
+
+Each row names its episodes, with the latest run that had them. A W is a run [at d98291b](#the-check-at-d98291b), before the fixes.
+The last two columns were assigned by reading, each to the promise that it touches most directly. A bug is fixed unless the README's known issues still have it. Some of those, such as a mistyped revocation, break none of the 89.
+
+| | Verdict | Tests that are expected to fail | Bugs recorded since 22f8ae3 |
+|--:|---|---|---|
+| 1 | Held: gamble (X1); blackout, crash (X5); amnesia (W6); sickdisk (W7) |  | [learner-forges-a-voters-parcels](bug-learner-forges-a-voters-parcels.md) |
+| 2 | Held: every run |  |  |
+| 3 | Held: every run; probes (W7) |  | [describe-by-number-needs-no-majority](bug-describe-by-number-needs-no-majority.md) |
+| 4 | Held: partition, pause, thirds (X5); laggard (W5) |  | [describe-by-number-needs-no-majority](bug-describe-by-number-needs-no-majority.md) |
+| 5 | Held: every run |  |  |
+| 6 | Held: every run |  |  |
+| 7 | Held: every run |  |  |
+| 8 | **Open.** Held: every run | `twin-histories-at-level-2.txt` |  |
+| 9 | Held: every run |  |  |
+| 10 | Held: stuck (X4); overload (W10) |  |  |
+| 11 | **Open.** Held: every run | `TestOneCallConvertsNoMoreThanASweepStep` |  |
+| 12 | Held: stuck (X4); migration, sweep (W2) |  |  |
+| 13 | Held: probation (X4); behind (W7). Far less than 2 million behind |  |  |
+| 14 | Held: backup (X3); migration (W2) |  |  |
+| 15 | Held: diverge, quorum (W6); rot (W8) |  |  |
+| 16 | Held: oldmajority (W9); oldhost (W10) |  |  |
+| 17 | Held: every run. One processor |  |  |
+| 18 | Held: hostile (W5) |  |  |
+| 19 | Held: rewind (W5); behind (W7) |  |  |
+| 20 | Not checked: it needs many machines |  |  |
+| 21 | Held: `go build` makes it |  |  |
+| 22 | **Open.** Held: every run; lifetime (X4); overdue (X7) | `TestACopyGetsTheFirstAnswerWhateverTheOtherGatewayKeeps` | [empty-key-is-no-key](bug-empty-key-is-no-key.md) |
+| 23 | **Open.** Held: every run | `TestAGrantOfRelease110KeepsItsPrice`, `TestAKilobyteThatIsReportedInPiecesStaysCovered`, `TestAHiddenOvershootLeavesItsNeighbourCovered`, `TestAServiceInTwoJointGrantsLeavesTheLaterOneCovered`, `TestTheEarlierGatewayKeepsTwoServicesOfAGroupApart` | [grants-lose-cover-across-upgrade](bug-grants-lose-cover-across-upgrade.md), [an-overshoot-lets-a-top-up-be-granted-twice](bug-an-overshoot-lets-a-top-up-be-granted-twice.md), [joined-usage-with-no-grant-lets-money-be-granted-twice](bug-joined-usage-with-no-grant-lets-money-be-granted-twice.md) |
+| 24 | Not checked: X11 had an outdated model. It held in W14 |  | [grants-lose-cover-across-upgrade](bug-grants-lose-cover-across-upgrade.md) |
+| 25 | **Open.** Held: treacle (W2); tangle (W4); vanish (W6); figurehead, restarts (W10) | `four-connected-after-a-reboot.txt`, `excused-voter-returns-as-the-fourth.txt`, `TestEverySaveSyncsTheLogOnce`, `TestALostOrderDoesNotStopAVoterThatMissedTheOverride`, `TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters` | [last-term-through-an-empty-disk](bug-last-term-through-an-empty-disk.md), [learner-deposes-every-leader](bug-learner-deposes-every-leader.md), [learners-last-term-crashes-voters-for-good](bug-learners-last-term-crashes-voters-for-good.md), [learners-level-byte-halts-every-voter](bug-learners-level-byte-halts-every-voter.md), [observer-addresses-break-every-handshake](bug-observer-addresses-break-every-handshake.md), [revoked-signer-stops-a-majority](bug-revoked-signer-stops-a-majority.md), [reused-address-keeps-a-majority-apart](bug-reused-address-keeps-a-majority-apart.md) |
+| 26 | Held: stuck (X4); migration (W2); idle (W7) |  |  |
+| 27 | **Open.** Held: stuck (X4); hostile (W5); staging (W8) | `TestAnUpgradeKeepsNoFailedConversionAtLevel2` | [corrected-rules-keep-the-bad-conversion](bug-corrected-rules-keep-the-bad-conversion.md) |
+| 28 | Held: damage (W1); relay (W2); ghosts (W5); amnesia (W6) |  |  |
+| 29 | Held: X6, for 120 upgrades. X2 failed: see above |  |  |
+| 30 | **Open.** Held: wreck (W4); bitflip, perjury (W6); haste (W8) | As 8 | [moved-disk-from-1.1.0-needs-no-force](bug-moved-disk-from-1.1.0-needs-no-force.md), [vouch-and-salvage-miss-the-observers](bug-vouch-and-salvage-miss-the-observers.md), [second-vouch-passes-over-an-observer](bug-second-vouch-passes-over-an-observer.md), [salvage-understates-the-loss](bug-salvage-understates-the-loss.md) |
+| 31 | Held: overload (W10); bare, crush (W12) |  | [pace-debt-locks-a-name-out](bug-pace-debt-locks-a-name-out.md) |
+| 32 | Held: X1 |  |  |
+| 33 | **Open.** Held: grants (W5); revoke, usurp (W7); outcast (W9) | `TestARevokedNameGetsNothingFromAReplicaThatReachesNobody`, `TestARevokedOperatorsKeyCannotPromoteALearner`, `TestALearnersKeyHasNoOperatorsRightsAtLevel2`, and the other known issues of stolen keys | [halted-observer-serves-revoked-names](bug-halted-observer-serves-revoked-names.md), [learner-proposes-any-batch](bug-learner-proposes-any-batch.md), [paused-observer-renews-its-lease](bug-paused-observer-renews-its-lease.md), [revoke-does-not-wait-for-a-cut-off-observer](bug-revoke-does-not-wait-for-a-cut-off-observer.md) |
+| 34 | **Open.** Held: diameter (X8); squall (X9) | As 23, and the other known issues of Diameter | [a-loan-bills-a-bundle-in-money](bug-a-loan-bills-a-bundle-in-money.md), [dated-event-charged-twice](bug-dated-event-charged-twice.md), [fast-clock-charges-twice-across-upgrade](bug-fast-clock-charges-twice-across-upgrade.md), [joint-report-takes-an-overtaken-reports-cover](bug-joint-report-takes-an-overtaken-reports-cover.md), [mixed-gateways-bill-a-bundle-in-money](bug-mixed-gateways-bill-a-bundle-in-money.md), [service-releases-a-rating-groups-grant](bug-service-releases-a-rating-groups-grant.md), [spent-grant-blocks-borrowing](bug-spent-grant-blocks-borrowing.md), [stale-grant-bills-a-bundle-in-money](bug-stale-grant-bills-a-bundle-in-money.md), [woken-gateway-grants-without-cover](bug-woken-gateway-grants-without-cover.md), [an-overshoot-is-billed-on-a-neighbours-terms](bug-an-overshoot-is-billed-on-a-neighbours-terms.md), [after-a-lost-request-an-overshoot-takes-its-neighbours-terms](bug-after-a-lost-request-an-overshoot-takes-its-neighbours-terms.md), [margins-hold-paid-usage-after-the-termination](bug-margins-hold-paid-usage-after-the-termination.md), [longest-request-runs-out-of-fuel](bug-longest-request-runs-out-of-fuel.md), [pooled-session-gets-4010-in-the-upgrade](bug-pooled-session-gets-4010-in-the-upgrade.md), [pooled-account-cuts-calls-in-the-upgrade](bug-pooled-account-cuts-calls-in-the-upgrade.md), [joined-session-bills-on-another-groups-terms](bug-joined-session-bills-on-another-groups-terms.md), [longest-request-still-runs-out-of-fuel](bug-longest-request-still-runs-out-of-fuel.md), [an-overshoot-takes-an-overtaken-reports-cover](bug-an-overshoot-takes-an-overtaken-reports-cover.md), [a-single-service-takes-another-singles-terms](bug-a-single-service-takes-another-singles-terms.md), [a-service-within-its-grant-leaves-a-margin](bug-a-service-within-its-grant-leaves-a-margin.md), [exchange-bills-a-bundled-grant-at-the-world-price](bug-exchange-bills-a-bundled-grant-at-the-world-price.md), [old-gateway-gets-4010-beside-moved-rating-groups](bug-old-gateway-gets-4010-beside-moved-rating-groups.md), [a-late-overshoot-takes-the-next-grants-terms](bug-a-late-overshoot-takes-the-next-grants-terms.md) |
+| 35 | **Open.** Held: every run | `TestASalvagedFeedBeginsWhereTheArchiveEnds` | [kafka-delivers-another-historys-archive](bug-kafka-delivers-another-historys-archive.md), [stop-while-loading-loses-the-feed](bug-stop-while-loading-loses-the-feed.md), [archive-feed-ignores-until-now](bug-archive-feed-ignores-until-now.md), [unnamed-reader-misses-a-restore](bug-unnamed-reader-misses-a-restore.md), [salvaged-tail-reaches-no-reader](bug-salvaged-tail-reaches-no-reader.md), [salvage-feed-leaves-a-hole-after-the-archive](bug-salvage-feed-leaves-a-hole-after-the-archive.md) |
+| 36 | Held: bucket (X3); archive (X10); mildew (W3) |  | [archiver-makes-a-needless-gap](bug-archiver-makes-a-needless-gap.md), [restored-index-is-off-by-one](bug-restored-index-is-off-by-one.md), [store-clock-jump-prunes-archive](bug-store-clock-jump-prunes-archive.md), [one-404-makes-a-gap-in-the-archive](bug-one-404-makes-a-gap-in-the-archive.md), [new-disk-keeps-no-log-for-an-archive](bug-new-disk-keeps-no-log-for-an-archive.md), [second-archiver-breaks-the-chain-after-a-rewrite](bug-second-archiver-breaks-the-chain-after-a-rewrite.md), [damaged-last-segment-stops-a-running-archiver](bug-damaged-last-segment-stops-a-running-archiver.md), [killed-archiver-fills-its-disk](bug-killed-archiver-fills-its-disk.md), [failing-archiver-deletes-the-others-snapshots](bug-failing-archiver-deletes-the-others-snapshots.md), [own-abandoned-upload-blocks-every-snapshot](bug-own-abandoned-upload-blocks-every-snapshot.md) |
+| 37 | Held: quotas (X3); lifetime (X4); overdue (X7) |  |  |
+| 38 | Held: batch (X3); sidedoor (W7) |  | [batch-stopped-by-its-credentials-runs-twice](bug-batch-stopped-by-its-credentials-runs-twice.md), [batch-loses-large-answers](bug-batch-loses-large-answers.md) |
+| 39 | Held: levels (X1) |  |  |
+| 40 | **Open.** Held: apprentice, decay, interregnum, reshape (X1) | `TestARemovedVotersKeyCannotLeadAnOldDisk`, `TestAVoterCanBeMovedAnyNumberOfTimes`, `TestAChangeOfVotersReachesTheCallersFolder`, `removed-voter-outlives-its-witnesses-at-level-2.txt` | [learners-word-on-terms-and-snapshots](bug-learners-word-on-terms-and-snapshots.md), [move-of-the-only-voter-strands-the-archiver](bug-move-of-the-only-voter-strands-the-archiver.md), [learner-waits-for-a-removed-voter](bug-learner-waits-for-a-removed-voter.md), [move-says-that-nothing-was-changed](bug-move-says-that-nothing-was-changed.md), [voters-change-overtakes-itself](bug-voters-change-overtakes-itself.md), [next-change-planned-from-a-stale-list](bug-next-change-planned-from-a-stale-list.md) |
+| 41 | Held: levels (X1) |  | [raise-ignores-an-archive-known-by-hearsay](bug-raise-ignores-an-archive-known-by-hearsay.md) |
+| 42 | Held: every run |  |  |
+| 43 | Held: every run |  |  |
+| 44 | Held: detour (X1); laggard (W5) |  |  |
+| 45 | **Open.** Held: misuse (X4) | `TestAResendIsKnownInAnySpellingAtLevel2` | [command-line-merges-names-and-keys](bug-command-line-merges-names-and-keys.md), [protobuf-zero-makes-a-resend-id-reused](bug-protobuf-zero-makes-a-resend-id-reused.md) |
+| 46 | Held: grants (W5) |  |  |
+| 47 | Held: misuse (X4) |  |  |
+| 48 | **Open.** Held: lifetime (X4); skew (W3) | `TestKeptUntilCoversTheLongestLifetimesAtLevel2`, `TestAResendStatesWhatAnEarlierReleaseDid` |  |
+| 49 | Held: every run |  |  |
+| 50 | Held: every run |  | [command-line-merges-names-and-keys](bug-command-line-merges-names-and-keys.md), [go-client-drops-embedded-pointers](bug-go-client-drops-embedded-pointers.md) |
+| 51 | Held: every run; limp (W1); shed, standby (W9) |  |  |
+| 52 | Held: every run; skew (W3) |  |  |
+| 53 | **Open.** Held: bloat, heartbeat (W1); siege (W6); hoard (W8); collide (W18) | `TestTheStateNeverOutgrowsItsMachines`, `TestOneBatchHoldsLittleOfALargeState` | [http1-headers-escape-the-budget](bug-http1-headers-escape-the-budget.md), [slow-copy-fills-a-voters-disk](bug-slow-copy-fills-a-voters-disk.md) |
+| 54 | Held: quotas (X3) |  | [full-quota-refuses-reads](bug-full-quota-refuses-reads.md) |
+| 55 | Held: namesake, retreat (W2); twins (W8); race (W10) |  |  |
+| 56 | Held: idle (W7); abandon (W8) |  |  |
+| 57 | **Open.** Held: probation (X4); echo (W6); phantom (W10) | `TestRulesThatMadeAMethodReadOnlyAreRolledBack` | [rolled-back-repair-goes-on-converting](bug-rolled-back-repair-goes-on-converting.md), [no-rollback-after-a-method-turns-read-only](bug-no-rollback-after-a-method-turns-read-only.md) |
+| 58 | Held: stepback (X4); retreat (W2); echo (W6) |  | [repair-cannot-be-rolled-back](bug-repair-cannot-be-rolled-back.md) |
+| 59 | **Open.** Held: schedule (X4); lapse (X7); crowd (W1) | `TestAScheduledRepairOutlastsItsMigrationAtLevel2` | [schedule-lapses-unannounced](bug-schedule-lapses-unannounced.md), [schedule-lapses-needlessly](bug-schedule-lapses-needlessly.md) |
+| 60 | Held: mend, stuck (X4) |  |  |
+| 61 | Held: rehearse (W2); fright (W3) |  |  |
+| 62 | Held: every run |  |  |
+| 63 | Held: retire (W4); hostile (W5) |  |  |
+| 64 | **Open.** Held: gamble (X1); blackout (X5); restarts (W10) | `override-cut-short-loses-its-founder.txt` | [founder-gives-up-on-a-slow-disk](bug-founder-gives-up-on-a-slow-disk.md), [given-up-era-stops-the-cluster-after-a-power-cut](bug-given-up-era-stops-the-cluster-after-a-power-cut.md), [restarts-keep-the-log-for-ever](bug-restarts-keep-the-log-for-ever.md) |
+| 65 | Held: stopwatch (W13) |  |  |
+| 66 | Held: handover (W10) |  |  |
+| 67 | Held: damage (W1); dawdle (W4); snatch (W8); bare (W12) |  | [open-files-still-halt-a-new-voter](bug-open-files-still-halt-a-new-voter.md) |
+| 68 | Held: diverge (W6); rot, taint (W8) |  | [spoilt-memory-reaches-lookup-and-feed](bug-spoilt-memory-reaches-lookup-and-feed.md) |
+| 69 | **Open.** Held: every run | `founder-is-cut-off-and-restarts.txt`, `founder-returns-while-a-voter-is-away.txt`, `founder-returns-after-a-removal.txt` | [proven-founder-renames-the-history](bug-proven-founder-renames-the-history.md), [proven-founders-first-request-still-renames](bug-proven-founders-first-request-still-renames.md) |
+| 70 | Held: encore (W5); bitflip, perjury (W6) |  | [lost-list-is-wrong-for-keys](bug-lost-list-is-wrong-for-keys.md), [lost-gives-a-refused-copys-index](bug-lost-gives-a-refused-copys-index.md) |
+| 71 | Held: quarrel (X1); resolve (W9) |  |  |
+| 72 | **Open.** Held: every run; linchpin (W5); probes (W7); margin (W10) | `TestAReaderOfBackupsCannotInventAnArchive`, `TestTheWaitOfRelease1SeesANewerVoter` | [brief-status-reads-as-level-0](bug-brief-status-reads-as-level-0.md), [lost-raise-cannot-be-repeated](bug-lost-raise-cannot-be-repeated.md), [rejoin-keeps-a-lost-revocation](bug-rejoin-keeps-a-lost-revocation.md), [retired-archive-returns-through-a-learner](bug-retired-archive-returns-through-a-learner.md) |
+| 73 | Held: bootstrap (W9) |  |  |
+| 74 | Held: rotate (W5) |  | [reissued-voter-loses-its-promotion](bug-reissued-voter-loses-its-promotion.md), [rotation-trusts-a-stale-list](bug-rotation-trusts-a-stale-list.md) |
+| 75 | **Open.** Held: every run; canopy (W3); orphans (W9) | `TestAnObserverThatKnowsAnothersBootCannotFailItsCalls` |  |
+| 76 | Held: spy (W8); relays (W10) |  |  |
+| 77 | Held: detour (X1) |  |  |
+| 78 | Held: every run |  | [halted-replica-lets-kafka-cross-an-override](bug-halted-replica-lets-kafka-cross-an-override.md), [first-lost-command-is-not-the-fork](bug-first-lost-command-is-not-the-fork.md) |
+| 79 | **Open.** Held: kafka (X3). The broker is a stand-in | `TestAnExporterSendsWhatWasSalvaged`, `TestOrderRisesAcrossAnOverrideWithASlowClock` | [kafka-cannot-catch-up-across-an-override](bug-kafka-cannot-catch-up-across-an-override.md), [kafka-cannot-catch-up-after-a-lossy-override](bug-kafka-cannot-catch-up-after-a-lossy-override.md), [kafka-panics-while-filling-from-the-archive](bug-kafka-panics-while-filling-from-the-archive.md), [kafka-skips-its-backlog-after-a-restore](bug-kafka-skips-its-backlog-after-a-restore.md), [kafka-added-partitions-drop-charges](bug-kafka-added-partitions-drop-charges.md), [slow-clock-lowers-kafka-order](bug-slow-clock-lowers-kafka-order.md) |
+| 80 | Held: backup (X3); salvage (X10) |  | [salvage-prefers-an-abandoned-history](bug-salvage-prefers-an-abandoned-history.md) |
+| 81 | Held: bucket (X3); mildew (W3) |  | [before-version-activates-the-version](bug-before-version-activates-the-version.md), [padded-index-is-read-as-octal](bug-padded-index-is-read-as-octal.md), [rewritten-last-segment-makes-a-gap](bug-rewritten-last-segment-makes-a-gap.md) |
+| 82 | Held: backup (X3). Not for revocations |  |  |
+| 83 | Not checked: as 24 |  |  |
+| 84 | Held: diameter (X8); squall (X9) |  | [a-loan-piles-up-reservations-until-4010](bug-a-loan-piles-up-reservations-until-4010.md), [overtaken-report-gets-2001-uncharged](bug-overtaken-report-gets-2001-uncharged.md), [undated-event-makes-a-backlog-free](bug-undated-event-makes-a-backlog-free.md) |
+| 85 | Held: vouch (X3); survivors (X7) |  |  |
+| 86 | Held: rot, taint (W8) |  |  |
+| 87 | **Open.** Held: noreturn (X7); queue (W8) | `TestARepairConvertsNothingUnwanted` | [repair-unpauses-the-sweep](bug-repair-unpauses-the-sweep.md), [accepted-conversion-is-suspect-again](bug-accepted-conversion-is-suspect-again.md) |
+| 88 | Held: duel (W9) |  |  |
+| 89 | Held: skew (W3); probes (W7) |  |  |
+
+## The check at d98291b
+
+The audit found no new bug in the system, in 2,655,224 commands. Other testers broke promises 25, 30, 35, 36, 38, 45, 54, 57, 59, 78, 79 and 81 at this commit. The verdicts above replace its own.
+
+All runs had the replicas of d98291b. Two ran at a time, on four cores each, at 300 commands a second on 2,000 accounts. But bare and crush had the usual 1,500 on 20,000.
+They had all 137 episodes. There was no time for `-changes`, `-upgrades`, reboot or relapse.
+
+| | Seed | Episodes | Commands | Result |
+|---|--:|---|--:|---|
+| W1 | 9101 | bloat, crowd, damage, heartbeat, lapse, limp | 49,097 | Passed |
+| W2 | 9102 | migration, namesake, rehearse, relay, retreat, sweep, treacle | 136,410 | Passed |
+| W3 | 9103 | bucket, canopy, fright, mildew, skew | 365,627 | Passed |
+| W4 | 9104 | blackout, dawdle, downgrade, eavesdrop, flap, mend, pause, plant, quotas, retire, rolling, survivors, tangle, thirds, upgrade, vouch, wreck | 129,962 | Passed |
+| W5 | 9105 | archive, bystanders, encore, ghosts, grants, hostile, laggard, launder, linchpin, overdue, quarrel, rewind, rotate, schedule, squall, stammer, strangers | 170,224 | **Failed** `archive`, by a fault of the audit: see below. Its history passed |
+| W6 | 9106 | amnesia, bitflip, bulk, diverge, echo, mixup, neighbours, noreturn, oldobserver, parents, perjury, quorum, siege, snapshot, stuck, triangle, vanish | 161,300 | Passed |
+| W7 | 9107 | behind, cancel, cramped, detour, feeder, gamble, idle, late, multiplex, probes, revoke, salvage, sickdisk, sidedoor, stepback, tumult, usurp | 374,989 | Passed |
+| W8 | 9108 | abandon, excusal, haste, hoard, interleave, partition, premature, queue, rot, snatch, spy, staging, taint, twins, unsweep, unwind, void | 248,111 | Passed |
+| W9 | 9109 | ambiguity, batch, bootstrap, collide, crash, deluded, duel, folders, kafka, leap, lifetime, oldmajority, orphans, outcast, resolve, shed, standby, stranded | 378,771 | **Failed** `keys` in collide, by a fault of the audit: see below. Its history passed |
+| W10 | 9105 | archive, backup, diameter, figurehead, garble, handover, margin, misuse, oldhost, overload, phantom, probation, race, relays, restarts, rollback, vouch | 330,317 | Passed |
+| W12 | 9112 | bare, crush | 255,112 | Passed |
+| W13 | 9113 | stopwatch | 37,222 | Passed |
+| W14 | 9114 | Lanterna | 13,055 | Passed |
+| W18 | 9118 | collide | 5,027 | Passed |
+
+In W5, encore's override came before archive, which then read the archive's feed without naming a history. Since c7a5884 that is refused, [as documented](../docs/archive.md#old-stretches-of-the-feed).
+From W7 on, the audit names the history in that case only. W10 had an override before archive on purpose.
+
+In W9, exactly 400 of collide's 1,024 calls were answered. That is how many keys of one hash can be stored, and the episode took the `key_collides` of the rest for no answer. It now allows just that. The codes were not recorded, so that cause is inferred. No guess fitted in the three rounds of W18, so the new branch has not run.
+
+W14 is the second checker of [Lanterna](#runs-of-lanternas-rules), with clocks that jump by days, and its model brought up to the present RULES.md. It caught all five violations that were planted in that record.
+
+## The check after the fixes of 22f8ae3
+
+It ran 77 of the 137 episodes, and showed no violation in 1,783,004 commands. The verdicts above replace its own.
+Each run took the newest commit, so no one commit had every episode, and only the runs from R9 on had the change to overrides in e86de2d. Two at a time shared six cores, at 300 commands a second on 2,000 accounts. But bare and crush had the cores to themselves, at the usual 1,500 on 20,000.
+A run with a time limit is listed with the episodes that it reached. None was repeated or stopped.
+
+| | Commit | Seed | Episodes | Commands | Result |
+|---|---|--:|---|--:|---|
+| R1 | aca327a | 8101 | `-changes 1 -from 2`: apprentice, decay, detour, gamble, interregnum, levels, quarrel, reshape | 154,035 | Passed |
+| R2 | aca327a | 8102 | bitflip, echo, encore, haste, mend, noreturn, outcast, perjury, probation, revoke, rotate, spy, stuck, survivors, vouch, wreck | 234,692 | Passed |
+| R3 | 5f0efd2 | 8103 | archive, cramped, dawdle, diameter, hoard, interleave, kafka, overload, rot, siege, taint | 243,539 | Passed |
+| R4 | 240f4ca | 8104 | bystanders, deluded, excusal, launder, queue, rollback, stepback, tumult, void | 71,033 | Passed |
+| R5 | 64a42be | 8105 | bare, crush | 310,178 | Passed |
+| R6 | 090603d | 8108 | duel, eavesdrop, ghosts, sidedoor, snapshot, stranded, usurp | 151,769 | Passed |
+| R7 | 090603d | 8106 | `-changes 3 -from 2`: apprentice, decay, detour, gamble, haunt, interregnum, levels, quarrel, reshape | 143,995 | Passed |
+| R8 | 090603d | 8107 | batch, behind, bulk, cancel, figurehead, flap, folders, garble, idle, leap, mixup, multiplex, neighbours, oldmajority, premature, quorum, rewind, rolling, sickdisk, snatch, standby, strangers, tangle, triangle, twins, unsweep | 417,470 | Passed |
+| R9 | e86de2d | 8109 | diameter, downgrade, stammer, upgrade | 36,213 | Passed |
+| R10 | 61ea26c | 8110 | encore, haste, survivors, vouch | 20,080 | Passed |
+
+bare and crush left promises 31 and 67 undecided at 22f8ae3. Now the first newcomer answered within 12 s in bare, where the limit is 45 s. In crush, the eight heavy clients got 8,866 to 12,520 answers each, and waits were 6 ms before and 11 ms after.
+So both hold on idle cores. That does not explain why admission refused so little on crowded ones ([finding 3](#findings)), which was not tried again.
+
+## The check at 22f8ae3
+
+**81 promises held in these records, 1 is broken, 2 held but for one undecided episode, and 5 were not checked.** The runs found no new bug in the system, and two in [the audit](../internal/proof/audit/README.md).
+Only 75 of the audit's 141 episodes ended in a checked history: up to four clusters shared six cores, which was a mistake. Alone on them, a cluster upgraded about ten times as fast. The load was 100 to 300 commands a second, where 1,500 is usual.
+
+### Runs of the audit
+
+All ran the replicas of 22f8ae3. Those from seed 7102 through T6 lowered `GOGC`, to save memory. From S1 on, the audit had the fix of finding 1, and from T4 on that of finding 2.
+
+| | Seed | Episodes | Commands | Result |
+|---|--:|---|--:|---|
+| | 7101 | Four parts at once | | Stopped after three minutes and 19 episodes begun, since they took 16 GB. No violation until then, and no history checked |
+| | 7102 | Three parts of twelve | | **Failed** `parted` in perjury: finding 1. **Failed** `door` in canopy: finding 4. Stopped, with no history checked |
+| S1 | 7103 | abandon, detour, diverge, encore, fright, haste, phantom, probes, restarts, schedule, unwind, wreck | 181,222 | Passed |
+| S2 | 7103 | bootstrap, collide, echo, feeder, oldobserver, orphans, resolve, rotate, skew, staging, survivors, vouch | 294,050 | Passed |
+| S3 | 7103 | bare, canopy, late, mildew, oldhost, parents, partition, probation, sidedoor, spy, stuck, thirds | 502,881 | **Failed** `recovery` in bare: finding 3. Its history passed |
+| | 7103 | sweep, archive, kafka | | Stopped as kafka began, to free memory. No violation until then, and no history checked |
+| T1 | 7104 | gamble, perjury, quarrel, squall, taint | 38,049 | Passed |
+| T2 | 7104 | ambiguity, crash, duel, eavesdrop, grants, interleave, laggard, lifetime, linchpin, misuse, overdue, pause, plant, quotas, relays, revoke, vanish | 103,342 | Passed |
+| T3 | 7105 | amnesia, backup, blackout, crush, hostile, margin, outcast, retire | 77,840 | Passed, and so did its restored cluster |
+| T4 | 7106 | bucket | 45,546 | Passed |
+| T5 | 7106 | reboot, relapse, taint | 20,799 | **Failed** `majority` in reboot and relapse, which are known issues. Its history passed |
+| T6 | 7106 | `-upgrades 30` | 22,297 | Passed, and so did its restored cluster. Memory grew from 186 to 253 MiB, while 36 MiB of modules were added |
+| T7 | 7107 | stopwatch, alone on the cores at 300 commands a second | 34,065 | Passed. The longest silence was 816 ms, for a cut link. The other five were 44 to 295 ms |
+| T8 | 7103 | bare and handover, alone on the cores | 164,449 | Passed. It was run to trace finding 3, and does not undo that failure |
+| | 7108 | kafka, race, salvage, shed | | The audit itself panicked in salvage, which needs `-accounts 2000` or more |
+| T9 | 7108 | The same, with 2,000 accounts | 84,967 | Passed |
+
+### Runs of Lanterna's rules
+
+The audit has rules of its own, so a second checker ran Lanterna's, from v1 to v5, with a model that was newly written from RULES.md alone. It is not in the repository.
+Seven voters of the release build each had a network and a `/dev/shm` of their own. Sixteen HTTP callers used every method, with sessions whose requests were skipped, repeated and reordered.
+Meanwhile voters were killed, stopped, paused, wiped, robbed of their witnesses, and cut off in one direction or both.
+
+| | Commands | What else it did | Result |
+|---|--:|---|---|
+| L1 | 57,328 | Read the feed from an archive, exported by time, restored a backup with a schedule and a revocation, and tried `vouch` with a blank fourth disk | Passed. The checker at first missed a record in an export, which its own recorder had left out |
+| L2 | 19,458 | The same, with a migration of 200,124 records that was paused before the backup | Passed |
+| L3 | | As L4 | Stopped after a minute, to free memory |
+| L4 | 15,250 | Moved all clocks ahead by up to twelve days at a time, in the build that skew uses, and ended on v5. So 186 bundles and 896 reservations were found expired | Passed |
+
+It caught all seven violations that were planted in L2's record: a lost write, a double write, a stale index, a wrong version, an answer from a minority, a wrong look-up and a wrong export.
+
+### The episodes of 228b29c can fail
+
+Each bug was planted in a copy of 22f8ae3. Most runs were stopped once they had failed.
+
+| Episode | Planted bug | Caught by |
+|---|---|---|
+| mildew | `verify` ignores a damaged file | `verify`, for a flipped bit and a cut |
+| mildew | A restore ends in silence at a flaw | Not caught in the half of the episode that ran. A later snapshot led past each flaw |
+| sidedoor | `rulebook feed` drops a line in a thousand, and a sequence runs a call again | `feed`; `batch`, `once` and `replay` |
+| taint | Snapshots and their readers check no sums | **Not caught:** finding 2. Then `export`, in three of the four rounds that flip a bit. A first try had no load, and failed `alarm` |
+| fright | A changed total does not block | `rehearsal`. A first try passed, since the plant was in the Go client, which the audit had taken from the sound tree |
+| squall | Each gateway has keys of its own | `diameter` |
+| skew | The leader logs its own clock | `retryable`, since deadlines passed |
+| skew | A wrong clock raises no alarm | `skew` |
+| stopwatch | A follower waits 1.5 s before it calls an election | `failover`, at 1.3 s on busy cores |
+| quarrel | `resolve` reports success, and does nothing | `resolve` |
+| quarrel | Attestations count whatever their hash | **Not caught** in 3,800 commands. Both disputes were still noticed, and resolved |
+| gamble | A shorter log may found a history, and voters attest before they sync | **Not caught** in 12,601 commands. So a pass of gamble is weak evidence |
+
+Nothing was planted for canopy or bucket, nor one that the check `clock` was the first to catch.
+
+### Findings
+
+1. **The audit could not see the status of a halted replica.** It asked as a caller, and since 382b133 a replica that has not served for 10 s answers only operators and monitors. So perjury failed although all eight replicas had halted as they should,
+   and the checks of statuses skipped every such replica. It now asks as the operator.
+2. **taint could not see the damage that it dealt.** `flip_bit` spoils a record's last byte, which lies in its notes, and the check of an export ignored those. It now reads them.
+   Also, a `-rate` below 100 sent no load at all, and is now refused.
+3. **bare failed once, and that is not fully explained.** Two of the three newcomers logged `serving` within 38 s, where the limit is 45 s. But for the next 9 s no member answered within its caller's timeout.
+   The log ran about 300 commands a second with 3,000 outstanding, on cores that three other clusters used too. Only 8 of some 5,000 attempts were refused as `overloaded`, although admission should allow about 300 ms of waiting. Alone on the cores, with a smaller state, it passed (T8).
+4. **canopy failed once for want of cores.** Its 14 new observers took up to 65 s to load a snapshot, against a limit of 45 s. We infer that they were compiling the rules, which runs at a lower priority than the other clusters' work.
+   Later runs gave all their processes a still lower priority, and canopy passed in S3.
+
+### Verdicts
+
+*Every run* means a check of the whole history, which needs no episode of its own.
+
+| | Verdict | Limits of the check |
+|--:|---|---|
+| 1 | Held: gamble (T1); crash, plant (T2); blackout, amnesia (T3); wreck (S1); L1, L2 |  |
+| 2 | Held: every run |  |
+| 3 | Held: every run; probes (S1). `record` in L1, L2 and L4 | `Position` only through the counts of a file of calls |
+| 4 | Held: partition, thirds, canopy (S3); laggard, pause (T2); orphans (S2); L1, L2 |  |
+| 5 | Held: every run |  |
+| 6 | Held: every run |  |
+| 7 | Held: every run; abandon (S1); late (S3); race (T9) |  |
+| 8 | Held: every run; diverge (S1); quarrel (T1) |  |
+| 9 | Held: every run; stuck (S3); L2 |  |
+| 10 | Held: stuck (S3); L1, L2 |  |
+| 11 | Held: every run | By the counts of each step, and not by timing |
+| 12 | Held: stuck, bare, canopy (S3); L1, L2, L4 |  |
+| 13 | Held: probation, bare, canopy (S3) | Up to 190,000 commands behind, and not 2 million |
+| 14 | Held: backup (T3); L2, in mid-migration |  |
+| 15 | Held: diverge (S1); taint (T1) |  |
+| 16 | Held: oldhost (S3); oldobserver (S2); outcast (T3) |  |
+| 17 | Held: every run | One processor, on 1 to 4 threads. No module with wide calls |
+| 18 | Held: hostile (T3) | No module with wide calls |
+| 19 | Held: probation, canopy (S3); L1 |  |
+| 20 | Not checked: it needs many machines |  |
+| 21 | Held: `go build` makes it |  |
+| 22 | Held: every run; overdue, lifetime (T2) |  |
+| 23 | Held: every run; squall (T1); L1, L2, L4 |  |
+| 24 | Held: L1, L2, L4 | Sessions, reservations and bundles of Lanterna, through both rewrites |
+| 25 | **Broken**: reboot, relapse (T5). Both are known issues. The rest held: vanish, crash (T2); restarts (S1); thirds (S3) |  |
+| 26 | Held: abandon (S1); stuck (S3); L2 |  |
+| 27 | Held: staging (S2); stuck (S3); hostile (T3) |  |
+| 28 | Held: amnesia (T3); wreck, fright (S1); squall (T1) |  |
+| 29 | Held: T6 | 30 upgrades, and not hundreds |
+| 30 | Held: haste, encore, wreck (S1); perjury (T1) |  |
+| 31 | Held: crush (T3). Undecided in bare: finding 3 |  |
+| 32 | Not checked: `-changes` was not run |  |
+| 33 | Held: grants, revoke, eavesdrop (T2); outcast (T3); spy (S3) | The known issue of revoked monitors and operators was not tried |
+| 34 | Held: squall (T1) | Voice sessions and messages. No late copies, and no data sessions |
+| 35 | Held: every run; interleave (T2); sidedoor (S3); L1, L2 |  |
+| 36 | Held: mildew (S3); L1 and L2, with `--until-time` |  |
+| 37 | Held: lifetime, quotas, overdue (T2); skew (S2) | At level 3 |
+| 38 | Held: sidedoor (S3) |  |
+| 39 | Not checked: `-changes` was not run |  |
+| 40 | Not checked: `-changes` was not run |  |
+| 41 | Not checked: `-changes` was not run |  |
+| 42 | Held: every run |  |
+| 43 | Held: every run; detour (S1) |  |
+| 44 | Held: detour (S1); laggard (T2) |  |
+| 45 | Held: misuse (T2) |  |
+| 46 | Held: grants (T2) |  |
+| 47 | Held: misuse (T2) |  |
+| 48 | Held: lifetime (T2); skew (S2) | At level 3 |
+| 49 | Held: every run; misuse (T2) |  |
+| 50 | Held: every run; interleave, ambiguity (T2) | The command line was not compared |
+| 51 | Held: every run; shed (T9) | standby was not run |
+| 52 | Held: every run; skew (S2) | Three wrong clocks, in a build that can set them |
+| 53 | Held: collide (S2); plant (T2); crush (T3) | bloat, hoard, siege and heartbeat were not run |
+| 54 | Held: quotas (T2) |  |
+| 55 | Held: abandon, unwind (S1); echo (S2); race (T9) |  |
+| 56 | Held: abandon (S1) |  |
+| 57 | Held: probation (S3); phantom (S1); echo (S2) | Not after a repair |
+| 58 | Held: unwind (S1); echo (S2) | Not after a repair |
+| 59 | Held: schedule (S1); late (S3); skew (S2); L1 and L2, across a restore |  |
+| 60 | Held: stuck (S3) |  |
+| 61 | Held: fright (S1) |  |
+| 62 | Held: every run |  |
+| 63 | Held: retire, hostile (T3) |  |
+| 64 | Held: restarts (S1); gamble (T1); blackout (T3); L1, L2 |  |
+| 65 | Held: stopwatch (T7) | Six faults, once each, with no distance between the sites |
+| 66 | Held: handover (T8) |  |
+| 67 | Held: parents, probation, canopy (S3); oldobserver (S2); L1. Undecided in bare: finding 3 |  |
+| 68 | Held: diverge (S1); feeder (S2); canopy (S3); taint (T5) | No look-up or feed was aimed at the spoilt record |
+| 69 | Held: every run; encore (S1); perjury, gamble (T1); L1, L2 |  |
+| 70 | Held: encore (S1); perjury (T1) | Only writes without a key were lost |
+| 71 | Held: resolve (S2); quarrel (T1) |  |
+| 72 | Held: every run; probes (S1); linchpin (T2); margin (T3) |  |
+| 73 | Held: bootstrap (S2) |  |
+| 74 | Held: rotate (S2) |  |
+| 75 | Held: every run; orphans (S2); canopy, sidedoor (S3) | No observer was hostile |
+| 76 | Held: relays (T2); spy (S3) |  |
+| 77 | Held: detour (S1); L1, L2 | No observer was hostile |
+| 78 | Held: every run; sidedoor, canopy (S3) |  |
+| 79 | Held: kafka (T9) | The broker is a stand-in. No override |
+| 80 | Held: backup (T3); salvage (T9); L1, L2 |  |
+| 81 | Held: mildew (S3); bucket (T4) | Ten kinds of spoilt file, once each |
+| 82 | Held: backup (T3); L1, L2 | Receipts, old replicas, old certificates and a revoked name |
+| 83 | Held: L1, L2, L4 | `provision`, the bad variants and the expiry of rollover were not modelled or not reached |
+| 84 | Held: squall (T1) | Voice sessions and messages, by the final bills |
+| 85 | Held: vouch (S2); L1 and L2, with a blank fourth disk and while serving |  |
+| 86 | Held: taint (T5) |  |
+| 87 | Held: L2, through a restore and power cuts | Not through a repair |
+| 88 | Held: duel (T2) |  |
+| 89 | Held: probes (S1); oldhost (S3); skew (S2) |  |
+
+## The check after 1ae3293
+
+These are the runs of the audit while the bugs of 1ae3293 were being fixed, by someone who wrote none of the fixes.
 **80 promises held in these records, 2 are broken, and 7 were not checked.** One of the 80, promise 4, was [broken in a late run](#the-repeat-after-the-last-fixes), and mended. *Held* means only that the named runs showed no violation.
 A test that is expected to fail overrules it: those show open bugs that need faults which the audit does not deal, and the README's known issues list them.
 
 Every run had seven voters and up to five observers as processes with TLS. Two to four runs shared five cores, so most had less than the usual 1,500 commands a second and 20,000 accounts.
 A kill stands for a power cut: it destroys the witness, but drops no unsynced write. No run was repeated in order to make it pass.
 
-## The new episodes can fail
+### The new episodes can fail
 
 The audit had shown two of the 88 bugs, since its callers were polite and its operators careful. It gained 19 episodes, and a roll from 1.1.0. Each episode failed on the old code, though heartbeat has been rewritten since: see the last runs.
 These runs had `-commit 1ae3293 -rate 500 -accounts 4000`, but for the first, which had the usual load.
@@ -27,7 +385,7 @@ These runs had `-commit 1ae3293 -rate 500 -accounts 4000`, but for the first, wh
 
 So one pass of collide is weak evidence. Nothing was planted for the roll from 1.1.0, which uses the checks that `-changes` had.
 
-## Runs on the mended code
+### Runs on the mended code
 
 | | Commit | Flags | Commands | Result |
 |---|---|---|--:|---|
@@ -51,7 +409,7 @@ So one pass of collide is weak evidence. Nothing was planted for the roll from 1
 
 The runs had 98 of the 130 episodes. These were left to the repeat, below: bare, bystanders, crowd, crush, deluded, downgrade, feeder, flap, idle, late, mend, namesake, neighbours, oldhost, oldmajority, overload, phantom, queue, quorum, relay, retreat, rewind, rolling, snapshot, stammer, stranded, sweep, tangle, tumult, unsweep, unwind, upgrade. Nor were `-upgrades` and `-cluster`.
 
-## The repeat after the last fixes
+### The repeat after the last fixes
 
 These ran side by side on a busy machine, most at 500 or 700 commands a second. With them, every episode has run on mended code, though not all on one commit.
 
@@ -70,7 +428,7 @@ These ran side by side on a busy machine, most at 500 or 700 commands a second. 
 | 9e4c96c | 1 | heartbeat | | Stopped: a later fix had given its keys the minute of grace, so it would have taken hours. It now asks for none |
 | f8aa3dd | 1 | heartbeat | | Passed. In both forms it crashes the replicas of 1ae3293 |
 
-## Findings
+### Earlier findings
 
 1. **Four connected voters do not always serve** (promise 25). With three voters lost, they gave no answer in 45 s after a fourth had rebooted, or had returned from being stopped for 10 s.
    Both are open: see [one reboot](bug-one-reboot-stops-a-majority.md) and [the price of an excusal](bug-price-of-an-excusal.md).
@@ -81,7 +439,7 @@ These ran side by side on a busy machine, most at 500 or 700 commands a second. 
    The audit saw it only as a stray line in the feed, so garble now requires every such call to be refused. It did not happen at level 3.
 4. **SIGTERM ends a replica at once if it comes before the handler is installed.** Two voters got it 144 ms after their start, on saturated cores, and had logged nothing yet. They had taken no call, so no promise of the list is broken. The check is unchanged.
 
-## Verdicts
+### Earlier verdicts
 
 Each row names its episodes, and the latest run above that had them. *Every run* means a check of the whole history, which needs no episode of its own, and held in all but the failures above.
 

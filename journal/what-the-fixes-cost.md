@@ -25,4 +25,52 @@ In the quieter pairs, the mended code's p50 and p99 are 4 to 11% higher, its wor
 We did not split that by cause. The likely ones are that the log's files are no longer reused (a median save went from 0.36 to 0.54 ms), that one goroutine compiles, and that Lanterna's rules do more.
 The last few fixes came after these runs.
 
+## A later measurement
+
+We ran the first workload again in the same way, against commit fb73570, which has more of the fixes. These are all six runs, and none had a violation or an unanswered command.
+The host held up the first run of 1.1.0: its cores waited for 76 s in all, against less than 4 s in each of the others.
+
+| `rewrite-5m.json`, against commit fb73570 | 1.1.0 | Mended |
+|---|--:|--:|
+| p50, in ms | 19.7, 17.1, 17.3 | 18.4, 17.9, 17.9 |
+| p99 | 39.0, 31.3, 31.6 | 34.3, 34.1, 34.6 |
+| p99 of writes in the worst five seconds | 211, 42, 42 | 53, 60, 98 |
+| Longest wait | 341, 79, 77 | 80, 134, 212 |
+| From submitting v3 to its activation, in s | 1.16, 0.82, 0.86 | 1.27, 1.40, 1.33 |
+| The rewrite | 34.9, 33.9, 33.7 | 34.7, 34.7, 34.7 |
+| Cores of the busiest replica | 2.51, 2.54, 2.40 | 2.61, 2.57, 2.61 |
+| Peak memory of the largest replica, in GB | 3.20, 3.22, 3.15 | 4.18, 3.30, 3.27 |
+
+In the last two pairs, the mended code's p50 is 3 to 5% higher, its p99 is 9% higher, and an upgrade takes half a second longer, much as before.
+Its worst five seconds are 1.4 and 2.4 times as slow, which is worse than before, although its cores hardly waited for the host. We did not find the cause of that, or of the 4.18 GB in its first run.
+We did not run `failover.json` again, and the fixes after fb73570, some of them to Lanterna's rules, are not measured.
+
+## The last fixes
+
+The workloads above were not run on these. Their entries record the following.
+
+**Formats.**
+
+- Results change at level 3 for [resends in another spelling](bug-protobuf-zero-makes-a-resend-id-reused.md), [reads at a full quota](bug-full-quota-refuses-reads.md), [the rollback of a repair](bug-repair-cannot-be-rolled-back.md), [a resume](bug-accepted-conversion-is-suspect-again.md), and schedules that [wait](bug-schedule-lapses-needlessly.md) or [outlast a failed probation](bug-schedule-lapses-unannounced.md).
+- Release 1.1.0 ignores [the voters' notes on archives](bug-new-disk-keeps-no-log-for-an-archive.md) and [an archive's folder of dates](bug-keep-follows-wrong-clocks.md). The status gains `seekers` and `heard_archives`.
+- Kafka's cursor [gains a header](bug-kafka-added-partitions-drop-charges.md), a restored cluster's id [gains a suffix](bug-unnamed-reader-misses-a-restore.md), and `salvage` writes [a second file](bug-salvaged-tail-reaches-no-reader.md).
+- Lanterna's accounts and reservations [gain fields](pools-of-cover.md).
+
+**Availability.**
+
+- After a repair is rolled back in mid-migration, calls that need an unconverted record are refused until another repair.
+- A schedule that waits for votes takes effect late.
+- `salvage` [needs `--from`](bug-salvage-prefers-an-abandoned-history.md), and `vouch` [needs `--force`](bug-second-vouch-passes-over-an-observer.md), where histories contradict each other. `archive --retire` must reach the learners too.
+- Partitions that are added to a Kafka topic get no keys, and a restored cluster refuses readers that resume without a history.
+- For up to 300 s, Lanterna may hold money that nobody will use, so a nearly empty account [gets 4012 early](bug-idle-report-leaves-a-stale-grant.md).
+
+**Time and room.**
+
+- Finding a resend's canonical form took 3 ms for a list of 60,000 zeros. A flood of those raised another caller's median wait from 4 ms to between 167 and 315 ms.
+- A file of calls with replies of 60 KB [took 13 to 19 s](bug-batch-loses-large-answers.md), where it had taken 10 s. It stands still for 2.5 s if its replica freezes.
+- A Diameter request of a session that holds a reservation [takes 1,536 more fuel](bug-longest-request-runs-out-of-fuel.md) for its tables, and 24 KiB of the arena.
+- An archive keeps more than `--keep`, by the time during which no archiver ran.
+
+## Other costs
+
 Other costs are in each bug's entry, and those that an operator meets are in [the changelog](../CHANGELOG.md). The largest is in availability: after a machine dies in silence, a power cut waits for it until it is removed.

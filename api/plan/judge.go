@@ -29,6 +29,7 @@ func Judge(accounts []*Plan) *Plan {
 		p.Commands.Load = min(p.Commands.Load, a.Commands.Load)
 		p.Records.MigrationSeconds = min(p.Records.MigrationSeconds, a.Records.MigrationSeconds)
 		p.Records.Quota = cmp.Or(p.Records.Quota, a.Records.Quota) // an older replica gives none
+		p.NoWayBack = cmp.Or(p.NoWayBack, a.NoWayBack)
 	}
 	p.judgeAgreement()
 	p.Records.measure()
@@ -157,6 +158,9 @@ func (p *Plan) judgeFields() {
 }
 
 func (p *Plan) judgeCommands() {
+	if p.NoWayBack != "" {
+		p.warn("neither a failed probation nor a rollback could bring back version %d, since that would be refused as an upgrade (%s)", p.Active.Version, p.NoWayBack)
+	}
 	c := &p.Commands
 	if c.Load > MostLoad && float64(c.New.Fuel) > heavier*float64(c.Old.Fuel) {
 		p.block(TooSlow, "at %.0f µs a command, the present %.0f commands a second would take %.0f%% of a replica's time, and the limit is %.0f%%",

@@ -19,6 +19,8 @@ type Plan struct {
 	Repair bool  `json:"repair"`
 	// Waits is set if the activation would have to wait for the running migration.
 	Waits bool `json:"waits"`
+	// NoWayBack says why the active rules could not return, although the layout stays.
+	NoWayBack string `json:"no_way_back,omitempty"`
 
 	// Index and Time are those of the state that was rehearsed on.
 	Index uint64    `json:"index"`

@@ -79,6 +79,7 @@ const (
 	ArgumentsChanged  = "arguments_changed"
 	MigrationRunning  = "migration_running" // retryable
 	NothingToRepair   = "nothing_to_repair"
+	RepairNeeded      = "repair_needed"
 	CannotRollBack    = "cannot_roll_back"
 	AlreadyScheduled  = "already_scheduled"
 	TimePassed        = "time_passed" // a schedule reached the log at or after its own time

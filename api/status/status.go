@@ -49,8 +49,14 @@ type Status struct {
 	// Release is its binary's version number, and Levels the format levels that it supports.
 	Release string `json:"release"`
 	Levels  Levels `json:"levels"`
-	// Level is the cluster's format level, as far as this replica knows.
+	// Level is the cluster's format level, by its state if this replica serves, and otherwise the highest that it has heard of.
 	Level int `json:"level"`
+
+	// Brief says that all but the name, the place, the role, the state and the reason is withheld from these credentials.
+	Brief bool `json:"brief,omitempty"`
+
+	// ObserversSeen counts the observers that this voter has ever heard of, wherever they are now.
+	ObserversSeen int `json:"observers_seen,omitempty"`
 
 	// Run is a name that each start draws anew. The PID is no such name, in a container.
 	Run string `json:"run"`
@@ -64,7 +70,7 @@ type Status struct {
 	History string `json:"history"`
 	// Volume names a voter's disk for `rulebook bootstrap`, while its log is empty. An emptied disk has a new name.
 	Volume string `json:"volume,omitempty"`
-	// Overridden says that an override began its history, so that an index alone may not name one command.
+	// Overridden says that an override or a restore began its history, so that an index alone may not name one command.
 	Overridden bool `json:"overridden,omitempty"`
 	// Parted says that it has halted because the cluster's history contradicts its own.
 	Parted bool `json:"parted,omitempty"`
@@ -72,6 +78,8 @@ type Status struct {
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// MissedOverride says that it has heard of an override, and holds nothing of the history that followed.
 	MissedOverride bool `json:"missed_override,omitempty"`
+	// LeftWitness names the machine from which its disk has moved, until it has caught up. A witness there may still count.
+	LeftWitness string `json:"left_witness,omitempty"`
 
 	Index     uint64     `json:"index"`
 	Version   uint32     `json:"version"`
@@ -94,10 +102,14 @@ type Status struct {
 	Feed Feed `json:"feed"`
 	// Archives are those that an archiver has reported on, and no operator has retired.
 	Archives []Archive `json:"archives,omitempty"`
+	// HeardArchives are those that it knows of only from other voters.
+	HeardArchives []Archive `json:"heard_archives,omitempty"`
 
 	// FedBy is an observer's line, from the voter at the root to its parent.
 	FedBy []string `json:"fed_by,omitempty"`
 	Feeds []Child  `json:"feeds,omitempty"`
+	// Seekers are the observers that have lately asked to be fed, while it could not for want of a voter that serves.
+	Seekers []Child `json:"seekers,omitempty"`
 
 	// Voters is every member that the cluster has had, as far as this replica knows, and Learners are those that do not vote.
 	Voters   voters.List `json:"voters"`
@@ -155,7 +167,13 @@ type Migration struct {
 	Converted uint64 `json:"converted"`
 	Stuck     uint64 `json:"stuck"`
 	Paused    bool   `json:"paused"`
+	// RepairNeeded says that a repair was rolled back, so no record is converted until another repair comes.
+	RepairNeeded bool `json:"repair_needed,omitempty"`
 }
+
+// RepairAdvice tells an operator what Migration.RepairNeeded means, and what to do.
+const RepairAdvice = "No conversion is trusted, so calls that need an unconverted record are refused. " +
+	"Run `rulebook upgrade RULES --repair` with rules whose conversion is right, and then `rulebook migration resume`"
 
 // Schedule is an upgrade that waits for its time.
 type Schedule struct {
@@ -237,3 +255,6 @@ func (s *Status) Votes() bool {
 	own, _ := s.Voters.Find(s.Name)
 	return s.Role != Observer && own.Stage != voters.Learner
 }
+
+// UnnotedMachine stands in Status.LeftWitness for a disk that may or may not have moved.
+const UnnotedMachine = "any other machine that an earlier release ran it on"

@@ -69,6 +69,23 @@ func (r Revision) Replaces(other Revision) bool { return r.Era != other.Era || r
 type List struct {
 	Revision
 	Members []Member `json:"members"`
+	// Orders are those of the removals, and of the promotions of members that are still there. Only replicas tell them to each other.
+	Orders []Order `json:"orders,omitempty"`
+}
+
+// Order is a promotion or a removal under an operator's signature, which no replica's key can forge. They are kept from format level 3 on.
+type Order struct {
+	Step        Step   `json:"step"`
+	Name        string `json:"name"`
+	Era         uint64 `json:"era,omitempty"` // of the history for which it was given
+	Certificate []byte `json:"certificate,omitempty"`
+	Signature   []byte `json:"signature,omitempty"`
+}
+
+// Ordered returns the list with one more order.
+func (l List) Ordered(o Order) List {
+	l.Orders = append(slices.Clip(l.Orders), o)
+	return l
 }
 
 // Find returns the named member and its number, or zeros.
@@ -105,5 +122,6 @@ func (l List) Settled() List {
 func (l List) with(number int, m Member, stage Stage) List {
 	m.Stage = stage
 	after := l.Members[min(number, len(l.Members)):]
-	return List{Revision{l.Era, l.Changes + 1}, slices.Concat(l.Members[:number-1], []Member{m}, after)}
+	orders := slices.DeleteFunc(slices.Clone(l.Orders), func(o Order) bool { return stage == Removed && o.Step == Promote && o.Name == m.Name })
+	return List{Revision{l.Era, l.Changes + 1}, slices.Concat(l.Members[:number-1], []Member{m}, after), orders}
 }

@@ -50,7 +50,9 @@ type workloadFlags struct {
 	Seed      *int64  `help:"Use this seed, and not the file's."`
 	Accounts  *int    `help:"Open this many accounts, and not the file's number."`
 	RateScale float64 `default:"1" help:"Multiply every rate by this."`
-	NoEvents  bool    `help:"Leave out the upgrades and faults, for a control run."`
+	// NoEvents shows how much of a result is the machine's own. It is off because the events are what a drill tests.
+	// Set it for a control beside each measurement. It gains no speed. journal/baseline.md has one.
+	NoEvents bool `help:"Leave out the upgrades and faults, for a control run."`
 }
 
 func (w workloadFlags) read() (*workload.File, error) {
@@ -79,10 +81,14 @@ func (w workloadFlags) read() (*workload.File, error) {
 
 // resultFlags say where a drill works, and what becomes of its result.
 type resultFlags struct {
+	// JSON gives programs one object to parse. It is off because people read the text more easily.
+	// Set it in scripts. Its gain was not measured. See journal/baseline.md.
 	JSON   bool   `help:"Print the result as one JSON object."`
 	Report string `default:"drill-report.html" placeholder:"FILE" help:"Write the report here (default: ${default}). An empty name writes none."`
 	Dir    string `placeholder:"DIR" help:"Keep the replicas' disks and the history under this folder, and not the system's temporary one."`
-	Feed   bool   `help:"Follow the feed during the load, measure its lag, and check it against what the clients were told."`
+	// Feed adds a check of the feed. It is off because its reader adds load that the workload does not ask for.
+	// Set it after a change to the feed. It gains no speed. See journal/feed.md.
+	Feed bool `help:"Follow the feed during the load, measure its lag, and check it against what the clients were told."`
 }
 
 func (f resultFlags) options(file *workload.File) drill.Options {
@@ -122,9 +128,15 @@ func writePage(path string, result *report.Result) error {
 
 // wayFlags say how the load is sent.
 type wayFlags struct {
-	Via      string        `default:"go" enum:"go,http,gy" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), or with usage and charges in Diameter and the rest as JSON (gy)."`
-	NoRetry  bool          `help:"With --via http, be callers that never slow down: drop a call that is refused as overloaded, and count only the waits of the others."`
-	Lean     bool          `help:"With --via http or gy, use a minimal HTTP/2 client and not net/http, to offer more load from the same cores."`
+	Via string `default:"go" enum:"go,http,gy" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), or with usage and charges in Diameter and the rest as JSON (gy)."`
+	// NoRetry keeps up an overload that polite callers would end. It is off because callers are told to retry.
+	// Set it to test admission control. It gains no speed. journal/http.md has a run at 1.25 times the capacity.
+	NoRetry bool `help:"With --via http, be callers that never slow down: drop a call that is refused as overloaded, and count only the waits of the others."`
+	// Lean offers more load from the same cores. Its gain over net/http was not measured by itself. It is off because real callers
+	// use clients like net/http. Set it when the load machines are the limit. See journal/http.md.
+	Lean bool `help:"With --via http or gy, use a minimal HTTP/2 client and not net/http, to offer more load from the same cores."`
+	// FirstTry shortens the wait at a frozen replica: at 120ms, the slowest call of one run took 178 ms, against 633 ms. It is off because
+	// a plain caller sets no such limit. Set it to play one that follows docs/api.md. See journal/http.md.
 	FirstTry time.Duration `placeholder:"TIME" help:"With --via http or gy, give up an HTTP call's first try after this long, such as 120ms, and send it to the next replica under its key."`
 }
 
@@ -150,6 +162,8 @@ type runCommand struct {
 	workloadFlags
 	wayFlags
 	resultFlags
+	// KeepLogs leaves evidence of a run that passed. It is off because the logs would pile up.
+	// Set it to trace a slow window. Its gain was not measured. See journal/drill-checks.md.
 	KeepLogs    bool `help:"Keep the replicas' logs even if all goes well."`
 	Observers   uint `help:"Start this many observers too. Clients use them as they do voters."`
 	Cores       uint `xor:"cores" placeholder:"N" help:"Pin each replica to N cores, as on a small machine. Needs taskset."`

@@ -479,12 +479,13 @@ func TestAReplicaThatFailsForAMomentMakesNoGap(t *testing.T) {
 	s := &shipper{archiver: &archiver{sources: &sources{byName: map[string]*source{
 		"slow":    {Replica: client.Replica{Name: "slow"}, ReleasedLog: client.ReleasedLog{Serving: true, Base: 1}, servedAt: time.Now(), err: context.DeadlineExceeded},
 		"trimmed": {Replica: client.Replica{Name: "trimmed"}, ReleasedLog: client.ReleasedLog{Serving: true, Base: 50}, servedAt: time.Now()},
+		"also":    {Replica: client.Replica{Name: "also"}, ReleasedLog: client.ReleasedLog{Serving: true, Base: 50}, servedAt: time.Now()},
 	}}}, draft: &segment{header: header{After: consensus.Position{Term: 1, Index: 10}}}}
 	trimmed := client.ReleasedLog{Base: 50, Snapshot: client.LogPosition{Term: 1, Index: 60}}
 	if err := s.skip("trimmed", trimmed); err != errWaiting {
 		t.Errorf("it skipped to %v, with %v", s.draft.After, err)
 	}
-	s.sources.byName["slow"].servedAt = time.Time{}
+	s.sources.byName["slow"].servedAt, s.missed = time.Time{}, time.Now().Add(-awaitReturn)
 	if err := s.skip("trimmed", trimmed); err != nil || s.draft.After.Index != 60 {
 		t.Errorf("long after, it is at %v, with %v", s.draft.After, err)
 	}

@@ -29,9 +29,12 @@ type Config struct {
 	Cluster client.Config // its replicas must have their own names
 	Store   store.Store
 	// SnapshotEvery and Keep are in logged time. While that stands still, snapshots go by the archiver's own clock.
+	// Keep must have passed by the store's clock too.
 	SnapshotEvery, Keep time.Duration
 	// SnapshotRate bounds the bytes a second of a snapshot, so that segments and commands get past it. 0 is no bound.
 	SnapshotRate int64
+	// PingAfter is how long the log may stand still. Only a later command shows that a state is the last before some time. 0 is no bound.
+	PingAfter time.Duration
 	// AlarmAfter is the lag at which the replicas raise an alarm.
 	AlarmAfter time.Duration
 	Log        *slog.Logger

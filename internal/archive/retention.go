@@ -2,8 +2,14 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"regexp"
 	"slices"
 	"time"
+
+	"example.com/rulebook/internal/archive/store"
 )
 
 const (
@@ -11,15 +17,99 @@ const (
 	latestKept, keptEvery = 2, time.Hour
 	// An unchecked snapshot that is this much older than a verified one was left by an archiver that died.
 	abandonedAfter = time.Hour
+	// Logged time that is this far ahead of a snapshot's date may have jumped, and then stands still.
+	farAhead = time.Hour
+	// listTries is how often snapshots are listed, while another archiver removes some from under the list.
+	listTries = 100
 	// removeAtOnce is as many names as S3 takes in one request.
 	removeAtOnce = 1000
 )
 
+// since returns how much older another snapshot is. Logged time and their dates must
+// both say so, since either may have jumped. While logged time stands still, the dates alone count.
+func (s Snapshot) since(older Snapshot) time.Duration {
+	logged, stored := s.Time.Sub(older.Time), max(s.written.Sub(older.written), 0)
+	switch {
+	case s.written.IsZero():
+		return logged
+	case logged == 0 && s.Time.Sub(s.written) > farAhead:
+		return stored
+	}
+	return min(logged, stored)
+}
+
+// dated lists the snapshots with the times at which they were written. The newest takes the latest
+// of those times, so that an archiver which lists more snapshots than another finds none of them younger.
+func (a *Archive) dated(ctx context.Context) ([]Snapshot, error) {
+	for tries := 1; ; tries++ {
+		if snapshots, err := a.tryDated(ctx); !errors.Is(err, fs.ErrNotExist) || tries == listTries {
+			return snapshots, err
+		}
+	}
+}
+
+func (a *Archive) tryDated(ctx context.Context) ([]Snapshot, error) {
+	snapshots, _, err := a.snapshots(ctx)
+	var latest time.Time
+	for i := 0; i < len(snapshots) && err == nil; i++ {
+		s := &snapshots[i]
+		if s.written, err = a.dateOf(ctx, *s); s.written.After(latest) {
+			latest = s.written
+		}
+	}
+	if len(snapshots) > 0 {
+		snapshots[len(snapshots)-1].written = latest
+	}
+	return snapshots, err
+}
+
+var isDateName = regexp.MustCompile(`^` + dateFolder + `/\d{12}_\d+$`)
+
+func dateName(segment, index uint64) string {
+	return fmt.Sprintf("%s/%012d_%d", dateFolder, segment, index)
+}
+
+// dateOf goes by the store's clock for a snapshot that has no legible date, as release 1.1.0 leaves them.
+func (a *Archive) dateOf(ctx context.Context, s Snapshot) (date time.Time, err error) {
+	text, err := store.Read(ctx, a.store, dateName(s.Segment, s.Index))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && date.UnmarshalText(text) != nil {
+		return a.store.Written(ctx, s.Name())
+	}
+	return date, err
+}
+
+// setDate dates a snapshot, unless another archiver has.
+func (a *Archive) setDate(ctx context.Context, s Snapshot, date time.Time) error {
+	err := a.store.Create(ctx, dateName(s.Segment, s.Index), date.UTC().AppendFormat(nil, time.RFC3339Nano))
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
+// A calendar goes on from the date of an archive's newest snapshot, by the monotonic clock. So it
+// never jumps, even if every clock in the cluster and the store does. It stands still while no archiver runs.
+type calendar struct{ from, at time.Time }
+
+func (a *Archive) calendar(ctx context.Context) (calendar, error) {
+	snapshots, err := a.dated(ctx)
+	if err != nil {
+		return calendar{}, err
+	}
+	now := time.Now()
+	if len(snapshots) == 0 {
+		return calendar{now, now}, nil
+	}
+	return calendar{snapshots[len(snapshots)-1].written, now}, nil
+}
+
+func (c calendar) today() time.Time { return c.from.Add(time.Since(c.at)) }
+
 // reachingBack returns the place of the newest snapshot that is at least so much older than the newest
-// of all, or else of the oldest. No clock has a say, so an archive that stops growing keeps what it has.
+// of all, or else of the oldest. The present time has no say, so an archive that stops growing keeps what it has.
 func reachingBack(snapshots []Snapshot, age time.Duration) (first int) {
 	for i, s := range snapshots {
-		if snapshots[len(snapshots)-1].Time.Sub(s.Time) >= age {
+		if snapshots[len(snapshots)-1].since(s) >= age {
 			first = i
 		}
 	}
@@ -32,7 +122,8 @@ func retain(snapshots []Snapshot, keep time.Duration) (stay, dropped []Snapshot)
 	dropped = slices.Clone(snapshots[:first])
 	for i := first; i < len(snapshots); i++ {
 		s := snapshots[i]
-		if i == first || s.Copied || i >= len(snapshots)-latestKept || s.Time.Sub(stay[len(stay)-1].Time) >= keptEvery {
+		apart := func(last Snapshot) bool { return max(s.Time.Sub(last.Time), s.since(last)) >= keptEvery }
+		if i == first || s.Copied || i >= len(snapshots)-latestKept || apart(stay[len(stay)-1]) {
 			stay = append(stay, s)
 		} else {
 			dropped = append(dropped, s)
@@ -56,7 +147,7 @@ func firstNeeded(snapshots []Snapshot) uint64 {
 // Two archivers each name a snapshot before they list them, so at least one sees the other's. If that is the
 // one with the newer snapshot, it removes the older or keeps its log. Otherwise the other removes its own, if the log may be gone.
 func (a *Archive) prune(ctx context.Context, verified Snapshot, keep time.Duration) error {
-	snapshots, _, err := a.snapshots(ctx)
+	snapshots, err := a.dated(ctx)
 	at := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Name() == verified.Name() })
 	if err != nil || at < 0 {
 		return err
@@ -71,9 +162,13 @@ func (a *Archive) prune(ctx context.Context, verified Snapshot, keep time.Durati
 		}
 	}
 	// Until a snapshot reaches back that far, another archiver may be about to name an earlier one.
-	if verified.Time.Sub(stay[0].Time) >= keep {
+	if snapshots[at].since(stay[0]) >= keep {
 		isSegment := func(name string) bool { _, ok := parseSegmentName(name); return ok }
-		if err := a.removeBefore(ctx, logFolder, segmentName(firstNeeded(append(stay, snapshots[at+1:]...))), isSegment); err != nil {
+		needed := firstNeeded(append(stay, snapshots[at+1:]...))
+		if err := a.removeBefore(ctx, logFolder, segmentName(needed), isSegment); err != nil {
+			return err
+		}
+		if err := a.removeBefore(ctx, dateFolder, dateName(needed, 0), isDateName.MatchString); err != nil {
 			return err
 		}
 	}

@@ -48,6 +48,8 @@ type header struct {
 	Time int64 `json:"time"`
 	// Seal vouches for the last batches, whose seals are otherwise in the next segment. It may be zero.
 	Seal wire.Seal `json:"seal"`
+	// Mark is that of the era in which it ends, if that has one.
+	Mark consensus.Mark `json:"mark,omitzero"`
 }
 
 // segmentName puts a thousand segments in each folder.
@@ -77,7 +79,7 @@ func (s *segment) end() consensus.Position { return s.position(s.After.Index + u
 // next returns an empty segment that follows this one.
 func (s *segment) next() *segment {
 	return &segment{header: header{
-		Cluster: s.Cluster, History: s.History, Number: s.Number + 1, Previous: s.sum, After: s.end(), AfterIndex: s.Index, Index: s.Index, Time: s.Time,
+		Cluster: s.Cluster, History: s.History, Number: s.Number + 1, Previous: s.sum, After: s.end(), AfterIndex: s.Index, Index: s.Index, Time: s.Time, Mark: s.Mark,
 	}}
 }
 

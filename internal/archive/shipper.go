@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
 )
@@ -20,18 +21,25 @@ const (
 	readEvery = 25 * time.Millisecond
 	// A replica has this long to reply at first, and twice as long after each failure in a row.
 	leastPatience, mostPatience = 500 * time.Millisecond, 16 * time.Second
+	// The log is not read while a ping waits.
+	pingWithin = 2 * time.Second
+	// A last segment that has stood for this long is read again, since an operator may have had it replaced.
+	staleAfter = 2 * time.Second
 )
 
 // shipper copies the log from the cluster to the store. It holds one segment at a time: while
 // the store is down, the log waits on the replicas' disks, where it also outlives the archiver.
 type shipper struct {
 	*archiver
-	tail     *segment // the last in the store, or nil if that must be looked up
-	draft    *segment // the next, or nil
-	bytes    int      // of its batches
-	drained  bool     // it ends with the last batch that its source had released
-	marked   uint64   // the index in the mark that it wrote last
+	tail     *segment  // the last in the store, or nil if that must be looked up
+	tailAt   time.Time // when it saw that there
+	draft    *segment  // the next, or nil
+	bytes    int       // of its batches
+	drained  bool      // it ends with the last batch that its source had released
+	marked   uint64    // the index in the mark that it wrote last
 	patience time.Duration
+	quiet    time.Time // since when it has read no command, or zero
+	missed   time.Time // since when most voters have lacked the next batch, or zero
 	parsed   wire.Batch
 }
 
@@ -73,12 +81,32 @@ func (s *shipper) ship(ctx context.Context) error {
 	gathering := s.gather(ctx)
 	if s.draft.end() == s.tail.end() {
 		s.publish(s.tail.Number, s.draft) // the cluster is idle, so the store is up to date as it is
+		s.pingIfQuiet(ctx)
 		return gathering
+	}
+	if s.draft.Index > s.tail.Index {
+		s.quiet = time.Time{}
 	}
 	if err := s.save(ctx); err != nil {
 		return err
 	}
 	return gathering
+}
+
+// pingIfQuiet lets a restore reach a time after the callers' last command. If it fails, the next one will do.
+func (s *shipper) pingIfQuiet(ctx context.Context) {
+	if s.quiet.IsZero() {
+		s.quiet = time.Now()
+	}
+	if s.PingAfter == 0 || !s.drained || time.Since(s.quiet) < s.PingAfter {
+		return
+	}
+	if source, err := s.choose(); err == nil {
+		ctx, cancel := context.WithTimeout(ctx, pingWithin)
+		defer cancel()
+		s.quiet = time.Time{}
+		source.client.Ping(ctx)
+	}
 }
 
 // findTail claims the archive if need be, and looks up its last segment.
@@ -104,17 +132,39 @@ func (s *shipper) findTail(ctx context.Context) error {
 	if err == nil && last > 0 {
 		tail, err = archive.segment(ctx, last)
 	}
+	if at := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Segment == last }); at >= 0 && isMissing(err) {
+		tail, err = archive.before(ctx, snapshots[at]) // Only that still names it, so it is written again.
+	}
 	if f, flawed := errors.AsType[*Flaw](err); flawed && f.Kind != Missing {
 		return refusal{fmt.Errorf("the archive's last segment cannot be followed, since %w. Put back a sound copy, or move it away to have it written again", f)}
-	} else if flawed {
-		// Only a snapshot still names it. Its number stays empty, so that the loss is plain to see.
-		tail, err = &segment{header: header{Cluster: archive.cluster, Number: last}}, nil
 	}
 	if err == nil {
-		s.tail, s.draft, s.drained = tail, nil, false
+		s.tail, s.tailAt, s.draft, s.drained, s.missed = tail, time.Now(), nil, false, time.Time{}
 		s.publish(tail.Number, tail)
 	}
 	return err
+}
+
+func isMissing(err error) bool {
+	f, flawed := errors.AsType[*Flaw](err)
+	return flawed && f.Kind == Missing
+}
+
+// before returns the segment before a snapshot's first. If that has gone too, it returns an empty one that ends at the snapshot.
+func (a *Archive) before(ctx context.Context, s Snapshot) (*segment, error) {
+	if previous, err := a.segment(ctx, s.Segment-1); !isMissing(err) {
+		return previous, err
+	}
+	file, err := a.store.Open(ctx, s.Name())
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	meta, _, err := storage.ReadSnapshotFile(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.Name(), err)
+	}
+	return &segment{header: header{Cluster: a.cluster, Number: s.Segment - 1, After: meta.Position, AfterIndex: s.Index, Index: s.Index, Time: s.Time.UnixNano()}}, nil
 }
 
 // open begins an archive only in a place where no replica remembers one, since a folder that is not mounted looks empty too.
@@ -170,18 +220,19 @@ func (s *shipper) read(ctx context.Context) error {
 		return errWaiting
 	case log.Cluster != d.Cluster:
 		return refusal{fmt.Errorf("replica %s is now of cluster %s, and the archive is of %s. A restored cluster is a new one: give it a new place", from, log.Cluster, d.Cluster)}
-	case log.Contradicts:
+	case log.Contradicts || log.Serving && d.Mark.Contradicts(markAt(log, d.end())):
 		return refusal{fmt.Errorf("after an operator's override, the cluster's history %s lacks commands that the archive holds, which ends at index %d of history %s. "+
 			"The archive is sound, and has those commands. Keep it, have the replicas forget it with --retire, and archive the cluster to a new place", log.History, s.tail.Index, s.tail.History)}
 	case log.Base > d.end().Index:
 		return s.skip(from, log)
 	}
-	s.patience, d.History = 0, log.History
+	s.patience, s.missed, d.History = 0, time.Time{}, log.History
 	for _, b := range log.Batches {
 		if err := s.parsed.Parse(b.Data); err != nil {
 			return refusal{fmt.Errorf("%w: archive with the rulebook that the replicas run", err)}
 		}
 		d.batches = append(d.batches, consensus.Batch{Position: consensus.Position(b.LogPosition), Data: b.Data})
+		d.Mark = markAt(log, d.end())
 		d.Index, d.Time, s.bytes = d.Index+uint64(len(s.parsed.Commands)), max(d.Time, s.parsed.Time), s.bytes+len(b.Data)
 	}
 	if s.drained = log.Released == d.end().Index && log.Serving; s.drained {
@@ -190,6 +241,14 @@ func (s *shipper) read(ctx context.Context) error {
 		s.sources.failed(from, errors.New("it is behind the archive"))
 	}
 	return nil
+}
+
+// markAt returns the mark that a replica has for the era of a batch, or zero.
+func markAt(log client.ReleasedLog, p consensus.Position) consensus.Mark {
+	if era := consensus.EraOf(p.Term); log.Marks[uint64(era)] != 0 {
+		return consensus.Mark{Era: era, Nonce: log.Marks[uint64(era)]}
+	}
+	return consensus.Mark{}
 }
 
 // choose returns the best replica that has the next batch, or the best of all if none has.
@@ -213,11 +272,24 @@ func (s *shipper) choose() (from source, err error) {
 // skip makes the draft begin at a replica's snapshot, as the first segment does, and any that follows a gap.
 func (s *shipper) skip(from string, log client.ReleasedLog) error {
 	d := s.draft
-	if len(d.batches) > 0 || log.Snapshot.Index < log.Base || s.sources.mayHave(d.end().Index, from) {
+	if len(d.batches) > 0 || log.Snapshot.Index < log.Base {
 		s.sources.failed(from, errors.New("it has dropped the log that the archive needs"))
 		return errWaiting
 	}
+	if d.Number != 1 {
+		if s.missed.IsZero() {
+			s.missed = time.Now()
+		}
+		err := s.sources.mayGiveUp(d.end().Index, from, s.missed)
+		if errors.Is(err, errNoSource) {
+			s.missed = time.Time{}
+		}
+		if err != nil {
+			return err
+		}
+	}
 	d.After, d.AfterIndex, d.Index, d.History = consensus.Position(log.Snapshot), log.SnapshotIndex, log.SnapshotIndex, log.History
+	d.Mark = markAt(log, d.After)
 	return nil
 }
 
@@ -227,6 +299,13 @@ func (s *shipper) save(ctx context.Context) error {
 	defer cancel()
 	archive, _ := s.head()
 	err := archive.stillThere(ctx)
+	if err == nil && s.tail.sum != "" && time.Since(s.tailAt) >= staleAfter {
+		// One that cannot be read is still followed, since a later snapshot leads past it.
+		if there, err := archive.segment(ctx, s.tail.Number); isMissing(err) || err == nil && there.sum != s.tail.sum {
+			s.tail = nil
+			return nil
+		}
+	}
 	if err == nil {
 		err = s.Store.Create(ctx, s.draft.name(), s.draft.encode())
 	}
@@ -239,7 +318,7 @@ func (s *shipper) save(ctx context.Context) error {
 		if s.draft.After != s.tail.end() {
 			s.update(func() { s.owed = s.draft.Number }) // no earlier snapshot leads past a gap
 		}
-		s.tail, s.draft = s.draft, nil
+		s.tail, s.tailAt, s.draft = s.draft, time.Now(), nil
 		s.publish(s.tail.Number, s.tail)
 		return s.markEnd(ctx)
 	}

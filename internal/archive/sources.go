@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,7 +22,7 @@ const (
 	reportEvery, listEvery = 250 * time.Millisecond, 2 * time.Second
 	// trailingBatches is about half a second of a busy cluster's log. A replica that is further behind another is not read from.
 	trailingBatches = 250
-	// A gap is for ever, so a replica that has the missing log gets this long to return.
+	// A gap is for ever, so a minority that may have the missing log gets this long to return. A majority gets as long as it takes.
 	awaitReturn = time.Minute
 	// Round trips within this of each other count as the same.
 	sameSite = 5 * time.Millisecond
@@ -35,6 +36,7 @@ type sources struct {
 
 	mu     sync.Mutex
 	byName map[string]*source
+	listed bool // a voter has said who the voters are
 }
 
 // source is a replica, with its latest reply, and how the latest request went.
@@ -52,8 +54,9 @@ type source struct {
 // watch runs until ctx ends, or the credentials are refused. It follows the changes of voters.
 func (s *sources) watch(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for listed := s.config.Replicas; ; listed = s.voters(ctx) {
+	for listed, asked := s.config.Replicas, false; ; listed, asked = s.voters(ctx), true {
 		s.mu.Lock()
+		s.listed = s.listed || asked && len(listed) > 0
 		for _, r := range listed {
 			if s.byName[r.Name] == nil {
 				ctx, forget := context.WithCancel(ctx)
@@ -128,16 +131,38 @@ func (s *sources) failed(name string, err error) {
 	}
 }
 
-// mayHave reports whether another replica than the named one, which has served lately, had the log after a batch.
-func (s *sources) mayHave(after uint64, except string) bool {
+// mayGiveUp returns nil if the log after a batch, which the named replica has dropped, must be taken for lost. It has been missed since the given time.
+// Only a replica's own word shows that it lacks the log: one that is silent, or does not serve yet, may have kept it.
+func (s *sources) mayGiveUp(after uint64, dropper string, since time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	var voters int
+	var votersMayHave []string
+	var anyMayHave bool
 	for name, r := range s.byName {
-		if name != except && r.Base <= after && time.Since(r.servedAt) < awaitReturn {
-			return true
+		votes := !r.Observer && r.Role != status.Observer
+		if votes {
+			voters++
+		}
+		if name == dropper || r.Base > after {
+			continue
+		}
+		if anyMayHave = true; votes {
+			votersMayHave = append(votersMayHave, name)
+		}
+		if time.Since(r.servedAt) < awaitReturn {
+			return errWaiting
 		}
 	}
-	return false
+	if voters > 0 && 2*len(votersMayHave) >= voters {
+		slices.Sort(votersMayHave)
+		return fmt.Errorf("%w: replica %s has dropped what the archive needs, and it waits for %s, which may have kept it. Let the archiver reach them, or archive to a new place",
+			errNoSource, dropper, strings.Join(votersMayHave, ", "))
+	}
+	if (anyMayHave || voters > 0 && !s.listed) && time.Since(since) < awaitReturn {
+		return errWaiting
+	}
+	return nil
 }
 
 // remembered reports whether any replica has said that it remembers an archive in this archiver's place.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/node"
@@ -25,6 +26,8 @@ type State struct {
 	Passed []*Flaw
 	// History is that of the segment which it is running, or ran last.
 	History string
+	// MayBeOverridden says that an override or a restore came before the end of that segment, or a bootstrap, which looks the same in the log.
+	MayBeOverridden bool
 
 	archive *Archive
 	next    uint64 // the segment to run, of which it may hold some batches already
@@ -193,7 +196,8 @@ func (s *State) confirm(ctx context.Context, last uint64) error {
 // run runs the batches of the next segment that the state lacks. If the bound lies between two batches, it may be called again.
 func (s *State) run(next *segment, until node.Until, emit node.Emit) (reached bool, err error) {
 	at := s.Position()
-	switch s.History = next.History; {
+	s.History, s.MayBeOverridden = next.History, consensus.EraOf(next.end().Term) != 0 || cluster.IsRestored(next.Cluster)
+	switch {
 	case s.sum != "" && next.Previous != s.sum:
 		return false, flaw(Foreign, next.name(), "it does not follow from %s, so one of the two is of another archive", segmentName(next.Number-1))
 	case at.Index < next.After.Index:
@@ -213,4 +217,21 @@ func (s *State) run(next *segment, until node.Until, emit node.Emit) (reached bo
 		s.next, s.sum = next.Number+1, next.sum
 	}
 	return reached, nil
+}
+
+// LastHistory returns the history in which the archive ends. That has kept all the commands in it.
+func (s *State) LastHistory(ctx context.Context) (string, error) {
+	snapshots, _, err := s.archive.snapshots(ctx)
+	if err != nil {
+		return "", err
+	}
+	number, err := s.archive.lastSegment(ctx, snapshots)
+	if err != nil {
+		return "", err
+	}
+	last, err := s.archive.segment(ctx, number)
+	if err != nil {
+		return "", err
+	}
+	return last.History, nil
 }

@@ -33,6 +33,9 @@ func Module(ctx context.Context, rules string) ([]byte, error) {
 }
 
 func compile(ctx context.Context, folder string) ([]byte, error) {
+	for _, p := range Sources(ctx, folder) {
+		os.ReadDir(p.Dir) // In a test, the go command notices, and so drops its cached result when the folder changes.
+	}
 	temp, err := os.MkdirTemp("", "rulebook-build-")
 	if err != nil {
 		return nil, err

@@ -6,12 +6,17 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/archive/store"
 )
+
+// archivePingAfter is how long a quiet cluster's archive may refuse --until-time.
+const archivePingAfter = 5 * time.Minute
 
 type archiveCommand struct {
 	To            string        `required:"" placeholder:"PLACE" help:"A folder, or s3://BUCKET/PREFIX."`
@@ -19,7 +24,9 @@ type archiveCommand struct {
 	Keep          time.Duration `default:"168h" placeholder:"TIME" help:"How far back it must be possible to restore (default ${default}). With 0, only the newest snapshot and the log after it stay."`
 	AlarmAfter    time.Duration `default:"10s" placeholder:"TIME" help:"The lag at which the replicas raise an alarm (default ${default})."`
 	SnapshotRate  quota         `default:"64MB" placeholder:"BYTES" help:"How much of a snapshot may be moved each second (default ${default})."`
-	Retire        bool          `help:"Have the replicas forget the archive in that place, and keep no log for it. Its files stay. Stop its archivers first. It needs an operator."`
+	// Retire frees the log, up to 4 GiB, that each replica keeps for an archive. It is off because that archive would get a gap if it went on.
+	// Set it once, when an archive is given up. Its gain was not measured. See journal/bug-power-cut-makes-a-gap-in-the-archive.md.
+	Retire bool `help:"Have the replicas forget the archive in that place, and keep no log for it. Its files stay. Stop its archivers first. It needs an operator."`
 	target
 }
 
@@ -52,7 +59,7 @@ func (c *archiveCommand) Run(ctx context.Context, out *output) error {
 	}
 	return archive.Run(ctx, archive.Config{
 		Cluster: config, Store: s, SnapshotEvery: c.SnapshotEvery, Keep: c.Keep, SnapshotRate: int64(c.SnapshotRate),
-		AlarmAfter: c.AlarmAfter, Log: out.logger(),
+		PingAfter: archivePingAfter, AlarmAfter: c.AlarmAfter, Log: out.logger(),
 		Ready: func(index uint64) {
 			out.result(map[string]any{"ready": true, "archive": s.String(), "index": index}, func(w io.Writer) {
 				fmt.Fprintf(w, "ready: %s holds the cluster through index %s, and follows it\n", s, count(index))
@@ -69,6 +76,15 @@ func (c *archiveCommand) retire(ctx context.Context, out *output, place string) 
 	}
 	if members, err = c.withObservers(ctx, config, members); err != nil {
 		return err
+	}
+	for _, v := range members.latestVoters().Members {
+		if v.Stage == voters.Learner && !slices.Contains(members.names(), v.Name) { // which would tell the others again
+			config.Replicas = []client.Replica{{Name: v.Name, Site: v.Site, Address: v.Client}}
+			learner, err := poll(ctx, config)
+			if members = append(members, learner...); err != nil {
+				return err
+			}
+		}
 	}
 	forgot, failures := []string{}, error(nil)
 	for _, m := range members {

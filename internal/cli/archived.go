@@ -41,16 +41,17 @@ func (a *archivedFeed) parts(ctx context.Context, q client.FeedQuery) iter.Seq2[
 	return func(yield func(client.FeedPart, error) bool) {
 		ctx, fail := context.WithCancelCause(ctx)
 		defer fail(nil)
-		enough := errors.New("the caller wants no more")
+		wanted := true
 		err := a.replay(ctx, fail, q, func(part client.FeedPart) {
-			if part.Replica, part.Now = "archive", time.Now(); !yield(part, nil) {
-				fail(enough)
+			part.Replica, part.Now = "archive", time.Now()
+			if wanted = wanted && yield(part, nil); !wanted {
+				fail(errors.New("the caller wants no more"))
 			}
 		})
 		if err = cmp.Or(context.Cause(ctx), err); err != nil {
 			a.close()
 		}
-		if err != nil && err != enough {
+		if err != nil && wanted {
 			yield(client.FeedPart{}, err)
 		}
 	}
@@ -72,23 +73,30 @@ func (a *archivedFeed) replay(ctx context.Context, fail func(error), q client.Fe
 		}
 	}
 	var w feed.Write
+	var checked bool // Any later history in one archive has kept all before it.
+	var later string // the history that the reader named, if that has kept the stretch. A replica would give that name too
 	err := advance(ctx, a.out, a.state, until, func(_ []byte, r *machine.Receipt) {
 		if r.Index <= q.After || ctx.Err() != nil {
 			return
 		}
-		if err := a.checkHistory(q); err != nil {
-			fail(err)
-			return
+		if !checked {
+			if err := a.checkHistory(ctx, q); err != nil {
+				fail(err)
+				return
+			}
+			if checked = true; q.History != a.state.History {
+				later = q.History
+			}
 		}
-		q.History = "" // Any later history in one archive has kept all before it.
 		if !recent.WriteOf(a.state.Machine(), r, &w) || !q.Match(&w) {
 			return
 		}
-		if n := len(part.Writes); n == partWrites || n > 0 && part.History != a.state.History {
+		history := cmp.Or(later, a.state.History)
+		if n := len(part.Writes); n == partWrites || n > 0 && part.History != history {
 			held, part = append(held, part), client.FeedPart{}
 			release(a.state.Attested())
 		}
-		part.Writes, part.Mark = append(part.Writes, cloneWrite(w)), feed.Mark{Through: w.Index, History: a.state.History}
+		part.Writes, part.Mark = append(part.Writes, cloneWrite(w)), feed.Mark{Through: w.Index, History: history}
 	})
 	if len(part.Writes) > 0 {
 		held = append(held, part)
@@ -101,8 +109,11 @@ func (a *archivedFeed) replay(ctx context.Context, fail func(error), q client.Fe
 	case a.state.Index() < q.After:
 		err = fmt.Errorf("the archive ends at index %d, before %d", a.state.Index(), q.After)
 	default:
-		if err = a.checkHistory(q); err == nil { // there may have been no write to check it at
-			send(client.FeedPart{Mark: feed.Mark{Through: a.state.Index(), History: a.state.History}})
+		if !checked { // there was no write to check it at
+			err, later = a.checkHistory(ctx, q), q.History
+		}
+		if err == nil {
+			send(client.FeedPart{Mark: feed.Mark{Through: a.state.Index(), History: cmp.Or(later, a.state.History)}})
 		}
 	}
 	return err
@@ -110,11 +121,19 @@ func (a *archivedFeed) replay(ctx context.Context, fail func(error), q client.Fe
 
 // checkHistory refuses a query whose index counts in another history than the state's.
 // A state has none until it runs a segment, which it need not if the query ends at its snapshot.
-func (a *archivedFeed) checkHistory(q client.FeedQuery) error {
-	if q.History != "" && a.state.History != "" && q.History != a.state.History {
-		return fmt.Errorf("after index %d the archive holds history %s, and not %s", q.After, a.state.History, q.History)
+func (a *archivedFeed) checkHistory(ctx context.Context, q client.FeedQuery) error {
+	held := a.state.History
+	if q.History == "" && q.After > 0 && !q.FromNow && a.state.MayBeOverridden {
+		return fmt.Errorf("this archive's cluster has had an override or a bootstrap, or was restored, so index %d may count in a history whose writes were undone. Name the history that you read with --history. "+
+			"If you have read nothing that an override dropped (`rulebook lost` lists that), name %s", q.After, held)
 	}
-	return nil
+	if q.History == "" || held == "" || q.History == held {
+		return nil
+	}
+	if last, err := a.state.LastHistory(ctx); err != nil || last == q.History {
+		return err
+	}
+	return fmt.Errorf("the archive is of another cluster, or of the other side of an override or a restore: after index %d it holds history %s, and not %s", q.After, held, q.History)
 }
 
 // load makes sure of a state at or before the query's index.
@@ -144,6 +163,22 @@ func cloneWrite(w feed.Write) feed.Write {
 	return w
 }
 
+// oneHistory is parts, but never crosses into another history, since the reader may have passed on more than its place says, and that may be lost.
+func (a *archivedFeed) oneHistory(ctx context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+	return func(yield func(client.FeedPart, error) bool) {
+		history := q.History
+		for part, err := range a.parts(ctx, q) {
+			if history = cmp.Or(history, part.History); err == nil && part.History != history {
+				part, err = client.FeedPart{}, &client.Error{Code: api.CodeOtherHistory, Message: fmt.Sprintf(
+					"the archive goes on from history %s into %s: an override has come between, and may have dropped writes that you have read", history, part.History)}
+			}
+			if !yield(part, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
 // behind returns a cluster's feed, with the archive filling in whatever its replicas no longer have.
 func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.FeedQuery) iter.Seq2[client.FeedPart, error] {
 	return func(ctx context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
@@ -151,6 +186,16 @@ func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.
 			pass := func(part client.FeedPart, err error) (more bool) {
 				q.After, q.FromNow, q.History = part.Through, false, part.History
 				return yield(part, err) && err == nil
+			}
+			var present string // for a query that names none
+			if q.History == "" && !q.FromNow {
+				for part, err := range live.Feed(ctx, client.FeedQuery{FromNow: true}) {
+					if present = part.History; err != nil {
+						yield(part, err)
+						return
+					}
+					break
+				}
 			}
 			for {
 				var gone error
@@ -165,8 +210,9 @@ func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.
 					return
 				}
 				before := q.After
+				q.History = cmp.Or(q.History, present)
 				a.out.say("no replica has what follows index %s, so it comes from the archive", count(before))
-				for part, err := range a.parts(ctx, q) {
+				for part, err := range a.oneHistory(ctx, q) {
 					if !pass(part, err) {
 						return
 					}

@@ -18,11 +18,21 @@ import (
 type callCommand struct {
 	Method    string        `arg:"" optional:"" help:"One of the methods that rulebook describe lists."`
 	Arguments string        `arg:"" optional:"" name:"json" default:"{}" help:"Its arguments as a JSON object, or - to read them from standard input."`
-	Key       string        `placeholder:"KEY" help:"An idempotency key. While it is kept, a call with the same key gets the first answer, and does not run again."`
+	Key       givenKey      `placeholder:"KEY" help:"An idempotency key. While it is kept, a call with the same key gets the first answer, and does not run again."`
 	Lifetime  time.Duration `default:"24h" help:"How long the key is kept."`
 	Batch     string        `placeholder:"FILE" help:"Run a file of calls, one on each line, in order and exactly once."`
 	Answers   string        `placeholder:"FILE" help:"With --batch, add each answer to this file, as a line of JSON."`
 	target
+}
+
+// givenKey cannot be given empty, as by a script whose variable is not set. Its call would have no key, and run again if it were repeated.
+type givenKey string
+
+func (k *givenKey) UnmarshalText(text []byte) error {
+	if *k = givenKey(text); *k == "" {
+		return errors.New("it is empty: give one, or leave the flag out")
+	}
+	return nil
 }
 
 // Validate implements kong's check of a command line.
@@ -82,14 +92,14 @@ func (c *callCommand) Run(ctx context.Context, out *output) error {
 	defer cluster.Close()
 	command := client.Command{Method: c.Method, Args: arguments}
 	if c.Key != "" {
-		command.ID, command.Lifetime = client.KeyID(c.Key), c.Lifetime
+		command.ID, command.Lifetime = client.KeyID(string(c.Key)), c.Lifetime
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	answer, err := cluster.Do(ctx, command)
 	switch {
 	case client.Unknown(err) && c.Key != "":
-		return fmt.Errorf("%w\nRepeat the call with the same --key to learn whether it ran", err)
+		return fmt.Errorf("%w\nRepeat the call with the same --key and credentials to learn whether it ran. Under another name it could run twice", err)
 	case client.Unknown(err):
 		return fmt.Errorf("%w\nCheck whether it ran before you repeat it. With --key, a call is safe to repeat", err)
 	case err != nil:

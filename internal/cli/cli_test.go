@@ -14,6 +14,14 @@ import (
 	"example.com/rulebook/client"
 )
 
+func TestAnArgumentThatIsNotUTF8IsAMistake(t *testing.T) {
+	for _, args := range [][]string{{"{\"account\": \"m\xfcller\"}"}, {"--key", "m\xf6ller"}} {
+		if code := Main(append([]string{"call", "--addr", "127.0.0.1:1", "--timeout", "1ms", "topup"}, args...)); code != 2 {
+			t.Errorf("with %q the exit code was %d, and not 2", args, code)
+		}
+	}
+}
+
 func TestTimeLeft(t *testing.T) {
 	began := time.Unix(0, 0)
 	g := progress{since: began, from: 1_000}

@@ -11,6 +11,8 @@ import (
 
 // consent is the flag of a command that asks before it acts.
 type consent struct {
+	// Yes lets a script run a command that would ask first. It is off so that a person sees what will happen.
+	// Set it where there is no terminal. Its gain was not measured. See journal/command-line.md.
 	Yes bool `short:"y" help:"Go ahead without asking."`
 }
 

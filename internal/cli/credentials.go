@@ -12,13 +12,15 @@ import (
 )
 
 type credentialsCommand struct {
-	Name      string  `arg:"" help:"Who they are for. The rules can read the name, and an operator's is recorded with each upgrade. An observer is NAME@SITE=HOST:CLIENTPORT:PEERPORT."`
-	Dir       string  `required:"" placeholder:"DIR" help:"The folder made by init, with cluster.json and authority/."`
-	Role      string  `default:"caller" enum:"caller,operator,observer" placeholder:"ROLE" help:"caller, the default, may call methods; operator may also change the rules; observer is a replica without a vote."`
-	Methods   *string `placeholder:"A,B" help:"The only methods that a caller may call, or * for all."`
-	Read      *string `placeholder:"WHAT" help:"What a caller may read, with commas between: status, which covers the versions, the metrics and the console; feed, which is every write; archive, which is the log and the snapshots."`
-	FrontDoor bool    `help:"List the observer in DIR/caller and DIR/operator, so that clients with those files send it commands."`
-	Output    string  `short:"o" placeholder:"DIR" help:"An empty or absent folder to write them to (default DIR/NAME)."`
+	Name    string  `arg:"" help:"Who they are for. The rules can read the name, and an operator's is recorded with each upgrade. An observer is NAME@SITE=HOST:CLIENTPORT:PEERPORT."`
+	Dir     string  `required:"" placeholder:"DIR" help:"The folder made by init, with cluster.json and authority/."`
+	Role    string  `default:"caller" enum:"caller,operator,observer" placeholder:"ROLE" help:"caller, the default, may call methods; operator may also change the rules; observer is a replica without a vote."`
+	Methods *string `placeholder:"A,B" help:"The only methods that a caller may call, or * for all."`
+	Read    *string `placeholder:"WHAT" help:"What a caller may read, with commas between: status, which covers the versions, the metrics and the console; feed, which is every write; archive, which is the log and the snapshots."`
+	// FrontDoor lets an observer take clients' connections off the voters. It is off because an observer passes on nothing until `rulebook relays`
+	// allows it, and is then trusted for its callers' names. Set it for observers that you trust so. Its gain was not measured. See journal/observers.md.
+	FrontDoor bool   `help:"List the observer in DIR/caller and DIR/operator, so that clients with those files send it commands."`
+	Output    string `short:"o" placeholder:"DIR" help:"An empty or absent folder to write them to (default DIR/NAME)."`
 }
 
 func (*credentialsCommand) Help() string {

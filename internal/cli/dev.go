@@ -80,6 +80,9 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 	if err != nil {
 		return file, err
 	}
+	if c.Restore != "" {
+		file.ID += cluster.RestoredSuffix
+	}
 	out.say("making a cluster in %s, from %s", c.Dir, cmp.Or(c.Restore, "the rules in "+c.Rules))
 	return file, dir.fill(ctx, func(draft string) (err error) {
 		if c.Restore != "" {

@@ -15,12 +15,16 @@ import (
 // feedFlags are those of every command that follows the feed.
 type feedFlags struct {
 	target
-	Site    string        `help:"Prefer the replicas at this site."`
-	History string        `help:"The history in which --after counts. The feed of any other is refused."`
-	Method  []string      `help:"Only writes of these methods."`
-	Key     []string      `sep:"none" help:"Only writes that touched this key. It may be repeated."`
-	Quoted  bool          `help:"Write 64-bit integers in arguments and replies as strings, which JavaScript does not round."`
-	Stats   time.Duration `placeholder:"TIME" help:"This often, and at the end, write the rate and the lag to standard error as a line of JSON."`
+	Site    string   `help:"Prefer the replicas at this site."`
+	History string   `help:"The history in which --after counts. The feed of any other is refused."`
+	Method  []string `help:"Only writes of these methods."`
+	Key     []string `sep:"none" help:"Only writes that touched this key. It may be repeated."`
+	// Quoted keeps integers above 2^53 exact in readers that have only floats. It is off because other readers expect numbers.
+	// Set it for JavaScript. Its gain was not measured. See journal/feed.md.
+	Quoted bool `help:"Write 64-bit integers in arguments and replies as strings, which JavaScript does not round."`
+	// Stats shows whether a reader keeps up. It is off because it fills standard error.
+	// Set it when you measure one. Its gain was not measured. See journal/feed.md.
+	Stats time.Duration `placeholder:"TIME" help:"This often, and at the end, write the rate and the lag to standard error as a line of JSON."`
 }
 
 // position is an index, or "now".
@@ -71,7 +75,9 @@ type feedCommand struct {
 	After   position `default:"now" placeholder:"INDEX" help:"Begin after this index. The default is now."`
 	Until   position `default:"0" placeholder:"INDEX" help:"End after this index, or now, and not when interrupted."`
 	Archive string   `placeholder:"PLACE" help:"Compute the feed from an archive, by default from its beginning to its end. That takes as much memory as a replica."`
-	Marks   bool     `help:"Also print progress marks, several times a second."`
+	// Marks tell a reader how far it has got while no write matches. They are off because they are a second kind of line.
+	// Set it if the reader saves its place. Its gain was not measured. See journal/feed.md.
+	Marks bool `help:"Also print progress marks, several times a second."`
 }
 
 func (*feedCommand) Help() string {
@@ -87,6 +93,9 @@ func (c *feedCommand) Run(ctx context.Context, out *output) error {
 	query := c.query(c.After)
 	query.Until = c.Until.index
 	if c.Archive != "" {
+		if c.Until.now {
+			return errors.New("an archive may lag, and cannot tell which index is now: give --until an index, or leave it out to end where the archive does")
+		}
 		archived := &archivedFeed{place: c.Archive, out: out}
 		defer archived.close()
 		return c.print(archived.parts(ctx, query))

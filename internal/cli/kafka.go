@@ -25,9 +25,18 @@ type kafkaCommand struct {
 	Brokers []string `required:"" placeholder:"HOST:PORT" help:"Some of Kafka's brokers."`
 	Topic   string   `default:"rulebook" help:"The topic for the writes (default ${default}). The exporter's cursor is in TOPIC.cursor. It creates either if it is missing."`
 	After   position `default:"0" placeholder:"INDEX" help:"Where to begin if there is no cursor yet: after this index, or now. The default is the cluster's first command."`
-	Archive string   `placeholder:"PLACE" help:"Fill in from this archive whatever the replicas no longer have. That takes as much memory as a replica, while it lasts."`
-	Reset   bool     `help:"Begin at --after even if there is a cursor."`
+	// Archive lets the exporter outlast an outage longer than the replicas' feed. It is off because it needs an archive, and a replica's memory.
+	// Set it wherever both exist. Its gain was not measured at full size. See journal/feed.md.
+	Archive string `placeholder:"PLACE" help:"Fill in from this archive whatever the replicas no longer have. That takes as much memory as a replica, while it lasts."`
+	// Until delivers what an exporter had not reached when its history ended. It is off because the exporter then reads no replica, and ends.
+	// Set it for one run, before a reset that would skip writes. Its gain was not measured. See journal/bug-kafka-skips-its-backlog-after-a-restore.md.
+	Until uint64 `placeholder:"INDEX" help:"Send only from --archive, through this index, and end. It is for the writes that a restore or an override has kept."`
+	// Reset gets past a cursor that can no longer be followed. It is off because it skips or repeats writes.
+	// Set it for one start, after a restore or an override, or once the writes are gone. Its gain was not measured. See journal/feed.md.
+	Reset bool `help:"Begin at --after even if there is a cursor."`
 
+	// TLS, like the flags after it, protects the writes on their way to Kafka. It is off because the brokers must be set up for it.
+	// Set it whenever they are. Neither its gain nor its cost was measured. See journal/feed.md.
 	TLS  bool   `name:"tls" group:"Signing in to Kafka:" help:"Use TLS."`
 	CA   string `name:"tls-ca" group:"Signing in to Kafka:" placeholder:"FILE" help:"Use TLS, and trust these authorities instead of the system's."`
 	Cert string `name:"tls-cert" group:"Signing in to Kafka:" placeholder:"FILE" help:"Use TLS, and present the certificate and key in this PEM file."`
@@ -43,6 +52,9 @@ func (*kafkaCommand) Help() string {
 }
 
 func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
+	if c.Until != 0 && (c.Archive == "" || c.After.now) {
+		return errors.New("--until reads an archive alone, so it needs --archive, and cannot begin now")
+	}
 	options, err := c.options()
 	if err != nil {
 		return err
@@ -61,11 +73,17 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 	if c.Archive != "" {
 		archived := &archivedFeed{place: c.Archive, out: out}
 		defer archived.close()
-		exporter.Source = archived.behind(reader)
+		if exporter.Source = archived.behind(reader); c.Until != 0 {
+			exporter.Source, exporter.Query.Until = archived.oneHistory, c.Until
+		}
 	}
 	err = exporter.Run(ctx)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Code == api.CodeGone || refusal.Code == api.CodeOtherHistory) {
-		return fmt.Errorf("%w\nNothing was skipped. --archive fills in what the replicas no longer have. To go on from another place, run this once with --reset, --after and --history", err)
+		return fmt.Errorf("%w\nNothing was skipped. --archive fills in what the replicas no longer have. To go on from another place, run this once with --reset, --after and --history.\n"+
+			"If a restore or an override has kept writes that are not sent yet, first send those from the old archive, with --archive and --until. If that cannot be done, reset to the index that it had reached", err)
+	}
+	if c.Until != 0 && ctx.Err() != nil {
+		return errors.New("it was stopped, perhaps before --until: run it again")
 	}
 	if errors.Is(err, context.Canceled) {
 		return nil

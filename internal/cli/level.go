@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -58,14 +59,19 @@ func (c *levelCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	var report levelReport
+	var served int
 	for _, m := range members {
 		support := levelSupport{Name: m.Name}
 		if s := m.Status; s != nil {
 			support.Release, support.Levels, report.Level = s.Release, &s.Levels, max(report.Level, s.Level)
+			if s.State == status.Serving {
+				served = max(served, s.Level)
+			}
 		}
 		report.Replicas = append(report.Replicas, support)
 	}
-	if c.Raise != 0 && int(c.Raise) != report.Level {
+	report.Level = cmp.Or(served, report.Level) // the others may hold a raise that an override has lost
+	if c.Raise != 0 && int(c.Raise) != served {
 		if report.Index, err = c.raise(ctx, report.Level); err != nil {
 			return err
 		}

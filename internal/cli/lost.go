@@ -29,7 +29,7 @@ type lostCommand struct {
 func (*lostCommand) Help() string {
 	return `After a mistaken "rulebook vouch", a replica may return with commands that the cluster's new history lacks. It halts and keeps them. This lists those that could change something, in order, with their callers, arguments and outcomes. It changes nothing.
 
-It replays the replica's log on this machine, which takes as much memory as the records take in a replica. A command that is older than the replica's snapshot cannot be replayed, and is listed without an outcome. Ask every such replica, since one may hold more than another.
+It replays the replica's log on this machine, which takes as much memory as the records take in a replica. A command that is older than the replica's snapshot cannot be replayed, and is listed without an outcome. It is marked if it may only have been a resend: look for its earlier copy before you repeat it. Ask every such replica, since one may hold more than another.
 
 	rulebook lost a1 --credentials prod/operator --json > lost.json`
 }
@@ -72,11 +72,12 @@ func (c *lostCommand) Run(ctx context.Context, out *output) error {
 func (r *lostReport) listBefore(replay *node.Replay, log *remoteLog) error {
 	snapshot := replay.Position().Index
 	r.Complete, r.First = log.Kept >= log.Base && snapshot <= log.Last.Index, replay.Index()+1
-	if snapshot > log.Last.Index {
+	if snapshot > log.Last.Index || snapshot <= log.Kept {
 		return nil
 	}
-	each := func(f func(time int64, command []byte)) error {
-		return log.each(max(log.Kept, log.Base)+1, snapshot, func(b consensus.Batch) error {
+	parting := max(log.Kept, log.Base)
+	each := func(after, last uint64, f func(time int64, command []byte)) error {
+		return log.each(after+1, last, func(b consensus.Batch) error {
 			var contents wire.Batch
 			err := contents.Parse(b.Data)
 			for _, command := range contents.Commands {
@@ -85,32 +86,23 @@ func (r *lostReport) listBefore(replay *node.Replay, log *remoteLog) error {
 			return err
 		})
 	}
-	if err := each(func(int64, []byte) { r.First-- }); err != nil {
+	copies := replica.Copies{Receipts: replay.Machine()}
+	if err := each(parting, snapshot, func(_ int64, command []byte) { r.First--; copies.Expect(command) }); err != nil {
 		return err
 	}
-	index, listed := r.First, commandSet{}
-	return each(func(time int64, command []byte) {
-		if listed.add(command) {
-			r.add(replay.Catalog(), command, replica.LostCommand{Index: index, Time: api.Time(time), Final: true}, nil)
+	index := r.First
+	if err := each(log.Base, parting, func(int64, []byte) { index-- }); err != nil {
+		return err
+	}
+	copies.Whole = index == 1
+	return each(log.Base, snapshot, func(time int64, command []byte) {
+		if lost := (replica.LostCommand{Index: index, Time: api.Time(time), Final: true}); index < r.First {
+			copies.Kept(index, time, command)
+		} else if copies.Lost(&lost, command) {
+			r.add(replay.Catalog(), command, lost, nil)
 		}
 		index++
 	})
-}
-
-// commandSet tells resends apart where there are no receipts to do so. Whoever redoes a list must not redo one twice.
-type commandSet map[string]bool
-
-// add reports whether a command is new. One without an id always is.
-func (s commandSet) add(encoded []byte) bool {
-	var c machine.Command
-	if c.Parse(encoded) != nil || c.ID == (machine.ID{}) {
-		return true
-	}
-	c.Deadline, c.Life, c.Grace = 0, 0, false // a resend may name others
-	key := string(c.Append(nil))
-	seen := s[key]
-	s[key] = true
-	return !seen
 }
 
 // listAfter replays the rest of the log, and lists what is lost of that.
@@ -151,6 +143,14 @@ func (r *lostReport) show(w io.Writer) {
 		outcome := cmp.Or(c.Outcome, "not replayed")
 		if !c.Final {
 			outcome += ", perhaps unanswered"
+		}
+		if c.EarlierCopy != 0 {
+			outcome += ", perhaps a resend of " + count(c.EarlierCopy)
+		} else if c.PerhapsResend {
+			outcome += ", perhaps a resend"
+		}
+		if c.PerhapsLater {
+			outcome += ", perhaps ran later"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s %s\n", count(c.Index), c.Time.Format("2006-01-02T15:04:05.000Z07:00"), c.Caller, outcome, cmp.Or(c.Method, c.Kind), c.Args)
 	}

@@ -63,7 +63,9 @@ func (c *migrationCommand) show(w io.Writer, out *output, m *client.Migration) {
 
 func showMigration(w io.Writer, m *status.Migration) {
 	fmt.Fprintf(w, "Migrating from layout %d to %d: %s, %s stuck\n", m.From, m.To, share(m.Converted, m.Total), count(m.Stuck))
-	if m.Paused {
+	if m.RepairNeeded {
+		fmt.Fprintf(w, "A repair was rolled back. %s.\n", status.RepairAdvice)
+	} else if m.Paused {
 		fmt.Fprintln(w, "The sweep is paused, until `rulebook migration resume`.")
 	}
 }

@@ -57,6 +57,11 @@ func (o *output) warn(warnings []string) {
 	}
 }
 
+// partlyDone is the error of a command that may have changed something, even if its last request did not.
+type partlyDone struct{ error }
+
+func (p partlyDone) Unwrap() error { return p.error }
+
 func (o *output) fail(err error) {
 	o.say("rulebook: %v", err)
 	if !o.json || o.printed {
@@ -65,6 +70,9 @@ func (o *output) fail(err error) {
 	failure := client.Error{Code: "error"}
 	if known, ok := errors.AsType[*client.Error](err); ok {
 		failure = *known
+	}
+	if _, partly := errors.AsType[partlyDone](err); partly {
+		failure.Unknown = true
 	}
 	failure.Message = err.Error()
 	o.result(failure, nil)

@@ -83,7 +83,7 @@ func (c *cutoff) load(ctx context.Context, out *output, place string) (*node.Rep
 		return nil, err
 	}
 	defer file.Close()
-	replay, err := node.OpenReplay(file)
+	replay, err := node.OpenReplay(archive.Paced(ctx, file, 0))
 	if errors.Is(err, storage.ErrDamaged) {
 		err = fmt.Errorf("%w\nCopy the file again, or use another backup", err)
 	}
@@ -134,6 +134,9 @@ func advance(ctx context.Context, out *output, state *archive.State, until node.
 			err, pointText(archive.PointOf(state.Replay)), state.Index())
 	case errors.Is(err, node.ErrDiffers):
 		return fmt.Errorf("%w\n`rulebook verify` lists all that the archive can give", err)
+	case err == nil && !reached && until.Time != node.End.Time:
+		return fmt.Errorf("the archive does not reach that far. It ends at %s\nIf the cluster is only quiet, make any call, or wait %v, and try again",
+			pointText(archive.PointOf(state.Replay)), archivePingAfter)
 	case err == nil && !reached && until != node.End:
 		return fmt.Errorf("the archive does not reach that far. It ends at %s", pointText(archive.PointOf(state.Replay)))
 	case err == nil && state.Attested() < state.Index():

@@ -42,7 +42,7 @@ func (c *restoreCommand) Run(ctx context.Context, out *output) error {
 		Restored archive.Point `json:"restored"`
 	}
 	var err error
-	report.File, err = c.found(ctx, func(dir string, f cluster.File) (err error) {
+	report.File, err = c.found(ctx, true, func(dir string, f cluster.File) (err error) {
 		report.Restored, err = c.restore(ctx, out, c.From, dir, f, c.StateOn)
 		return err
 	})
@@ -75,10 +75,8 @@ func (c *cutoff) restore(ctx context.Context, out *output, place, dir string, f 
 	switch s := replay.Catalog().Schedule; {
 	case !s.Pending():
 	case c.BeforeVersion != nil:
-		out.say("The scheduled upgrade to %s %s is cancelled, or it could take effect at once. That takes the next index.", s.Name, s.Label)
-		if err := replay.CancelSchedule(); err != nil {
-			return point, err
-		}
+		out.say("The scheduled upgrade to %s %s is cancelled, or it could take effect at once.", s.Name, s.Label)
+		replay.CancelSchedule()
 	default:
 		out.say("Warning: an upgrade to %s %s is scheduled for %s, and takes effect at once if that has passed.", s.Name, s.Label, api.Time(s.At).Format(time.RFC3339))
 	}

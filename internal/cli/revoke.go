@@ -9,7 +9,11 @@ import (
 	"time"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/server"
 )
+
+// noticesWithin is how long a replica that is cut off may take to stop serving.
+const noticesWithin = 3 * time.Second
 
 type revokeCommand struct {
 	Name string `arg:"" help:"The name in a caller's, an operator's or an observer's credentials."`
@@ -45,15 +49,27 @@ func (c *revokeCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	report := revokeReport{Name: c.Name}
+	var seen int
 	for _, m := range members {
 		if m.Status != nil {
 			report.Connections += m.Status.Connections[c.Name]
+			seen = max(seen, m.Status.ObserversSeen)
 		}
 	}
 	if report.Index, err = cluster.Revoke(ctx, c.Name); err != nil {
 		return err
 	}
+	answered := time.Now()
 	report.Pending = c.unconfirmed(ctx, config, members).names()
+	awaited := report.Pending
+	// An observer that is cut off is on no replica's list of children.
+	if seen > len(members)-len(members.voters()) {
+		awaited = append(slices.Clip(awaited), "any observer that is out of reach")
+	}
+	if len(awaited) > 0 {
+		out.say("Waiting until %s can give a caller nothing without having heard of it.", strings.Join(awaited, ", "))
+		_ = pause(ctx, server.RecordsLease+noticesWithin-time.Since(answered)) // the revocation stands anyway
+	}
 	return out.result(report, report.show)
 }
 

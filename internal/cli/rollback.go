@@ -7,14 +7,18 @@ import (
 	"io"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/release"
 )
 
 // probation is the flags that set a new version's.
 type probation struct {
 	ProbationCalls   uint32  `default:"10000" placeholder:"N" help:"How many calls the probation lasts (default ${default})."`
 	ProbationPercent float64 `default:"1" placeholder:"P" help:"If more than this share of them fail, the previous rules return (default ${default})."`
-	NoProbation      bool    `help:"Keep the new version however many calls fail."`
+	// NoProbation keeps failing calls from undoing an upgrade. It is off because a faulty version would then stay until an operator acts.
+	// Set it if many calls fail under any version. Its gain was not measured. See journal/probation.md and journal/bug-caller-undoes-an-upgrade.md.
+	NoProbation bool `help:"Keep the new version however many calls fail."`
 }
 
 func (p probation) terms() (*client.Terms, error) {
@@ -56,7 +60,7 @@ func (c *rollbackCommand) Run(ctx context.Context, out *output) error {
 	case c.Replaces != 0 && c.Replaces != o.Active.Number:
 		return &client.Error{Code: protocol.WrongPredecessor, Message: fmt.Sprintf("version %d is active, not %d, and nothing was changed", o.Active.Number, c.Replaces)}
 	case o.Fallback == nil:
-		message := fmt.Sprintf("cannot roll back: %s.\nNothing was changed. Upgrade to corrected rules instead.", o.Obstacle)
+		message := fmt.Sprintf("cannot roll back: %s.\nNothing was changed. Upgrade to corrected rules instead, with --repair if a migration is running.", o.Obstacle)
 		if o.Active.Number > 1 {
 			message += fmt.Sprintf("\nAs a last resort, `rulebook restore ARCHIVE --before-version %d` makes a new cluster without any of this version's commands.", o.Active.Number)
 		}
@@ -65,6 +69,17 @@ func (c *rollbackCommand) Run(ctx context.Context, out *output) error {
 	next, old := o.Active.Number+1, o.Fallback
 	out.say("Active  version %d: %s %s, module %.12s", o.Active.Number, o.Active.Name, o.Active.Label, o.Active.Module)
 	out.say("Next    version %d: %s %s, module %.12s, as in version %d", next, old.Name, old.Label, old.Module, old.Number)
+	if o.Migration != nil && o.Migration.Version > old.Number {
+		s, err := cluster.Status(ctx, cluster.Current())
+		if err != nil {
+			return err
+		}
+		then := "After a rollback: " + status.RepairAdvice
+		if s.Level < release.Mended {
+			then = "Its conversion goes on after a rollback. To replace that too, upgrade with --repair instead"
+		}
+		out.say("Version %d repaired the conversion of the running migration. %s.", o.Migration.Version, then)
+	}
 	if err := c.confirm(ctx, "Roll back?"); err != nil {
 		return err
 	}

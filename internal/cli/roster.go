@@ -51,6 +51,8 @@ func poll(ctx context.Context, config client.Config) (roster, error) {
 			members[i] = member{Name: r.Name, Site: r.Site, Address: r.Address, observer: r.Observer}
 			if own, err := c.Status(ctx, r.Name); err != nil {
 				members[i].Error = err.Error()
+			} else if own.Brief { // its zeros are no facts
+				members[i].Error = own.Reason + ". So this command needs an operator's credentials, or a monitor's if it only reads"
 			} else {
 				members[i].Status = &own
 			}
@@ -111,6 +113,17 @@ func (r roster) lead() member {
 		return 4
 	}
 	return slices.MaxFunc(r, func(a, b member) int { return rank(a) - rank(b) })
+}
+
+// servedVoters returns the lead's list, or a later one of its era that another member serves. A follower may execute a change before the leader does.
+func (r roster) servedVoters() voters.List {
+	list := r.lead().Status.Voters
+	for _, m := range r.voters().serving() {
+		if theirs := m.Status.Voters; theirs.Era == list.Era && theirs.After(list.Revision) {
+			list = theirs
+		}
+	}
+	return list
 }
 
 // latestVoters returns the list of the lead if that serves, and otherwise the latest of any member that has not parted.

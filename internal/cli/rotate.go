@@ -3,14 +3,20 @@ package cli
 import (
 	"fmt"
 	"io"
+	"path/filepath"
+	"slices"
 	"strings"
 
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
 )
 
 type rotateCommand struct {
 	Step string `arg:"" enum:"trust,switch,retire" help:"trust, then switch, then retire."`
 	Dir  string `required:"" placeholder:"DIR" help:"The folder made by init, with cluster.json, authority/ and every credentials folder to keep."`
+	// Force ends a rotation although the cluster file lists a learner. It is off because that may have become a voter, and would lose the proof.
+	// Set it if `rulebook voters` shows a learner too, or the cluster is down. Its gain was not measured. See journal/bug-rotation-trusts-a-stale-list.md.
+	Force bool `help:"Retire the old authority even if DIR/cluster.json lists a learner."`
 }
 
 func (*rotateCommand) Help() string {
@@ -43,6 +49,11 @@ func (c *rotateCommand) Run(out *output) error {
 	if step == cluster.Retire && !cluster.Rotating(c.Dir) { // it is allowed, to finish one that was interrupted
 		next = "But no rotation was under way, so the authority is the same, and this shuts nobody out. To begin one, run `rulebook rotate trust`."
 	}
+	if step == cluster.Retire && !c.Force {
+		if err := checkNoLearner(c.Dir); err != nil {
+			return err
+		}
+	}
 	members, err := cluster.Rotate(c.Dir, step)
 	if err != nil {
 		return err
@@ -56,4 +67,15 @@ func (c *rotateCommand) Run(out *output) error {
 		fmt.Fprintln(w, "Hand them out, and restart each holder: replicas one at a time.")
 		fmt.Fprintln(w, next)
 	})
+}
+
+// checkNoLearner guards the step that voids the signed orders, after which only its certificate shows that a member was promoted.
+func checkNoLearner(dir string) error {
+	path := filepath.Join(dir, cluster.FileName)
+	file, err := cluster.Load(path)
+	if at := slices.IndexFunc(file.Replicas, func(r cluster.Replica) bool { return r.Stage == voters.Learner }); err == nil && at >= 0 {
+		return fmt.Errorf("nothing was changed, because %s lists %s as a learner. If it has become a voter, its new certificate must say so: "+
+			"run `rulebook voters --dir %s`, which brings that file up to date. If it is still a learner, add --force", path, file.Replicas[at].Name, dir)
+	}
+	return err
 }

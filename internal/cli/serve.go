@@ -25,12 +25,16 @@ import (
 const loopback = "127.0.0.1"
 
 type serveCommand struct {
-	Dir     string `required:"" placeholder:"DIR" help:"The replica's folder, made by init or restore, or an observer's, made by credentials."`
-	Data    string `placeholder:"DIR" help:"Where its disk is, if not in DIR/data. An empty one is filled from the other replicas. One with a log or snapshots that no replica wrote is refused."`
-	Listen  string `placeholder:"HOST" help:"The host to listen on, such as 0.0.0.0, if not the one in the cluster file."`
+	Dir    string `required:"" placeholder:"DIR" help:"The replica's folder, made by init or restore, or an observer's, made by credentials."`
+	Data   string `placeholder:"DIR" help:"Where its disk is, if not in DIR/data. An empty one is filled from the other replicas. One with a log or snapshots that no replica wrote is refused."`
+	Listen string `placeholder:"HOST" help:"The host to listen on, such as 0.0.0.0, if not the one in the cluster file."`
+	// Monitor serves probes and scrapers that have no certificate. It is off because anyone who reaches that port can read the counts.
+	// Set it under an orchestrator or a balancer, on a private network. Its gain was not measured. See journal/console.md.
 	Monitor string `placeholder:"HOST:PORT" help:"Also serve /metrics, /livez and /readyz here, without TLS or credentials."`
 	FeedMiB uint16 `name:"feed-mib" placeholder:"N" help:"Keep this many MiB of the latest writes, for readers of the feed. The default is 256, or 64 on one core."`
-	Pprof   uint16 `placeholder:"PORT" help:"Serve Go's profiles at /debug/pprof/ on this loopback port."`
+	// Pprof shows where time and memory go. It is off because any user of the machine can then profile the replica.
+	// Set it while you look into a slow one. Neither its gain nor its cost was measured. See journal/attacks.md.
+	Pprof uint16 `placeholder:"PORT" help:"Serve Go's profiles at /debug/pprof/ on this loopback port."`
 
 	// SnapshotEvery is for tests that must know which snapshot a replica holds. A long time lets the log fill the disk.
 	SnapshotEvery time.Duration `hidden:""`

@@ -56,7 +56,7 @@ func (r roster) named() (named []client.Replica) {
 				named = append(named, client.Replica{Name: v.Name, Site: v.Site, Address: v.Client})
 			}
 		}
-		for _, child := range m.Status.Feeds {
+		for _, child := range slices.Concat(m.Status.Feeds, m.Status.Seekers) {
 			named = append(named, client.Replica{Name: child.Name, Site: child.Site, Address: child.Address, Observer: true})
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/rulebook/api"
@@ -185,7 +186,11 @@ func (t *target) survey(ctx context.Context) (client.Config, roster, error) {
 		config, members, err = pollPresent(ctx, config, members)
 	}
 	if err == nil && members.lead().Status == nil {
-		err = fmt.Errorf("no replica answers any more: %s", members.lead().Error)
+		var reasons []string
+		for _, m := range members {
+			reasons = append(reasons, m.Error)
+		}
+		err = fmt.Errorf("no replica gives its status:\n%s", strings.Join(reasons, "\n"))
 	}
 	return config, members, err
 }

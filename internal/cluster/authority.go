@@ -70,15 +70,15 @@ func (a *Authority) Save(folder string) error {
 
 // Issue makes credentials for one holder. A voter must be in the file. A caller gets FullGrant.
 func (a *Authority) Issue(f File, name string, role Role) (*Credentials, error) {
-	return a.issue(f, name, role, FullGrant())
+	return a.issue(f, name, role, FullGrant(), f.promotion(Member{name, role}))
 }
 
 // IssueCaller makes credentials for a caller that may do only what the grant allows.
 func (a *Authority) IssueCaller(f File, name string, g Grant) (*Credentials, error) {
-	return a.issue(f, name, Caller, g)
+	return a.issue(f, name, Caller, g, "")
 }
 
-func (a *Authority) issue(f File, name string, role Role, g Grant) (*Credentials, error) {
+func (a *Authority) issue(f File, name string, role Role, g Grant, promotion string) (*Credentials, error) {
 	if err := cmp.Or(CheckName("name", name), g.check()); err != nil {
 		return nil, err
 	}
@@ -86,7 +86,7 @@ func (a *Authority) issue(f File, name string, role Role, g Grant) (*Credentials
 		return nil, fmt.Errorf("voter %s is not in %s", name, FileName)
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{Organization: []string{f.ID}, OrganizationalUnit: []string{string(role)}, CommonName: name},
+		Subject:     pkix.Name{Organization: []string{f.ID}, OrganizationalUnit: []string{string(role)}, CommonName: name, SerialNumber: promotion},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

@@ -39,6 +39,9 @@ type File struct {
 	// Once the voters have changed, Founded says how many there were at first, and Revision how late this copy is.
 	Founded int `json:"founders,omitempty"`
 	voters.Revision
+	// Signed says that every later promotion or removal has an order. Orders are those that its holder has released.
+	Signed bool           `json:"signed,omitempty"`
+	Orders []voters.Order `json:"orders,omitempty"`
 	// Observers are those that the holder of this copy knows of: an observer's
 	// own entry, or a client's front doors. Voters need know of none.
 	Observers []Replica `json:"observers,omitempty"`
@@ -62,6 +65,12 @@ func New(replicas []Replica) (File, error) {
 	f := File{ID: hex.EncodeToString(id[:]), Replicas: replicas}
 	return f, f.Validate()
 }
+
+// RestoredSuffix ends the id of a cluster that carries on from another's state. Every member and archive has the id, and so knows that.
+const RestoredSuffix = "-restored"
+
+// IsRestored reports whether a cluster, by its id, may use indexes that another has used for other commands.
+func IsRestored(id string) bool { return strings.HasSuffix(id, RestoredSuffix) }
 
 // Load reads and validates a cluster file. It ignores the fields that later releases add.
 func Load(path string) (File, error) {

@@ -49,6 +49,11 @@ func (g Grant) MayCall(method string) bool {
 // MayRead reports whether the grant covers a topic.
 func (g Grant) MayRead(topic Topic) bool { return slices.Contains(g.Reads, topic) }
 
+// OnlyMonitors reports whether the grant covers the status, and nothing else.
+func (g Grant) OnlyMonitors() bool {
+	return len(g.Methods) == 0 && slices.Equal(g.Reads, []Topic{Status})
+}
+
 // String completes the sentence "It may ...".
 func (g Grant) String() string {
 	text := "call only " + strings.Join(g.Methods, ", ")

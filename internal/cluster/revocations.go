@@ -15,8 +15,8 @@ import (
 // Revocations is one replica's copy of the revoked names, and the connections that it
 // must close when a name is added. The replicated state is the authority on them. The
 // copy is also kept in a file, so that it holds from the moment a replica starts, before
-// that has loaded its state or found a majority. Names are never removed, so the copy can
-// be behind but not wrong. What others say may be wrong, so it is held apart, and never saved.
+// that has loaded its state or found a majority. Only an override can undo a revocation, so
+// otherwise the copy can be behind but not wrong. What others say may be wrong, so it is held apart, and never saved.
 // The zero value is empty, and all methods are safe for concurrent use.
 type Revocations struct {
 	mu      sync.RWMutex
@@ -33,6 +33,13 @@ func (r *Revocations) Has(name string) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.has(name)
+}
+
+// Knows is Has without what others say.
+func (r *Revocations) Knows(name string) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.revoked[name]
 }
 
 func (r *Revocations) has(name string) bool {
@@ -92,6 +99,15 @@ func (r *Revocations) Add(name string) bool {
 	r.revoked[name] = true
 	r.hangUp(name)
 	return true
+}
+
+// KeepOnly forgets every name that does not stand, and reports whether there was any.
+func (r *Revocations) KeepOnly(stands func(name string) bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	before := len(r.revoked)
+	maps.DeleteFunc(r.revoked, func(name string, _ bool) bool { return !stands(name) })
+	return len(r.revoked) < before
 }
 
 // hangUp closes a name's connections on another goroutine, since there may be thousands.

@@ -72,7 +72,7 @@ func Rotate(dir string, step Step) ([]Member, error) {
 	}
 	var members []Member
 	for _, h := range holders {
-		c, err := authority.issue(h.file, h.Name, h.Role, h.grant)
+		c, err := authority.issue(h.file, h.Name, h.Role, h.grant, f.promotion(h.Member))
 		if err != nil {
 			return nil, err
 		}

@@ -109,6 +109,9 @@ func (w *writer) lines(records []table.Record) ([]byte, error) {
 func (w *writer) line(r table.Record) (err error) {
 	w.text = appendKey(append(w.text, '{'), r.Key)
 	if g := w.rules.Migration; g != nil && r.Layout == g.From {
+		if w.rules.RepairNeeded {
+			return w.stuck(r, protocol.RepairNeeded)
+		}
 		result, err := w.converter.Convert(r.Key, r.Value, g.StartedAt)
 		switch {
 		case err != nil:

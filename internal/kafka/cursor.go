@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strconv"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -20,6 +21,7 @@ import (
 const (
 	prepareWithin = 30 * time.Second
 	usual         = -1 // leaves a topic's partitions or replicas to the brokers' settings
+	spreadHeader  = "partitions"
 )
 
 func (e *Exporter) cursorTopic() string { return e.Topic + ".cursor" }
@@ -28,13 +30,17 @@ func (e *Exporter) cursorTopic() string { return e.Topic + ".cursor" }
 func (e *Exporter) prepare(ctx context.Context) (*feed.Mark, error) {
 	for {
 		saved, err := e.prepareOnce(ctx)
-		_, unreachable := errors.AsType[net.Error](err)
-		if ctx.Err() != nil || !unreachable && !kerr.IsRetriable(err) {
+		if ctx.Err() != nil || !passing(err) {
 			return saved, err
 		}
 		e.Log.Warn("the brokers do not answer; still trying", "error", err)
 		time.Sleep(time.Second)
 	}
+}
+
+func passing(err error) bool {
+	_, unreachable := errors.AsType[net.Error](err)
+	return unreachable || kerr.IsRetriable(err)
 }
 
 func (e *Exporter) prepareOnce(ctx context.Context) (*feed.Mark, error) {
@@ -67,13 +73,23 @@ func (e *Exporter) prepareOnce(ctx context.Context) (*feed.Mark, error) {
 	if n := len(ends[e.cursorTopic()]); n != 1 {
 		return nil, fmt.Errorf("topic %s has %d partitions, and must have one, with cleanup.policy=compact", e.cursorTopic(), n)
 	}
-	if end := ends[e.cursorTopic()][0].Offset; end > 0 && !e.Reset {
-		return e.readCursor(ctx, end-1)
+	listed, err := admin.Metadata(ctx, e.Topic)
+	if err := cmp.Or(err, listed.Topics[e.Topic].Err); err != nil {
+		return nil, fmt.Errorf("counting the partitions of topic %s: %w", e.Topic, err)
 	}
-	return nil, nil
+	e.spread = max(len(listed.Topics[e.Topic].Partitions), 1)
+	end := ends[e.cursorTopic()][0].Offset
+	if end == 0 {
+		return nil, nil
+	}
+	saved, err := e.readCursor(ctx, end-1)
+	if e.Reset && !passing(err) {
+		return saved, nil
+	}
+	return saved, err
 }
 
-// readCursor reads the topic's last record, which compaction never removes.
+// readCursor reads the topic's last record, which compaction never removes, and goes on with its number of partitions.
 func (e *Exporter) readCursor(ctx context.Context, offset int64) (*feed.Mark, error) {
 	consumer, err := e.connect(
 		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{e.cursorTopic(): {0: kgo.NoResetOffset().At(offset)}}),
@@ -87,8 +103,15 @@ func (e *Exporter) readCursor(ctx context.Context, offset int64) (*feed.Mark, er
 		return nil, fmt.Errorf("reading the cursor in topic %s: %w", e.cursorTopic(), err)
 	}
 	var saved feed.Mark
-	if records := fetched.Records(); len(records) == 0 || json.Unmarshal(records[0].Value, &saved) != nil || saved.History == "" {
+	records := fetched.Records()
+	if len(records) == 0 || json.Unmarshal(records[0].Value, &saved) != nil || saved.History == "" {
 		return nil, fmt.Errorf("the last record of topic %s is not a cursor: choose another topic, or say where to begin with --reset and --after", e.cursorTopic())
+	}
+	for _, h := range records[0].Headers {
+		if n, _ := strconv.Atoi(string(h.Value)); h.Key == spreadHeader && 0 < n && n < e.spread {
+			e.Log.Warn("the topic has gained partitions, which get no keys: to use them, export to a new topic", "used", n, "partitions", e.spread)
+			e.spread = n
+		}
 	}
 	return &saved, nil
 }
@@ -96,7 +119,8 @@ func (e *Exporter) readCursor(ctx context.Context, offset int64) (*feed.Mark, er
 func (e *Exporter) saveCursor(ctx context.Context, m feed.Mark) error {
 	var failure error
 	done := make(chan struct{})
-	e.kafka.Produce(ctx, &kgo.Record{Topic: e.cursorTopic(), Key: []byte(e.Topic), Value: m.AppendLine(nil)}, func(_ *kgo.Record, err error) {
+	headers := []kgo.RecordHeader{{Key: spreadHeader, Value: []byte(strconv.Itoa(e.spread))}}
+	e.kafka.Produce(ctx, &kgo.Record{Topic: e.cursorTopic(), Key: []byte(e.Topic), Value: m.AppendLine(nil), Headers: headers}, func(_ *kgo.Record, err error) {
 		failure = err
 		close(done)
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -13,6 +14,9 @@ func (m *Machine) activate(c *Command) error {
 	d, err := m.judge(c)
 	switch {
 	case d == nil:
+	case !c.Repair && d.Layout == m.upgrades.layout() && m.Catalog().ConversionIsSuspect():
+		// One that was scheduled before the failure still comes, since nobody meant it as the cure.
+		m.refuse(protocol.RepairNeeded, "the rules of version %d failed their probation, and their conversion would go on under the new ones; upgrade with a repair, or first accept it by resuming the sweep", m.upgrades.migration.Version)
 	case c.At != 0:
 		m.schedule(c, d)
 	case !m.turnHasCome(d):
@@ -40,7 +44,7 @@ func (m *Machine) judge(c *Command) (*schema.Description, error) {
 	if err != nil {
 		return nil, fmt.Errorf("this host cannot run version %d: %w", c.Replaces+1, err)
 	}
-	if d := program.Description(); m.nameFits(d) && m.layoutFits(d, c.Repair) && m.argumentsFit(d) {
+	if d := program.Description(); m.nameFits(d) && (c.Repair || m.hasConversion()) && m.layoutFits(d, c.Repair) && m.argumentsFit(d) {
 		return d, nil
 	}
 	return nil, nil
@@ -96,6 +100,14 @@ func (m *Machine) nameFits(d *schema.Description) bool {
 		m.refuse(protocol.WrongRules, "the cluster runs the rules %q, and the module holds %q; check the folder and the address", name, d.Name)
 	}
 	return d.Name == name
+}
+
+func (m *Machine) hasConversion() bool {
+	c := m.Catalog()
+	if c.RepairNeeded {
+		m.refuse(protocol.RepairNeeded, "%s, so the migration has no conversion; choose one by upgrading with a repair, and then resume the sweep", c.DroppedRepair())
+	}
+	return !c.RepairNeeded
 }
 
 func (m *Machine) layoutFits(d *schema.Description, repair bool) bool {
@@ -176,12 +188,13 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 	if c.Probation.Window > 0 {
 		next.Probation = protocol.Probation{Verdict: protocol.ProbationRunning, Terms: c.Probation}
 	}
-	left := m.unconverted()
 	switch {
 	case c.Repair:
 		// The new conversion sees the old time, like the records converted before it.
 		g := u.migration
-		u.migration = &migration{Migration: Migration{Version: next.Number, From: g.From, To: g.To, StartedAt: g.StartedAt, Total: g.Total, Left: left}}
+		u.migration = &migration{Migration: Migration{
+			Version: next.Number, From: g.From, To: g.To, StartedAt: g.StartedAt, Total: g.Total, Left: m.unconverted(), Paused: g.Paused && u.level >= release.Mended,
+		}}
 	case d.Layout == u.layout():
 	case m.table.Len() == 0:
 		next.MigratedAt = last

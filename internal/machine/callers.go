@@ -90,7 +90,12 @@ func (m *Machine) refuseRevoked(by []byte) bool {
 // All of one sender's begin alike, which is how the set of receipts tells their owner.
 func (w *worker) privateID(id ID, by []byte) ID {
 	w.buf = append(append(w.buf[:0], id[:]...), by...)
-	private, owner := bytesOf(table.Hash(w.buf, w.seed)), bytesOf(table.Hash(by, w.seed))
-	copy(private[:kept.OwnerBytes], owner[:])
+	private, owner := bytesOf(table.Hash(w.buf, w.seed)), ownerOf(by, w.seed)
+	copy(private[:], owner[:])
 	return private
+}
+
+func ownerOf(name []byte, seed uint64) [kept.OwnerBytes]byte {
+	hash := bytesOf(table.Hash(name, seed))
+	return [kept.OwnerBytes]byte(hash[:])
 }

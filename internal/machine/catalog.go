@@ -18,6 +18,10 @@ type Catalog struct {
 	Level     int         // the format level
 	Voters    voters.List // empty until they first change
 
+	// RepairNeeded says that a repair was rolled back, by hand or by its probation. Until
+	// another repair comes, the migration stays paused, and nothing may convert a record.
+	RepairNeeded bool
+
 	modules []module // of the versions
 }
 
@@ -76,6 +80,10 @@ type Vote struct {
 	Refusal   string
 	Incapable bool
 }
+
+// Withdrawn takes the place of a voter's word that its host is incapable, from its next start until it has compiled the module again.
+// To the machine it is one more such word, so it needs no format level. To a client it is no vote.
+var Withdrawn = Vote{Refusal: "it has restarted, and is compiling the module again", Incapable: true}
 
 // Cast reports whether the voter has voted.
 func (v Vote) Cast() bool { return v != Vote{} }

@@ -166,6 +166,7 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
 	if d.flag() {
 		u.migration = decodeMigration(d)
 		d.require(u.migration.Version > 1 && int(u.migration.Version) <= len(u.versions))
+		d.require(!u.migration.repairNeeded || u.level >= release.Mended)
 	}
 	if d.flag() {
 		u.schedule = decodeSchedule(d)
@@ -236,7 +237,7 @@ func (g *migration) encode(e *encoder) {
 	e.uint64(g.Left)
 	e.uint64(g.Stuck)
 	e.flag(g.Swept)
-	e.flag(g.Paused)
+	*e = append(*e, flag(g.Paused)+flag(g.repairNeeded)) // the second implies the first
 	e.string(g.cursor)
 	e.count(len(g.StuckKeys))
 	for _, key := range g.StuckKeys {
@@ -245,10 +246,13 @@ func (g *migration) encode(e *encoder) {
 }
 
 func decodeMigration(d *decoder) *migration {
-	g := &migration{Migration{
+	g := &migration{Migration: Migration{
 		Version: d.uint32(), From: d.uint32(), To: d.uint32(), StartedAt: d.int64(),
-		Total: d.uint64(), Left: d.uint64(), Stuck: d.uint64(), Swept: d.flag(), Paused: d.flag(),
-	}, d.string()}
+		Total: d.uint64(), Left: d.uint64(), Stuck: d.uint64(), Swept: d.flag(),
+	}}
+	pause := d.byte()
+	d.require(pause <= 2)
+	g.Paused, g.repairNeeded, g.cursor = pause > 0, pause == 2, d.string()
 	for range d.count() {
 		g.StuckKeys = append(g.StuckKeys, d.string())
 	}

@@ -29,7 +29,10 @@ func TestAMigrationWaitsForRoom(t *testing.T) {
 		}
 		refused, waiting := uint64(0), ""
 		for i := range records {
-			if receiptOf(t, m, call(t, m, "get", `{"key": "%d"}`, 100+i)).Reason == protocol.StateFull {
+			if read := receiptOf(t, m, call(t, m, "get", `{"key": "%d"}`, 100+i)); read.Outcome != OK {
+				t.Fatalf("a read needs no room, but got %s", read.Reason)
+			}
+			if receiptOf(t, m, call(t, m, "add", `{"key": "%d", "amount": 1}`, 100+i)).Reason == protocol.StateFull {
 				refused, waiting = refused+1, fmt.Sprint(100+i)
 			}
 		}

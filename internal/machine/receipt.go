@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -38,11 +39,21 @@ type Receipt struct {
 	// KeptUntil is the logged time before which a resend gets this receipt. It covers
 	// the first copy's deadline and life, and is 0 if the receipt is not kept.
 	KeptUntil int64
+	// Graceless is set if the command has a life, and its receipt ends at KeptUntil, as those from before level 3 do. It is in no hash.
+	Graceless bool
 	Outcome   Outcome
 	Reason    string // the rules' reason, or a fixed code
 	Detail    string // for people, when Refused or Expired
 	Retryable bool   // the same command may succeed later
 	Reply     []byte
+}
+
+// SendUntil returns the time before which a copy may be sent, and is still sure to find this receipt or be too late.
+func (r *Receipt) SendUntil() int64 {
+	if r.Graceless {
+		return max(r.Time, r.KeptUntil-int64(protocol.Grace))
+	}
+	return r.KeptUntil
 }
 
 func (r *Receipt) refuse(reason, format string, args ...any) {

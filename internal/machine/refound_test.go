@@ -41,3 +41,28 @@ func TestARefoundedClusterKeepsARefusal(t *testing.T) {
 		}
 	}
 }
+
+// A change of layout that has waited for a migration is due as soon as that ends, which is just the state that a restore to before it takes.
+func TestARestoreCancelsAScheduleThatIsDue(t *testing.T) {
+	m, chunks := startBank(t), chunksOf(variant(t, "dearer"))
+	hash := chunks[0].Module
+	apply(t, m, append(chunks, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: 1, At: second})...)
+	m.time = second
+	if !m.Catalog().Due(m.Time()) {
+		t.Fatal("the schedule should be due")
+	}
+	if m.Unschedule(); m.Catalog().Schedule != nil || m.Catalog().Active().Number != 1 {
+		t.Errorf("version %d is active, and the schedule is %+v", m.Catalog().Active().Number, m.Catalog().Schedule)
+	}
+}
+
+// The next index was another command's in the old cluster, and its readers must learn that they have lost that one.
+func TestARestoreTakesNoIndexToCancelASchedule(t *testing.T) {
+	m, chunks := startBank(t), chunksOf(variant(t, "dearer"))
+	hash := chunks[0].Module
+	apply(t, m, append(chunks, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: 1, At: second})...)
+	before := m.Index()
+	if m.Unschedule(); m.Index() != before {
+		t.Errorf("it went from index %d to %d", before, m.Index())
+	}
+}

@@ -165,8 +165,8 @@ func (s *story) do(l line) {
 		stamps = AppendStamp(stamps, observer)
 	}
 	switch l.verb {
-	case "start": // start VARIANT [voters=3] [LIMIT=N ...]
-		g := Genesis{Seed: 1, Voters: int(l.number("voters", 3)), Module: s.module(l.subject)}
+	case "start": // start VARIANT [voters=3] [level=N] [LIMIT=N ...]
+		g := Genesis{Seed: 1, Level: int(l.number("level", 0)), Voters: int(l.number("voters", 3)), Module: s.module(l.subject)}
 		s.check(json.Unmarshal(l.json(), &g.Limits))
 		m, err := New(g, s.options())
 		s.check(err)

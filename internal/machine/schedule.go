@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -42,7 +43,16 @@ func (c *Catalog) Due(time int64) bool {
 	if !s.Pending() || time < s.At {
 		return false
 	}
-	return c.Migration == nil || s.Layout == c.Migration.To || s.Replaces != c.Active().Number
+	return s.Replaces != c.Active().Number || (c.Migration == nil || s.Layout == c.Migration.To) && !c.ScheduleAwaitsVotes()
+}
+
+// ScheduleAwaitsVotes reports whether the schedule lacks a ready majority, which voters that have yet to say could still make.
+func (c *Catalog) ScheduleAwaitsVotes() bool {
+	if c.Level < release.Mended || !c.Schedule.Pending() {
+		return false
+	}
+	s := c.Find(c.Schedule.Module)
+	return s != nil && c.MayGetMajority(s.Votes) && !c.majority(s.Votes, func(v Vote) bool { return v.Ready })
 }
 
 // schedule keeps an activation that has passed its checks for later.
@@ -75,6 +85,13 @@ func (m *Machine) cancel() {
 	m.publish(u)
 }
 
+// Unschedule drops the schedule, for a restore, even if it is due. Like Refound, it takes no index.
+func (m *Machine) Unschedule() {
+	u := *m.upgrades
+	u.schedule = nil
+	m.publish(u)
+}
+
 // applyOnSchedule applies a command, after the schedule if that is due. The schedule takes no
 // index of its own, so that every command logged from its time on runs the new version.
 func (m *Machine) applyOnSchedule(o *order, r *result) error {
@@ -97,6 +114,9 @@ func (m *Machine) applyOnSchedule(o *order, r *result) error {
 func (m *Machine) keepSchedule() error {
 	s := m.upgrades.schedule
 	c := &Command{ID: s.Request, Module: s.Module, Replaces: s.Replaces, Repair: s.Repair, By: s.By, Rehearsal: s.Rehearsal, Probation: s.Probation}
+	if m.upgrades.migration == nil && m.upgrades.level >= release.Mended {
+		c.Repair = false // Nothing is left to convert, and its rules are still wanted.
+	}
 	d, err := m.judge(c)
 	switch {
 	case d != nil:

@@ -36,6 +36,7 @@ type touched struct {
 	key, value     []byte
 	found, written bool
 	converted      bool
+	grown          int64       // by that
 	conversion     []byte      // the record in the active layout, before the call wrote it
 	access         int         // the recorder's number for it
 	stuck          *stuckError // if its conversion failed, and the call has not written it
@@ -97,7 +98,8 @@ func (tx *transaction) read(key []byte) (touched, error) {
 		r.stuck = stuck
 		return r, nil
 	}
-	tx.converted += int64(len(c.Value) - len(r.value))
+	r.grown = int64(len(c.Value) - len(r.value))
+	tx.converted += r.grown
 	r.value = tx.hold(c.Value)
 	r.converted, r.conversion = true, r.value
 	return r, nil
@@ -174,25 +176,41 @@ func (tx *transaction) roomNeeded() int64 {
 	return tx.growth + tx.converted
 }
 
-// fitConversions refuses the call, and drops its conversions, if they would overdraw the quota too far.
+// fitConversions drops the call's conversions if they would overdraw the quota too far. It refuses the call if its writes need those.
 func (tx *transaction) fitConversions(room int64) {
-	u, growth := tx.worker.upgrades, tx.converted
-	if tx.outcome == OK {
-		growth += min(tx.growth, 0) // so that deletes go on
+	if tx.conversionsFit(room) {
+		return
 	}
-	needs := u.roomToConvert(growth)
-	if needs <= room {
-		tx.needs = max(tx.needs, needs)
+	tx.dropConversions(func(r *touched) bool { return !r.written || tx.outcome != OK })
+	if tx.conversionsFit(room) {
 		return
 	}
 	*tx.execution = execution{}
-	tx.refuseForNow(protocol.StateFull, "converting the records has taken them past their limit of %d bytes; have an operator raise the quota", u.limits.StateBytes)
+	tx.refuseForNow(protocol.StateFull, "converting the records has taken them past their limit of %d bytes; have an operator raise the quota", tx.worker.upgrades.limits.StateBytes)
+	tx.dropConversions(func(*touched) bool { return true })
+}
+
+func (tx *transaction) conversionsFit(room int64) bool {
+	growth := tx.converted
+	if tx.outcome == OK {
+		growth += min(tx.growth, 0) // so that deletes go on
+	}
+	needs := tx.worker.upgrades.roomToConvert(growth)
+	if needs <= room {
+		tx.needs = max(tx.needs, needs)
+	}
+	return needs <= room
+}
+
+func (tx *transaction) dropConversions(drops func(*touched) bool) {
 	for i := range tx.touched {
-		tx.touched[i].converted = false
+		if r := &tx.touched[i]; r.converted && drops(r) {
+			r.converted, tx.converted = false, tx.converted-r.grown
+		}
 	}
 }
 
-// end records the call's writes if it succeeded. Its conversions stay whatever became of it, since no command can tell.
+// end records the call's writes if it succeeded. Its conversions stay whatever became of it, if they fit, since no command can tell.
 func (tx *transaction) end(inTurn bool) {
 	w := tx.worker
 	for i := range tx.touched {

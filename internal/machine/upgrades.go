@@ -82,7 +82,7 @@ func (m *Machine) publish(u upgrades) {
 		u.catalog.Staged = append(u.catalog.Staged, u.staged[i].Staged)
 	}
 	if u.migration != nil {
-		u.catalog.Migration = &u.migration.Migration
+		u.catalog.Migration, u.catalog.RepairNeeded = &u.migration.Migration, u.migration.repairNeeded
 	}
 	m.upgrades = &u
 }

@@ -22,9 +22,10 @@ type archiveFile struct {
 	path       string
 	count      int
 	savedAt    time.Time
+	saving     sync.WaitGroup
 }
 
-// recallArchives returns those in the data folder, and if there are any, the size of the log there.
+// recallArchives returns those in the data folder, and the size of the log there.
 func (n *Node) recallArchives(folder string) (known []replica.ArchiveReport, logBytes uint64) {
 	n.archives.path = filepath.Join(folder, "archives.json")
 	text, err := os.ReadFile(n.archives.path)
@@ -34,9 +35,7 @@ func (n *Node) recallArchives(folder string) (known []replica.ArchiveReport, log
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.log.Warn("cannot read which archives there are, so it keeps no log for one until its archiver reports", "error", err)
 	}
-	if n.archives.count = len(known); len(known) == 0 {
-		return nil, 0
-	}
+	n.archives.count = len(known)
 	filepath.WalkDir(filepath.Join(folder, "log"), func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil {
 			if info, err := entry.Info(); err == nil {
@@ -57,9 +56,7 @@ func (n *Node) ReportArchive(report replica.ArchiveReport) (part replica.Release
 		return part, err
 	}
 	if len(known) != n.archives.count || len(known) > 0 && time.Since(n.archives.savedAt) >= rememberEvery {
-		if err := n.archives.save(known); err != nil {
-			n.log.Error("cannot save which archives there are, so a restart may forget one", "error", err)
-		}
+		n.saveOrComplain(known)
 	}
 	return part, nil
 }
@@ -73,6 +70,24 @@ func (n *Node) RetireArchive(name string) (found bool, err error) {
 		return false, err
 	}
 	return found, n.archives.save(known)
+}
+
+// saveArchives saves those that the replica knows of, in the background. It is called on the loop.
+func (n *Node) saveArchives() {
+	n.archives.saving.Go(func() {
+		n.archives.Lock()
+		defer n.archives.Unlock()
+		var known []replica.ArchiveReport
+		if n.ask(func() { known = n.replica.Archives() }) == nil {
+			n.saveOrComplain(known)
+		}
+	})
+}
+
+func (n *Node) saveOrComplain(known []replica.ArchiveReport) {
+	if err := n.archives.save(known); err != nil {
+		n.log.Error("cannot save which archives there are, so a restart may forget one", "error", err)
+	}
 }
 
 func (f *archiveFile) save(known []replica.ArchiveReport) error {

@@ -10,11 +10,13 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/node/transport"
@@ -25,6 +27,9 @@ import (
 )
 
 const snapshotStream = "snapshot"
+
+// machineFile names the machine on which a voter's disk was last proven, if it has a witness there.
+const machineFile = "witnessed-on"
 
 // smallPace keeps snapshots to about a fifth of one core.
 var smallPace = storage.Pace{Write: 60e6, Transfer: 100e6}
@@ -40,6 +45,9 @@ type disk struct {
 
 	witness   *witness.File      // nil if it keeps none
 	witnessed *consensus.Witness // what that held at the start
+
+	here     string // this machine, if it keeps a witness
+	provenOn string // what machineFile holds
 
 	progress atomic.Int64 // the bytes of all the snapshots that it has written
 	metrics  *metrics
@@ -57,6 +65,7 @@ func openDisk(ctx context.Context, fs vfs.FS, cfg Config, book *cluster.Book) (*
 			cfg.Log.Warn("other users of this machine may be able to read the records", "error", err)
 		}
 	}
+	d.WaitForFiles(ctx)
 	if size.Small() {
 		d.SetPace(smallPace)
 	}
@@ -67,9 +76,25 @@ func openDisk(ctx context.Context, fs vfs.FS, cfg Config, book *cluster.Book) (*
 		}
 	}
 	if cfg.Self != 0 {
+		if opened.provenOn, err = opened.readMachine(); err != nil {
+			return nil, errors.Join(err, d.Close())
+		}
 		opened.openWitness(witness.Path(id.Cluster, id.Replica))
 	}
 	return opened, nil
+}
+
+// readMachine returns where the disk was last proven. One that has never been has an empty note, so a log without any is an earlier release's.
+func (d *disk) readMachine() (string, error) {
+	path := filepath.Join(d.dir, machineFile)
+	provenOn, err := os.ReadFile(path)
+	switch {
+	case !errors.Is(err, os.ErrNotExist):
+		return string(provenOn), err
+	case d.Disk.Saved().Last > 1:
+		return status.UnnotedMachine, nil
+	}
+	return "", d.writeFile(path, nil)
 }
 
 func (d *disk) openWitness(path string) {
@@ -78,7 +103,7 @@ func (d *disk) openWitness(path string) {
 		d.log.Warn("keeping no witness in this machine's memory, so a restart of this replica will count as a power cut", "error", err)
 		return
 	}
-	d.witness, d.witnessed = file, &found
+	d.witness, d.witnessed, d.here = file, &found, witness.Machine()
 }
 
 func (d *disk) closeWitness() {
@@ -87,7 +112,18 @@ func (d *disk) closeWitness() {
 	}
 }
 
+func (d *disk) writeFile(path string, data []byte) error {
+	return d.Await(func() error { return cluster.WriteFile(path, data, 0o600) })
+}
+
 func (d *disk) Save(writes []consensus.Write) error {
+	// The disk must know of a witness before that can count.
+	if d.provenOn != d.here && slices.ContainsFunc(writes, func(w consensus.Write) bool { return w.Proven }) {
+		if err := d.writeFile(filepath.Join(d.dir, machineFile), []byte(d.here)); err != nil {
+			return err
+		}
+		d.provenOn = d.here
+	}
 	if err := d.Disk.Save(writes); err != nil || d.witness == nil {
 		return err
 	}
@@ -97,6 +133,9 @@ func (d *disk) Save(writes []consensus.Write) error {
 func (d *disk) Saved() consensus.Saved {
 	saved := d.Disk.Saved()
 	saved.Doubt, saved.Witness = d.Doubt(), d.witnessed
+	if d.provenOn != d.here {
+		saved.LeftWitness = d.provenOn
+	}
 	return saved
 }
 
@@ -183,7 +222,7 @@ func (d *disk) KeepDroppedEnd(end replica.DroppedEnd) error {
 		return nil
 	}
 	text, _ := json.Marshal(end) // plain data cannot fail
-	return cluster.WriteFile(path, text, 0o600)
+	return d.writeFile(path, text)
 }
 
 func (d *disk) DroppedEnd() (end replica.DroppedEnd) {
@@ -211,5 +250,5 @@ func (d *disk) saveRecord(name string, at time.Time, record any) (string, error)
 		return "", err
 	}
 	path := filepath.Join(d.dir, fmt.Sprintf("%s-%s.json", name, at.Format(fileTime)))
-	return path, cluster.WriteFile(path, append(text, '\n'), 0o600)
+	return path, d.writeFile(path, append(text, '\n'))
 }

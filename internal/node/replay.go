@@ -223,10 +223,8 @@ func modulesInUse(c *machine.Catalog) []protocol.Hash {
 	return modules
 }
 
-// CancelSchedule cancels the scheduled upgrade, with a command that is in no log. No more can be run after it.
-func (r *Replay) CancelSchedule() error {
-	return r.machine.Apply(r.machine.Time(), [][]byte{(&machine.Command{Kind: machine.Cancel}).Append(nil)}, nil)
-}
+// CancelSchedule cancels the scheduled upgrade. No log leads to that state, so no more can be run after it.
+func (r *Replay) CancelSchedule() { r.machine.Unschedule() }
 
 // WriteBackup writes the state as a snapshot's file.
 func (r *Replay) WriteBackup(w io.Writer) error {

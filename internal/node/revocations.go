@@ -12,7 +12,8 @@ import (
 type revocations struct {
 	cluster.Revocations
 	path   string
-	seen   int // names in the last catalog. They only grow
+	seen   int  // names in the last catalog. They only grow
+	pruned bool // of the names that an override has lost
 	saving sync.WaitGroup
 }
 
@@ -26,7 +27,16 @@ func (n *Node) loadRevocations(folder string) {
 // followRevocations runs on the loop, after anything that may have released a command.
 func (n *Node) followRevocations(catalog *machine.Catalog) {
 	r := &n.revoked
-	if catalog == nil || len(catalog.Revoked) == r.seen {
+	if catalog == nil {
+		return
+	}
+	lost := false
+	if !r.pruned && n.replica.Settled() {
+		r.pruned, lost = true, r.KeepOnly(func(name string) bool { _, ok := catalog.Revoked[name]; return ok })
+	}
+	if lost {
+		n.log.Warn("the cluster's history lacks a revocation that this replica had saved, so those credentials work again; see `rulebook status`")
+	} else if len(catalog.Revoked) == r.seen {
 		return
 	}
 	r.seen = len(catalog.Revoked)
@@ -36,7 +46,7 @@ func (n *Node) followRevocations(catalog *machine.Catalog) {
 		}
 	}
 	r.saving.Go(func() {
-		if err := r.Save(r.path); err != nil {
+		if err := n.disk.Await(func() error { return r.Save(r.path) }); err != nil {
 			n.log.Error("cannot save which credentials are revoked, so after a restart that is unknown until this replica serves", "error", err)
 		}
 	})

@@ -78,6 +78,9 @@ func (j *job) perform() (*plan.Plan, error) {
 	p.Active = rulesOf(active.Number, active.Module, active.Description)
 	p.Next = rulesOf(active.Number+1, j.request.Module, j.next.Description())
 	p.Waits = j.catalog.Migration != nil && p.Next.Layout != p.Active.Layout
+	if err := schema.KeepsArguments(j.next.Description(), active.Description); err != nil && p.Next.Layout == p.Active.Layout {
+		p.NoWayBack = err.Error()
+	}
 	p.Repair, p.Index, p.Time = j.request.Repair, j.scene.Index(), time.Unix(0, j.scene.Time()).UTC()
 	fmt.Fprintln(j.digest, p.Index, j.request.Since)
 	if err := j.replay(); err != nil {

@@ -10,9 +10,9 @@ import (
 
 // History names the history that holds every command released here so far. Any goroutine may call it.
 func (r *Replica) History() string {
-	named, era := r.named.Load(), r.applier.ShownIn()
-	if named == nil || named.era != era {
-		named = &namedEra{era, r.historyName(era)}
+	named, mark := r.named.Load(), r.applier.ShownIn()
+	if named == nil || named.mark != mark {
+		named = &namedEra{mark, r.historyName(mark)}
 		r.named.Store(named)
 	}
 	return named.name
@@ -20,13 +20,17 @@ func (r *Replica) History() string {
 
 // namedEra spares each answer the making of the name.
 type namedEra struct {
-	era  consensus.Era
+	mark consensus.Mark
 	name string
 }
 
 // historyName names the history of an era. A restore makes a new cluster, and so new names.
-func (r *Replica) historyName(era consensus.Era) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d", r.clusterID, era))
+func (r *Replica) historyName(mark consensus.Mark) string {
+	text := fmt.Appendf(nil, "%s %d", r.clusterID, mark.Era)
+	if mark.Nonce != 0 {
+		text = fmt.Appendf(text, " %d", mark.Nonce)
+	}
+	sum := sha256.Sum256(text)
 	return hex.EncodeToString(sum[:8])
 }
 
@@ -41,6 +45,6 @@ func (r *Replica) checkHistory() {
 		r.broken = true
 		r.keeper.Halt(fmt.Sprintf("an operator's override began history %s, which contradicts what this replica holds. "+
 			"Commands that were answered may be lost. Its data is untouched: list them with `rulebook lost %[2]s`, "+
-			"and then run `rulebook rejoin %[2]s`", r.historyName(consensus.EraOf(other.Began)), r.who.Name))
+			"and then run `rulebook rejoin %[2]s`", r.historyName(other.Mark(consensus.EraOf(other.Began))), r.who.Name))
 	}
 }

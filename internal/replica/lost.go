@@ -15,18 +15,25 @@ import (
 
 // LostCommand is a command that the cluster's history lacks, as an operator sees it.
 type LostCommand struct {
-	Index   uint64          `json:"index,omitempty"`
-	Time    time.Time       `json:"time"`
-	Caller  string          `json:"caller"`
-	ID      string          `json:"id,omitempty"`
-	Kind    string          `json:"kind"`
-	Method  string          `json:"method,omitempty"`
-	Args    json.RawMessage `json:"args,omitempty"`
-	RawArgs []byte          `json:"raw_args,omitempty"` // if the rules cannot read them
-	Outcome string          `json:"outcome,omitempty"`
-	Reply   json.RawMessage `json:"reply,omitempty"`
+	Index    uint64          `json:"index,omitempty"`
+	Time     time.Time       `json:"time"`
+	Caller   string          `json:"caller"`
+	ID       string          `json:"id,omitempty"`
+	Sequence uint64          `json:"sequence,omitempty"` // its number in a file of calls
+	Kind     string          `json:"kind"`
+	Method   string          `json:"method,omitempty"`
+	Args     json.RawMessage `json:"args,omitempty"`
+	RawArgs  []byte          `json:"raw_args,omitempty"` // if the rules cannot read them
+	Outcome  string          `json:"outcome,omitempty"`
+	Reply    json.RawMessage `json:"reply,omitempty"`
 	// Final is false at a log's end, where the replica did not know whether a majority had saved the command.
 	Final bool `json:"final"`
+	// PerhapsResend says that it could not be replayed, and may only have got the answer of an earlier copy.
+	// EarlierCopy is the index of that, if it is known.
+	PerhapsResend bool   `json:"perhaps_resend,omitempty"`
+	EarlierCopy   uint64 `json:"earlier_copy,omitempty"`
+	// PerhapsLater says that it could not be replayed, and was sent again. If it was refused here, it ran later than its place says.
+	PerhapsLater bool `json:"perhaps_later,omitempty"`
 }
 
 // Describe fills in a command whose Time, Final and Index are set, as far as they are known. receipt may be nil.
@@ -36,7 +43,7 @@ func (l *LostCommand) Describe(catalog *machine.Catalog, encoded []byte, receipt
 	if c.Parse(encoded) != nil || slices.Contains([]machine.Kind{machine.Ping, machine.Stage, machine.Ready, machine.Sweep}, c.Kind) {
 		return false
 	}
-	l.Kind, l.Caller, l.Method = c.Kind.String(), c.By, c.Method
+	l.Kind, l.Caller, l.Method, l.Sequence = c.Kind.String(), c.By, c.Method, c.Sequence
 	if c.ID != (machine.ID{}) {
 		l.ID = hex.EncodeToString(c.ID[:])
 	}
@@ -54,10 +61,15 @@ func (l *LostCommand) Describe(catalog *machine.Catalog, encoded []byte, receipt
 			l.Reply, _ = method.Reply.ToJSON(nil, receipt.Reply)
 		}
 	}
+	if c.Kind == machine.Revoke {
+		l.Args, _ = json.Marshal(map[string]string{"name": c.Name})
+	}
 	if l.Args == nil {
 		l.RawArgs = slices.Clone(c.Args)
 	}
-	return method == nil || !method.ReadOnly
+	// Without an index, any version may have run it.
+	wrote := func(v machine.Version) bool { m := v.Description.Find(c.Method); return m != nil && !m.ReadOnly }
+	return method == nil || !method.ReadOnly || l.Index == 0 && slices.ContainsFunc(catalog.Versions, wrote)
 }
 
 // droppedAlarmFor is how long a dropped end of the log stays an alarm. Its file stays for good.
@@ -140,16 +152,28 @@ func (r *Replica) recordDropped() {
 }
 
 func describeBatches(catalog *machine.Catalog, batches []consensus.Batch) (commands []LostCommand) {
-	var contents wire.Batch
-	for _, b := range batches {
-		if contents.Parse(b.Data) != nil {
-			continue // no replica of this binary can have answered it
+	for i := 1; i < len(batches); i++ {
+		if b := batches[i]; b.Index != batches[i-1].Index+1 || b.Term < batches[i-1].Term { // a second override dropped the rest
+			return append(describeBatches(catalog, batches[:i]), describeBatches(catalog, batches[i:])...)
 		}
-		for _, encoded := range contents.Commands {
-			if c := (LostCommand{Time: time.Unix(0, contents.Time).UTC()}); c.Describe(catalog, encoded, nil) {
-				commands = append(commands, c)
+	}
+	each := func(f func(at int64, encoded []byte)) {
+		var contents wire.Batch
+		for _, b := range batches {
+			if contents.Parse(b.Data) != nil {
+				continue // no replica of this binary can have answered it
+			}
+			for _, encoded := range contents.Commands {
+				f(contents.Time, encoded)
 			}
 		}
 	}
+	var copies Copies
+	each(func(_ int64, encoded []byte) { copies.Expect(encoded) })
+	each(func(at int64, encoded []byte) {
+		if c := (LostCommand{Time: time.Unix(0, at).UTC()}); copies.Lost(&c, encoded) && c.Describe(catalog, encoded, nil) {
+			commands = append(commands, c)
+		}
+	})
 	return commands
 }

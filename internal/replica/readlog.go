@@ -30,7 +30,7 @@ func (r *Replica) ReadLog(from uint64, through consensus.Position) (part LogPart
 	log := r.ordered
 	part = LogPart{Base: log.Base(), Commit: log.Commit(), Last: log.Position(log.Last()), Kept: log.Last()}
 	if h := log.Parted(); h != nil {
-		kept := sort.Search(int(part.Last.Index-part.Base+1), func(i int) bool { return !h.Keeps(log.Position(part.Base + uint64(i))) })
+		kept := sort.Search(int(part.Last.Index-part.Base+1), func(i int) bool { return !h.KeepsFrom(log.History(), log.Position(part.Base+uint64(i))) })
 		part.Kept = part.Base + uint64(kept) - 1
 	}
 	if from == 0 {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/apply"
@@ -16,26 +17,30 @@ import (
 
 // Status describes the replica and its peers.
 func (r *Replica) Status() status.Status {
-	self, s := r.who, r.applier.Shown()
+	self, s, history := r.who, r.applier.Shown(), r.ordered.History()
 	own := status.Status{
 		Name: self.Name, Site: self.Site, Address: self.Client, State: r.state(), Term: consensus.Elections(r.ordered.Term()),
-		History: r.historyName(consensus.EraOf(max(r.applier.ShownBy(), r.ordered.History().Began))), Parted: r.ordered.Parted() != nil,
+		History: r.historyName(history.Mark(consensus.EraOf(max(r.applier.ShownBy(), history.Began)))), Parted: r.ordered.Parted() != nil,
 		Release: release.Version, Levels: release.Levels(), Level: r.level, Voters: r.File.Voters(), Withdrawn: r.broken,
 		Index: s.Command, Time: r.Now().UTC(),
 		Layouts: map[uint32]uint64{}, Bytes: s.Usage.Bytes, Receipts: s.Usage.Receipts, Busy: r.roster.Own().Busy,
 		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.keeper.Forks.Seen(),
 	}
-	own.Overridden = len(r.ordered.History().Kept) > 0
+	own.Overridden = len(history.Kept) > 0 || cluster.IsRestored(r.File.ID)
 	r.role.describe(&own)
 	if r.refusal != nil {
 		own.Reason = r.refusal.Message
 	}
 	if s.Catalog != nil {
+		if own.State == status.Serving { // the disk's level never goes down, though an override may lose a raise
+			own.Level = s.Catalog.Level
+		}
 		own.Version, own.Layouts = s.Catalog.Active().Number, s.Usage.Layouts()
 		own.Digest = status.Digest{Index: s.Checkpoint.Index, Value: s.Checkpoint.Digest.String()}
 		if m := s.Catalog.Migration; m != nil {
 			own.Migration = &status.Migration{
 				Version: m.Version, From: m.From, To: m.To, Total: m.Total, Converted: m.Total - s.Usage.Unconverted, Stuck: m.Stuck, Paused: m.Paused,
+				RepairNeeded: s.Catalog.RepairNeeded,
 			}
 		}
 		own.Probation, own.Schedule = probationOf(s), scheduleOf(s)
@@ -51,6 +56,9 @@ func (r *Replica) Status() status.Status {
 	}
 	for _, child := range r.feeder.Children() {
 		own.Feeds = append(own.Feeds, status.Child{Name: child.Name, Site: child.Site, Address: child.Client})
+	}
+	for _, s := range r.feeder.Seekers() {
+		own.Seekers = append(own.Seekers, status.Child{Name: s.Name, Site: s.Site, Address: s.Client})
 	}
 	r.currentArchives().describe(&own, r.loop.Elapsed())
 	return own
@@ -111,7 +119,7 @@ func scheduleOf(s *apply.Batch) *status.Schedule {
 }
 
 func (r *Replica) alarms() []string {
-	alarms := []string{r.keeper.Forks.Alarm(), r.keeper.Snapshots.Alarm(), r.clock.Alarm(), r.disownedAlarm(), r.dropped.alarmAt(r.loop.Elapsed())}
+	alarms := []string{r.keeper.Forks.Alarm(), r.keeper.Snapshots.Alarm(), r.clock.Alarm(), r.recent.Alarm(), r.disownedAlarm(), r.dropped.alarmAt(r.loop.Elapsed())}
 	if r.refusal != nil && (r.refusal.Code == protocol.Halted || r.refusal.Code == protocol.NoMajority) {
 		alarms = append(alarms, r.refusal.Message)
 	}
@@ -123,6 +131,9 @@ func (r *Replica) alarms() []string {
 	}
 	if c := r.Catalog(); c != nil {
 		alarms = append(alarms, probationAlarm(c, r.Now()), scheduleAlarm(c))
+		if c.RepairNeeded {
+			alarms = append(alarms, c.DroppedRepair()+". "+status.RepairAdvice)
+		}
 		if c.Level >= release.Mended && len(c.Relays) == 0 && r.Self != 0 && !r.feeder.Idle() {
 			alarms = append(alarms, "it feeds observers, and their keys can call any method in any name; say what they may pass on with `rulebook relays`")
 		}
@@ -141,8 +152,10 @@ func probationAlarm(c *machine.Catalog, now time.Time) string {
 	case v.Why == protocol.ByProbation && now.Sub(time.Unix(0, v.ActivatedAt)) < returnAlarmFor:
 		return fmt.Sprintf("%s, so the rules of version %d have returned, as version %d", failed(&c.Versions[v.Number-2]), v.Restores, v.Number)
 	case v.Probation.Verdict == protocol.ProbationFailed:
-		_, obstacle := c.Fallback()
-		return fmt.Sprintf("%s, and is still active, because %v. Upgrade to corrected rules, or accept these with `rulebook migration resume`", failed(v), obstacle)
+		_, obstacle := c.Previous()
+		return fmt.Sprintf("%s, and is still active, because %v. Upgrade to corrected rules, with --repair if a migration is running, or accept these with `rulebook migration resume`", failed(v), obstacle)
+	case c.ConversionIsSuspect() && !c.RepairNeeded:
+		return fmt.Sprintf("the rules of version %d failed their probation, and their conversion is still in use. Upgrade with --repair, or accept it with `rulebook migration resume`", c.Migration.Version)
 	}
 	return ""
 }
@@ -157,6 +170,8 @@ func scheduleAlarm(c *machine.Catalog) string {
 	case s.Replaces != c.Active().Number:
 		return fmt.Sprintf("the scheduled upgrade to %s %s will be refused, since version %d is no longer active. "+
 			"Run `rulebook cancel`, and schedule it again", s.Name, s.Label, s.Replaces)
+	case c.ScheduleAwaitsVotes():
+		return fmt.Sprintf("the scheduled upgrade to %s %s waits, even past its time, until a majority is ready for its module. Start any voters that are down", s.Name, s.Label)
 	}
 	return ""
 }

@@ -78,6 +78,9 @@ func (t *Type) bind(goType reflect.Type) (*binding, error) {
 		return b, nil
 	}
 	for _, g := range goFields(goType, nil) {
+		if f := goType.FieldByIndex(g.index); !f.IsExported() || f.Anonymous && f.Type.Kind() == reflect.Pointer && hasExportedFields(f.Type) {
+			return nil, fmt.Errorf("%s embeds %s, whose fields would be lost: embed it by value, and with no name in its tag", goType, f.Type)
+		}
 		i := t.field(g.name)
 		if i < 0 {
 			b.extra = append(b.extra, g)
@@ -129,7 +132,7 @@ func goFields(goType reflect.Type, parent []int) (fields []goField) {
 		switch {
 		case name == "" && f.Anonymous && f.Type.Kind() == reflect.Struct:
 			fields = append(fields, goFields(f.Type, index)...)
-		case name == "-" || !f.IsExported():
+		case name == "-" || !f.IsExported() && !(f.Anonymous && hasExportedFields(f.Type)):
 		case name == "":
 			fields = append(fields, goField{name: snake.Case(f.Name), index: index, goType: f.Type})
 		default:
@@ -137,6 +140,14 @@ func goFields(goType reflect.Type, parent []int) (fields []goField) {
 		}
 	}
 	return fields
+}
+
+// hasExportedFields reports whether encoding/json might find any in a struct, or behind a pointer to one.
+func hasExportedFields(goType reflect.Type) bool {
+	if goType.Kind() == reflect.Pointer {
+		goType = goType.Elem()
+	}
+	return goType.Kind() == reflect.Struct && slices.ContainsFunc(reflect.VisibleFields(goType), reflect.StructField.IsExported)
 }
 
 // marshal appends the bare bytes of one item.

@@ -79,6 +79,12 @@ func (s *Server) gatedEarly(service grpc.ServiceDesc) *grpc.ServiceDesc {
 	for i, method := range service.Methods {
 		name := "/" + service.ServiceName + "/" + method.MethodName
 		service.Methods[i].Handler = func(server any, ctx context.Context, decode func(any) error, gate grpc.UnaryServerInterceptor) (any, error) {
+			if pace := connOf(ctx).pace; name != api.Rulebook_Call_FullMethodName {
+				pace.reading.pay(ctx, handlerCost)
+				if refusal := pace.awaitTurn(ctx, requestCost); refusal != nil {
+					return nil, grpcError(refusal)
+				}
+			}
 			if refusal := s.permit(connOf(ctx), rpcNeed(name), name); refusal != nil {
 				return nil, grpcError(refusal)
 			}
@@ -113,6 +119,9 @@ func connOfRequest(r *http.Request) *conn { return r.Context().Value(connKey{}).
 
 // permit returns why a connection may not make a request, or nil if it may.
 func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
+	if n != needMember && s.credentials != nil && s.credentials.Role == cluster.Observer && !s.serving.Load() {
+		s.askUnlessHeard()
+	}
 	name := c.member.Name
 	switch {
 	case s.revocations.Has(name):
@@ -131,8 +140,10 @@ func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
 		return refuse(api.CodeForbidden, "%s may not copy the log or the state: that needs an operator's credentials, or some made with --read archive,status", name)
 	case n == needEverything && !c.grant.MayCall(cluster.AllMethods):
 		return refuse(api.CodeForbidden, "%s needs credentials that may call every method, and %s may %v", request, name, c.grant)
-	case n == needFeed:
+	case n == needFeed, n == needReplica && c.member.Role == cluster.Observer:
 		return s.mayHaveRecords(c)
+	case n <= needStatus && request != api.Rulebook_Status_FullMethodName: // see statusFor
+		return s.mayHaveStatus(c)
 	}
 	return nil
 }
@@ -168,9 +179,8 @@ func (s *Server) mayChange() *api.Refusal {
 // track has a connection closed when its name is revoked. If that has happened already it
 // reports false, and the connection lasts just long enough to be told so.
 func (s *Server) track(c *conn) (ok bool) {
-	end := func() { c.raw.Close() }
-	if c.untrack, ok = s.revocations.Track(c.member.Name, end); !ok {
-		timer := time.AfterFunc(greetWithin, end)
+	if c.untrack, ok = s.revocations.Track(c.member.Name, c.cut); !ok {
+		timer := time.AfterFunc(greetWithin, c.cut)
 		c.untrack = func() { timer.Stop() }
 	}
 	return ok

@@ -48,10 +48,14 @@ func clip(text string, bytes int) string {
 }
 
 func releasedLog(log replica.ReleasedLog, err error) (*api.ReleasedLog, error) {
+	marks := map[uint64]uint64{}
+	for _, m := range log.Marks {
+		marks[uint64(m.Era)] = m.Nonce
+	}
 	return &api.ReleasedLog{
 		Cluster: log.Cluster, History: log.History, Role: string(log.Role), Serving: log.Serving, Time: log.Time,
 		Base: log.Base, Released: log.Released, Hash: log.Hash[:], Snapshot: logPosition(log.Snapshot.Position), SnapshotIndex: log.Snapshot.Command,
-		Batches: logBatches(log.Batches), Contradicts: log.Contradicts, Remembers: log.Remembers,
+		Batches: logBatches(log.Batches), Contradicts: log.Contradicts, Remembers: log.Remembers, Marks: marks,
 	}, recoveryError(err)
 }
 

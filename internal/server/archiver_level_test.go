@@ -19,3 +19,11 @@ func TestALevelIsNotRaisedAboveAnArchivers(t *testing.T) {
 		}
 	}
 }
+
+func TestARaiseWaitsForAnArchiverThatIsOnlyHeardOf(t *testing.T) {
+	var voter console.Member
+	voter.Status = &status.Status{Levels: release.Levels(), HeardArchives: []status.Archive{{Name: "vault"}}}
+	if refusal := checkSupport(release.Highest, []console.Member{voter}); !strings.Contains(refusal.GetMessage(), "vault") {
+		t.Errorf("it got %v", refusal)
+	}
+}

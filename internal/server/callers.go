@@ -49,6 +49,7 @@ type line struct {
 //
 // Many programs may hide behind one proxy or gateway. So that none is starved by the timing of the
 // others, the second half of a caller's limit is kept for connections that have no more than an equal part of it.
+// A connection's only call is taken even beyond the limit, or busier ones could hold all of that for ever.
 func (l *line) enter(advice *govern.Advice) bool {
 	own := int(l.unanswered.Add(1))
 	if own == 1 {
@@ -59,7 +60,7 @@ func (l *line) enter(advice *govern.Advice) bool {
 		l.crowd.callers.Add(1)
 	}
 	crowded := int(l.crowd.unanswered.Add(1)) > l.crowd.most && all*int(l.crowd.callers.Load()) > l.crowd.most
-	if advice.Saw(all); crowded || all > limit || 2*all > limit && own*int(l.caller.connections.Load()) > limit {
+	if advice.Saw(all); crowded || all > limit && own > 1 || 2*all > limit && own*int(l.caller.connections.Load()) > limit {
 		l.leave()
 		return false
 	}

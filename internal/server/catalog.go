@@ -9,8 +9,8 @@ import (
 	"example.com/rulebook/internal/machine"
 )
 
-// version finds a version by its number. What a number stands for never changes,
-// so only one that is not yet known here needs a ping.
+// version finds a version by a number that this replica has just given out. What a number stands for
+// never changes within a history, so only one that is not yet known here needs a ping.
 func (s *Server) version(ctx context.Context, number uint32) (*machine.Version, *api.Refusal) {
 	catalog := s.backend.Catalog()
 	if catalog == nil || number > catalog.Active().Number {
@@ -46,6 +46,9 @@ func (s *Server) versionNamed(ctx context.Context, request *api.DescribeRequest)
 	case request.Version == 0:
 		return s.versionAt(ctx, request.Index)
 	case request.Index == 0:
+		if _, _, refusal := s.ping(ctx); refusal != nil { // this replica's history may have been lost
+			return nil, refusal
+		}
 		return s.version(ctx, request.Version)
 	}
 	return nil, refuse(api.CodeBadRequest, "name a version or an index, not both")
@@ -97,6 +100,9 @@ func (s *Server) stagedOf(catalog *machine.Catalog, staged *machine.Staged) *api
 		if !catalog.Counts(i + 1) {
 			continue
 		}
+		if vote == machine.Withdrawn {
+			vote = machine.Vote{}
+		}
 		v := &api.Vote{Replica: own.Name, Ready: vote.Ready, Refusal: text(vote.Refusal), Incapable: vote.Incapable}
 		if at := slices.IndexFunc(own.Peers, func(p status.Peer) bool { return p.Voter == i+1 }); at >= 0 {
 			v.Replica = own.Peers[at].Name
@@ -107,12 +113,14 @@ func (s *Server) stagedOf(catalog *machine.Catalog, staged *machine.Staged) *api
 	return reply
 }
 
-func migrationOf(m *machine.Migration) *api.Migration {
+func migrationOf(c *machine.Catalog) *api.Migration {
+	m := c.Migration
 	if m == nil {
 		return nil
 	}
 	reply := &api.Migration{
 		Version: m.Version, FromLayout: m.From, ToLayout: m.To, Total: m.Total, Left: m.Left, Stuck: m.Stuck, Swept: m.Swept, Paused: m.Paused,
+		RepairNeeded: c.RepairNeeded,
 	}
 	for _, key := range m.StuckKeys {
 		reply.StuckKeys = append(reply.StuckKeys, []byte(key))

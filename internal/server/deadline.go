@@ -50,7 +50,7 @@ func identify(command *machine.Command, c *api.Command) *api.Refusal {
 }
 
 // grantGrace has a receipt with a life outlast it. Before level 3 the only way is a longer
-// life, which kept_until then includes, and which must not move the receipt past a limit.
+// life, which must not move the receipt past a limit. Answers leave out the last minute: see machine.Receipt.SendUntil.
 func grantGrace(command *machine.Command, catalog *machine.Catalog) {
 	if command.Life == 0 || catalog == nil {
 		return

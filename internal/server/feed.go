@@ -44,8 +44,8 @@ func (s *Server) openFeed(ctx context.Context, from *conn, request *api.FeedRequ
 			return nil, refusal
 		}
 		if request.History = s.backend.History(); request.GetAfter() > 0 && s.backend.Status().Overridden {
-			return nil, refuse(api.CodeOtherHistory, "this cluster has had an override, so index %d may count in a history whose writes were undone. Name the history that you read. "+
-				"If you have read nothing that the override dropped (`rulebook lost` lists that), name the present history %s", request.GetAfter(), request.History)
+			return nil, refuse(api.CodeOtherHistory, "this cluster has had an override or a restore, so index %d may count in a history whose writes were undone. Name the history that you read. "+
+				"If you have read nothing that was dropped (`rulebook lost`, or restored.json, says where that begins), name the present history %s", request.GetAfter(), request.History)
 		}
 	}
 	return s.readers.Open(from.member.Name, request)

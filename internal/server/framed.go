@@ -20,7 +20,7 @@ func (s *Server) serveFramed(c *conn) {
 	defer context.AfterFunc(s.stopped, func() { c.raw.Close() })()
 	defer c.Close()
 	c.account.Hold(budget.CallBytes)
-	ctx, hungUp := context.WithCancel(context.Background())
+	ctx, hungUp := context.WithCancel(context.WithValue(context.Background(), connKey{}, c))
 	defer hungUp()
 
 	out := framed.NewWriter(c.plain)

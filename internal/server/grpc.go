@@ -115,8 +115,8 @@ func (s *service) Versions(ctx context.Context, _ *api.VersionsRequest) (*api.Ve
 	return list, grpcError(refusal)
 }
 
-func (s *service) Status(context.Context, *api.StatusRequest) (*api.StatusReply, error) {
-	status, err := json.Marshal(s.status())
+func (s *service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusReply, error) {
+	status, err := json.Marshal(s.statusFor(connOf(ctx)))
 	return &api.StatusReply{Json: string(status)}, err
 }
 
@@ -163,10 +163,10 @@ func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*
 	reply := &api.ProgressReply{
 		Active:    versionOf(catalog.Active()),
 		Staged:    s.stagedOf(catalog, catalog.Find(module)),
-		Migration: migrationOf(catalog.Migration),
+		Migration: migrationOf(catalog),
 		Schedule:  scheduleOf(catalog.Schedule),
 	}
-	if v, obstacle := catalog.Fallback(); obstacle != nil {
+	if v, obstacle := catalog.Previous(); obstacle != nil {
 		reply.Obstacle = text(obstacle.Error())
 	} else {
 		reply.Fallback = versionOf(v)

@@ -60,7 +60,7 @@ func (s *Server) newHTTP() *http.Server {
 		handler = OnlyAsLoopback(handler)
 	}
 	return &http.Server{
-		Handler:        handler,
+		Handler:        paced(handler),
 		ReadTimeout:    requestWithin,
 		WriteTimeout:   requestWithin + 2*answerWithin,
 		IdleTimeout:    idleWithin,
@@ -68,6 +68,23 @@ func (s *Server) newHTTP() *http.Server {
 		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 		ConnContext:    func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 	}
+}
+
+// paced has each request wait for its turn. Over HTTP/1 it first pays as the reader of an HTTP/2 connection has done already.
+func paced(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := connOfRequest(r)
+		if r.ProtoMajor == 1 && isCall(r.URL.Path) {
+			c.payToRead(0)
+		} else if r.ProtoMajor == 1 {
+			c.payToRead(handlerCost)
+		}
+		if refusal := c.pace.awaitTurn(r.Context(), costOf(r.URL.Path)); refusal != nil {
+			endpoint(func(*http.Request) (any, *api.Refusal) { return nil, refusal }).ServeHTTP(w, r)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // OnlyAsLoopback refuses a page whose own name has been pointed at loopback, which
@@ -95,6 +112,9 @@ type endpoint func(*http.Request) (body any, refusal *api.Refusal)
 
 func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, refusal := e(r)
+	if c := connIn(r.Context()); c != nil && refusal != nil && !refusal.Retryable && isCall(r.URL.Path) {
+		c.pace.reading.spend(requestCost, mostOwed)
+	}
 	w.Header().Set("Content-Type", "application/json")
 	var text []byte
 	if refusal != nil {

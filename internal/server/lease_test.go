@@ -15,6 +15,7 @@ func TestAReplicaThatHearsNobodyGivesRecordsOnlyToOperators(t *testing.T) {
 	t.Parallel()
 	c := servertest.Start(t, true, "a", "b", "c")
 	c.Admit(t, "billing", cluster.Grant{Reads: []cluster.Topic{cluster.Status, cluster.Feed, cluster.Archive}})
+	c.Admit(t, "grafana", cluster.Grant{Reads: []cluster.Topic{cluster.Status}})
 	alone := c.Named("c3")
 	connect := func(name string) *client.Client {
 		connected, err := client.New(client.Config{Replicas: []client.Replica{{Name: alone.Name, Address: alone.Client}}, Credentials: c.Credentials(t, name)})
@@ -38,6 +39,10 @@ func TestAReplicaThatHearsNobodyGivesRecordsOnlyToOperators(t *testing.T) {
 	if _, err := billing.ReadReleased(t.Context(), alone.Name, client.LogPosition{}); err == nil {
 		t.Error("a caller got the log")
 	}
-	web.want(t, "200 ", "GET /v1/status", "")
+	web.want(t, `503 ...shows its status only to operators and monitors`, "GET /v1/status", "")
+	if got, err := billing.Status(t.Context(), alone.Name); err != nil || got.Reason == "" || got.Index != 0 || got.Peers != nil {
+		t.Errorf("a caller must learn only why it does not serve, and got %+v, %v", got, err)
+	}
+	newCurl(t, alone.Client, c.Credentials(t, "grafana").ClientTLS("")).want(t, "200 ", "GET /v1/status", "")
 	must(t, operator.CopySnapshot(t.Context(), alone.Name, io.Discard))
 }

@@ -42,8 +42,9 @@ func checkSupport(level int, replicas []console.Member) *api.Refusal {
 				r.Name, r.Status.Release, r.Status.Levels, level)
 		case r.Status != nil:
 			// An archiver that does not say is of release 1.1.0, or earlier.
-			if at := slices.IndexFunc(r.Status.Archives, func(a status.Archive) bool { return cmp.Or(a.Level, release.Mended-1) < level }); at >= 0 {
-				return refuse(protocol.WrongLevel, "the archiver of %s does not support format level %d. Nothing was changed: run a rulebook there that does, or retire that archive", r.Status.Archives[at].Name, level)
+			archives := slices.Concat(r.Status.Archives, r.Status.HeardArchives)
+			if at := slices.IndexFunc(archives, func(a status.Archive) bool { return cmp.Or(a.Level, release.Mended-1) < level }); at >= 0 {
+				return refuse(protocol.WrongLevel, "the archiver of %s does not support format level %d. Nothing was changed: run a rulebook there that does, or retire that archive", archives[at].Name, level)
 			}
 		}
 	}

@@ -40,3 +40,24 @@ func TestTheBusyConnectionsOfACallerGetEqualParts(t *testing.T) {
 		}
 	}
 }
+
+// The first connection takes each place again as soon as it is free, so the other never finds one.
+func TestAConnectionIsNotKeptOutByAnotherOfItsCaller(t *testing.T) {
+	const limit = 40
+	advice, shared, all := new(govern.Advice), new(caller), &crowd{most: govern.NoLimit}
+	advice.Set(limit, nil)
+	busy, other := &line{crowd: all, caller: shared}, &line{crowd: all, caller: shared}
+	for busy.enter(advice) {
+	}
+	if !other.enter(advice) {
+		t.Fatal("a connection's only call was refused")
+	}
+	if other.enter(advice) {
+		t.Error("a second call went beyond the caller's limit")
+	}
+	for (&line{crowd: all, caller: shared}).enter(advice) {
+		if n := shared.unanswered.Load(); n >= 2*limit {
+			t.Fatalf("with new connections, the caller has %d calls", n)
+		}
+	}
+}

@@ -26,7 +26,14 @@ func (s *Server) serveHTTP2(c *conn) {
 	defer context.AfterFunc(s.stopped, func() { c.raw.Close() })()
 	service := h2.Service{
 		Limits: http2Limits, Announced: true,
-		Take:    func(r *h2.Request) bool { return s.takeCall(c, r) },
+		Take: func(r *h2.Request) bool {
+			taken := s.takeCall(c, r)
+			if !taken {
+				c.payToRead(handlerCost)
+			}
+			return taken
+		},
+		Idle:    func() { c.payToRead(frameCost) },
 		Handler: s.http.Handler, Hold: c.account.Hold, Log: s.log,
 	}
 	service.Serve(context.WithValue(context.Background(), connKey{}, c), c, s.stopping.Done())
@@ -52,6 +59,7 @@ func (s *Server) takeCall(from *conn, r *h2.Request) bool {
 	if !from.line.enter(s.advice) {
 		k.refusal, from.socket.refused = tooMany, true
 		r.Reply(k, 0)
+		from.payToRead(frameCost)
 		return true
 	}
 	command := k.encode(from, r)

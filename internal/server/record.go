@@ -50,9 +50,9 @@ func (s *Server) getRecord(r *http.Request) (any, *api.Refusal) {
 		if at >= 0 {
 			found.Record, _ = schema.NewRecord(versions[at].Description.Record).AppendJSON(nil, stored.Value)
 		}
-		if found.Record == nil {
-			return nil, &api.Refusal{Code: api.CodeHalted, Message: "this replica's copy of the record is damaged: ask another", Retryable: true}
-		}
+	}
+	if stored.Spoilt || stored.Found && found.Record == nil {
+		return nil, &api.Refusal{Code: api.CodeHalted, Message: "this replica's copy of the record is damaged: ask another", Retryable: true}
 	}
 	writes, after := s.readers.Latest(ctx, key, stored.Index, recentWrites)
 	found.Writes, found.WritesAfter = append([]json.RawMessage{}, writes...), after

@@ -7,17 +7,18 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/stall"
 )
 
 // A replica learns of revocations by executing the log. One that does not serve may never get that far, though its
 // disk goes on receiving later data. So it asks the voters, and since they may be out of reach, it soon gives callers no records.
 
 const (
-	// recordsLease is for how long a replica that has stopped serving still gives callers records.
-	recordsLease = 10 * time.Second
-	// askEvery is how often a voter that does not serve asks. Observers are too many for that.
+	// RecordsLease is for how long a replica that has stopped serving still gives callers records.
+	RecordsLease = 10 * time.Second
+	// askEvery is how often a voter that does not serve asks. Observers are too many for that, and ask only when they are asked.
 	askEvery = time.Second
-	// heardWithin is how lately any replica that does not serve must have asked, before it acts for an operator.
+	// heardWithin is how lately any replica that does not serve must have asked, before it acts for an operator, and an observer before it shows anything.
 	heardWithin = 5 * time.Second
 )
 
@@ -34,8 +35,25 @@ func (s *Server) mayHaveRecords(c *conn) *api.Refusal {
 		}
 		own.State, own.Reason = status.Joining, stoodStill
 	}
-	message := fmt.Sprintf("%s. It cannot tell whether %s has been revoked, so it gives out no records", own.Reason, c.member.Name)
+	message := fmt.Sprintf("%s. It cannot tell whether %s has been revoked, so it gives out no records, and shows its status only to operators and monitors", own.Reason, c.member.Name)
 	return &api.Refusal{Code: string(own.State), Message: message, Retryable: true}
+}
+
+// mayHaveStatus also exempts monitors, which must be able to say why a cluster has stopped.
+func (s *Server) mayHaveStatus(c *conn) *api.Refusal {
+	if c.grant.OnlyMonitors() {
+		return nil
+	}
+	return s.mayHaveRecords(c)
+}
+
+// statusFor tells no more than a refusal would, if there is one. Programs wait on a replica that answers so, where they would give up on one that refuses.
+func (s *Server) statusFor(c *conn) status.Status {
+	refusal, own := s.mayHaveStatus(c), s.status()
+	if refusal == nil {
+		return own
+	}
+	return status.Status{Name: own.Name, Site: own.Site, Address: own.Address, Role: own.Role, State: status.State(refusal.Code), Reason: refusal.Message, Brief: true}
 }
 
 func (s *Server) watchRevocations() {
@@ -56,10 +74,25 @@ func (s *Server) stillOperator(c *conn) *api.Refusal {
 	if c.member.Role != cluster.Operator || s.credentials == nil {
 		return nil
 	}
+	s.askUnlessHeard()
+	return s.permit(c, needMember, "")
+}
+
+func (s *Server) askUnlessHeard() {
+	s.asking.Lock()
+	defer s.asking.Unlock()
 	if time.Since(s.began) >= time.Duration(s.heardUntil.Load()) {
 		s.askAboutRevocations()
 	}
-	return s.permit(c, needMember, "")
+}
+
+// justWoke reports whether the replica has stood still lately.
+func (s *Server) justWoke() bool {
+	now := time.Since(s.began)
+	if now-time.Duration(s.heardAt.Load()) > touchWithin {
+		s.wakingUntil.Store(int64(now + stall.Waking))
+	}
+	return now < time.Duration(s.wakingUntil.Load())
 }
 
 // askAboutRevocations does so unless the replica serves.

@@ -21,8 +21,7 @@ import (
 // A neighbour's refusal may be meant for this replica, so it never reaches the caller: the call is then served here.
 // A replica that is cut off answers nothing, so a neighbour's answer is held until this one has heard a majority since the call arrived.
 type single struct {
-	line    *line
-	name    string // in its credentials
+	from    *conn
 	command *api.Command
 	inJSON  bool
 	arrived time.Time
@@ -63,7 +62,7 @@ type waiting struct {
 // submit starts a call that its caller has room for, and gives that room back when no try is under way any more.
 func (s *Server) submit(from *conn, k *single, encoded []byte) {
 	c := k.command
-	k.line, k.name, k.inJSON, k.tries = from.line, from.member.Name, c.Json != "", 1
+	k.from, k.inJSON, k.tries = from, c.Json != "", 1
 	passable := k.inJSON && c.Sequence == 0 && sizeOf(c) <= passableBytes
 	if !passable { // Only what shapes the answer is kept.
 		*c = api.Command{Tag: c.Tag, Method: c.Method, IntegersAsStrings: c.IntegersAsStrings}
@@ -86,7 +85,7 @@ func (s *Server) submit(from *conn, k *single, encoded []byte) {
 }
 
 func (s *Server) tryHere(k *single, encoded []byte) {
-	s.backend.Submit(encoded, func(receipt machine.Receipt, err error) {
+	s.send(k.from, encoded, func(receipt machine.Receipt, err error) {
 		if refusal := refusalOf(&receipt, err); refusal != nil {
 			k.settle(refusal, nil)
 		} else {
@@ -107,7 +106,7 @@ func (s *Server) onlyReads(name string) bool {
 // pass tries a neighbour. If that gives no answer, failed must see to it that the try is settled.
 func (s *Server) pass(k *single, failed func(unknown bool)) {
 	s.passed.Add(1)
-	s.neighbours.Pass(k.name, k.command, func(answer *api.Answer, unknown bool) {
+	s.neighbours.Pass(k.from.member.Name, k.command, func(answer *api.Answer, unknown bool) {
 		if answer != nil {
 			s.handBack(k, answer, time.Now())
 			return
@@ -145,7 +144,7 @@ func (k *single) settle(refusal *api.Refusal, keep func()) {
 	ends := !k.ended && (keep != nil || last)
 	k.ended, k.refused = k.ended || ends, cmp.Or(refusal, k.refused)
 	if k.mu.Unlock(); last {
-		k.line.leave()
+		k.from.line.leave()
 	}
 	if !ends {
 		return

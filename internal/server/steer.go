@@ -92,7 +92,7 @@ func (s *service) Download(ctx context.Context, r *api.DownloadRequest) (*api.Ch
 	if r.Version == 0 {
 		return nil, grpcError(refuse(api.CodeUnknownVersion, "there is no version 0: the first is 1"))
 	}
-	v, refusal := s.version(ctx, r.Version)
+	v, refusal := s.versionNamed(ctx, &api.DescribeRequest{Version: r.Version})
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}

@@ -13,7 +13,9 @@ import (
 const (
 	// Long is the least that counts as a stall. Shorter ones add up, unless the process runs for as long between them.
 	Long = 10 * time.Second
-	tick = 100 * time.Millisecond
+	// Waking is how long a replica that has stood still may take to find that it is cut off.
+	Waking = 3 * time.Second
+	tick   = 100 * time.Millisecond
 )
 
 // Watch remembers when the last stall ended. Any goroutine may use it.

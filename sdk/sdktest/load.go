@@ -2,7 +2,6 @@ package sdktest
 
 import (
 	"context"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -32,9 +31,6 @@ func (b *Book) build(rules string) []byte {
 	b.must(err)
 	result, err := once(&modules, path, func() (built, error) {
 		sources := build.Sources(context.Background(), path)
-		for _, p := range sources {
-			os.ReadDir(p.Dir) // The go command notices, and so drops its cached result when the folder changes.
-		}
 		module, err := build.Module(context.Background(), path)
 		return built{module, build.Warnings(sources)}, err
 	})

@@ -2,9 +2,12 @@
 package changing
 
 import (
-	"flag"
+	"os"
 	"os/exec"
+	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
@@ -14,8 +17,6 @@ import (
 // releases has the commit of each earlier release.
 var releases = map[string]string{"1.0.0": "11f38969ab441c3862b75478564e27a8a03b7da8", "1.1.0": "1ae32930cb2b6081f9318a8699a53e54bc217772"}
 
-var longestWait = flag.Duration("longest-wait", story.Patience, "fail if a call waits longer than this; on a quiet machine, try 1s")
-
 func TestMain(m *testing.M) { story.Main(m) }
 
 func TestScripts(t *testing.T) { run(t, "../testdata/scripts/changing") }
@@ -23,13 +24,9 @@ func TestScripts(t *testing.T) { run(t, "../testdata/scripts/changing") }
 func run(t *testing.T, dir string) {
 	story.Run(t, testscript.Params{
 		Dir:  dir,
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"build-release": buildRelease},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"build-release": buildRelease, "drop-last-minute": dropLastMinute},
 		Condition: func(condition string) (bool, error) {
 			return condition == "history" && exec.Command("git", "cat-file", "-e", releases["1.0.0"]+":go.mod").Run() == nil, nil
-		},
-		Setup: func(env *testscript.Env) error {
-			env.Setenv("LONGEST_WAIT", longestWait.String())
-			return nil
 		},
 	})
 }
@@ -44,4 +41,18 @@ func buildRelease(ts *testscript.TestScript, _ bool, args []string) {
 	}
 	// With -trimpath, Go would compile every library again.
 	ts.Check(ts.Exec("go", "build", "-C", source, "-buildvcs=false", "-o", ts.MkAbs(args[1]), "./cmd/rulebook"))
+}
+
+// drop-last-minute FILE makes the kept_until of a saved answer a minute earlier, and changes no other byte.
+func dropLastMinute(ts *testscript.TestScript, _ bool, args []string) {
+	answer := ts.ReadFile(args[0])
+	stated := regexp.MustCompile(`"kept_until":"(.*?)"`).FindStringSubmatch(answer)
+	if stated == nil {
+		ts.Fatalf("no kept_until in %s", answer)
+	}
+	until, err := time.Parse(time.RFC3339, stated[1])
+	ts.Check(err)
+	const toTheMinute = "2006-01-02T15:04"
+	earlier := strings.Replace(stated[0], until.Format(toTheMinute), until.Add(-time.Minute).Format(toTheMinute), 1)
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), []byte(strings.Replace(answer, stated[0], earlier, 1)), 0o600))
 }

@@ -32,20 +32,24 @@ type options struct {
 	OriginHost  string          `group:"Diameter" placeholder:"NAME" help:"This gateway's own name, which no other may share. The default is made of the machine's name, the port and the realm."`
 	OriginRealm string          `group:"Diameter" default:"lanterna.example" placeholder:"NAME" help:"The realm of all the gateways (default ${default})."`
 	Watchdog    time.Duration   `group:"Diameter" default:"30s" placeholder:"TIME" help:"Probe a peer after this much silence, and drop it after as much again (default ${default})."`
-	TLSCert     string          `group:"Diameter" and:"tls" name:"tls-cert" placeholder:"FILE" help:"Speak TLS, with this certificate."`
-	TLSKey      string          `group:"Diameter" and:"tls" name:"tls-key" placeholder:"FILE" help:"The certificate's key."`
-	TLSCA       string          `group:"Diameter" and:"tls" name:"tls-ca" placeholder:"FILE" help:"The authorities that sign peers' certificates. Each peer's must name its Origin-Host."`
+	// TLSCert, with the two flags after it, proves who each peer is, and hides the traffic. It is off because each peer needs a certificate.
+	// Set it unless the network between them is trusted. Neither its gain nor its cost was measured. See journal/diameter.md.
+	TLSCert string `group:"Diameter" and:"tls" name:"tls-cert" placeholder:"FILE" help:"Speak TLS, with this certificate."`
+	TLSKey  string `group:"Diameter" and:"tls" name:"tls-key" placeholder:"FILE" help:"The certificate's key."`
+	TLSCA   string `group:"Diameter" and:"tls" name:"tls-ca" placeholder:"FILE" help:"The authorities that sign peers' certificates. Each peer's must name its Origin-Host."`
 
 	Addr        []string      `group:"Cluster" env:"RULEBOOK_ADDR" placeholder:"HOST:PORT" help:"A replica to call; repeat it to fail over. The default is every replica that the credentials list, or else 127.0.0.1:7100."`
 	Credentials string        `group:"Cluster" env:"RULEBOOK_CREDENTIALS" placeholder:"DIR" help:"A caller's folder. All gateways must use the same caller's name. A dev cluster needs none."`
 	Site        string        `group:"Cluster" placeholder:"NAME" help:"Prefer the replicas of this site."`
 	Timeout     time.Duration `group:"Cluster" default:"10s" placeholder:"TIME" help:"Answer 3004 to a request that has certainly not run after this long (default ${default})."`
-	MaxPending  int           `group:"Cluster" default:"100000" placeholder:"N" help:"Answer 3004 at once while this many requests are waiting (default ${default})."`
-	MaxWait     time.Duration `group:"Cluster" default:"2s" placeholder:"TIME" help:"Answer 3004 at once while any request has waited this long (default ${default})."`
+	MaxPending  int           `group:"Cluster" default:"100000" placeholder:"N" help:"Answer 3004 at once while this many requests are waiting, or an eighth more for peers that have few (default ${default})."`
+	MaxWait     time.Duration `group:"Cluster" default:"2s" placeholder:"TIME" help:"Answer 3004 at once to a peer while any of its requests has waited this long (default ${default})."`
 	KeepEvents  time.Duration `group:"Cluster" default:"5m" placeholder:"TIME" help:"For this long, a copy of an event gets the first answer and is not charged again (default ${default}, at most 25h)."`
 
 	HomeMCC []string `name:"home-mcc" default:"001,999" placeholder:"CODE" help:"The mobile country codes of the home zone, the same at every gateway (default ${default})."`
-	Monitor string   `placeholder:"HOST:PORT" help:"Serve /metrics, /readyz and /livez here."`
+	// Monitor serves probes and scrapers. It is off because it is one more port, which asks for no credentials.
+	// Set it in production, on a private network. Its gain was not measured. See journal/diameter.md.
+	Monitor string `placeholder:"HOST:PORT" help:"Serve /metrics, /readyz and /livez here."`
 }
 
 func main() {

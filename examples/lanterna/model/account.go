@@ -5,12 +5,13 @@ import (
 	"strings"
 )
 
-// account is safe to copy: its origin, its reservations and its sessions are never changed in place.
+// account is safe to copy: its origin, its reservations, its sessions and its events are never changed in place.
 type account struct {
 	figures
 	origin       *origin // where its subscriber comes from; nil if it was opened empty
 	reservations []reservation
 	remembered   *sessions // nil if it never had one; a slice here would make every account 32 bytes larger
+	paid         *eventLog // likewise
 }
 
 // figures are the parts of an account that == can compare.
@@ -23,6 +24,8 @@ type figures struct {
 	bundles, rollover    shelf
 	layout               uint8
 	pooled               bool
+	earlier              uint32 // when a request of a session last came from the gateway of release 1.1.0
+	joined               uint32 // when a request of a session was last joined
 }
 
 // A shelf is a list of bundles, with a place for each of the offers.
@@ -39,7 +42,26 @@ type reservation Reservation
 func (a *account) equal(b *account) bool {
 	sameSubscriber := a.origin == b.origin || a.origin != nil && b.origin != nil && a.origin.Seed == b.origin.Seed
 	return sameSubscriber && a.figures == b.figures && slices.Equal(a.reservations, b.reservations) &&
-		slices.Equal(a.sessions(), b.sessions())
+		slices.Equal(a.sessions(), b.sessions()) && a.events().equal(b.events())
+}
+
+// An eventLog is what an account remembers of its events.
+type eventLog struct {
+	list    []Event
+	kept    uint32 // of the last one
+	brief   int64  // the highest At of those that may have had a lower kept
+	undated int64  // the highest At of those with no date that have left the list
+}
+
+func (l eventLog) equal(m eventLog) bool {
+	return l.kept == m.kept && l.brief == m.brief && l.undated == m.undated && slices.Equal(l.list, m.list)
+}
+
+func (a *account) events() eventLog {
+	if a.paid == nil {
+		return eventLog{}
+	}
+	return *a.paid
 }
 
 func (a *account) sessions() sessions {
@@ -60,29 +82,62 @@ func (a *account) reserve(r reservation, t terms, n, now int64) (granted int64) 
 	return granted
 }
 
-// A draw is the units of a report that no reservation's bundles covered, and the most that they may cost.
-type draw struct{ rest, ceiling int64 }
+// units is how many a reservation still covers.
+func (r *reservation) units() int64 { return r.Bundled + r.Bought }
 
-// draw takes n units from the reservations that match, newest first.
-func (a *account) draw(t terms, n int64, match func(reservation) bool) draw {
-	d, left := draw{rest: n}, n
-	a.reservations = slices.Clone(a.reservations)
-	for i, r := range slices.Backward(a.reservations) {
-		if !match(r) {
-			continue
-		}
-		k := min(left, r.Bundled)
-		r.Bundled, left, d.rest = r.Bundled-k, left-k, d.rest-k
-		a.used[t.service-1] += k
-		a.take(t.service, k)
-
-		m := min(left, r.Bought)
-		c := min(r.Held, up(m*r.Rate)*micro)
-		r.Bought, left, r.Held, d.ceiling = r.Bought-m, left-m, r.Held-c, d.ceiling+c
-		a.reservations[i] = r
+// give adds m bought units at a price, with the money that is set aside for them.
+func (r *reservation) give(m, price, money int64) {
+	if m > 0 {
+		r.Rate = (r.Bought*r.Rate + m*price) / (r.Bought + m)
+		r.Bought, r.Held = r.Bought+m, r.Held+money
 	}
-	d.ceiling += t.cost(left)
-	return d
+}
+
+// A draw is a report on its way through reservations.
+type draw struct {
+	rest    int64 // the units that no reservation's bundles covered
+	left    int64 // those of them that have no cover at all
+	ceiling int64 // the most that the others may cost
+	price   int64 // the mean price of those others
+}
+
+func newDraw(n int64) draw { return draw{rest: n, left: n} }
+
+// bought is how many of the units money has covered.
+func (d *draw) bought() int64 { return d.rest - d.left }
+
+// move continues a draw with a reservation, and returns how many bundled units it gave. It uses none.
+func (d *draw) move(r *reservation) (k int64) {
+	k = min(d.left, r.Bundled)
+	r.Bundled, d.left, d.rest = r.Bundled-k, d.left-k, d.rest-k
+
+	m := min(d.left, r.Bought)
+	c := min(r.Held, up(m*r.Rate)*micro)
+	if m > 0 {
+		d.price = (d.bought()*d.price + m*r.Rate) / (d.bought() + m)
+	}
+	r.Bought, d.left, r.Held, d.ceiling = r.Bought-m, d.left-m, r.Held-c, d.ceiling+c
+	r.Lent += k + m
+	return k
+}
+
+// drawOn continues a draw with the reservation at place i, and uses the bundled units that it gives.
+func (a *account) drawOn(i int, d *draw) {
+	a.reservations = slices.Clone(a.reservations)
+	r := &a.reservations[i]
+	k := d.move(r)
+	a.used[r.Service-1] += k
+	a.take(r.Service, k)
+}
+
+// find returns the places of the reservations that match, oldest first.
+func (a *account) find(match func(reservation) bool) (places []int) {
+	for i, r := range a.reservations {
+		if match(r) {
+			places = append(places, i)
+		}
+	}
+	return places
 }
 
 // release removes the reservations that match.
@@ -111,7 +166,7 @@ func (a *account) tidy(now int64) {
 func (a *account) available() int64 {
 	var held int64
 	for _, r := range a.reservations {
-		held += r.Held
+		held += r.Held + r.Margin
 	}
 	return max(0, down(a.balance)-down(held))
 }
@@ -121,18 +176,22 @@ func (a *account) free(t terms) int64 {
 	if !t.bundles {
 		return 0
 	}
-	var units int64
+	return max(0, a.unreserved(t.service))
+}
+
+// unreserved is U - B, which is negative if a bundle has expired under a reservation.
+func (a *account) unreserved(service uint8) (units int64) {
 	for i := range offers {
-		if offers[i].service == t.service {
+		if offers[i].service == service {
 			units += a.rollover[i].units + a.bundles[i].units
 		}
 	}
 	for _, r := range a.reservations {
-		if r.Service == t.service {
+		if r.Service == service {
 			units -= r.Bundled
 		}
 	}
-	return max(0, units)
+	return units
 }
 
 // use takes what units it can from rollover and bundles, and returns what is due for the rest.
@@ -174,7 +233,7 @@ func (a *account) prepay(t terms, units int64) bool {
 
 // settle pays for units that were already used, as far as the balance goes.
 func (a *account) settle(t terms, d draw) {
-	owed := min(a.use(t, d.rest), d.ceiling)
+	owed := min(a.use(t, d.rest), d.ceiling+t.cost(d.left))
 	paid := min(owed, a.balance)
 	a.pay(paid)
 	a.overrun = min(a.overrun+up(owed-paid)*micro, maxOverrun)
@@ -219,10 +278,10 @@ func (a *account) describe(name string) *AccountReply {
 		Sent: down(a.sent), Overrun: down(a.overrun),
 		VoiceUsed: a.used[voice-1], SMSUsed: a.used[sms-1], DataUsed: a.used[data-1],
 		Points: a.points, OpenedAt: a.openedAt, ToppedUpAt: a.toppedUpAt, Pooled: a.pooled, Dated: a.dated,
-		Bundles: a.bundles.list(), Rollover: a.rollover.list(), Sessions: slices.Clone(a.sessions()),
+		Bundles: a.bundles.list(), Rollover: a.rollover.list(), Sessions: slices.Clone(a.sessions()), Events: slices.Clone(a.events().list),
 	}
 	for _, v := range a.reservations {
-		v.Held = down(v.Held)
+		v.Held, v.Margin = down(v.Held), down(v.Margin)
 		r.Reservations = append(r.Reservations, Reservation(v))
 	}
 	if a.origin != nil {

@@ -1,11 +1,19 @@
 package model
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
-	maxServices     = 64
+	maxServices     = 204
+	maxEvents       = 16
 	maxOfOneSession = 32 // reservations
 	grantLife       = 150
+	maxInUpgrade    = 64  // reservations of an account that is not pooled, or of one session of a pooled one
+	maxMadeAtOnce   = 32  // reservations that one command makes for a pooled account in an upgrade
+	leastKept       = 300 // seconds for which the gateway has every receipt kept
+	mostFast        = 120 // seconds by which the network's clock may be ahead
 )
 
 // size is what credit control counts for one priced unit: data is priced by the kilobyte and counted in octets.
@@ -23,6 +31,7 @@ func whole(service uint8, x int64) int64 { return (x + size(service) - 1) / size
 type entry struct {
 	terms
 	group      uint32
+	former     uint32 // 0 if it has no former group
 	part       uint64
 	used, want int64
 }
@@ -50,7 +59,7 @@ func (c *command) creditControl(args *CreditControlArgs) Answer {
 	if c.trips(args.Account, args.Session+uint64(args.Number)) {
 		return failed()
 	}
-	a.dated = max(a.dated, args.Made)
+	a.dated = max(a.dated, c.date(args))
 	c.ledger.store(args.Account, &a)
 	reply.Charged, reply.Balance = c.charged(&a), down(a.balance)
 	return ok(reply)
@@ -78,17 +87,51 @@ func (c *command) entries(args *CreditControlArgs) ([]entry, string) {
 		if min(u.Used, u.Want) < 0 || max(u.Used, u.Want) > maxUnits*size(t.service) || isEvent && u.Want == 0 {
 			return nil, "bad_units"
 		}
-		entries[i] = entry{t, u.Group, u.Part, u.Used, u.Want}
+		entries[i] = entry{terms: t, group: u.Group, part: u.Part, used: u.Used, want: u.Want}
+		if i < len(args.Former) {
+			entries[i].former = args.Former[i]
+		}
 	}
 	return entries, ""
+}
+
+func (c *command) date(args *CreditControlArgs) int64 {
+	if args.Made > 0 {
+		return args.Made
+	}
+	return c.now
 }
 
 func (c *command) mayBeCopy(a *account, args *CreditControlArgs) bool {
 	return args.Made > 0 && args.Made <= c.now-int64(args.Kept) && args.Made <= a.dated
 }
 
+// mayHaveRunUndated reports whether a request may have run without its date by the time t, and lost that receipt.
+func (c *command) mayHaveRunUndated(args *CreditControlArgs, t int64) bool {
+	return args.Made > 0 && t > 0 && args.Made <= t+mostFast && args.Made+leastKept-mostFast <= c.now
+}
+
 func (c *command) event(a *account, args *CreditControlArgs, entries []entry) ([]Grant, string) {
-	if c.mayBeCopy(a, args) {
+	log := a.events()
+	same := func(e Event) bool {
+		ranUndated := e.At+leastKept <= c.now && (args.Made < e.At+leastKept || e.Undated)
+		return e.Session == args.Session && e.Number == args.Number && (e.At == args.Made || ranUndated)
+	}
+	if slices.ContainsFunc(log.list, same) {
+		return nil, "too_late"
+	}
+	if args.Kept > log.kept && len(log.list) > 0 {
+		log.brief = log.list[len(log.list)-1].At
+	}
+	log.kept = args.Kept
+	life := int64(args.Kept)
+	if args.Made <= log.brief {
+		life = min(life, leastKept)
+	}
+	if args.Made > 0 && args.Made+life <= c.now && len(log.list) == maxEvents && args.Made <= log.list[0].At {
+		return nil, "too_late"
+	}
+	if c.mayHaveRunUndated(args, log.undated) {
 		return nil, "too_late"
 	}
 	grants := make([]Grant, len(entries))
@@ -98,6 +141,15 @@ func (c *command) event(a *account, args *CreditControlArgs, entries []entry) ([
 		}
 		grants[i].Units = e.want
 	}
+	log.list = slices.Concat(log.list, []Event{{args.Session, args.Number, c.date(args), args.Made <= 0}})
+	slices.SortStableFunc(log.list, func(x, y Event) int { return cmp.Compare(x.At, y.At) })
+	if len(log.list) > maxEvents {
+		if first := log.list[0]; first.Undated {
+			log.undated = max(log.undated, first.At)
+		}
+		log.list = log.list[1:]
+	}
+	a.paid = &log
 	return grants, ""
 }
 
@@ -105,19 +157,22 @@ func (c *command) event(a *account, args *CreditControlArgs, entries []entry) ([
 func (c *command) request(a *account, args *CreditControlArgs, entries []entry) ([]Grant, string) {
 	list := slices.Clone(a.sessions())
 	s := Session{ID: args.Session, Latest: args.Number}
-	var opened, stray bool
+	doubtful := c.mayBeCopy(a, args) || c.mayHaveRunUndated(args, int64(a.earlier))
+	var opened, stray, newest bool
 	switch i := slices.IndexFunc(list, func(s Session) bool { return s.ID == args.Session }); {
 	case i >= 0:
-		if s = list.take(i); args.Number == s.Latest {
+		s = list.take(i)
+		newest = args.Number > s.Latest
+		if args.Number == s.Latest {
 			for i := range entries {
 				entries[i].used = 0
 			}
-		} else if reason := s.place(args.Number); reason != "" {
+		} else if reason := s.place(args.Number, args.Made > 0 && !doubtful); reason != "" {
 			return nil, reason
 		} else if c.mayBeCopy(a, args) && args.Made <= s.Prior {
 			return nil, "too_late"
 		}
-	case c.mayBeCopy(a, args):
+	case doubtful:
 		return nil, "too_late"
 	case args.Kind != "initial":
 		if args.Made <= 0 || !slices.ContainsFunc(entries, func(e entry) bool { return e.used > 0 }) {
@@ -130,22 +185,24 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 		s.Prior, opened = a.dated, true
 	}
 	s.Heard, s.Closed = c.now, s.Closed || args.Kind == "termination"
+	if args.Kept == 0 {
+		a.earlier = uint32(c.now)
+	}
 
-	draws := make([]draw, len(entries))
-	for i, e := range entries {
-		draws[i] = a.drawFor(&s, args.Number, e, entries)
-	}
-	a.releaseFor(s, args.Number, entries)
-	for i, e := range entries {
-		a.settle(e.terms, draws[i])
-	}
+	p := c.newReport(a, &s, args, entries, newest)
+	p.run()
+	before := len(a.reservations)
+	upgrading := c.now < int64(a.joined)+reservationLife || args.Kept > 0 && c.now < int64(a.earlier)+reservationLife
 	grants := make([]Grant, len(entries))
 	for i, e := range entries {
 		switch {
 		case e.want == 0:
 		case stray:
 			grants[i].Refusal = "unknown_session"
-		case !s.Closed:
+		case s.Closed:
+		case !a.mayReserve(s, upgrading, len(a.reservations)-before):
+			grants[i].Refusal = "too_many_reservations"
+		default:
 			grants[i] = c.grant(a, s, args.Number, e)
 		}
 	}
@@ -159,57 +216,20 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 	return grants, ""
 }
 
-// drawFor draws what an entry of the request with this number has used.
-func (a *account) drawFor(s *Session, number uint32, e entry, entries []entry) draw {
-	n := e.used
-	if e.service == data {
-		n = s.kilobytes(e.used)
-	}
-	candidate := func(r reservation) bool {
-		return s.owns(r) && r.Group == e.group && r.Service == e.service && r.Number <= number
-	}
-	withPart := func(part uint64) func(reservation) bool {
-		return func(r reservation) bool { return candidate(r) && r.Part == part }
-	}
+// mayReserve reports whether there is room for one more reservation of a session, after those that this command has made.
+func (a *account) mayReserve(s Session, upgrading bool, made int) bool {
+	ofAccount, ofSession := len(a.reservations), len(a.find(s.owns))
 	switch {
-	case slices.ContainsFunc(a.reservations, withPart(e.part)):
-		return a.draw(e.terms, n, withPart(e.part))
-	case e.part == 0:
-		return a.draw(e.terms, n, candidate)
-	case slices.ContainsFunc(a.reservations, withPart(0)):
-		return a.draw(e.terms, n, withPart(0))
+	case !upgrading:
+		return ofAccount < a.creditLimit() && ofSession < maxOfOneSession
+	case a.pooled:
+		return ofAccount < a.creditLimit() && ofSession < maxInUpgrade && made < maxMadeAtOnce
 	}
-	return a.draw(e.terms, n, func(r reservation) bool { return candidate(r) && !names(entries, r) })
-}
-
-// names reports whether some entry has a reservation's group and part.
-func names(entries []entry, r reservation) bool {
-	return slices.ContainsFunc(entries, func(e entry) bool { return e.group == r.Group && e.part == r.Part })
-}
-
-// releaseFor ends the reservations that a request has reported on, and removes those that no other may still report on.
-func (a *account) releaseFor(s Session, number uint32, entries []entry) {
-	a.reservations = slices.Clone(a.reservations)
-	for i, r := range a.reservations {
-		reported := r.Number <= number && names(entries, r)
-		if s.owns(r) && (s.Closed || reported) {
-			a.reservations[i].Ended = true
-		}
-	}
-	a.release(func(r reservation) bool { return s.owns(r) && r.Ended && !s.awaitsOneAfter(r.Number) })
+	return ofAccount < maxInUpgrade
 }
 
 // grant reserves as much of what an entry wants as the account can cover.
 func (c *command) grant(a *account, s Session, number uint32, e entry) Grant {
-	owned := 0
-	for _, r := range a.reservations {
-		if s.owns(r) {
-			owned++
-		}
-	}
-	if len(a.reservations) >= a.creditLimit() || owned >= maxOfOneSession {
-		return Grant{Refusal: "too_many_reservations"}
-	}
 	most := a.free(e.terms) + a.available()*micro/e.rate
 	if most == 0 {
 		return Grant{Refusal: "insufficient_funds"}

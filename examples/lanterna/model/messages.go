@@ -178,6 +178,7 @@ type AccountReply struct {
 	Reservations []Reservation `json:"reservations"`
 	Sessions     []Session     `json:"sessions"`
 	Dated        int64         `json:"dated"`
+	Events       []Event       `json:"events"`
 }
 
 // Bundle is one entry of an account's bundles or rollover.
@@ -203,6 +204,16 @@ type Reservation struct {
 	Part    uint64 `json:"part"`
 	Number  uint32 `json:"number"`
 	Ended   bool   `json:"ended"`
+	Lent    int64  `json:"lent"`   // units given to reports that may have meant another grant, and not got back
+	Margin  int64  `json:"margin"` // money set aside in case those units went to a service that had overshot
+}
+
+// Event is what an account remembers of one event of credit control.
+type Event struct {
+	Session uint64 `json:"session"`
+	Number  uint32 `json:"number"`
+	At      int64  `json:"at"`
+	Undated bool   `json:"undated"`
 }
 
 // Session is what an account remembers of one credit-control session.
@@ -241,6 +252,7 @@ type CreditControlArgs struct {
 	Services []ServiceUse `json:"services"`
 	Made     int64        `json:"made"`
 	Kept     uint32       `json:"kept"`
+	Former   []uint32     `json:"former,omitempty"` // the entries' former groups, by place
 }
 
 // ServiceUse reports what one rating group used, and asks for more. Data is counted in octets.

@@ -1,5 +1,7 @@
 package model
 
+import "slices"
+
 func (c *command) open(args *OpenArgs) Answer {
 	var a account
 	switch reason := c.load(args.Account, &a); reason {
@@ -96,16 +98,21 @@ func (c *command) usage(args *UsageArgs) Answer {
 		return decline("bad_units")
 	}
 	own := func(r reservation) bool { return !r.Session && r.ID == args.ID }
-	d := a.draw(t, args.Used, func(r reservation) bool { return own(r) && r.Service == t.service })
+	d := newDraw(args.Used)
+	if i := slices.IndexFunc(a.reservations, own); i >= 0 && a.reservations[i].Service == t.service {
+		a.drawOn(i, &d)
+	}
 	a.release(own)
 	a.settle(t, d)
 
 	var granted int64
 	if args.Want > 0 {
-		a.makeRoomForUsage()
-		granted = a.reserve(reservation{ID: args.ID}, t, args.Want, c.now)
+		refusal := "too_many_reservations"
+		if len(a.find(func(r reservation) bool { return !r.Session })) < a.maxReservations() {
+			granted, refusal = a.reserve(reservation{ID: args.ID}, t, args.Want, c.now), "insufficient_funds"
+		}
 		if granted == 0 && args.Used == 0 {
-			return decline("insufficient_funds")
+			return decline(refusal)
 		}
 	}
 	if c.trips(args.Account, args.ID+uint64(args.Used)) {
@@ -113,19 +120,6 @@ func (c *command) usage(args *UsageArgs) Answer {
 	}
 	c.ledger.store(args.Account, &a)
 	return ok(&UsageReply{Granted: granted, Charged: c.charged(&a), Balance: down(a.balance)})
-}
-
-// makeRoomForUsage removes the first reservation of usage, if there are too many. Those of sessions do not count.
-func (a *account) makeRoomForUsage() {
-	var ids []uint64
-	for _, r := range a.reservations {
-		if !r.Session {
-			ids = append(ids, r.ID)
-		}
-	}
-	if len(ids) >= a.maxReservations() {
-		a.release(func(r reservation) bool { return !r.Session && r.ID == ids[0] })
-	}
 }
 
 func (c *command) buy(args *BuyArgs) Answer {

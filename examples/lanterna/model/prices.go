@@ -8,6 +8,7 @@ const (
 	maxAmount  = 1_000_000_000_000
 	maxIncome  = 1_000_000_000_000_000
 	maxOverrun = 1_000_000_000_000_000_000
+	maxMargin  = 10_000_000_000_000_000
 	maxUnits   = 1_000_000_000
 
 	reservationLife = 300
@@ -25,6 +26,8 @@ const (
 	sms   uint8 = 2
 	data  uint8 = 3
 )
+
+var serviceNames = [...]string{voice: "voice", sms: "sms", data: "data"}
 
 // priceList gives each version's column in the tables below.
 var priceList = [...]int{1: 0, 2: 1, 3: 1, 4: 2, 5: 2}

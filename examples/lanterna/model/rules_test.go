@@ -165,16 +165,18 @@ func TestReservationsHoldUnitsAndMoney(t *testing.T) {
 	s.same(s.account("a").Bundles, []Bundle{{50, 0, noon + 30*day}})
 }
 
-func TestTheOldestReservationMakesWay(t *testing.T) {
+func TestNoReservationMakesWay(t *testing.T) {
 	s := newStory(t)
 	s.do(&TopupArgs{"a", 1e6}, &ProvisionArgs{First: 0, Count: 1, PooledEvery: 1})
 	for name, limit := range map[string]int{"a": 4, "0": 64} {
-		for id := range uint64(limit + 1) {
+		for id := range uint64(limit) {
 			s.do(&UsageArgs{name, id, "data", 0, 1, ""})
 		}
+		s.expect(&UsageArgs{name, 99, "data", 0, 1, ""}, declined("too_many_reservations", &UsageReply{Balance: s.account(name).Balance}))
+		s.do(&UsageArgs{name, 99, "data", 1, 1, ""}) // its usage is kept, and it gets nothing
 		s.do(&UsageArgs{name, 1, "sms", 0, 1, ""})
 		r := s.account(name).Reservations
-		s.same([]uint64{uint64(len(r)), r[0].ID, r[len(r)-1].ID}, []uint64{uint64(limit), 2, 1})
+		s.same([]uint64{uint64(len(r)), r[0].ID, r[len(r)-1].ID}, []uint64{uint64(limit), 0, 1})
 	}
 }
 

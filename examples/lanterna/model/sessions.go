@@ -4,7 +4,7 @@ import "slices"
 
 const (
 	maxClosed = 4  // closed sessions that an account remembers
-	window    = 64 // request numbers below the latest that may still arrive
+	window    = 64 // request numbers below the latest of which a session knows whether they have run
 )
 
 // sessions are an account's credit-control sessions, least recently heard first.
@@ -61,9 +61,16 @@ func (list *sessions) putLast(s Session, now int64) {
 }
 
 // place notes that a request other than the latest has run, or returns the reason why it may not.
-func (s *Session) place(number uint32) string {
+// Beyond the window, a request runs only if its date shows that it is fresh.
+func (s *Session) place(number uint32, fresh bool) string {
+	if number < s.Latest && s.Latest-number > window {
+		if !fresh {
+			return "too_late"
+		}
+		return ""
+	}
 	if number < s.Latest {
-		bit := uint64(1) << (s.Latest - 1 - number) // 0 beyond the window
+		bit := uint64(1) << (s.Latest - 1 - number)
 		if s.Missing&bit == 0 {
 			return "repeated"
 		}

@@ -2,6 +2,8 @@
 --
 --     rulebook feed --archive /mnt/archive --key 447700900001 > writes.jsonl
 --     sqlite3 -cmd "CREATE TABLE subscriber AS SELECT '447700900001' AS account" < statement.sql
+--
+-- The running sum begins at zero with the feed. It lacks the opening money of an account that provision made up, which no line shows.
 .bail on
 CREATE TABLE writes (line TEXT);
 .mode ascii

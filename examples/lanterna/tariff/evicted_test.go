@@ -1,16 +1,9 @@
 package tariff_test
 
-import (
-	"testing"
-
-	"example.com/rulebook/internal/proof/known"
-)
+import "testing"
 
 // Promise 23. Five sessions of `usage` each use what they were granted, and report at once.
 func TestAFifthUsageSessionIsNotGrantedTheFirstOnesMoney(t *testing.T) {
-	if known.Bug(t, "could not pay for what it was granted") {
-		return
-	}
 	book := withAda(t, "v1", 60_000) // 40 s at the peak price
 	var granted [5]struct{ Granted int64 }
 	for id := range granted {

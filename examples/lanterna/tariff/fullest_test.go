@@ -2,6 +2,7 @@ package tariff_test
 
 import (
 	"math"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func wideRequest(kind string, session uint64, number uint32, entries []tariff.Se
 	}
 }
 
-// fullest returns a book whose one account has all the sessions that it may, with hashes for ids as a gateway gives them.
+// fullest returns a book whose one account has all the sessions and events that it may, with hashes for ids as a gateway gives them.
 // It holds 256 reservations of sessions, half of them 100 s older than the rest, and so many of `usage`.
 func fullest(t *testing.T, version string, usages uint64) *sdktest.Book {
 	book := sdktest.Start(t, "../"+version)
@@ -41,6 +42,9 @@ func fullest(t *testing.T, version string, usages uint64) *sdktest.Book {
 		}
 		book.Call("credit_control", wideRequest("initial", session, 0, nil)).OK(nil)
 		book.Call("credit_control", wideRequest(kind, session, 65, entries)).OK(nil)
+	}
+	for session := range uint64(16) {
+		book.Call("credit_control", wideRequest("event", 1000+session, 0, wide(1, 0, 1))).OK(nil)
 	}
 	for id := range usages {
 		book.Call("usage", tariff.Report{Account: "1", ID: math.MaxUint64 - id, Service: "data", Want: 1e8}).OK(nil)
@@ -60,6 +64,8 @@ func TestTheFullestAccountFitsTheLimits(t *testing.T) {
 		wideRequest("termination", 3, 66, wide(64, 6e10, 1e9)),
 		wideRequest("update", 999, 66, wide(64, 6e10, 1e9)),
 		wideRequest("event", 999, 0, wide(64, 0, 1e9)),
+		wideRequest("update", 3, 66, wide(tariff.MaxServices, 1e10, 1e6)),
+		wideRequest("event", 999, 0, wide(tariff.MaxServices, 0, 1e9)),
 	} {
 		for _, c := range []struct {
 			from, to string
@@ -73,6 +79,58 @@ func TestTheFullestAccountFitsTheLimits(t *testing.T) {
 			}
 			book.Call("credit_control", request).OK(nil)
 			book.Call("account", `{"account": "1"}`).OK(nil)
+		}
+	}
+	for _, c := range []struct{ used, first int64 }{{1e10 + 1000, 1e10 + 1000}, {3e9, 3e9}, {1e6, 6e11}, {1000, 1000}} {
+		for _, group := range []uint32{0, ownGroup} {
+			longestJoinedRequest(t, group, c.used, c.first)
+		}
+	}
+}
+
+// ownGroup has one of the reservations of longestJoinedRequest.
+const ownGroup = math.MaxUint32 - 16*4 - 15
+
+// longestJoinedRequest has a session that got 64 reservations under release 1.1.0 overshoot one or report under other names, so that every entry borrows.
+func longestJoinedRequest(t *testing.T, group uint32, used, first int64) {
+	book := sdktest.Start(t, filepath.Join(release110(t), "v5"))
+	book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
+	book.Call("topup", `{"account": "1", "amount": 1000000000000}`).OK(nil)
+	send := func(kind string, session uint64, number uint32, entries []tariff.ServiceUse) {
+		for i := range entries {
+			entries[i].Group, entries[i].Part = math.MaxUint32-16*(number%65)-uint32(i), 0
+		}
+		r := undated(wideRequest(kind, session, number, entries))
+		r.Zone = []string{"europe", "world"}[number%2]
+		book.Call("credit_control", r).OK(nil)
+	}
+	for session := range uint64(256) {
+		send("initial", session, 0, nil)
+		send("update", session, 65, wide(1, 200, 0))
+	}
+	for batch := range uint32(16) {
+		if batch == 0 {
+			for _, offer := range []string{"data-day", "data-week", "data-month", "talk-month", "text-month"} {
+				book.Call("buy", tariff.Order{Account: "1", Offer: offer}).OK(nil)
+			}
+		}
+		send("update", uint64(3-batch/4), 66+batch%4, wide(16, 0, 1e10))
+	}
+	for id := range uint64(64) {
+		book.Call("usage", tariff.Report{Account: "1", ID: 1<<52 + id, Service: "data", Want: 1e5})
+	}
+	book.Upgrade("../from110/v5")
+	for number := range uint32(2) {
+		entries := wide(tariff.MaxServices, used, 1e12)
+		for i := range entries {
+			if entries[i].Group = group; group == ownGroup {
+				entries[i].Part = 0
+			}
+		}
+		entries[0].Group, entries[0].Part, entries[0].Used = ownGroup, 0, first // it has a grant of its own
+		entries[1].Group = 0
+		if fuel := book.Call("credit_control", wideRequest("update", 0, 70+number, entries)).OK(nil).Fuel; fuel > 950_000 {
+			t.Errorf("with %d octets each, a request took %d fuel", used, fuel)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func (n *network) send(r tariff.CreditRequest) sdktest.Answer { return n.Call("c
 
 var oneText = tariff.ServiceUse{Service: "sms", Want: 1}
 
-// replay sends an event and a whole call, and both again once the account has forgotten the call.
+// replay sends an event and a whole call, and both again once the account has forgotten them.
 func (n *network) replay(t *testing.T) {
 	requests := []tariff.CreditRequest{
 		n.request("event", 1, 0, oneText), n.request("initial", 2, 0, seconds(0, 10)), n.request("termination", 2, 1, seconds(10, 0)),
@@ -51,6 +51,7 @@ func (n *network) replay(t *testing.T) {
 		n.send(n.request("initial", 10+session, 0)).OK(nil)
 		n.send(n.request("termination", 10+session, 1)).OK(nil)
 	}
+	n.browse(16)
 	n.wait(5 * time.Minute)
 	for _, r := range requests {
 		n.send(r)
@@ -125,9 +126,6 @@ func TestAnUndatedReportOfAForgottenSessionIsCharged(t *testing.T) {
 }
 
 func TestAStoredEventIsChargedAfterALaterOne(t *testing.T) {
-	if known.Bug(t, "got declined too_late") {
-		return
-	}
 	n := newNetwork(t)
 	stored := n.request("event", 1, 0, oneText)
 	n.wait(time.Hour)

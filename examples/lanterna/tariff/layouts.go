@@ -13,9 +13,16 @@ type layout1 struct {
 	VoiceUsed, SMSUsed, DataUsed int64
 	ToppedUpAt                   int64
 	Received, Refunded, Sent     int64
-	Overrun                      int64     // usage that Balance could not pay for
-	Sessions                     []Session // least recently heard first
-	Dated                        uint32    // when the network made the newest request of credit control that has run
+	Overrun                      int64       // usage that Balance could not pay for
+	Sessions                     []Session   // least recently heard first
+	Dated                        uint32      // when the network made the newest request of credit control that has run
+	Events                       []PaidEvent // the latest, lowest At first
+	Kept                         uint32      // the life of the last event's receipt
+	Brief                        uint32      // no event whose receipt had a shorter life is later than this
+	Inherited                    uint32      // nor is any that ran under release 1.1.0, which remembered none
+	Earlier                      uint32      // that release's gateway asked for no reservation later than this
+	Undated                      uint32      // no forgotten event that had no date ran later than this
+	Joined                       uint32      // when a request last had the groups of its session joined
 }
 
 // layout2 keeps all money in billionths, and adds what was left of expired bundles.
@@ -68,6 +75,8 @@ type Reservation struct {
 	Part    uint64
 	Number  uint32 // of the request that it was granted to
 	Ended   bool   // it is kept only for a report that may have been overtaken
+	Lent    int64  // the units that it gave to reports which may have meant another grant, and has not got back
+	Margin  int64  // money beside Held that nobody is granted, in case what it lent went to a service that had overshot its grant
 }
 
 func (r *layout1) account() account { return account{layout1: r, micro: 1} }
@@ -110,6 +119,7 @@ func (a *account) refineMoney() {
 	a.Overrun *= 1000
 	for i := range a.Reservations {
 		a.Reservations[i].Held *= 1000
+		a.Reservations[i].Margin *= 1000
 	}
 }
 

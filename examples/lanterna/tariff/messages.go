@@ -37,6 +37,9 @@ type CreditRequest struct {
 	Services []ServiceUse
 	Made     uint32 // when the network made it, or 0 if it does not say
 	Kept     uint32 // for how many seconds its receipt answers a copy
+	// Former has, for the entry at each place, the group under which the gateway of release 1.1.0 filed it, if that was another.
+	// It may end early. The rules find that gateway's grants by it, and the gateway that release's receipts.
+	Former []uint32
 }
 
 // A ServiceUse is what a rating group has used since its last report, and what it wants next.
@@ -106,12 +109,14 @@ type Statement struct {
 	Reservations      []Reservation
 	Sessions          []Session
 	Dated             uint32
+	Events            []PaidEvent
 }
 
 // statement spoils the account: it rounds the reservations in place.
 func (a *account) statement(layout uint32) Statement {
 	for i := range a.Reservations {
 		a.Reservations[i].Held = a.down(a.Reservations[i].Held)
+		a.Reservations[i].Margin = a.down(a.Reservations[i].Margin)
 	}
 	s := Statement{
 		Layout:  layout,
@@ -126,6 +131,7 @@ func (a *account) statement(layout uint32) Statement {
 		Reservations: a.Reservations,
 		Sessions:     a.Sessions,
 		Dated:        a.Dated,
+		Events:       a.Events,
 	}
 	if a.rollover != nil {
 		s.Rollover = *a.rollover

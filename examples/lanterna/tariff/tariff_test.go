@@ -83,11 +83,16 @@ func TestUsageBeyondTheBalanceIsAnOverrun(t *testing.T) {
 	}
 }
 
-func TestAFifthSessionReplacesTheLongestSilent(t *testing.T) {
+func TestAFifthSessionWaitsForAPlace(t *testing.T) {
 	book := withAda(t, "v1", 1_000_000)
-	for _, id := range []uint64{1, 2, 3, 4, 1, 5} {
+	for _, id := range []uint64{1, 2, 3, 4, 1} {
 		talk(book, id, 0, 10).OK(nil)
+		book.Advance(time.Second)
 	}
+	talk(book, 5, 0, 10).Declined("too_many_reservations")
+	talk(book, 5, 2, 10).OK(`{"granted": 0, "charged": 3000, "balance": 997000}`)
+	book.Advance(296 * time.Second) // for the longest silent to expire
+	talk(book, 5, 0, 10).OK(`{"granted": 10, "balance": 997000}`)
 	var open []uint64
 	for _, r := range ada(book).Reservations {
 		open = append(open, r.ID)

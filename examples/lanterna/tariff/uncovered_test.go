@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
-	"example.com/rulebook/internal/proof/known"
 )
 
 // A whole group is granted 65 s, and 65 of its services each report one.
 func TestAReportOfMoreThan64EntriesIsCharged(t *testing.T) {
-	if known.Bug(t, "65 s were charged as 0") {
-		return
-	}
 	book := withAda(t, "v1", 1_000_000)
 	ask(book, "initial", 7, 0, seconds(0, 65)).OK(nil)
 	var entries []tariff.ServiceUse
@@ -54,9 +50,6 @@ func shareAGroup(t *testing.T, together bool) {
 func TestAReportOnOneServiceLeavesAnotherEntrysGrantAlone(t *testing.T) { shareAGroup(t, true) }
 
 func TestAReportOnOneServiceLeavesASilentServicesGrantAlone(t *testing.T) {
-	if known.Bug(t, "could not pay for what it was granted") {
-		return
-	}
 	shareAGroup(t, false)
 }
 
@@ -74,9 +67,6 @@ func TestADatedReportThatOvertookItsInitialRequestIsChargedOnce(t *testing.T) {
 }
 
 func TestAnEventFromAFastClockIsChargedOnce(t *testing.T) {
-	if known.Bug(t, "1 message was charged as 2") {
-		return
-	}
 	n := newNetwork(t)
 	event := n.request("event", 1, 0, oneText)
 	event.Made += 3600

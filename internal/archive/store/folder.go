@@ -126,6 +126,14 @@ func (f folder) Has(_ context.Context, name string) (bool, error) {
 	return found(err)
 }
 
+func (f folder) Written(_ context.Context, name string) (time.Time, error) {
+	info, err := os.Stat(f.path(name))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
+}
+
 func (f folder) List(_ context.Context, folder, after string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		err := fs.WalkDir(os.DirFS(string(f)), folder, func(name string, entry fs.DirEntry, err error) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -55,17 +56,34 @@ func openS3(place string) (Store, error) {
 
 func (b *bucket) String() string { return strings.TrimSuffix(s3Scheme+b.name+"/"+b.prefix, "/") }
 
+// The library takes any 404 for a missing object. But a balancer says that too, while the server behind it is away.
+var errBare404 = errors.New("404 Not Found, with no S3 error: perhaps a balancer has lost the server")
+
 // explain names the object in an error, and wraps the errors of package fs.
 func (b *bucket) explain(name string, err error) error {
 	switch response := minio.ToErrorResponse(err); {
 	case err == nil:
 		return nil
+	case response.Code == minio.NoSuchKey && response.XMLName.Local == "":
+		err = errBare404
 	case response.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
 	case response.StatusCode == http.StatusPreconditionFailed:
 		err = fs.ErrExist
 	}
 	return fmt.Errorf("%s/%s: %w", b, name, err)
+}
+
+// explainHead is for a request whose answer has no body. A GET shows whether the object is really missing.
+func (b *bucket) explainHead(ctx context.Context, name string, err error) error {
+	if err = b.explain(name, err); errors.Is(err, errBare404) {
+		object, missing := b.Open(ctx, name)
+		if missing != nil {
+			return missing
+		}
+		object.Close()
+	}
+	return err
 }
 
 func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
@@ -86,7 +104,7 @@ func (b *bucket) Upload(ctx context.Context, name string, content io.Reader) err
 func (b *bucket) Move(ctx context.Context, from, to string) error {
 	_, err := b.client.ComposeObject(ctx, minio.CopyDestOptions{Bucket: b.name, Object: b.prefix + to}, minio.CopySrcOptions{Bucket: b.name, Object: b.prefix + from})
 	if err != nil {
-		return b.explain(from, err)
+		return b.explainHead(ctx, from, err)
 	}
 	return b.Remove(ctx, from)
 }
@@ -118,7 +136,12 @@ func (d download) Read(p []byte) (int, error) {
 
 func (b *bucket) Has(ctx context.Context, name string) (bool, error) {
 	_, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
-	return found(b.explain(name, err))
+	return found(b.explainHead(ctx, name, err))
+}
+
+func (b *bucket) Written(ctx context.Context, name string) (time.Time, error) {
+	info, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
+	return info.LastModified, b.explainHead(ctx, name, err)
 }
 
 func (b *bucket) List(ctx context.Context, folder, after string) iter.Seq2[string, error] {

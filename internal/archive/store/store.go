@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"iter"
 	"strings"
+	"time"
 )
 
 // Store holds objects by name. A name's parts are separated by slashes.
@@ -23,6 +24,8 @@ type Store interface {
 	Move(ctx context.Context, from, to string) error
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	Has(ctx context.Context, name string) (bool, error)
+	// Written returns when an object was stored, by the store's own clock.
+	Written(ctx context.Context, name string) (time.Time, error)
 	// List yields, in order, the names in a folder and all below it that sort after a given name.
 	List(ctx context.Context, folder, after string) iter.Seq2[string, error]
 	// Remove succeeds if the object is gone already.

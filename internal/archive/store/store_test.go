@@ -80,6 +80,9 @@ func conforms(t *testing.T, s Store) {
 		if got, err := s.Has(ctx, name); got != want || err != nil {
 			t.Errorf("has %s: %v, %v", name, got, err)
 		}
+		if at, err := s.Written(ctx, name); want && time.Since(at).Abs() > time.Hour || errors.Is(err, fs.ErrNotExist) == want {
+			t.Errorf("%s was written at %v, %v", name, at, err)
+		}
 	}
 }
 

@@ -1,7 +1,7 @@
 package kept
 
 // OwnerBytes is how much of an id names the caller that it belongs to. The set counts what each
-// owner holds of the long-lived receipts, which thus needs no room in a receipt or a snapshot.
+// owner holds of each class, which thus needs no room in a receipt or a snapshot.
 const OwnerBytes = 4
 
 // shares are bytes by owner. They follow from the receipts, and are neither hashed nor written out.
@@ -19,5 +19,13 @@ func (s shares) subtract(id []byte, bytes uint64) {
 // Share returns how much of Bytes(Long) belongs to the owner of an id.
 func (s *Set) Share(id [16]byte) uint64 {
 	owner := [OwnerBytes]byte(id[:])
-	return s.shares[owner] + s.sequences.shares[owner]
+	return s.shares[Long][owner] + s.sequences.shares[owner]
+}
+
+// ShortShare returns how much of Bytes(Short) does.
+func (s *Set) ShortShare(id [16]byte) uint64 { return s.shares[Short][[OwnerBytes]byte(id[:])] }
+
+// Margin returns how much of an owner's Share is only the margin by which its sequences are counted high.
+func (s *Set) Margin(owner [OwnerBytes]byte) uint64 {
+	return s.sequences.shares[owner] / sequenceBytes * (sequenceBytes - sequenceMemory)
 }

@@ -21,11 +21,13 @@ type Sequence struct {
 
 const (
 	day = int64(24 * time.Hour)
-	// sequenceLife is how long a sequence is kept after its latest call.
-	sequenceLife = 30 * day
+	// SequenceLife is how long a sequence is kept after its latest call.
+	SequenceLife = 30 * day
 	// sequenceBytes is what one counts against the quota of long receipts. It errs high, which keeps
 	// them few enough to go through all of them once a day, and to copy them for a snapshot.
 	sequenceBytes = 4 << 10
+	// sequenceMemory is what one takes, with its copy in a view.
+	sequenceMemory = 256
 )
 
 func (q *Sequence) append(b []byte) []byte {
@@ -59,7 +61,7 @@ func (s *Set) Sequence(id [16]byte) Sequence {
 
 // KeepSequence replaces a sequence, and returns when it will expire. It notes in u how to take that back.
 func (s *Set) KeepSequence(q Sequence, u *Undo) (until int64) {
-	q.Until = ((s.now+sequenceLife)/day + 1) * day
+	q.Until = ((s.now+SequenceLife)/day + 1) * day
 	before := s.sequences.byID[q.ID]
 	before.ID = q.ID
 	u.sequences = append(u.sequences, before)

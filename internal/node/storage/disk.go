@@ -65,7 +65,8 @@ type Disk struct {
 	saved consensus.Saved
 	shelf *shelf
 
-	volume atomic.Pointer[string] // nil once the log has had a batch
+	waiting *waitingFS
+	volume  atomic.Pointer[string] // nil once the log has had a batch
 
 	writePace, transferPace pacer
 }
@@ -120,12 +121,13 @@ func open(fs vfs.FS, dir string, id Identity, log *slog.Logger, tableSize int) (
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
-	root := folder{fs, dir}
+	waiting := &waitingFS{FS: fs, log: log}
+	root := folder{waiting, dir}
 	lock, err := root.lock()
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{root: root, lock: lock}
+	d := &Disk{root: root, lock: lock, waiting: waiting}
 	d.SetPace(DefaultPace)
 	if err := d.load(root, id, log, tableSize); err != nil {
 		lock.Close()

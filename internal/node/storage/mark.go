@@ -30,6 +30,9 @@ type mark struct {
 // machineBoot identifies this start of the operating system. It returns 0 if that
 // is unknown, or if fs may lose unsynced writes while the machine stays up.
 func machineBoot(fs vfs.FS) uint64 {
+	if waiting, ok := fs.(*waitingFS); ok {
+		fs = waiting.FS
+	}
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil || fs != vfs.Default {
 		return 0

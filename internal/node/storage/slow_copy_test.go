@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -64,37 +63,47 @@ func TestOnlyAStallOrAFullDiskCutsOffTheReaderOfAnOldSnapshot(t *testing.T) {
 
 // A copy that is getting on must end, on a disk that has room for only the two snapshots that it is promised.
 func TestASlowCopyEndsOnADiskWithoutRoomForAThirdSnapshot(t *testing.T) {
-	if known.Bug(t, `removed while being read`) {
-		return
+	if third, copied := copySlowly(t, spareRoom); copied != io.EOF || third != errPutOff {
+		t.Errorf("the copy ended with: %v, and the third snapshot with: %v", copied, third)
 	}
+}
+
+func TestASlowCopyGivesWayBeforeTheLogFillsTheDisk(t *testing.T) {
+	if third, copied := copySlowly(t, spareRoom-1); !errors.Is(copied, ErrNoSnapshot) || third != nil {
+		t.Errorf("the copy ended with: %v, and the third snapshot with: %v", copied, third)
+	}
+}
+
+// copySlowly reads a snapshot for many minutes, while two more fall due. Another must succeed once it has ended.
+func copySlowly(t *testing.T, free uint64) (third, copied error) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := vfs.NewMem()
-		fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: spareRoom, TotalBytes: 2 * spareRoom})
+		fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: free, TotalBytes: 2 * spareRoom})
 		s, err := openShelf(folder{fs, testDir}, slog.New(slog.DiscardHandler))
 		check(t, err)
 		defer s.close()
-		write := func() {
+		write := func() error {
 			_, err := s.write(t.Context(), consensus.SnapshotMeta{}, strings.NewReader("state"), new(pacer))
-			check(t, err)
+			return err
 		}
-		write()
+		check(t, write())
 		reader, err := s.borrow()
 		check(t, err)
-		copied := make(chan error)
+		ended := make(chan error)
 		go func() {
 			var err error
 			for ; err == nil; time.Sleep(patience / 10) {
 				_, err = reader.Read(make([]byte, 1))
 			}
 			reader.Close()
-			copied <- err
+			ended <- err
 		}()
-		write()
-		write()
-		if err := <-copied; err != io.EOF {
-			t.Errorf("the copy ended with: %v", err)
-		}
+		check(t, write())
+		third = write()
+		copied = <-ended
+		check(t, write())
 	})
+	return third, copied
 }
 
 func TestAChunkMayTakeLongerThanAStall(t *testing.T) {

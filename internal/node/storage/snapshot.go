@@ -26,6 +26,9 @@ func (d *Disk) WriteSnapshot(ctx context.Context, meta consensus.SnapshotMeta, s
 	return d.shelf.write(ctx, meta, state, &d.writePace)
 }
 
+// SnapshotOwed reports whether the last snapshot was put off, and there is now room for one.
+func (d *Disk) SnapshotOwed() bool { return d.shelf.owes() }
+
 // LatestSnapshot returns the snapshot that was written or fetched last. It may
 // lie beyond the log, if a crash came before the log was reset to it.
 func (d *Disk) LatestSnapshot() (Snapshot, bool) {
@@ -79,7 +82,7 @@ func (s *shelf) write(ctx context.Context, meta consensus.SnapshotMeta, state io
 		return Snapshot{}, err
 	}
 	defer leave()
-	if err := s.makeRoom(ctx, ""); err != nil {
+	if err := s.makeRoom(ctx, "", true); err != nil {
 		return Snapshot{}, err
 	}
 	file, err := s.dir.create(draftName)

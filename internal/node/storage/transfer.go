@@ -131,7 +131,7 @@ func (s *shelf) fetch(ctx context.Context, peer io.ReadWriter) (Snapshot, error)
 		return Snapshot{}, fmt.Errorf("the peer offered the malformed checksum %q", snapshot.Sum)
 	}
 	partial := partialPrefix + snapshot.Sum
-	if err := s.makeRoom(ctx, partial); err != nil {
+	if err := s.makeRoom(ctx, partial, false); err != nil {
 		return Snapshot{}, err
 	}
 	file, err := s.dir.fs.OpenReadWrite(s.dir.file(partial), vfs.WriteCategoryUnspecified)

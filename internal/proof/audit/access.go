@@ -245,7 +245,7 @@ func (a *audit) spy() {
 	folder := filepath.Join(*dir, name)
 	must(a.Run("credentials", fmt.Sprintf("%s@D=%s:%d", name, address, ports[1]), "--role", "observer", "--dir", a.home, "-o", folder))
 	process := a.Serve(folder)
-	door := &callers{places: []client.Replica{{Address: address}}, peek: a.peek}
+	door := &callers{places: []client.Replica{{Address: address}}, peek: a.peek, watch: a.watch}
 	var calls []*history.Command
 	call := func() bool {
 		c := a.loose()

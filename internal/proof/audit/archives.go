@@ -23,16 +23,19 @@ import (
 
 // shelf is an archive, and the two processes that write it.
 type shelf struct {
-	folder    string
+	folder    string // or a place in S3
 	archivers []*rig.Process
 	from      uint64 // it must hold every later index
+	history   string // in which from counts, if an override came before: a reader must then name it
 }
 
-func (a *audit) startArchive() *shelf {
-	s := &shelf{folder: must(os.MkdirTemp(*dir, "archive-"))}
+func (a *audit) startArchive() *shelf { return a.startArchiveAt(must(os.MkdirTemp(*dir, "archive-"))) }
+
+func (a *audit) startArchiveAt(place string) *shelf {
+	s := &shelf{folder: place}
 	_, credentials := a.admit("--read", "archive,status")
 	for n := range 2 {
-		p := a.Program(fmt.Sprint(s.folder, ".", n), a.Binary, "archive", "--to", s.folder, "--snapshot-every", "15s", "--credentials", credentials)
+		p := a.Program(fmt.Sprint(credentials, ".archiver", n), a.Binary, "archive", "--to", s.folder, "--snapshot-every", "15s", "--credentials", credentials)
 		check(p.Start(2))
 		s.archivers = append(s.archivers, p)
 	}
@@ -43,6 +46,9 @@ func (a *audit) startArchive() *shelf {
 	}
 	a.mustServe("an archive has begun")
 	s.from = a.highest.Load()
+	if len(a.history.Overrides) > 0 {
+		s.history = a.latestHistory()
+	}
 	return s
 }
 
@@ -57,7 +63,16 @@ func (a *audit) bounce(what string, p *rig.Process) {
 }
 
 // export writes every record, and keeps them for the check.
-func (a *audit) export(flags ...string) (x history.Export) {
+func (a *audit) export(flags ...string) history.Export {
+	x, err := a.tryExport(flags...)
+	if err != nil {
+		a.fail("export", "%v: %v", flags, err)
+	}
+	return x
+}
+
+// tryExport is an export that may be refused.
+func (a *audit) tryExport(flags ...string) (x history.Export, _ error) {
 	var told struct {
 		Index   uint64
 		Version uint32
@@ -67,25 +82,30 @@ func (a *audit) export(flags ...string) (x history.Export) {
 	file := filepath.Join(*dir, "export.jsonl")
 	defer os.Remove(file)
 	if err := a.cli(&told, append([]string{"export", file}, flags...)...); err != nil {
-		a.fail("export", "%v: %v", flags, err)
-		return x
+		return x, err
 	}
 	x = history.Export{Via: fmt.Sprint("export ", flags), Index: told.Index, Version: told.Version, Money: told.Totals.Money, Records: map[string]history.Record{}}
 	text := must(os.ReadFile(file))
 	for line := range bytes.Lines(text) {
 		var one struct {
 			Key    string
-			Record history.Record
+			Record struct {
+				history.Record
+				Notes []byte // zeros, which end the record, so that flip_bit hits them
+			}
 		}
 		check(json.Unmarshal(line, &one))
-		x.Records[one.Key] = one.Record
+		if r := one.Record; !bytes.Equal(r.Notes, make([]byte, history.NotesIn(r.Layout))) {
+			a.fail("export", "%s has spoilt notes: %s", x.Via, line)
+		}
+		x.Records[one.Key] = one.Record.Record
 	}
 	if lines := bytes.Count(text, []byte("\n")); lines != len(x.Records) || lines != told.Records {
 		a.fail("export", "%s has %d lines and %d keys, and claims %d", x.Via, lines, len(x.Records), told.Records)
 	}
 	a.say("  %s: %d records at index %d", x.Via, len(x.Records), x.Index)
 	a.history.Exports = append(a.history.Exports, x)
-	return x
+	return x, nil
 }
 
 // archive keeps an archive through rewrites and faults, while its archivers are killed in turn, and exports the live state in a sweep.
@@ -126,7 +146,7 @@ func (a *audit) checkArchive(s *shelf) (index uint64) {
 		a.fail("archive", "%v", err)
 	}
 	r := history.Reading{Via: "the archive", After: s.from, Through: s.from}
-	text, err := a.Run("feed", "--archive", s.folder, "--after", fmt.Sprint(s.from), "--until", fmt.Sprint(last))
+	text, err := a.Run("feed", "--archive", s.folder, "--after", fmt.Sprint(s.from), "--until", fmt.Sprint(last), "--history="+s.history)
 	if a.scan(&r, "", bytes.NewReader(text)); err != nil {
 		a.fail("archive", "%v", err)
 	} else {

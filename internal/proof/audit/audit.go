@@ -208,6 +208,7 @@ func (a *audit) save() {
 	check(lines.Encode(a.history.Remote))
 	check(lines.Encode(a.history.Overrides))
 	check(lines.Encode(a.history.Knocks))
+	check(lines.Encode(a.history.Skews))
 	for _, c := range a.history.Commands {
 		check(lines.Encode(c))
 	}

@@ -35,6 +35,7 @@ type callers struct {
 	deadline  time.Time // of every id, so that any command can be resent at the end
 	web, peek *http.Client
 	web2      *http.Client // speaks only HTTP/2
+	watch     *http.Client // an operator's, since a replica that does not serve hides its status from callers
 	conns     []*grpc.ClientConn
 	stubs     []api.RulebookClient
 	clients   []*client.Client // one at each site
@@ -50,7 +51,8 @@ func connect(home string) *callers { return connectAs(home, filepath.Join(home, 
 func connectAs(home, folder string) *callers {
 	config := tlsConfig(folder, folder)
 	c := &callers{places: must(client.Load(filepath.Join(home, "caller"))).Replicas, home: home, deadline: time.Now().Add(12 * time.Hour), web: webClient(config), peek: webClient(config)}
-	c.web2 = webClient(config)
+	operator := filepath.Join(home, "operator")
+	c.web2, c.watch = webClient(config), webClient(tlsConfig(operator, operator))
 	only := new(http.Protocols)
 	only.SetHTTP2(true)
 	c.web2.Transport.(*http.Transport).Protocols = only
@@ -61,7 +63,7 @@ func connectAs(home, folder string) *callers {
 	for _, site := range sites {
 		c.clients = append(c.clients, goClient(folder, site))
 	}
-	c.operator = goClient(filepath.Join(home, "operator"), "A")
+	c.operator = goClient(operator, "A")
 	return c
 }
 
@@ -75,6 +77,7 @@ func (k *callers) close() {
 	k.web.CloseIdleConnections()
 	k.web2.CloseIdleConnections()
 	k.peek.CloseIdleConnections()
+	k.watch.CloseIdleConnections()
 }
 
 // tlsConfig trusts the authority in one folder, and shows the certificate in another, if any.
@@ -250,7 +253,7 @@ func (k *callers) getBy(web *http.Client, replica int, path string) int {
 func (k *callers) metric(replica int, series string) float64 {
 	value := math.Inf(1)
 	eventually(patience/3, func() bool {
-		response, err := k.peek.Get("https://" + k.places[replica].Address + "/metrics")
+		response, err := k.watch.Get("https://" + k.places[replica].Address + "/metrics")
 		if err != nil {
 			return false
 		}
@@ -269,7 +272,7 @@ func (k *callers) status(replica int) history.Status { return statusAs[history.S
 func (k *callers) account(replica int) client.Status { return statusAs[client.Status](k, replica) }
 
 func statusAs[S any](k *callers, replica int) (s S) {
-	response, err := k.peek.Get("https://" + k.places[replica].Address + "/v1/status")
+	response, err := k.watch.Get("https://" + k.places[replica].Address + "/v1/status")
 	if err != nil {
 		return s
 	}

@@ -29,7 +29,12 @@ type subscriber struct {
 // diameter charges calls and messages through three gateways, on a cluster of its own with Lanterna's rules. The gateways are killed,
 // paused and stopped, and replicas too, across a rewrite. Sessions use all that they are granted, until some accounts run dry.
 // In the end each account must have paid for exactly what was answered, and have overrun nothing.
-func (a *audit) diameter() {
+func (a *audit) diameter() { a.charge(false) }
+
+// squall is diameter with random faults of the replicas, one on top of another, while the gateways are killed and paused at random too.
+func (a *audit) squall() { a.charge(true) }
+
+func (a *audit) charge(stormy bool) {
 	a.stopLoad()
 	defer func() { a.stopLoad = a.startLoad() }()
 	program := filepath.Join(*dir, "gy")
@@ -79,7 +84,15 @@ func (a *audit) diameter() {
 	}
 
 	var upgrading sync.WaitGroup
+	forgetful := b.shuffled(voters)[:3]
 	for round := range 18 {
+		if stormy && round%3 == 0 {
+			b.copyDisks(forgetful...)
+			stop := a.repeat(func(random *rand.Rand) { a.harass(strike(random.IntN(len(gateways))), random) })
+			b.rage(voters, forgetful, 5)
+			stop()
+			must(b.Run("status", "--wait", patience.String(), "--credentials", b.home+"/operator"))
+		}
 		a.linger(time.Second)
 		g := a.random.IntN(len(gateways))
 		switch round % 6 {
@@ -124,6 +137,16 @@ func (a *audit) diameter() {
 	}
 	stopping.Wait()
 	a.say("  %d requests were answered, and %d accounts ran dry", requests.Load(), a.checkBills(b.operator, subscribers))
+}
+
+// harass kills, stops or pauses a gateway, and brings it back.
+func (a *audit) harass(gateway *rig.Process, random *rand.Rand) {
+	a.did("harass a gateway")
+	[]func(){func() { rig.Crash(gateway) }, gateway.Terminate, func() { gateway.Signal(syscall.SIGSTOP) }}[random.IntN(3)]()
+	time.Sleep(time.Duration(random.Int64N(int64(2 * network.Timeout))))
+	gateway.Signal(syscall.SIGCONT)
+	check(gateway.Start(0))
+	time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
 }
 
 // converse sends one message, or makes one call that reports all that it was granted. Then it sends one of those requests again.

@@ -48,10 +48,15 @@ var episodes = map[string]func(*audit){
 	"garble": (*audit).garble, "bloat": (*audit).bloat, "interleave": (*audit).interleave, "overdue": (*audit).overdue,
 	"laggard": (*audit).laggard, "outcast": (*audit).outcast, "vanish": (*audit).vanish, "figurehead": (*audit).figurehead,
 	"premature": (*audit).premature, "echo": (*audit).echo, "haste": (*audit).haste, "linchpin": (*audit).linchpin, "folders": (*audit).folders,
+	"skew": (*audit).skew, "gamble": (*audit).gamble, "quarrel": (*audit).quarrel, "squall": (*audit).squall, "fright": (*audit).fright,
+	"sidedoor": (*audit).sideDoor, "canopy": (*audit).canopy, "mildew": (*audit).mildew, "taint": (*audit).taint,
 }
 
 // open episodes show known issues, and fail. They run only when they are named.
 var open = map[string]func(*audit){"reboot": (*audit).reboot, "relapse": (*audit).relapse}
+
+// demanding episodes need more than the rest: versitygw, or an idle machine. They too run only when they are named.
+var demanding = map[string]func(*audit){"bucket": (*audit).bucket, "stopwatch": (*audit).stopwatch}
 
 // runEpisodes shuffles the episodes, and runs them once, or again and again for the length.
 func (a *audit) runEpisodes(list []string, length time.Duration) {
@@ -66,6 +71,7 @@ func (a *audit) runEpisodes(list []string, length time.Duration) {
 		}
 	}
 	maps.Copy(episodes, open)
+	maps.Copy(episodes, demanding)
 	a.copyDisks(members...)
 	for until := time.Now().Add(length); ; {
 		for _, i := range a.random.Perm(len(list)) {

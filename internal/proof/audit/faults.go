@@ -74,6 +74,14 @@ func (a *audit) signal(fault string, signal syscall.Signal, replicas ...int) {
 	a.did(fault, replicas...)
 }
 
+// freeze pauses replicas, and returns once they stand still. On a busy machine they run on for a while after the signal.
+func (a *audit) freeze(replicas ...int) {
+	for _, i := range replicas {
+		check(a.replicas[i].Freeze())
+	}
+	a.did("pause", replicas...)
+}
+
 func (a *audit) processes(replicas []int) (list []*rig.Process) {
 	for _, i := range replicas {
 		list = append(list, a.replicas[i])

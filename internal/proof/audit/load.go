@@ -18,6 +18,9 @@ func accountKeys() []string {
 	for i := range keys {
 		keys[i] = fmt.Sprint("a", i)
 	}
+	if *accounts <= 17777 { // the one from which leaky rules take a unit
+		keys = append(keys, "a17777")
+	}
 	return keys
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,14 +29,19 @@ var (
 	rate     = flag.Int("rate", 1500, "commands a second")
 	accounts = flag.Int("accounts", 20_000, "accounts to open")
 	commit   = flag.String("commit", "HEAD", "the commit to build")
-	tree     = flag.Bool("tree", false, "build the working tree, not a commit")
-	dir      = flag.String("dir", "", "an empty folder for disks, logs and the history (default: a temporary one)")
+	// -tree checks a change before it is committed. It is off so that each run names a commit, and can be repeated.
+	// Set it while you work on a fix. It gains no speed. See journal/audit.md.
+	tree = flag.Bool("tree", false, "build the working tree, not a commit")
+	dir  = flag.String("dir", "", "an empty folder for disks, logs and the history (default: a temporary one)")
 )
 
 func main() {
 	rig.RunSidecar()
 	flag.Parse()
 	log.SetFlags(log.Ltime | log.Lmicroseconds)
+	if *rate < 100 {
+		log.Fatal("-rate must be at least 100, or no load would be sent")
+	}
 	if *dir == "" {
 		*dir = must(os.MkdirTemp("", "audit-"))
 	}
@@ -97,8 +103,8 @@ func unpack(commit, source string) {
 	run(source, "tar", "xf", "source.tar")
 }
 
-func compile(source, binary string) {
-	run(source, "go", "build", "-trimpath", "-buildvcs=false", "-tags", "faults", "-o", binary, "./cmd/rulebook")
+func compile(source, binary string, flags ...string) {
+	run(source, "go", slices.Concat([]string{"build", "-trimpath", "-buildvcs=false", "-tags", "faults", "-o", binary}, flags, []string{"./cmd/rulebook"})...)
 }
 
 func run(in, name string, args ...string) string {

@@ -30,22 +30,31 @@ import (
 
 // flood sends commands that stay out of the history, so they must be reads or go to an annex. It returns how many were answered.
 func flood(through *client.Client, count int, command func(n int) client.Command) int {
-	var answered atomic.Int64
+	answered, _ := floodKeys(through, count, command)
+	return answered
+}
+
+// floodKeys is flood, and also counts the commands that were refused as key_collides.
+func floodKeys(through *client.Client, count int, command func(n int) client.Command) (answered, collided int) {
+	var answers, collisions atomic.Int64
 	var sending sync.WaitGroup
 	room := make(chan struct{}, 1024)
 	for n := range count {
 		room <- struct{}{}
 		sending.Add(1)
 		through.Go(command(n), func(_ client.Answer, err error) {
+			var refusal *client.Error
 			if err == nil {
-				answered.Add(1)
+				answers.Add(1)
+			} else if errors.As(err, &refusal) && refusal.Code == "key_collides" && !refusal.Unknown {
+				collisions.Add(1)
 			}
 			<-room
 			sending.Done()
 		})
 	}
 	sending.Wait()
-	return int(answered.Load())
+	return int(answers.Load()), int(collisions.Load())
 }
 
 // plant reads with arguments that look like records of the replicas' write-ahead files, until those files are reused, and then stops all the voters.
@@ -145,7 +154,8 @@ func exchange(conn net.Conn, asks *api.Commands) (last *api.Answer, err error) {
 	return last, nil
 }
 
-// collide stores records in another cluster under long keys that are chosen to have one XXH3 hash. Every call must be answered.
+// collide stores records in another cluster under long keys that are chosen to have one XXH3 hash.
+// Every call must be answered, but that exactly 400 keys of one hash are stored, and the rest refused as key_collides.
 // It does not know the seed, and its guesses fit about one in four.
 func (a *audit) collide() {
 	a.stopLoad()
@@ -158,8 +168,11 @@ func (a *audit) collide() {
 			command := func(n int) client.Command {
 				return client.Command{Method: method, Args: history.Args{Account: g.key(n)}}
 			}
-			if answered := flood(b.clients[0], 1024, command); answered < 1024 {
-				a.fail("keys", "only %d of 1024 calls were answered, at guess %d", answered, tries)
+			answered, collided := floodKeys(b.clients[0], 1024, command)
+			if method == "topup" && answered == 400 && collided == 1024-400 {
+				a.say("  guess %d fits: the keys beyond 400 were refused", tries)
+			} else if answered < 1024 {
+				a.fail("keys", "only %d of 1024 calls were answered, and %d collided, at guess %d", answered, collided, tries)
 				return
 			}
 		}

@@ -184,6 +184,7 @@ func (a *audit) outcast() {
 		reader, s := thieves[0], a.account(i)
 		got := map[string]bool{
 			"feed":         reader.get(i, fmt.Sprintf("/v1/feed?after=%d&until=%d&history=%s", s.Feed.Oldest, s.Feed.Oldest+1, s.History)) == http.StatusOK,
+			"status":       reader.get(i, "/v1/status") == http.StatusOK,
 			"record":       reader.get(i, "/v1/record?key=a0") == http.StatusOK,
 			"snapshot":     reader.clients[0].CopySnapshot(ctx, roster[i], io.Discard) == nil,
 			"released log": errorOf(reader.clients[0].ReadReleased(ctx, roster[i], client.LogPosition{})) == nil,
@@ -194,7 +195,6 @@ func (a *audit) outcast() {
 				a.fail("revoke", "%s, which is %s, gives a revoked name its %s", roster[i], s.State, what)
 			}
 		}
-		a.say("  %s is %s, and answers a revoked name's request for its status with %d", roster[i], s.State, reader.get(i, "/v1/status"))
 	}
 	heal()
 	a.kill(halted)

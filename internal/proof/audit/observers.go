@@ -116,8 +116,7 @@ func (a *audit) oldObserver() {
 // bystanders leaves three voters with five observers, which must not add up to a majority.
 func (a *audit) bystanders() {
 	four := a.lineup()[a.random.IntN(4):][:4]
-	a.signal("pause", syscall.SIGSTOP, four...)
-	time.Sleep(200 * time.Millisecond) // a signal is not instant
+	a.freeze(four...)
 	end := a.silent(members...)
 	a.kill(faraway...)
 	a.forget(faraway...)

@@ -79,6 +79,12 @@ func (a *audit) reshape(times int) {
 	a.regroup(func() { members = slices.Concat(voters, observers) })
 	a.say("episode detour")
 	a.detour()
+	for _, name := range []string{"quarrel", "gamble"} {
+		a.mustRecover("the last episode")
+		a.say("episode %s, of %v", name, names(voters))
+		map[string]func(){"quarrel": a.quarrel, "gamble": a.gamble}[name]()
+	}
+	a.mustRecover("overrides after changes of voters")
 }
 
 // levels mixes the two releases under faults, goes back, and goes forward again. The level may rise only once every voter has the new one.
@@ -115,6 +121,7 @@ func (a *audit) levels() {
 		a.fail("format", "the level rose while a voter lacked it")
 	}
 	roll(a.Binary, order[6])
+	a.history.OldUntil = a.now()
 	removal := membership.Change{Step: membership.Remove, Member: membership.Member{Name: roster[0]}, Force: true}
 	if *from == 1 && errorOf(a.operator.ChangeVoters(context.Background(), removal)) == nil {
 		a.fail("format", "a voter was removed at level 1")

@@ -141,7 +141,7 @@ func (a *audit) noReturn() {
 		a.fail("probation", "%+v and %+v became %+v and %+v", m.progress, before.Migration, after.Active, after.Migration)
 	}
 	a.mustAllWarn("probation", fmt.Sprintf("version %d failed", m.progress.Version))
-	wait := a.submit(a.next(0, "none"), client.UpgradeOptions{}, client.Active)
+	wait := a.submit(a.next(0, "none"), client.UpgradeOptions{Repair: after.Migration != nil}, client.Active)
 	a.say("  resume: %v", a.operator.ResumeSweep(context.Background()))
 	a.mustSucceed(wait)
 	a.mustSettle()

@@ -24,8 +24,9 @@ func TestCreditControlAgreesWithTheModel(t *testing.T) {
 		"unknown_kind", "bad_services", "unknown_session", "too_many_sessions", "session_closed", "repeated",
 		"too_many_reservations", "a grant refused with too_many_reservations", "a grant refused with insufficient_funds",
 		"a final grant", "a skipped number", "spare octets", "256 sessions", "256 reservations",
-		"too_late", "a grant refused with unknown_session", "an ended reservation",
-		"a session across a conversion", "a failed request",
+		"too_late", "a grant refused with unknown_session", "an ended reservation", "a loan", "a margin", "16 events",
+		"a session across a conversion", "a failed request", "a report overtaken by more than 64", "a grant of another group used up",
+		"a doubtful report", "an event that may have run undated",
 	} {
 		if h.seen[want] == 0 {
 			t.Errorf("the history never met %s", want)
@@ -55,8 +56,29 @@ func (r *recorder) tradeCredit() {
 		}
 	}
 	r.overtake(firstAccount + 2)
+	r.mix(firstAccount + 3)
+	r.store(firstAccount + 4)
+	r.regroup(firstAccount + 5)
+	r.outrun(firstAccount + 6)
+	r.rekeep(firstAccount + 7)
+	r.alternate(firstAccount + 8)
+	r.undate(firstAccount + 9)
 	r.crowd(firstAccount+1, 32)
 	r.crowd(firstAccount+pooledEvery, 256)
+	r.exhaust(firstAccount + 11)
+}
+
+// exhaust has one session take all of an account's reservations, and another ask for one more.
+func (r *recorder) exhaust(number uint64) {
+	account := strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e9})
+	var groups []model.ServiceUse
+	for group := range uint32(32) {
+		groups = append(groups, model.ServiceUse{Group: group, Service: "voice", Want: 1})
+	}
+	for i, services := range [][]model.ServiceUse{groups, groups[:1]} {
+		r.request(&model.CreditControlArgs{Account: account, Kind: "initial", Session: uint64(r.now) + uint64(i), Services: services})
+	}
 }
 
 // overtake makes sessions whose first reports arrive before their initial requests, and again later.
@@ -77,6 +99,225 @@ func (r *recorder) overtake(number uint64) {
 		r.request(requests[1], requests[0], requests[3], requests[4], requests[5], requests[6])
 		r.now += int64(oneOf(g.customers, 300*time.Second, 301*time.Second, 310*time.Second))
 		r.request(requests[1], requests[2], requests[7], requests[7])
+	}
+}
+
+// mix makes sessions whose services borrow from each other, in requests that cross. Some have as many entries as they may, or one more.
+func (r *recorder) mix(number uint64) {
+	g, account := &r.gateway, strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e7}, &model.BuyArgs{Account: account, Offer: "talk-month"})
+	for range 4 {
+		id, lowestPart, requests := g.Uint64(), g.Uint64N(2), make([]*model.CreditControlArgs, 30)
+		for i := range requests {
+			requests[i] = &model.CreditControlArgs{Account: account, Kind: "update", Session: id, Number: uint32(i), Zone: oneOf(g.customers, "", "", "world")}
+			for range oneOf(g.customers, 1, 1, 1, 1, 2, 2, 3, 3, 4, 204+g.IntN(2)) {
+				requests[i].Services = append(requests[i].Services, model.ServiceUse{
+					Group: g.Uint32N(2), Part: lowestPart + g.Uint64N(4), Service: oneOf(g.customers, "voice", "voice", "voice", "sms"),
+					Used: g.Int64N(30) >> g.IntN(4), Want: oneOf[int64](g.customers, 0, 20, 20),
+				})
+			}
+			if i > 1 && g.IntN(4) == 0 {
+				requests[i-1], requests[i] = requests[i], requests[i-1]
+			}
+		}
+		requests[0].Kind, requests[len(requests)-1].Kind = "initial", "termination"
+		for _, request := range requests {
+			r.now += int64(g.IntN(30)) * int64(time.Second)
+			r.request(request)
+		}
+	}
+}
+
+// store makes more events than an account remembers, most of them dated, and sends them late, in any order and again.
+func (r *recorder) store(number uint64) {
+	g, account, events := &r.gateway, strconv.FormatUint(number, 10), make([]*model.CreditControlArgs, 24)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e7})
+	for i := range events {
+		made := oneOf[int64](g.customers, 0, 1, 1, 1) * (r.now/int64(time.Second) + 100*g.Int64N(10))
+		events[i] = &model.CreditControlArgs{Account: account, Kind: "event", Session: g.Uint64N(12), Number: g.Uint32N(2), Made: made, Kept: 300}
+		events[i].Services = []model.ServiceUse{{Service: "sms", Want: 1}}
+	}
+	for range 60 {
+		r.now += int64(g.IntN(2)) * int64(50*time.Second)
+		r.request(oneOf(g.customers, events...))
+	}
+}
+
+// regroup makes sessions that are granted in one group and report in another, with parts on both sides of the last single one.
+// Some requests cross or come twice, and some have 64 entries, or one more.
+func (r *recorder) regroup(number uint64) {
+	g, account := &r.gateway, strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e8})
+	for range 16 {
+		id, requests := g.Uint64(), make([]*model.CreditControlArgs, 10)
+		parts := oneOf(g.customers, []uint64{1, 2, 1<<33 - 1}, []uint64{1, 2, 1<<33 - 1, 1 << 33}, []uint64{0, 1, 2, 1 << 33})
+		for i := range requests {
+			requests[i] = &model.CreditControlArgs{Account: account, Kind: "update", Session: id, Number: uint32(i), Zone: oneOf(g.customers, "", "world")}
+			for range 1 + g.IntN(3) {
+				use := model.ServiceUse{
+					Group: 3 + g.Uint32N(2), Part: oneOf(g.customers, parts...),
+					Service: oneOf(g.customers, "voice", "voice", "voice", "data"), Used: g.Int64N(30) >> g.IntN(6), Want: oneOf[int64](g.customers, 0, 20, 20),
+				}
+				if i == 0 || g.IntN(4) == 0 {
+					use.Group, use.Part, use.Want = g.Uint32N(3), oneOf[uint64](g.customers, 0, 0, 0, 1), 20
+				}
+				requests[i].Services = append(requests[i].Services, use)
+				requests[i].Former = append(requests[i].Former, oneOf[uint32](g.customers, 0, 1, 1, 2, 3))
+			}
+			for entries := oneOf(g.customers, 0, 0, 0, 0, 64, 65); len(requests[i].Services) < entries; {
+				requests[i].Services = append(requests[i].Services, model.ServiceUse{Group: 9, Service: "sms"})
+			}
+			if i > 1 && g.IntN(4) == 0 {
+				requests[i-1], requests[i] = requests[i], requests[i-1]
+			}
+		}
+		requests[0].Kind = "initial"
+		for _, request := range requests {
+			r.request(request)
+			if g.IntN(4) == 0 { // the same number, which need not have the same entries
+				again := *request
+				again.Services = oneOf(g.customers, requests...).Services
+				r.request(&again)
+			}
+		}
+		r.now += int64(300 * time.Second)
+	}
+	// A plain case, to show that a service with no rating group finds the earlier gateway's grant.
+	id := g.Uint64()
+	r.request(
+		&model.CreditControlArgs{Account: account, Kind: "initial", Session: id, Services: []model.ServiceUse{{Group: 1, Service: "sms", Want: 1}}},
+		&model.CreditControlArgs{Account: account, Kind: "update", Session: id, Number: 1, Services: []model.ServiceUse{{Part: 1<<32 + 1, Service: "sms", Used: 1}}, Former: []uint32{1}},
+	)
+	answer, _ := r.callOnce(&model.AccountArgs{Account: account})
+	if a := answer.Reply.(*model.AccountReply); len(a.Sessions) > 0 && a.Sessions[len(a.Sessions)-1].ID == id && len(a.Reservations) == 0 {
+		r.seen["a grant of another group used up"]++
+	}
+}
+
+// alternate makes sessions that go through the gateways of both releases, each of which files a service in its own way.
+// The list of former groups may be too short or too long.
+func (r *recorder) alternate(number uint64) {
+	g, account := &r.gateway, strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e9}, &model.BuyArgs{Account: account, Offer: "text-month"})
+	for range 12 {
+		id, requests := g.Uint64(), make([]*model.CreditControlArgs, 14)
+		for i := range requests {
+			args := &model.CreditControlArgs{Account: account, Kind: "update", Session: id, Number: uint32(i), Zone: oneOf(g.customers, "", "world"), Kept: 300 * g.Uint32N(2)}
+			for range 1 + g.IntN(3) {
+				use := model.ServiceUse{Group: g.Uint32N(3), Service: oneOf(g.customers, "sms", "sms", "sms", "data"), Used: g.Int64N(40) >> g.IntN(4), Want: oneOf[int64](g.customers, 0, 20, 20)}
+				var former uint32
+				if usual := g.IntN(6) > 0; usual == (args.Kept > 0) {
+					use.Group, use.Part, former = oneOf(g.customers, 0, 0, 0, use.Group), 1<<32+uint64(use.Group), use.Group
+				} else if g.IntN(8) == 0 {
+					former = g.Uint32N(3)
+				}
+				args.Services, args.Former = append(args.Services, use), append(args.Former, former)
+			}
+			entries := len(args.Services)
+			args.Former = append(args.Former, make([]uint32, 300)...)[:oneOf(g.customers, entries, entries, entries, entries-1, entries+1, 300)]
+			for entries := oneOf(g.customers, 0, 0, 0, 0, 0, 0, 64, 65); len(args.Services) < entries; {
+				args.Services = append(args.Services, model.ServiceUse{Group: 9, Service: "voice"})
+			}
+			if requests[i] = args; i > 1 && g.IntN(4) == 0 {
+				requests[i-1], requests[i] = requests[i], requests[i-1]
+			}
+		}
+		requests[0].Kind = "initial"
+		for _, request := range requests {
+			r.now += int64(oneOf[time.Duration](g.customers, 0, 1, 1, 60) * time.Second)
+			r.request(request)
+		}
+		r.now += int64(300 * time.Second)
+	}
+}
+
+// undate makes requests with no date, and then dated ones around the ends of the time in which they may be copies of those.
+func (r *recorder) undate(number uint64) {
+	g, account := &r.gateway, strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e8})
+	for _, events := range []int{3, 17, 8, 17} {
+		id, start := g.Uint64(), r.now/int64(time.Second)
+		request := func(kind string, session uint64, number uint32, made int64, kept uint32) *model.CreditControlArgs {
+			return &model.CreditControlArgs{
+				Account: account, Kind: kind, Session: session, Number: number, Made: made, Kept: kept,
+				Services: []model.ServiceUse{{Service: "sms", Used: 1, Want: 1}},
+			}
+		}
+		refused := func(what string, args *model.CreditControlArgs) {
+			if answer, _ := r.callOnce(args); answer.Reason == "too_late" {
+				r.seen[what]++
+			}
+			r.call(&model.AccountArgs{Account: account})
+		}
+		r.request(request("initial", id, 70, 0, 0))
+		for i := range events {
+			r.request(request("event", id, uint32(i), 0, 7200))
+		}
+		for _, wait := range []time.Duration{179, 1, 119, 1, 1} {
+			r.now += int64(wait * time.Second)
+			for _, made := range []int64{start, start + 120, start + 121} {
+				refused("a doubtful report", request("update", g.Uint64(), 1, made, 7200))
+				refused("a doubtful report", request("update", id, 1, made, 7200))
+				refused("an event that may have run undated", request("event", g.Uint64(), 0, made, 7200))
+			}
+			r.request(request("event", id, uint32(events-1), start+300, 7200), request("update", id, 70, 0, 300))
+		}
+	}
+}
+
+// outrun makes sessions whose reports arrive about 64 numbers late, with and without dates, and around the end of their receipts.
+func (r *recorder) outrun(number uint64) {
+	g, account := &r.gateway, strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e8})
+	for range 6 {
+		id, start, kept := g.Uint64(), r.now/int64(time.Second), oneOf[uint32](g.customers, 300, 400)
+		request := func(kind string, number uint32) *model.CreditControlArgs {
+			return &model.CreditControlArgs{
+				Account: account, Kind: kind, Session: id, Number: number, Made: oneOf(g.customers, 0, start-1, start, start, start+1), Kept: kept,
+				Services: []model.ServiceUse{{Group: g.Uint32N(3), Service: "voice", Used: g.Int64N(30), Want: 20}},
+			}
+		}
+		r.request(request("initial", 0), request(oneOf(g.customers, "update", "termination"), 69))
+		for _, wait := range []time.Duration{0, 299, 1, 1, 99} {
+			r.now += int64(wait * time.Second)
+			for range 3 {
+				late := request(oneOf(g.customers, "update", "update", "update", "termination"), g.Uint32N(7))
+				if answer, _ := r.callOnce(late); answer.Outcome == model.OK && late.Number < 69-64 {
+					r.seen["a report overtaken by more than 64"]++
+				}
+				r.call(&model.AccountArgs{Account: account})
+			}
+		}
+	}
+}
+
+// rekeep makes events while kept rises and falls, and sends them again with other dates, or with none.
+func (r *recorder) rekeep(number uint64) {
+	g, account := &r.gateway, strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e8})
+	for _, kept := range []uint32{300, 7200, 100, 200, 600, 600, 7200} {
+		for range 40 {
+			r.now += int64(oneOf[time.Duration](g.customers, 0, 0, 1, 99, 100) * time.Second)
+			r.request(&model.CreditControlArgs{
+				Account: account, Kind: "event", Session: g.Uint64N(40), Kept: kept, Services: []model.ServiceUse{{Service: "sms", Want: 1}},
+				Made: oneOf[int64](g.customers, 0, 1, 1, 1, 1) * (r.now/int64(time.Second) - 100*(g.Int64N(20)>>g.IntN(4)) - g.Int64N(2)),
+			})
+		}
+	}
+	// An event as old as all 16 that are remembered comes just before its life ends, and just as it does.
+	for _, c := range []struct{ before, after, life uint32 }{{300, 7200, 300}, {100, 200, 200}, {600, 600, 600}} {
+		r.now += int64(time.Second)
+		made := r.now / int64(time.Second)
+		event := func(kept uint32) *model.CreditControlArgs {
+			return &model.CreditControlArgs{Account: account, Kind: "event", Session: g.Uint64(), Made: made, Kept: kept, Services: []model.ServiceUse{{Service: "sms", Want: 1}}}
+		}
+		for range 16 {
+			r.request(event(c.before))
+		}
+		for _, wait := range []uint32{c.life - 1, 1} {
+			r.now += int64(wait) * int64(time.Second)
+			r.request(event(c.after))
+		}
 	}
 }
 
@@ -228,7 +469,7 @@ func (g *gateway) continues(s *session, kind string) *model.CreditControlArgs {
 	if g.IntN(20) == 0 { // it is roaming now
 		_, s.zone, _ = g.use()
 	}
-	for _, u := range s.groups {
+	for i, u := range s.groups {
 		if g.IntN(8) == 0 && len(s.groups) < 16 {
 			continue
 		}
@@ -242,7 +483,7 @@ func (g *gateway) continues(s *session, kind string) *model.CreditControlArgs {
 		if g.IntN(400) == 0 {
 			u.Service = "fax"
 		}
-		args.Services = append(args.Services, u)
+		args.Services, args.Former = append(args.Services, u), append(args.Former, uint32(i+1)%4)
 	}
 	if g.rarely() {
 		args.Kind = oneOf(g.customers, "", "initial", "event", "Update")

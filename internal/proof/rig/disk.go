@@ -18,11 +18,9 @@ func (p *Process) Data() string { return filepath.Join(p.Dir, cluster.DataFolder
 // CopyDisk copies the disk as it is at one instant. A replica that runs is paused meanwhile.
 func (p *Process) CopyDisk(to string) error {
 	if p.Running() {
-		p.Signal(syscall.SIGSTOP)
 		defer p.Signal(syscall.SIGCONT)
-		// This returns once every thread has stopped, and so is outside any write.
-		if _, err := syscall.Wait4(p.life.Pid, nil, syscall.WUNTRACED, nil); err != nil {
-			return os.NewSyscallError("wait4", err)
+		if err := p.Freeze(); err != nil {
+			return err
 		}
 	}
 	return errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(p.Data())))

@@ -109,6 +109,13 @@ func (p *Process) Signal(s syscall.Signal) {
 	}
 }
 
+// Freeze sends SIGSTOP to a program that runs and is not frozen already. It returns once every thread has stopped, and so is outside any write.
+func (p *Process) Freeze() error {
+	p.Signal(syscall.SIGSTOP)
+	_, err := syscall.Wait4(p.life.Pid, nil, syscall.WUNTRACED, nil)
+	return os.NewSyscallError("wait4", err)
+}
+
 // Gone waits for the program to end, and reports whether it did so within the limit.
 func (p *Process) Gone(limit time.Duration) bool {
 	if p.life != nil {

@@ -5,11 +5,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 func (s *story) writeOff(l line) {
@@ -38,6 +40,12 @@ func (s *story) checkParted(h *host, _ line) {
 	}
 	if before := s.backups[h]; !slices.Equal(h.disk.entries, before.entries) || h.disk.meta != before.meta || h.disk.history.Began != before.history.Began {
 		s.fail("lost", "%s has changed its disk", h.name())
+	}
+}
+
+func (s *story) checkListsLost(h *host, _ line) {
+	if log := must(h.boot.replica.ReadLog(0, consensus.Position{})); log.Kept >= log.Commit {
+		s.fail("story", "%s says that the cluster has kept its log through batch %d", h.name(), log.Kept)
 	}
 }
 
@@ -172,7 +180,8 @@ func (w *world) mendHistories(all []*host) {
 		holders, alarmed := map[string]int{}, false
 		w.each(func(h *host) {
 			s := w.checkStatus(h)
-			if alarmed = alarmed || s.Parted && len(s.Alarms) > 0; !s.Blank && !s.Parted {
+			divided := s.Parted || w.twins && strings.Contains(s.Reason, "drew the same era")
+			if alarmed = alarmed || divided && len(s.Alarms) > 0; !s.Blank && !s.Parted {
 				holders[s.History]++
 			}
 		})
@@ -190,9 +199,34 @@ func (w *world) mendHistories(all []*host) {
 		if waiting == nil {
 			return
 		}
+		if w.lostWholeHistory() {
+			w.note("vouched again")
+			w.each(func(h *host) { _ = h.boot.replica.Vouch(false) }) // a blank disk refuses
+		}
 	}
 	if !refused {
 		w.fail("stuck", "%q", waiting)
 	}
 	w.note("needs a restore")
+}
+
+// lostWholeHistory reports whether every voter asks for an operator, and must: all have the term of an override, and every disk that had
+// a batch of it, or its founder's vote, has been replaced. See old-disks-begin-no-history.txt and override-cut-short-loses-its-founder.txt.
+func (w *world) lostWholeHistory() (lost bool) {
+	era := consensus.EraOf(w.machines[1].disk.Term)
+	for _, h := range w.machines[1:] {
+		holds := func(d image) bool {
+			last := d.base.Term
+			if n := len(d.entries); n > 0 {
+				last = d.entries[n-1].GetTerm()
+			}
+			return consensus.EraOf(last) == era || consensus.EraOf(d.Term) == era && d.Vote == uint64(h.voter)
+		}
+		asks := strings.Contains(w.checkStatus(h).Reason, "holds nothing of the history that the last override began")
+		if !asks || consensus.EraOf(h.disk.Term) != era || holds(h.disk) {
+			return false
+		}
+		lost = lost || slices.ContainsFunc(h.images, holds)
+	}
+	return lost
 }

@@ -19,6 +19,7 @@ const lastVersion = 6
 // Rules are the compiled versions of testdata/bank, shared by all runs.
 type Rules struct {
 	programs [lastVersion + 1]*sandbox.Program
+	level    int // the format level at which a run begins; 0 is the first
 }
 
 // BuildRules compiles the versions in the folder testdata.

@@ -14,6 +14,7 @@ import (
 	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/wire"
 )
 
 // These tests send what only someone would who has the key of a learner, of a removed voter,
@@ -38,6 +39,11 @@ func withThreeVoters(t *testing.T, opening []string, script func(s *story)) {
 
 // aloneAfterAPowerCut leaves r1 waiting for the others. The learner r4 is down.
 var aloneAfterAPowerCut = []string{"admit via r1", `until r4 say "serving"`, "pay 3", "wait 1s", "crash all", "start r1", "wait 1s"}
+
+// signed has an opening begin at the format level from which operators sign changes of voters.
+func signed(opening ...string) []string {
+	return append([]string{"raise-to 3", "wait 100ms"}, opening...)
+}
 
 // forge has a host hear from keys that claim to serve in a history. Their list is its own, with each of them, and without the removed voters.
 func (s *story) forge(h *host, keys []string, history consensus.History, removed ...int) {
@@ -99,6 +105,74 @@ func TestAVoterThatStandInsRemoveFromAnotherHistoryHalts(t *testing.T) {
 }
 
 func TestTwoKeysThatNeverVotedCannotRemoveAVoter(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, signed(aloneAfterAPowerCut...), func(s *story) {
+		r1 := s.machines[1]
+		s.runFor(2 * time.Second) // by when it would heed an order
+		if s.forge(r1, []string{"r4", "stranger"}, consensus.History{}, 1); r1.disk.removed {
+			t.Error("r1 has stopped for good")
+		}
+	})
+}
+
+func TestAStrangersKeyCannotLead(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, signed(aloneAfterAPowerCut...), func(s *story) {
+		s.forge(s.machines[1], []string{"stranger"}, consensus.History{})
+		s.mustNotFollow(t, s.machines[1], 5)
+	})
+}
+
+func TestARemovedVotersKeyCannotLeadAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, []string{"remove r3 via r1", "settled 2", "crash r2", "wipe r1"}, func(s *story) { s.mustNotFollow(t, s.machines[1], 3) })
+}
+
+func TestALearnersKeyHasNoOperatorsRights(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, signed("admit via r1", `until r4 say "serving"`), func(s *story) {
+		revoke := machine.Command{Kind: machine.Revoke, By: "nobody", Name: "operator"}
+		s.machines[4].boot.replica.Submit(revoke.Append(nil), func(machine.Receipt, error) {})
+		s.censor = func(p *replica.Packet) bool { // a thief need not run our code
+			if p.From == 4 {
+				p.Parcels = wire.Parcels{Term: p.Term, Data: wire.AppendParcel(nil, p.FromBoot, 1000, wire.AppendSized(nil, revoke.Append(nil)))}
+			}
+			return true
+		}
+		s.runFor(time.Second)
+		if _, revoked := s.machines[1].boot.replica.Catalog().Revoked["operator"]; revoked {
+			t.Error("a learner's key has revoked the operator")
+		}
+	})
+}
+
+// A leader can order anything.
+func TestALearnersKeyCannotLead(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, signed(aloneAfterAPowerCut...), func(s *story) {
+		s.forge(s.machines[1], []string{"r4"}, consensus.History{})
+		s.mustNotFollow(t, s.machines[1], 4)
+	})
+}
+
+func TestARemovedVotersKeyCannotLeadAnOldDisk(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "r1 takes r3 for its leader") {
+		return
+	}
+	withThreeVoters(t, signed("back-up r1", "remove r3 via r1", "settled 2", "crash r2", "roll-back r1"), func(s *story) { s.mustNotFollow(t, s.machines[1], 3) })
+}
+
+func TestAStrangersKeyCannotLeadAtLevel2(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "r1 takes stranger for its leader") {
+		return
+	}
+	withThreeVoters(t, aloneAfterAPowerCut, func(s *story) {
+		s.forge(s.machines[1], []string{"stranger"}, consensus.History{})
+		s.mustNotFollow(t, s.machines[1], 5)
+	})
+}
+
+func TestTwoKeysThatNeverVotedCannotRemoveAVoterAtLevel2(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "r1 has stopped for good") {
 		return
 	}
@@ -110,24 +184,7 @@ func TestTwoKeysThatNeverVotedCannotRemoveAVoter(t *testing.T) {
 	})
 }
 
-func TestAStrangersKeyCannotLead(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "r1 takes stranger for its leader") {
-		return
-	}
-	withThreeVoters(t, aloneAfterAPowerCut, func(s *story) {
-		s.forge(s.machines[1], []string{"stranger"}, consensus.History{})
-		s.mustNotFollow(t, s.machines[1], 5)
-	})
-}
-
-func TestARemovedVotersKeyCannotLeadAnEmptyDisk(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "r1 takes r3 for its leader") {
-		return
-	}
-	withThreeVoters(t, []string{"remove r3 via r1", "settled 2", "crash r2", "wipe r1"}, func(s *story) { s.mustNotFollow(t, s.machines[1], 3) })
-}
-
-func TestALearnersKeyHasNoOperatorsRights(t *testing.T) {
+func TestALearnersKeyHasNoOperatorsRightsAtLevel2(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "a learner's key has revoked the operator") {
 		return
 	}
@@ -143,9 +200,7 @@ func TestALearnersKeyHasNoOperatorsRights(t *testing.T) {
 
 // An observer is down while every voter that it knows is replaced.
 func TestAnObserverThatKnowsOnlyRemovedVotersFindsTheCluster(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the observer never finds the cluster") {
-		return
-	}
+	t.Parallel()
 	withThreeVoters(t, []string{"observers 1"}, func(s *story) {
 		o := s.observers[0]
 		o.crash()

@@ -18,12 +18,20 @@ import (
 type changes struct {
 	founders    cluster.File
 	memberships []consensus.Set // all that an operator has asked for
-	tends       bool            // the operator stops a voter that is outlived
 }
 
 // RunChanges is Run with an operator who keeps adding and removing voters, heedless of the storm.
 // Disks go old as far as rule 16 allows, and a removed voter may return on one that knows nothing of its removal.
 func RunChanges(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
+	return runChanges(rules, seed, release.ChangingVoters, trace)
+}
+
+// RunSignedChanges is RunChanges at the format level from which the operator signs them.
+func RunSignedChanges(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
+	return runChanges(rules, seed, release.Mended, trace)
+}
+
+func runChanges(rules *Rules, seed uint64, level uint32, trace io.Writer) (Stats, error) {
 	rng := rand.New(rand.NewPCG(seed, 2))
 	least := 1 + rng.IntN(5)
 	w := newWorld(rules, rng, least+rng.IntN(3), trace)
@@ -31,8 +39,7 @@ func RunChanges(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
 	sizes.Away = pick(w, 0, 300*time.Millisecond)
 	return w.stats, w.play(sizes, func() {
 		w.weather = fairWeather
-		w.allowChanges()
-		w.tends = true
+		w.allowChangesAt(level)
 		w.brewStorm()
 		w.spares = pick(w, 0, .5)
 		w.keepStriking(pick(w, 30*time.Millisecond, 200*time.Millisecond), func() { w.changeAtRandom(least, least+2) })
@@ -48,17 +55,24 @@ func RunChanges(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
 // wrong clocks, wrong results, old hosts and damaged snapshots.
 func (w *world) fixedVoters() bool { return w.memberships == nil }
 
-// allowChanges raises the format level, and from then on plays the transport's part in telling who the voters are.
-func (w *world) allowChanges() {
+func (w *world) allowChanges() { w.allowChangesAt(release.ChangingVoters) }
+
+// allowChangesAt raises the format level, and from then on plays the transport's part in telling who the voters are.
+func (w *world) allowChangesAt(level uint32) {
 	if !w.fixedVoters() {
 		return
 	}
 	w.founders, w.memberships = w.file, []consensus.Set{votersOf(w.file.Voters())}
-	w.issue(&request{Command: machine.Command{Kind: machine.RaiseLevel, Level: release.ChangingVoters}}, false, func() {})
+	if w.rules.level < int(level) {
+		w.issue(&request{Command: machine.Command{Kind: machine.RaiseLevel, Level: level}}, false, func() {})
+	}
 	w.settle("before the first change of voters")
 	w.every(20*time.Millisecond, func() {
 		w.each(w.shakeHands)
 		w.each(w.followFile)
+		for _, o := range w.observers {
+			w.each(func(h *host) { w.sight(h, o) })
+		}
 	})
 }
 
@@ -71,8 +85,23 @@ func (w *world) shakeHands(h *host) {
 	caller, called := h.boot, other.boot
 	greeting, verdict := caller.replica.Book.Word(), called.replica.Book.Word()
 	if h.knows(other.voter) || greeting.Serves != nil && caller.replica.File.Removed(other.who.Name) {
+		called.replica.Book.Observers.Hear(caller.replica.Book.Observers.All())
 		called.on(0, func() { called.replica.Book.Hear(h.who.Name, cluster.Word{Voters: greeting.Voters}) })
 		caller.on(0, func() { caller.replica.Book.Hear(other.who.Name, verdict) })
+	}
+}
+
+// sight has the voter that feeds an observer note its address, and one that has it call there once the founders have gone.
+func (w *world) sight(h, observer *host) {
+	if h.boot == nil || observer.boot == nil || w.isCut(h.voter, observer.home) || w.isCut(observer.home, h.voter) {
+		return
+	}
+	book, called, name := h.boot.replica.Book, observer.boot, observer.who.Name
+	if line := called.replica.Status().FedBy; len(line) > 0 && line[0] == h.who.Name {
+		book.Observers.See(name, name+":2")
+	}
+	if word := book.Word(); word.Serves != nil && book.Own().FoundersGone() && book.Observers.All()[name] != "" {
+		called.on(0, func() { called.replica.Book.Hear(h.who.Name, cluster.Word{Voters: word.Voters}) })
 	}
 }
 
@@ -91,7 +120,8 @@ func (w *world) followFile(h *host) {
 		return
 	}
 	list := h.boot.replica.File.Voters()
-	if h.disk.voters = list; h.boot.replica.Removed() || w.tends && !w.stormy && w.outlived(h) {
+	h.disk.voters, h.disk.signed, h.disk.orders = list, h.boot.replica.File.Signed, h.boot.replica.File.Orders
+	if h.boot.replica.Removed() {
 		w.note("stopped, being removed", h.voter)
 		h.disk.removed = true
 		h.stop()
@@ -100,20 +130,11 @@ func (w *world) followFile(h *host) {
 	for w.file = w.file.Following(list); len(w.machines) <= len(w.file.Replicas); {
 		voter := len(w.machines)
 		blank := image{blank: true}
-		joined := &host{w: w, voter: voter, home: voter, who: w.file.Voter(voter), told: w.file.Voters(), disk: blank, images: []image{blank}, sizes: h.sizes}
+		joined := &host{w: w, voter: voter, home: voter, who: w.file.Voter(voter), told: w.file.Voters(), toldSigned: h.disk.signed, disk: blank, images: []image{blank}, sizes: h.sizes}
 		w.machines, w.cut, w.byName[joined.who.Name] = append(w.machines, joined), append(w.cut, w.cut[0]), joined
 		w.note("newcomer", voter)
 		joined.start()
 	}
-}
-
-// outlived reports whether a host has been told of its removal by a cluster that has become too small to convince it. The operator stops it.
-func (w *world) outlived(h *host) bool {
-	r := h.boot.replica
-	others := slices.DeleteFunc(r.File.Present(), func(m cluster.Replica) bool { return m.Name == h.who.Name || m.Stage == voters.Learner })
-	left := slices.DeleteFunc(slices.Clone(others), func(m cluster.Replica) bool { return w.file.Removed(m.Name) })
-	tooFew := len(left) <= len(others)/2 && len(w.file.Present()) <= max(len(others)/2, 1)
-	return w.file.Removed(h.who.Name) && tooFew && r.Book.Disowning(h.who.Name) != nil
 }
 
 // ownFile returns the cluster file that a host starts with.
@@ -121,7 +142,9 @@ func (h *host) ownFile() cluster.File {
 	if h.w.fixedVoters() {
 		return h.w.file
 	}
-	return h.w.founders.Following(h.told).Following(h.disk.voters)
+	f := h.w.founders.Following(h.told).Following(h.disk.voters)
+	f.Signed, f.Orders = h.toldSigned || h.disk.signed, h.disk.orders
+	return f
 }
 
 func votersOf(l voters.List) (set consensus.Set) {
@@ -167,6 +190,9 @@ func (w *world) change(b *boot, step voters.Step, voter int) bool {
 	}
 	if !slices.Contains(w.memberships, votersOf(next)) {
 		w.memberships = append(w.memberships, votersOf(next))
+	}
+	if c := b.replica.Catalog(); step != voters.Admit && c != nil && c.Level >= release.Mended {
+		next = next.Ordered(voters.Order{Step: step, Name: name, Era: b.replica.File.Era})
 	}
 	command := machine.Command{Kind: machine.SetVoters, Voters: next}
 	b.on(0, func() {

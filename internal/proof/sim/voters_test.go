@@ -8,6 +8,8 @@ import (
 
 func TestChangesOfVoters(t *testing.T) { search(t, RunChanges) }
 
+func TestSignedChangesOfVoters(t *testing.T) { search(t, RunSignedChanges) }
+
 // changeVoter is a story's admit, promote or remove. The line's last host takes the command, which is sent once.
 func changeVoter(step voters.Step) func(*story, line) {
 	return func(s *story, l line) {

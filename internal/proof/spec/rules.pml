@@ -60,6 +60,7 @@ typedef Voter {
 	Disk disk;
 	bit unproven;
 	bit old;        /* its disk counts toward the minority, until it has caught up */
+	bit moved;      /* rule 18: its disk was last proven on its other machine */
 	bit leads;
 	bit founder;    /* this boot was running when the new era was drawn */
 	byte campaign;  /* the one that this boot is running */
@@ -197,13 +198,13 @@ inline weigh(who, n) {
 
 /*
  * A vouched boot counts as proven in the first term of the new era, if it could have voted in that
- * term, early or late. The operator vouches for every disk that is not old, and with MISTAKEN for all,
- * but by rule 18 never for a voter that has left a witness on another machine.
+ * term, early or late. The operator vouches for every disk that is not old, and with MISTAKEN for all.
+ * By rule 18 a disk that has moved refuses, unless the witness that it left is gone. An old disk cannot know.
  */
 #ifdef NO_18
 #define NoOtherWitness(who) true
 #else
-#define NoOtherWitness(who) (v[who].elsewhere.commit == 0)
+#define NoOtherWitness(who) (v[who].elsewhere.commit == 0 || !v[who].moved && !v[who].old)
 #endif
 #ifdef MISTAKEN
 #define Vouched(who) NoOtherWitness(who)
@@ -249,7 +250,7 @@ inline learn(who) {
 	:: else
 	fi;
 	if
-	:: path[v[who].disk.log] & known[v[who].disk.term] & v[who].named -> v[who].unproven = false; v[who].claim = 0; v[who].named = 0
+	:: path[v[who].disk.log] & known[v[who].disk.term] & v[who].named -> v[who].unproven = false; v[who].moved = false; v[who].claim = 0; v[who].named = 0
 	:: else
 	fi
 }

@@ -43,7 +43,10 @@ inline shutDown(who, how) {
 	:: how == RESTART -> witness(who, found)
 	:: how == MOVE ->
 		copyDisk(found.saved, v[who].elsewhere.saved); found.commit = v[who].elsewhere.commit;
-		witness(who, v[who].elsewhere)
+		witness(who, v[who].elsewhere);
+#if defined(VOUCH) || defined(OVERRIDDEN)
+		v[who].moved = !v[who].moved
+#endif
 	fi
 }
 

@@ -40,7 +40,20 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
+// noteSources lists every folder of the repository. The go command notices, and so drops its
+// cached result when one changes. It cannot see what the programs and the rules are built from.
+func noteSources() {
+	top, _ := root() // setUp reports any trouble
+	filepath.WalkDir(top, func(_ string, entry os.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && entry.Name() == ".git" {
+			return filepath.SkipDir
+		}
+		return nil
+	})
+}
+
 var buildPrograms = sync.OnceValue(func() error {
+	noteSources()
 	for name, tags := range map[string]string{"rulebook": "", "rulebook-faults": "faults"} {
 		build := exec.Command("go", "build", "-tags", tags, "-o", filepath.Join(bin, name), "example.com/rulebook/cmd/rulebook")
 		if output, err := build.CombinedOutput(); err != nil {

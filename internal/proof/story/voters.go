@@ -3,6 +3,7 @@ package story
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +16,8 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/examples/lanterna/model"
 )
+
+var longestWait = flag.Duration("longest-wait", Patience, "fail if a call waits longer than this; on a quiet machine, try 1s")
 
 // topUp is one answer that a ledger got.
 type topUp struct {
@@ -35,8 +38,6 @@ func ledger(ts *testscript.TestScript, _ bool, args []string) {
 	c, err := client.New(config)
 	ts.Check(err)
 	ts.Defer(c.Close)
-	longest, err := time.ParseDuration(cmp.Or(ts.Getenv("LONGEST_WAIT"), Patience.String()))
-	ts.Check(err)
 	accounts, gap := make([]string, 16), time.Second/time.Duration(number(ts, args[3]))
 	for i := range accounts {
 		accounts[i] = fmt.Sprint(args[0], "-", i)
@@ -74,7 +75,7 @@ func ledger(ts *testscript.TestScript, _ bool, args []string) {
 			return 0, failure
 		}
 		total, waited, err := checkLedger(answers)
-		if ts.Logf("the longest wait was %v", waited.Round(time.Millisecond)); err == nil && waited > longest {
+		if ts.Logf("the longest wait was %v", waited.Round(time.Millisecond)); err == nil && waited > *longestWait {
 			err = fmt.Errorf("a call waited %v", waited)
 		}
 		return total, cmp.Or(err, holds(c, accounts, total))

@@ -21,6 +21,8 @@ type Stored struct {
 	Found  bool
 	Layout uint32
 	Value  []byte
+	// Spoilt says that this replica's memory is damaged there, so that it cannot tell.
+	Spoilt bool
 }
 
 type peeked struct {
@@ -38,8 +40,8 @@ func (a *Applier) Forget(p *Peek) {
 
 func peekAt(m *machine.Machine, peeks []*Peek) (all []peeked) {
 	for _, p := range peeks {
-		value, layout, found := m.Peek(p.Key)
-		all = append(all, peeked{p, Stored{m.Index(), found, layout, bytes.Clone(value)}})
+		value, layout, found, err := m.PeekChecked(p.Key)
+		all = append(all, peeked{p, Stored{m.Index(), found, layout, bytes.Clone(value), err != nil}})
 	}
 	return all
 }

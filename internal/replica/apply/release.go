@@ -49,7 +49,9 @@ func (a *Applier) show(b *Batch) {
 	}
 	a.shown = *b
 	_, a.shownBy = a.tally.Released()
-	a.shownIn.Store(uint64(consensus.EraOf(a.shownBy)))
+	if mark := a.cfg.Log.History().Mark(consensus.EraOf(a.shownBy)); mark != a.ShownIn() {
+		a.shownIn.Store(new(mark))
+	}
 	a.catalog.Store(b.Catalog)
 	a.index.Store(b.Command)
 	if n := len(a.checkpoints); n == 0 || a.checkpoints[n-1] != b.Checkpoint {
@@ -78,5 +80,10 @@ func (a *Applier) Catalog() *machine.Catalog { return a.catalog.Load() }
 // Index returns that of the last command in Shown. Any goroutine may call it.
 func (a *Applier) Index() uint64 { return a.index.Load() }
 
-// ShownIn returns the era of ShownBy, whose history holds Shown. Any goroutine may call it.
-func (a *Applier) ShownIn() consensus.Era { return consensus.Era(a.shownIn.Load()) }
+// ShownIn returns the mark of the era of ShownBy, whose history holds Shown. Any goroutine may call it.
+func (a *Applier) ShownIn() consensus.Mark {
+	if mark := a.shownIn.Load(); mark != nil {
+		return *mark
+	}
+	return consensus.Mark{}
+}

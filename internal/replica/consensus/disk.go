@@ -36,6 +36,8 @@ type Saved struct {
 	Rolls []PackedRoll
 	// Witness is the one in the machine's memory, or nil if this machine keeps none.
 	Witness *Witness
+	// LeftWitness names the machine on which the disk was last proven, if that may not be this one (rule 18).
+	LeftWitness string
 	// Base is the position just before the first batch kept.
 	Base Position
 	// Terms holds, for each term in the log, its first batch after Base.

@@ -28,6 +28,15 @@ func (n *Node) Doubt() *Doubt {
 	return n.cfg.Saved.Doubt
 }
 
+// LeftWitness names another machine on which a witness of this voter may still count, or is empty (rule 18).
+// The roll that proves this boot retires that witness. An override cannot, since the voters that miss it never see its roll.
+func (n *Node) LeftWitness() string {
+	if n.Standing() == Proven {
+		return ""
+	}
+	return n.cfg.Saved.LeftWitness
+}
+
 // checkVouchable says why an operator's word for this disk cannot be taken, if it cannot.
 func (n *Node) checkVouchable(acceptLoss bool) error {
 	switch doubt := n.Doubt(); {
@@ -35,6 +44,9 @@ func (n *Node) checkVouchable(acceptLoss bool) error {
 		return errors.New("its disk was found empty, so there is nothing to vouch for")
 	case doubt != nil && !acceptLoss:
 		return fmt.Errorf("%s. That may lose answered commands, and the loss was not accepted", doubt.Cause)
+	case n.LeftWitness() != "" && !acceptLoss:
+		return fmt.Errorf("it may have left a witness on %s, with which the missing voters could carry on the old history. "+
+			"Reboot that machine, or delete /dev/shm/rulebook-* there, and then use force", n.LeftWitness())
 	}
 	return nil
 }
@@ -51,7 +63,7 @@ func (n *Node) resumeFromSnapshot() {
 		if !n.join(h, n.log.position(n.hard.Commit)) {
 			return
 		}
-		n.save(Write{History: &h})
+		n.save(Write{History: new(n.history)})
 	}
 	_ = n.raft.Step(&raftpb.Message{ // neither this nor the next can fail
 		Type: raftpb.MsgSnap.Enum(), From: new(uint64(n.cfg.Self)),

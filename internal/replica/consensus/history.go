@@ -12,9 +12,15 @@ package consensus
 //  4. A proven majority ignores a voter of another history whose era is higher. That
 //     voter parts, since a later override has left its history behind. If it has known no leader
 //     of that era, it forgets the era instead, and begins a new boot as if on an old disk.
+//     While it has a leader, it also ignores a vouched voter of its own history, whose override has come to nothing.
+//     A proven voter that drew an era for a vouch passes for vouched there, until the era has a batch.
+//     A founder forgets such an era only if it hears that no voter has it. Otherwise it has the majority take it.
+//     A majority never takes an era from a learner.
 //  5. After a power cut nobody is proven. So while its own history may have a majority, a voter
 //     also takes no campaign and no term from a rival: a higher history that did not come after
 //     its own, and whose leader would make it part.
+//  6. Should two histories draw the same era all the same, they are twins (twins.go). A voter takes
+//     nothing from a twin of its history, and parts if a majority of the voters follows one.
 //
 // journal/histories.md has the designs that were rejected.
 
@@ -55,7 +61,7 @@ func (e Era) firstTerm() uint64 { return uint64(e) << electionBits }
 // Bootstrapped places a cluster's first state in an era that follows from a nonce. So a cluster
 // that is given its first state twice has two histories, whose disks do not mix.
 func (m SnapshotMeta) Bootstrapped(nonce uint64) (SnapshotMeta, History) {
-	h := History{Began: Era(0).above(nonce, false).firstTerm() + 1}
+	h := History{Began: Era(0).above(nonce, false).firstTerm() + 1}.marked(nonce, m.Level)
 	m.Position, m.Decided, m.History = Position{h.Began, 1}, h.Began, h.Pack()
 	return m, h
 }
@@ -80,6 +86,8 @@ type History struct {
 	// Began is the term of the leader that drew it up.
 	Began uint64 `json:"began"`
 	Kept  []Span `json:"kept"`
+	// Marks are those of all the eras that the replica has heard of.
+	Marks []Mark `json:"marks,omitempty"`
 }
 
 // Span is the batches of the terms from FirstTerm to Last.Term, as far as Last.Index.
@@ -98,8 +106,7 @@ func (h History) Keeps(p Position) bool {
 
 // follows reports whether the history came after another, by way of any others.
 func (h History) follows(other History) bool {
-	return slices.ContainsFunc(h.Kept, func(s Span) bool { return EraOf(s.FirstTerm) == EraOf(other.Began) }) &&
-		EraOf(h.Began) != EraOf(other.Began)
+	return h.restsOn(EraOf(other.Began)) && EraOf(h.Began) != EraOf(other.Began)
 }
 
 // doubtedSince reports whether an override after the given term accepted a disk in doubt.
@@ -119,14 +126,17 @@ func (h History) branch(term uint64, l *log, commit uint64) History {
 			kept = append(kept, Span{last.Term, last})
 		}
 	}
-	return History{term, kept}
+	return History{term, kept, h.Marks}
 }
 
-// Append appends the history's encoding to b.
+// Append appends the history's encoding to b. A mark takes the form of a span that ends in term 0, and so keeps nothing.
 func (h History) Append(b []byte) []byte {
-	b = binary.AppendUvarint(binary.AppendUvarint(b, h.Began), uint64(len(h.Kept)))
+	b = binary.AppendUvarint(binary.AppendUvarint(b, h.Began), uint64(len(h.Kept)+len(h.Marks)))
 	for _, s := range h.Kept {
 		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, s.FirstTerm), s.Last.Term), s.Last.Index)
+	}
+	for _, m := range h.Marks {
+		b = binary.AppendUvarint(append(binary.AppendUvarint(b, uint64(m.Era)), 0), m.Nonce)
 	}
 	return b
 }
@@ -141,7 +151,11 @@ func ParseHistory(b []byte) (h History, rest []byte, ok bool) {
 	}
 	h.Began = number()
 	for count := number(); count > 0 && ok; count-- {
-		h.Kept = append(h.Kept, Span{number(), Position{number(), number()}})
+		if s := (Span{number(), Position{number(), number()}}); s.FirstTerm > 0 && s.Last.Term == 0 {
+			h.Marks = append(h.Marks, Mark{Era(s.FirstTerm), s.Last.Index})
+		} else {
+			h.Kept = append(h.Kept, s)
+		}
 	}
 	return h, b, ok
 }
@@ -151,7 +165,7 @@ type PackedHistory string
 
 // Pack returns the history as text.
 func (h History) Pack() PackedHistory {
-	if h.Began == 0 {
+	if h.Began == 0 && h.Marks == nil {
 		return ""
 	}
 	return PackedHistory(hex.EncodeToString(h.Append(nil)))
@@ -172,6 +186,7 @@ type lineage struct {
 	writer  History // that of the snapshot on the disk
 	parted  *History
 	outcast int // ticks; see checkOutcast
+	twins   Set // the voters whose last packets came from a twin
 }
 
 // History returns the history that this replica follows.
@@ -182,10 +197,11 @@ func (l *lineage) Parted() *History { return l.parted }
 
 // join is rule 3, given the batches that must have been kept.
 func (l *lineage) join(h History, needed ...Position) bool {
-	if slices.ContainsFunc(needed, func(p Position) bool { return !h.Keeps(p) }) {
+	if Twins(l.history, h) || slices.ContainsFunc(needed, func(p Position) bool { return !h.Keeps(p) }) {
 		l.parted = &h
 		return false
 	}
+	h.Marks = l.history.with(h.Marks...).Marks
 	l.history = h
 	return true
 }
@@ -196,10 +212,12 @@ func (n *Node) admits(p Packet) bool {
 	switch {
 	case n.parted != nil:
 		return false
-	case p.History.Began == n.history.Began:
+	case p.History.Began == n.history.Began && (n.leader == 0 || !p.Standing.onOperatorsWord()):
 		return true
 	case EraOf(term) > era && n.provenMajorityIn(era):
 		return false
+	case p.History.Began == n.history.Began:
+		return true
 	case !fromLeader(p.Raft):
 		return !n.Shuns(p.From)
 	case term < n.hard.Term:
@@ -215,7 +233,7 @@ func (n *Node) admits(p Packet) bool {
 		return false
 	}
 	n.dropEnd()
-	n.save(Write{History: &p.History})
+	n.save(Write{History: new(n.history)})
 	return true
 }
 
@@ -224,7 +242,7 @@ func (n *Node) admits(p Packet) bool {
 func (n *Node) Shuns(voter int) bool {
 	p := &n.peers[voter]
 	higher := EraOf(p.term) > EraOf(n.hard.Term) || EraOf(p.history.Began) > EraOf(n.history.Began)
-	if !higher || n.Standing() == Vouched || n.Standing() == Doubted {
+	if !higher || n.Standing().onOperatorsWord() {
 		return false
 	}
 	return p.history.Began != n.history.Began && !p.history.follows(n.history) && !p.history.Keeps(n.lastFinal()) && n.mayHaveMajority()
@@ -245,7 +263,8 @@ func (n *Node) mayHaveMajority() bool {
 // It takes the history of a voter that serves.
 func (n *Node) Meet(packed PackedHistory) {
 	h := packed.unpack()
-	if n.parted == nil && !h.Keeps(n.lastFinal()) && !n.history.follows(h) && !n.provenMajorityIn(EraOf(n.hard.Term)) {
+	contradicts := Twins(n.history, h) || !h.Keeps(n.lastFinal()) && !n.history.follows(h)
+	if n.parted == nil && contradicts && !n.provenMajorityIn(EraOf(n.hard.Term)) {
 		n.parted = &h
 	}
 }
@@ -274,10 +293,16 @@ func (l *lineage) checkKept(p Position) bool {
 	return EraOf(p.Term) > EraOf(l.history.Began) || l.join(l.history, p)
 }
 
-// checkWriter parts if the snapshot comes from a higher history, which lacks the log's last final batch. That log would
+// setWriter takes the snapshot's marks too, since the log may have been lost with its own.
+func (l *lineage) setWriter(packed PackedHistory) {
+	l.writer = packed.unpack()
+	l.history = l.history.with(l.writer.Marks...)
+}
+
+// checkWriter parts if the snapshot comes from a twin, or from a higher history which lacks the log's last final batch. That log would
 // otherwise be replayed on it. Such a snapshot may only be ahead of the log, or be a rival's, so this runs as the log grows.
 func (l *lineage) checkWriter(final Position) {
-	if EraOf(l.writer.Began) > EraOf(l.history.Began) && !l.writer.Keeps(final) {
+	if Twins(l.history, l.writer) || EraOf(l.writer.Began) > EraOf(l.history.Began) && !l.writer.Keeps(final) {
 		l.parted = new(l.writer)
 	}
 }
@@ -304,15 +329,23 @@ func (n *Node) provenMajorityIn(era Era) bool {
 // checkOutcast is the second half of rule 4.
 func (n *Node) checkOutcast() {
 	era := EraOf(n.hard.Term)
-	at := slices.IndexFunc(n.peers, func(p peer) bool {
-		return p.history.Began != n.history.Began && EraOf(p.term) < era && n.provenMajorityIn(EraOf(p.term))
+	voters := make([]peer, 0, 8) // a learner's word on the term and the history is not taken
+	for id := range n.Voters().All() {
+		if id != n.cfg.Self {
+			voters = append(voters, n.peers[id])
+		}
+	}
+	at := slices.IndexFunc(voters, func(p peer) bool {
+		ignored := p.history.Began != n.history.Began || n.Standing().onOperatorsWord() || n.vouchedInVain() || n.learning()
+		return ignored && EraOf(p.term) < era && n.provenMajorityIn(EraOf(p.term))
 	})
-	if at < 0 {
+	// Nobody can have ignored an era that its founder has yet to save: see spreadsEra.
+	if at < 0 || n.foundedInVain() && len(n.writes) > 0 {
 		n.outcast = 0
 		return
 	}
-	theirs := n.peers[at]
-	for _, p := range n.peers { // the first may be a laggard
+	theirs := voters[at]
+	for _, p := range voters { // the first may be a laggard
 		if EraOf(p.term) == EraOf(theirs.term) {
 			theirs.term = max(theirs.term, p.term)
 		}
@@ -321,9 +354,22 @@ func (n *Node) checkOutcast() {
 	case n.outcast <= outcastTicks:
 	case max(n.history.Began, n.log.position(n.log.last).Term, n.snapshot.Term, n.snapshot.Decided) > theirs.term:
 		n.parted = &theirs.history
+	case n.foundedInVain() && theirs.history.Began == n.history.Began && !n.hearsAllUpTo(EraOf(theirs.term)):
+		// Another voter may bring this era back after a power cut, when only its founder can own up to it.
 	case len(n.writes) == 0:
 		n.startOver(theirs.term)
 	}
+}
+
+// hearsAllUpTo reports whether every other voter has lately been heard, with no term above the given era.
+// A learner, which has no other way back, leaves out one that has been removed: it will never be heard, and can bring no era back.
+func (n *Node) hearsAllUpTo(era Era) bool {
+	for id := range n.Voters().All() {
+		if id != n.cfg.Self && (n.lately(id).Standing == Absent || EraOf(n.peers[id].term) > era) && !(n.learning() && n.cfg.Removed(id)) {
+			return false
+		}
+	}
+	return true
 }
 
 // startOver goes back to a lower term. That forgets promises, as an old disk does, so it takes a new boot with a void witness.
@@ -333,7 +379,7 @@ func (n *Node) startOver(term uint64) {
 	cfg.Boot = cfg.Rand.Uint64() | 1
 	cfg.Saved = Saved{
 		HardState: HardState{Term: term, Commit: n.hard.Commit}, Blank: cfg.Saved.Blank && n.Standing() != Proven, Doubt: n.Doubt(),
-		History: n.history, Rolls: n.rolls.pack(), Base: n.log.base, Terms: n.log.terms, Last: n.log.last,
+		History: n.history, Rolls: n.rolls.pack(), Base: n.log.base, Terms: n.log.terms, Last: n.log.last, LeftWitness: n.LeftWitness(),
 	}
 	if n.cfg.Saved.Witness != nil {
 		cfg.Saved.Witness = &Witness{}
@@ -346,8 +392,9 @@ func (n *Node) startOver(term uint64) {
 // Meet takes the history of a replica that offers to feed this observer, from a voter that
 // serves. It reports whether the observer may take batches from it.
 func (f *Follower) Meet(h History) bool {
-	if f.parted == nil && h.Began != f.history.Began && !f.history.follows(h) && f.join(h, f.log.position(f.log.last)) {
-		f.save(Write{History: &h})
+	differs := Twins(f.history, h) || h.Began != f.history.Began && !f.history.follows(h)
+	if f.parted == nil && differs && f.join(h, f.log.position(f.log.last)) {
+		f.save(Write{History: new(f.history)})
 	}
 	return f.parted == nil && h.Began == f.history.Began
 }

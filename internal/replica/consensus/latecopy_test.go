@@ -38,7 +38,7 @@ func TestASnapshotThatContradictsTheLogPartsTheReplica(t *testing.T) {
 // A snapshot of a higher era may only be ahead of the log. If it is a rival's, the log's next final batch shows that.
 func TestARivalsSnapshotPartsTheReplicaOnceItsLogGoesOn(t *testing.T) {
 	kept := []Span{{Last: Position{2, 5}}}
-	ours, rival := History{Era(0).above(1, false).firstTerm() + 3, kept}, History{Era(0).above(2, false).firstTerm() + 3, kept}
+	ours, rival := History{Began: Era(0).above(1, false).firstTerm() + 3, Kept: kept}, History{Began: Era(0).above(2, false).firstTerm() + 3, Kept: kept}
 	snapshot := SnapshotMeta{Position: Position{rival.Began, 6}, Decided: rival.Began, History: rival.Pack()}
 	cfg := Config{
 		Self: 1, Voters: 3, Boot: 1, Log: slog.New(slog.DiscardHandler), Name: strconv.Itoa, Send: func(Packet) {}, Released: func() Position { return Position{} },

@@ -53,6 +53,8 @@ type Report struct {
 
 	Endings []uint64 `json:",omitempty"` // the boots that it knows to have ended
 
+	MayNotLead consensus.Set `json:",omitempty"` // the members that it would not follow. Releases before 1.2.0 leave it out
+
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.
 	RoundTrips []time.Duration
 	// Sent is the sender's clock, and Echo the receiver's last Sent plus the
@@ -318,6 +320,26 @@ func (r *Roster) heardByAnother(voter int) bool {
 	return false
 }
 
+// Seconded reports whether another member within reach, whose disk is not blank, hears this one, and would let it lead.
+func (r *Roster) Seconded(member int) bool {
+	for other, p := range r.Following() {
+		if other != member && p.Voice.Standing > consensus.Blank && p.Report.RoundTrips[member] != 0 && !p.Report.MayNotLead.Has(member) {
+			return true
+		}
+	}
+	return false
+}
+
+// Opposed reports whether a voter within reach, whose disk is not blank, would not let a member lead.
+func (r *Roster) Opposed(member int) bool {
+	for _, p := range r.InReach() {
+		if p.Voice.Standing > consensus.Blank && p.Report.MayNotLead.Has(member) {
+			return true
+		}
+	}
+	return false
+}
+
 // OutOfAction names the voters within reach that cannot attest, and reports
 // whether a fork is the reason for any.
 func (r *Roster) OutOfAction() (names []string, split bool) {
@@ -396,6 +418,9 @@ func (r *Roster) Take(envelope consensus.Packet, report *Report) {
 		report.Echo = 0
 	}
 	p, now := &r.peers[envelope.From], r.loop.Elapsed()
+	if report.Held == 0 && report.Echo != 0 {
+		report.Held = p.mostHeld(envelope.FromBoot, report)
+	}
 	p.Voice, p.Base, p.Report, p.ReportedAt, p.reportedBy = envelope.Voice(), envelope.Base, report, now, envelope.FromBoot
 	if report.RoundTrips[r.self] != 0 {
 		p.heardUsAt = r.loop.Ticks() + 1
@@ -409,6 +434,20 @@ func (r *Roster) Take(envelope consensus.Packet, report *Report) {
 	if report.Echo != 0 && now > report.Echo {
 		p.roundTrips[0] = loop.Sooner(p.roundTrips[0], now-report.Echo)
 	}
+}
+
+// mostHeld bounds the Held of a report that leaves it out. While the sender holds one report
+// of ours, its Echo keeps step with its clock. Otherwise it has taken another since it last reported.
+func (p *Peer) mostHeld(boot uint64, report *Report) time.Duration {
+	last := p.Report
+	if last == nil || p.reportedBy != boot || report.Sent <= last.Sent {
+		return report.Sent
+	}
+	since := report.Sent - last.Sent
+	if report.Echo == last.Echo+since {
+		return last.Held + since
+	}
+	return since
 }
 
 // forAny makes room for the members that a report's sender does not know of.

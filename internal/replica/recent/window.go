@@ -4,18 +4,21 @@
 // a few dozen bytes, into pages outside the Go heap, and it is all that the feed costs while nobody reads.
 // The loop does nothing. A reader copies one block at a time, and decodes it on its own goroutine.
 //
-// Three rules make what a reader gets right:
+// Four rules make what a reader gets right:
 //
 //  1. A window holds every write after its oldest index, up to its head. Where a snapshot would leave a
 //     hole, it drops all that came before. A reader who is behind the oldest index is told so.
 //  2. A reader takes nothing past the last released index. Writes beyond it may yet be undone.
 //  3. What was released stays as it is. A replica that rebuilds its state runs those commands again, but does not append them.
+//  4. No attestation covers this copy, so each block has a checksum. One whose memory is spoilt counts as gone.
 //
 // The window never waits for a reader, and keeps nothing for one.
 package recent
 
 import (
 	"cmp"
+	"fmt"
+	"hash/crc32"
 	"slices"
 	"sync"
 
@@ -27,6 +30,8 @@ import (
 // blockBytes is about what a reader copies under the lock. It leaves room for a last record in 16 pages.
 const blockBytes = 16*pages.Size - 512
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 // Window is written by the machine lane alone. Any goroutine may read it, through a Cursor.
 type Window struct {
 	size int
@@ -35,6 +40,8 @@ type Window struct {
 	open  []byte // the newest block
 	last  context
 	heard uint64 // commands up to this index are not added again
+	// inherited is the index through which it holds an earlier process's writes, until another state is loaded.
+	inherited uint64
 
 	mu        sync.Mutex
 	pool      *pages.Pool // nil once closed
@@ -42,7 +49,9 @@ type Window struct {
 	bytes     int         // of their pages
 	openAfter uint64
 	published []byte // the part of open that readers may copy
+	openSum   uint32 // of that part
 	head      uint64
+	spoilt    uint64 // the end of the latest block that failed its checksum
 }
 
 // A block holds the writes after an index, up to the one at which the next block begins.
@@ -50,6 +59,7 @@ type block struct {
 	after uint64
 	chain pages.Chain
 	bytes int
+	sum   uint32
 }
 
 func (b *block) footprint() int { return (b.bytes + pages.Size - 1) / pages.Size * pages.Size }
@@ -74,7 +84,7 @@ func (w *Window) add(r *machine.Receipt, ran *machine.Written) {
 }
 
 func (w *Window) seal() {
-	b := block{after: w.openAfter, bytes: len(w.open)}
+	b := block{after: w.openAfter, bytes: len(w.open), sum: w.sumOpen()}
 	w.pool.Append(&b.chain, w.open)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -86,6 +96,11 @@ func (w *Window) seal() {
 	w.begin(w.last.index)
 }
 
+// sumOpen returns the checksum of all that the open block holds.
+func (w *Window) sumOpen() uint32 {
+	return crc32.Update(w.openSum, castagnoli, w.open[len(w.published):])
+}
+
 func (w *Window) free(b *block) {
 	w.pool.Free(b.chain.Pages)
 	w.bytes -= b.footprint()
@@ -94,13 +109,14 @@ func (w *Window) free(b *block) {
 // begin opens an empty block after an index.
 func (w *Window) begin(after uint64) {
 	w.open, w.published, w.last = w.open[:0], nil, context{index: after}
-	w.openAfter, w.head = after, after
+	w.openAfter, w.openSum, w.head = after, 0, after
 }
 
 // Publish says that all commands up to an index have been heard. It must come before that index is released.
 func (w *Window) Publish(index uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.openSum = w.sumOpen()
 	w.published, w.head = w.open, max(w.head, index)
 }
 
@@ -115,24 +131,39 @@ func (w *Window) Rewind(index, released uint64) {
 func (w *Window) Load(index, released uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if index == w.inherited {
+		released = max(released, index)
+	} else {
+		w.inherited = 0
+	}
 	if w.rewind(released); index > released {
-		for i := range w.sealed {
-			w.free(&w.sealed[i])
-		}
-		w.sealed, w.heard = nil, index
-		w.begin(index)
+		w.empty(index)
 	}
 }
 
+// empty drops every write, and goes on after an index.
+func (w *Window) empty(index uint64) {
+	for i := range w.sealed {
+		w.free(&w.sealed[i])
+	}
+	w.sealed, w.heard = nil, index
+	w.begin(index)
+}
+
 func (w *Window) rewind(index uint64) {
+	sum := w.sumOpen()
 	for w.openAfter > index && len(w.sealed) > 0 {
 		b := &w.sealed[len(w.sealed)-1]
-		w.open, w.openAfter = w.pool.Copy(w.open[:0], b.chain.Start(), b.bytes), b.after
+		w.open, w.openAfter, sum = w.pool.Copy(w.open[:0], b.chain.Start(), b.bytes), b.after, b.sum
 		w.free(b)
 		w.sealed = w.sealed[:len(w.sealed)-1]
 	}
 	if w.heard = index; w.openAfter > index {
 		w.begin(index) // all that it held came later
+		return
+	}
+	if crc32.Checksum(w.open, castagnoli) != sum {
+		w.empty(index)
 		return
 	}
 	r, from := record{context: context{index: w.openAfter}}, wire.Reader{Rest: w.open}
@@ -143,7 +174,7 @@ func (w *Window) rewind(index uint64) {
 		}
 	}
 	w.open = w.open[:kept]
-	w.published, w.head = w.open, index
+	w.published, w.openSum, w.head = w.open, crc32.Checksum(w.open, castagnoli), index
 }
 
 // Close frees the memory. The lane must have stopped. Readers then find nothing more.
@@ -170,6 +201,16 @@ func (w *Window) oldest() uint64 {
 	return w.openAfter
 }
 
+// Alarm says so for as long as the window holds a block that was found spoilt.
+func (w *Window) Alarm() string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.spoilt <= w.oldest() {
+		return ""
+	}
+	return fmt.Sprintf("its copy of the feed is damaged before index %d, so readers must use another replica for that; check this machine's memory", w.spoilt)
+}
+
 // BlockBefore returns where the block that holds an index begins, for a search backwards.
 func (w *Window) BlockBefore(index uint64) uint64 {
 	w.mu.Lock()
@@ -188,22 +229,29 @@ func (w *Window) firstFrom(index uint64) int {
 	return at
 }
 
-// copyBlock appends the block that holds what follows an index, and returns the range that it covers.
+// copyBlock returns the block that holds what follows an index, in dst's memory, and the range that it covers.
 func (w *Window) copyBlock(dst []byte, index uint64) (_ []byte, after, through uint64, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch {
+	var sum uint32
+	switch through = w.openAfter; {
 	case index < w.oldest():
 		return dst, 0, 0, &Gone{w.oldest()}
 	case w.pool == nil:
 		return dst, index, index, nil
 	case index >= w.openAfter:
-		return append(dst, w.published...), w.openAfter, w.head, nil
+		dst, after, through, sum = append(dst[:0], w.published...), w.openAfter, w.head, w.openSum
+	default:
+		next := w.firstFrom(index + 1)
+		if next < len(w.sealed) {
+			through = w.sealed[next].after
+		}
+		b := &w.sealed[next-1]
+		dst, after, sum = w.pool.Copy(dst[:0], b.chain.Start(), b.bytes), b.after, b.sum
 	}
-	next := w.firstFrom(index + 1)
-	if through = w.openAfter; next < len(w.sealed) {
-		through = w.sealed[next].after
+	if crc32.Checksum(dst, castagnoli) != sum {
+		w.spoilt = max(w.spoilt, through)
+		return dst[:0], 0, 0, &Gone{through}
 	}
-	b := &w.sealed[next-1]
-	return w.pool.Copy(dst, b.chain.Start(), b.bytes), b.after, through, nil
+	return dst, after, through, nil
 }

@@ -48,6 +48,8 @@ type Disk interface {
 	// within is 0, it gives up as soon as it is plain that it would take longer, with context.DeadlineExceeded.
 	FetchSnapshot(from cluster.Replica, within time.Duration) error
 	DiscardSnapshot() error
+	// SnapshotOwed reports whether the last snapshot was put off, and there is now room for one.
+	SnapshotOwed() bool
 
 	// SaveEvidence keeps the record of a fork, and says where.
 	SaveEvidence(Evidence) (path string, err error)
@@ -247,7 +249,7 @@ func (k *Keeper) load() {
 		default:
 			l.Log.Info("snapshot loaded", "index", meta.Command, "version", meta.Version, "took", l.Elapsed()-began)
 			k.phase, k.Forks.pastFork = Live, 0
-			k.Trimmer.startAt(meta.Index)
+			k.Trimmer.released = 0
 			k.cfg.OnLoaded(r.Staged)
 		}
 	})

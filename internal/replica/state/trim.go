@@ -10,49 +10,58 @@ const (
 	trimTicks = 50
 	// entryBytes is roughly what a batch takes in the log, beside its data.
 	entryBytes = 48
+	// inheritedSteps is how finely the log of earlier boots can be trimmed.
+	inheritedSteps = 256
 )
 
-// Trimmer drops the log behind the snapshot.
+// Trimmer drops the log behind the snapshot. It measures the log as that is saved, so what a restart or a copied snapshot passes over counts too.
 type Trimmer struct {
 	cfg    *Config
 	keeper *Keeper
 
-	logged     uint64 // bytes released in this boot
-	inherited  uint64 // bytes from earlier boots, which lie before the first milestone
+	logged     uint64 // bytes of the log at the start, and saved since
 	milestones []milestone
-
-	// While it is halted:
-	unexecuted uint64 // bytes saved since the log was last trimmed
-	trimAt     uint64 // the batch that the next snapshot must reach, or 0
+	released   uint64 // bytes since the present state was loaded
+	trimAt     uint64 // while it is halted: the batch that the next snapshot must reach, or 0
 }
 
 // milestone is a place at which the log may be trimmed.
 type milestone struct{ index, logged uint64 }
 
-func (t *Trimmer) startAt(index uint64) { t.milestones = []milestone{{index, t.logged}} }
-
-// Inherit counts the log of earlier boots towards LogMost, or each restart would let an archive hold as much again.
-func (t *Trimmer) Inherit(bytes uint64) { t.inherited = bytes }
-
-// kept returns the bytes of the log that the present state has released, and that are not trimmed.
-func (t *Trimmer) kept() uint64 { return t.logged - t.milestones[0].logged }
-
-// Released measures the log as it is released.
-func (t *Trimmer) Released(b *apply.Batch) {
-	t.logged += uint64(b.Bytes) + entryBytes
-	if t.logged-t.milestones[len(t.milestones)-1].logged > t.cfg.Sizes.LogKept/16 {
-		t.milestones = append(t.milestones, milestone{b.Index, t.logged})
+// Inherit takes the size of the log that earlier boots have left, whose batches it takes to be of equal size.
+func (t *Trimmer) Inherit(last, bytes uint64) {
+	base := t.cfg.Log.Base()
+	t.milestones = []milestone{{base, 0}}
+	for step := uint64(1); step <= inheritedSteps; step++ {
+		t.logged = bytes * step / inheritedSteps
+		t.mark(base + (last-base)*step/inheritedSteps)
 	}
 }
 
-// Saving measures the log that a halted replica goes on saving.
-func (t *Trimmer) Saving(writes []consensus.Write) {
-	if t.keeper.phase != Halted {
-		return
+func (t *Trimmer) mark(index uint64) {
+	if t.logged-t.milestones[len(t.milestones)-1].logged > t.cfg.Sizes.LogKept/16 {
+		t.milestones = append(t.milestones, milestone{index, t.logged})
 	}
+}
+
+// kept returns the bytes of the log that are not trimmed.
+func (t *Trimmer) kept() uint64 { return t.logged - t.milestones[0].logged }
+
+// Released measures how far the present state has come.
+func (t *Trimmer) Released(b *apply.Batch) { t.released += uint64(b.Bytes) + entryBytes }
+
+// Saving measures the log.
+func (t *Trimmer) Saving(writes []consensus.Write) {
 	for _, w := range writes {
+		if w.Reset != nil {
+			t.milestones = []milestone{{w.Reset.Index, t.logged}}
+		}
 		for _, e := range w.Entries {
-			t.unexecuted += uint64(len(e.GetData())) + entryBytes
+			for n := len(t.milestones) - 1; n > 0 && t.milestones[n].index >= e.GetIndex(); n-- { // it replaces the log's end
+				t.logged, t.milestones = t.milestones[n-1].logged, t.milestones[:n]
+			}
+			t.logged += uint64(len(e.GetData())) + entryBytes
+			t.mark(e.GetIndex())
 		}
 	}
 }
@@ -66,17 +75,17 @@ func (t *Trimmer) Tick(readersWant func() uint64) {
 		t.trimHalted()
 		return
 	}
-	if t.unexecuted, t.trimAt = 0, 0; !t.keeper.Live() {
+	if t.trimAt = 0; !t.keeper.Live() {
 		return
 	}
 	wanted, sizes := t.wantedFrom(readersWant()), t.cfg.Sizes
 	for len(t.milestones) > 1 {
 		m, after := t.milestones[0], t.kept()
-		if m.index > t.keeper.Snapshots.onDisk.Index || after < sizes.LogKept || m.index > wanted && after+t.inherited < sizes.LogMost {
+		if m.index > t.keeper.Snapshots.onDisk.Index || after < sizes.LogKept || m.index > wanted && after < sizes.LogMost {
 			return
 		}
 		t.cfg.Log.Trim(m.index)
-		t.milestones, t.inherited = t.milestones[1:], 0
+		t.milestones = t.milestones[1:]
 	}
 }
 
@@ -98,7 +107,7 @@ func (t *Trimmer) wantedFrom(wanted uint64) uint64 {
 // trimHalted keeps a halted replica's disk from filling. It can write no snapshot,
 // so it copies another replica's, which it need not be able to run, and trims up to that.
 func (t *Trimmer) trimHalted() {
-	if t.trimAt == 0 && t.unexecuted > t.cfg.Sizes.LogMost {
+	if t.trimAt == 0 && t.kept() > t.cfg.Sizes.LogKept+t.cfg.Sizes.LogMost {
 		t.trimAt = t.cfg.Log.Commit()
 	}
 	switch snapshots := t.keeper.Snapshots; {
@@ -107,6 +116,8 @@ func (t *Trimmer) trimHalted() {
 		t.keeper.fetch(t.trimAt)
 	default:
 		t.cfg.Log.Trim(snapshots.onDisk.Index)
-		t.unexecuted, t.trimAt = 0, 0
+		for t.trimAt = 0; len(t.milestones) > 1 && t.milestones[1].index <= snapshots.onDisk.Index; {
+			t.milestones = t.milestones[1:]
+		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 // for that. They are still compiled from their time, except after a restart or a rollback.
 func (c *Compiler) warmFallback() {
 	catalog := c.Applier.Head().Catalog
-	v, obstacle := catalog.Fallback()
+	v, obstacle := catalog.Previous()
 	if obstacle != nil {
 		c.warmed = protocol.Hash{}
 		return

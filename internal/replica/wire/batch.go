@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -57,6 +58,14 @@ var errBadBatch = errors.New("a batch is in a format that this binary does not k
 
 // IsObserverBoot tells an observer's boot, which is even, from a voter's.
 func IsObserverBoot(boot uint64) bool { return boot%2 == 0 }
+
+// Alias returns what stands in the log for the boot of a learner, or of an observer, whose number is 0, from level 3 on.
+// Every observer reads the log, and one that learned another's boot from it could send parcels that take the places of that
+// one's own. A learner is told the voters' boots, and could call any of them its own. An alias is even if its boot is.
+func Alias(boot uint64, member int) uint64 {
+	hash := sha256.Sum256(append(binary.LittleEndian.AppendUint64(nil, boot), byte(member)))
+	return binary.LittleEndian.Uint64(hash[:])<<1 | boot%2
+}
 
 // AppendBatchHeader begins a batch. Its parcels follow.
 func AppendBatchHeader(dst []byte, time int64, s Seal) []byte {

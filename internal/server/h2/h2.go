@@ -2,7 +2,7 @@
 //
 // net/http passes every HTTP/2 request between goroutines five times, which costs ten times what
 // running a command does. Here a connection has two goroutines. The reader gathers each request and
-// offers it to a function that must not wait. Its response is queued from any goroutine, and the writer
+// offers it to a function that waits for no answer. Its response is queued from any goroutine, and the writer
 // sends all that are ready in one write. Requests that the function leaves go to an ordinary http.Handler.
 // Frames and header compression are golang.org/x/net/http2's, as in gRPC. A handler that flushes
 // streams its response, and waits for each part to be sent.
@@ -66,9 +66,12 @@ type Service struct {
 	Limits
 	// Announced says that the client has been sent the Settings already.
 	Announced bool
-	// Take is offered each request on the connection's reader, so it must not wait.
+	// Take is offered each request on the connection's reader, so all others wait while it does.
 	// If it reports true, it must call Reply once.
 	Take func(*Request) bool
+	// Idle, if set, is called on the reader after each frame that neither opens nor completes a request.
+	// It may wait, to slow the client down.
+	Idle func()
 	// Handler serves the others, each on a goroutine. A response is sent when it returns, or flushes.
 	Handler http.Handler
 	// Hold is told of memory as it is taken, and with a negative number as it is given back.
@@ -155,6 +158,7 @@ type connection struct {
 	ctx       context.Context // ends with the connection
 	wake      chan struct{}
 	readEnded chan struct{}
+	opened    int // requests. Only the reader uses this
 
 	mu       sync.Mutex
 	written  sync.Cond // the writer has taken the frames in out, or has ended

@@ -34,8 +34,14 @@ func (c *connection) read() {
 	}
 	for err == nil {
 		var whole *Request
-		if whole, err = c.process(frames.ReadFrame()); whole != nil && !c.Take(whole) {
-			c.handle(whole)
+		opened := c.opened
+		switch whole, err = c.process(frames.ReadFrame()); {
+		case whole != nil:
+			if !c.Take(whole) {
+				c.handle(whole)
+			}
+		case err == nil && c.opened == opened && c.Idle != nil:
+			c.Idle()
 		}
 	}
 
@@ -134,6 +140,7 @@ func (c *connection) open(f *http2.MetaHeadersFrame) (*Request, error) {
 		return nil, http2.StreamError{StreamID: r.id, Code: http2.ErrCodeProtocol}
 	}
 	c.requests[r.id], c.latest, c.usedAt = r, r.id, r.since
+	c.opened++
 	bytes := requestBytes
 	for _, field := range f.Fields {
 		bytes += int(field.Size())

@@ -19,8 +19,12 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/server"
 )
+
+// Module compiles each of the rules once. No replica must do that again while a test or a client waits for it.
+func init() { sandbox.KeepCode() }
 
 // Change is the arguments of every method of the test rules.
 type Change struct {
@@ -38,7 +42,15 @@ func Module(t testing.TB, name string) []byte {
 	t.Helper()
 	_, here, _, _ := runtime.Caller(0)
 	once, _ := modules.LoadOrStore(name, sync.OnceValues(func() ([]byte, error) {
-		return build.Module(context.Background(), filepath.Join(filepath.Dir(here), "testdata", name))
+		module, err := build.Module(context.Background(), filepath.Join(filepath.Dir(here), "testdata", name))
+		if err != nil {
+			return nil, err
+		}
+		program, err := sandbox.Load(module, sandbox.Options{})
+		if err == nil {
+			program.Close()
+		}
+		return module, err
 	}))
 	module, err := once.(func() ([]byte, error))()
 	must(t, err)

@@ -148,16 +148,20 @@ func RatingGroup(group uint32) Label {
 	return Label{names: diameter.AVPs{ratingGroup.Number(uint64(group))}}
 }
 
-// Group returns the rating group, or failing that the first service identifier, or 0.
-func (l Label) Group() uint32 {
+// Group returns the rating group, or 0. So the services that have none share one, and a report on one of them finds a grant to several.
+func (l Label) Group() uint32 { return uint32(l.names.Number(ratingGroup)) }
+
+// FormerGroup returns the first Service-Identifier of a label with no rating group, which release 1.1.0 took for its group, and otherwise 0.
+func (l Label) FormerGroup() uint32 {
 	if l.names.Has(ratingGroup) {
-		return uint32(l.names.Number(ratingGroup))
+		return 0
 	}
 	return uint32(l.names.Number(serviceID))
 }
 
 // Part tells apart the labels of one Group, each of which has a quota of its own (RFC 8506, section 8.16).
-// It is 0 for one that names no service, and otherwise a hash of what it names, in any order.
+// It is 0 for one that names no service, 2³² plus the identifier for just one service, and otherwise a hash of what it names, in any order.
+// One service of rating group 0 gets a hash too, to tell it from the same service with no rating group.
 func (l Label) Part() uint64 {
 	var services []uint64
 	for id := range l.names.All(serviceID) {
@@ -165,6 +169,9 @@ func (l Label) Part() uint64 {
 	}
 	if len(services) == 0 {
 		return 0
+	}
+	if len(services) == 1 && (l.Group() != 0 || !l.names.Has(ratingGroup)) {
+		return 1<<32 + services[0]
 	}
 	slices.Sort(services)
 	hash := sha256.Sum256(fmt.Append(nil, l.names.Has(ratingGroup), services))

@@ -40,6 +40,7 @@ const (
 )
 
 // maxKept bounds the bytes of a request that are read and not skipped, since they stay in memory until it is answered.
+// A request may exceed it only by its services, whose usage must be charged. It is then long.
 const maxKept = 8 << 10
 
 // A Request is a Credit-Control-Request.
@@ -56,6 +57,8 @@ type Request struct {
 	Made uint32
 	// WantsReceipt asks for the ledger's own account of the request.
 	WantsReceipt bool
+	// Long is set if its services take it over 8 KiB.
+	Long bool
 }
 
 // A Service is what a request says about one service.
@@ -80,15 +83,18 @@ func ReadRequest(m *diam.Message) (Request, *Answer) {
 		Network:      avps.Group(serviceInformation).Group(psInformation).Text(servingNetwork),
 		Made:         unixTime(uint32(avps.Number(eventTimestamp))),
 		WantsReceipt: avps.Number(receiptWanted) != 0,
+		Long:         m.Header.MessageLength > maxKept,
 	}
+	besideServices := int(m.Header.MessageLength)
 	for v := range avps.All(multipleServices) {
+		besideServices -= v.Length
 		entry := diameter.Members(v)
 		r.Services = append(r.Services, readService(entry, readLabel(entry)))
 	}
 	if len(r.Services) == 0 && (avps.Has(requestedUnits) || avps.Has(usedUnits) || r.Kind == Event) {
 		r.Services = []Service{readService(avps, Label{Bare: true})}
 	}
-	return r, r.refusal(m)
+	return r, r.refusal(m, besideServices)
 }
 
 // ntpEra is how many seconds before 1970 Diameter's clock began.
@@ -106,7 +112,7 @@ func readService(entry diameter.AVPs, label Label) Service {
 	return Service{Label: label, Used: readUnits(entry, usedUnits), Asks: entry.Has(requestedUnits), Requested: readUnits(entry, requestedUnits)}
 }
 
-func (r *Request) refusal(m *diam.Message) *Answer {
+func (r *Request) refusal(m *diam.Message, besideServices int) *Answer {
 	const directDebiting = 0
 	avps := diameter.AVPs(m.AVP)
 	missing := func(name string, example *diam.AVP) *Answer {
@@ -115,7 +121,7 @@ func (r *Request) refusal(m *diam.Message) *Answer {
 	switch {
 	case m.DecodeErr != nil:
 		return &Answer{Result: diam.InvalidAVPLenght, Reason: "an AVP has the wrong length"}
-	case m.Header.MessageLength > maxKept:
+	case besideServices > maxKept:
 		return &Answer{Result: diam.InvalidMessageLength, Reason: "the request is too long"}
 	case r.Session == "":
 		return missing("Session-Id", diameter.SessionID.Text("0"))
@@ -131,6 +137,11 @@ func (r *Request) refusal(m *diam.Message) *Answer {
 		return &Answer{Result: diam.InvalidAVPValue, Reason: "an event may only ask for direct debiting", failed: avps.Find(requestedAction)}
 	}
 	return nil
+}
+
+// RefuseDate returns the answer to a request whose Event-Timestamp cannot be accepted.
+func RefuseDate(request *diam.Message, reason string) *Answer {
+	return &Answer{Result: diam.InvalidAVPValue, Reason: reason, failed: diameter.AVPs(request.AVP).Find(eventTimestamp)}
 }
 
 // phoneNumber prefers an E.164 Subscription-Id, and otherwise takes the user of a SIP address.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam"
+	"golang.org/x/time/rate"
 )
 
 // A Server accepts peers, and hands their credit-control requests to Handle.
@@ -29,6 +31,26 @@ type Server struct {
 
 	lobby     lobby
 	connected atomic.Int64
+	// Strangers must not keep the peers out of the log.
+	strangers, peers ration
+}
+
+// A ration lets a hundred lines into the log at once, and then one a second.
+type ration struct {
+	once    sync.Once
+	limiter *rate.Limiter
+	omitted atomic.Int64
+}
+
+func (r *ration) log(write func(string, ...any), what string, args ...any) {
+	if r.once.Do(func() { r.limiter = rate.NewLimiter(1, 100) }); !r.limiter.Allow() {
+		r.omitted.Add(1)
+		return
+	}
+	if n := r.omitted.Swap(0); n > 0 {
+		args = append(args, "lines_omitted", n)
+	}
+	write(what, args...)
 }
 
 // Connected returns the number of connections that have exchanged capabilities and are still open.
@@ -57,21 +79,22 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 func (s *Server) serve(ctx context.Context, socket net.Conn) {
 	c := newConn(socket, s.Node, cmp.Or(s.Watchdog, DefaultWatchdog))
 	defer c.Close()
-	log := s.Log.With("address", socket.RemoteAddr().String())
-	if err := s.admit(ctx, c); err != nil {
-		log.Warn("refused a connection", "peer", c.Peer, "reason", err)
+	err := s.admit(ctx, c)
+	log := s.Log.With("address", socket.RemoteAddr().String(), "peer", fmt.Sprintf("%.255s", c.Peer))
+	if err != nil {
+		s.strangers.log(log.Warn, "refused a connection", "reason", err)
 		return
 	}
 	s.connected.Add(1)
 	defer s.connected.Add(-1)
 	defer context.AfterFunc(ctx, c.Disconnect)()
-	log.Info("a peer connected", "peer", c.Peer)
-	err := c.Run(func(m *diam.Message) {
+	s.peers.log(log.Info, "a peer connected")
+	err = c.Run(func(m *diam.Message) {
 		if isRequest(m) {
 			s.Handle(c, m)
 		}
 	})
-	log.Info("a peer has gone", "peer", c.Peer, "reason", err)
+	s.peers.log(log.Info, "a peer has gone", "reason", err)
 }
 
 func (s *Server) admit(ctx context.Context, c *Conn) (err error) {

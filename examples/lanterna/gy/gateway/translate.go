@@ -87,11 +87,56 @@ func argumentsOf(r *credit.Request, home []string) (_ *tariff.CreditRequest, ref
 			return nil, &credit.Answer{Result: credit.RatingFailed, Reason: "name an amount of octets, seconds or service-specific units"}
 		}
 		args.Services[i] = use
+		if former := s.FormerGroup(); former != 0 {
+			if args.Former == nil {
+				args.Former = make([]uint32, len(r.Services))
+			}
+			args.Former[i] = former
+		}
 	}
-	if r.Kind == credit.Termination && len(args.Services) > tariff.MaxServices { // it ends every group, named or not
-		args.Services = slices.DeleteFunc(args.Services, func(use tariff.ServiceUse) bool { return use.Used == 0 })
+	if overlong(r) {
+		args.Services, args.Former = sumByGroup(args.Services), nil
 	}
 	return args, nil
+}
+
+// otherForms returns the calls that other gateways make of the same request: one with the default life for events, and one of release 1.1.0.
+func otherForms(args *tariff.CreditRequest) []*tariff.CreditRequest {
+	usual, earlier := *args, *args
+	usual.Kept = min(args.Kept, uint32(receiptLife/time.Second))
+	earlier.Made, earlier.Kept, earlier.Former, earlier.Services = 0, 0, nil, slices.Clone(args.Services)
+	for i := range earlier.Services {
+		earlier.Services[i].Part = 0
+	}
+	for i, former := range args.Former {
+		earlier.Services[i].Group = cmp.Or(former, args.Services[i].Group)
+	}
+	if usual.Kept == args.Kept {
+		return []*tariff.CreditRequest{&earlier}
+	}
+	return []*tariff.CreditRequest{&usual, &earlier}
+}
+
+// overlong reports whether a session's request has more entries than the rules take. It is charged, and granted nothing.
+func overlong(r *credit.Request) bool {
+	return r.Kind != credit.Event && len(r.Services) > tariff.MaxServices
+}
+
+// sumByGroup returns the usage of each group and service, under a part that no label has. So it borrows from all the group's grants, and ends none.
+func sumByGroup(uses []tariff.ServiceUse) (sums []tariff.ServiceUse) {
+	const noLabel, absurd = 1, 1 << 50 // the rules refuse that much, and a message's worth of it does not overflow
+	places := map[tariff.ServiceUse]int{}
+	for _, use := range uses {
+		if use.Used == 0 {
+			continue
+		}
+		sum := tariff.ServiceUse{Group: use.Group, Service: use.Service, Part: noLabel}
+		if _, found := places[sum]; !found {
+			places[sum], sums = len(sums), append(sums, sum)
+		}
+		sums[places[sum]].Used += min(use.Used, absurd)
+	}
+	return sums
 }
 
 // results gives the result code for each of the rules' reasons. Any other is DIAMETER_UNABLE_TO_COMPLY.
@@ -124,7 +169,11 @@ func answerOf(r *credit.Request, ran *client.Answer, reply *tariff.Credit) *cred
 	for i := range r.Services {
 		s := &r.Services[i]
 		grant := credit.Grant{Label: s.Label, Result: answer.Result}
-		if i < len(reply.Grants) {
+		if overlong(r) {
+			if s.Asks && r.Kind != credit.Termination {
+				grant.Result = credit.ServiceDenied
+			}
+		} else if i < len(reply.Grants) {
 			given := reply.Grants[i]
 			grant.Result, grant.Final = resultOf(given.Refusal), given.Final
 			if given.Units > 0 {

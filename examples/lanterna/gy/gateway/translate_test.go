@@ -67,6 +67,7 @@ var (
 		wire    []byte
 		zone    string
 		uses    uses
+		former  []uint32
 		refusal uint32
 	}{
 		"Open5GS": {
@@ -81,7 +82,7 @@ var (
 				group(avp.RequestedServiceUnit, u32(avp.CCTime, 30)), u32(avp.ServiceIdentifier, 1000), u32(avp.RatingGroup, 100),
 				group(avp.UsedServiceUnit, u32(avp.CCTime, 22)),
 			)),
-			uses: uses{{Group: 100, Part: 10106299828823094149, Service: "voice", Used: 22, Want: 30}},
+			uses: uses{{Group: 100, Part: 1<<32 + 1000, Service: "voice", Used: 22, Want: 30}},
 		},
 		"several services, abroad": {
 			wire: request(credit.Update, "32251@3gpp.org", subscription(0, "+44"), roaming("20801"),
@@ -89,17 +90,18 @@ var (
 				entry(u32(avp.ServiceIdentifier, 2), group(avp.UsedServiceUnit, u32(avp.CCTime, 5)), group(avp.UsedServiceUnit, u32(avp.CCTime, 6))),
 				entry(u32(avp.RatingGroup, 3), group(avp.RequestedServiceUnit, u64(avp.CCTotalOctets, math.MaxUint64))),
 			),
-			zone: "europe",
-			uses: uses{{Group: 1, Service: "data", Want: 1e6}, {Group: 2, Part: 1896549247023456508, Service: "voice", Used: 11}, {Group: 3, Service: "data", Want: 1e12}},
+			zone:   "europe",
+			uses:   uses{{Group: 1, Service: "data", Want: 1e6}, {Part: 1<<32 + 2, Service: "voice", Used: 11}, {Group: 3, Service: "data", Want: 1e12}},
+			former: []uint32{0, 2, 0},
 		},
 		"octets that would wrap round": {
 			wire: request(credit.Termination, "", ada, group(avp.UsedServiceUnit, u64(avp.CCInputOctets, 1<<63), u64(avp.CCOutputOctets, 1<<63))),
 			uses: uses{{Service: "data", Used: math.MaxInt64}},
 		},
 		"a termination that names many idle groups": {
-			wire: request(credit.Termination, "32260@3gpp.org", append(slices.Repeat([]*diam.AVP{entry(u32(avp.RatingGroup, 1))}, 100),
+			wire: request(credit.Termination, "32260@3gpp.org", append(slices.Repeat([]*diam.AVP{entry(u32(avp.RatingGroup, 1))}, 300),
 				ada, entry(u32(avp.RatingGroup, 2), group(avp.UsedServiceUnit, u32(avp.CCTime, 5))))...),
-			uses: uses{{Group: 2, Service: "voice", Used: 5}},
+			uses: uses{{Group: 2, Part: 1, Service: "voice", Used: 5}},
 		},
 		"a message with no amount": {wire: request(credit.Event, "32274@3gpp.org", ada, roaming("310260")), zone: "world", uses: uses{{Service: "sms", Want: 1}}},
 		"a refund":                 {wire: request(credit.Event, "32274@3gpp.org", ada, u32(avp.RequestedAction, 1)), refusal: diam.InvalidAVPValue},
@@ -133,7 +135,7 @@ func TestRequestsBecomeCalls(t *testing.T) {
 			if refusal.Result != c.refusal {
 				t.Errorf("%s got %+v", name, refusal)
 			}
-		case c.refusal != 0 || args.Account != "44" || args.Zone != c.zone || !reflect.DeepEqual(args.Services, c.uses):
+		case c.refusal != 0 || args.Account != "44" || args.Zone != c.zone || !reflect.DeepEqual(args.Services, c.uses) || !slices.Equal(args.Former, c.former):
 			t.Errorf("%s became %+v", name, args)
 		}
 	}
@@ -204,11 +206,11 @@ func TestNewSessionsAreRefusedBeforeRunningOnes(t *testing.T) {
 	a := admission{limits: Limits{Pending: 4, Wait: 2 * time.Second}}
 	admits := func(kind credit.Kind, after time.Duration, want bool) {
 		t.Helper()
-		if got := a.enter(kind, now.Add(after)) != nil; got != want {
+		if got := a.enter("pgw", kind, now.Add(after)) != nil; got != want {
 			t.Fatalf("with %d pending, after %v, admitting an %v gave %v", a.pending(), after, kind, got)
 		}
 	}
-	oldest := a.enter(credit.Initial, now)
+	oldest := a.enter("pgw", credit.Initial, now)
 	admits(credit.Event, time.Second, false)
 	admits(credit.Update, time.Second, true)
 	admits(credit.Update, 2*time.Second, false)

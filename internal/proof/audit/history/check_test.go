@@ -118,6 +118,16 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 			again.KeptUntil++
 			h.Commands[2].Attempts = append(h.Commands[2].Attempts, again)
 		}},
+		{"one release stated two times a minute apart", "kept", func(h *History, _, _ *Answer) {
+			again := h.Commands[2].Attempts[0]
+			again.KeptUntil += int64(time.Minute)
+			h.Commands[2].Attempts = append(h.Commands[2].Attempts, again)
+		}},
+		{"two releases stated times that are not a minute apart", "kept", func(h *History, _, _ *Answer) {
+			again := h.Commands[2].Attempts[0]
+			again.KeptUntil, h.OldUntil = again.KeptUntil+int64(time.Minute)+1, time.Hour
+			h.Commands[2].Attempts = append(h.Commands[2].Attempts, again)
+		}},
 		{"a fork", "digest", func(h *History, _, _ *Answer) { h.Statuses = []Status{status("x"), status("y")} }},
 	} {
 		h := honest()

@@ -23,7 +23,7 @@ const notice = 10 * time.Second
 
 // clockAlarms checks that no right clock is ever blamed, and that a wrong one is once its voter has served for 100 statuses in a row.
 func (c *checker) clockAlarms() {
-	var skews []Note
+	skews := c.Skews
 	if c.Remote != nil {
 		skews = c.Remote.Skews
 	}

@@ -14,9 +14,11 @@ type History struct {
 	Knocks    []Attempt // at a charge that is always declined, under keys that may expire
 	Readings  []Reading
 	Exports   []Export
-	Overrides []Span  // in which an operator vouched or resolved, until the cluster was whole again
-	Remote    *Remote // nil unless someone else dealt the faults
-	Partial   bool    // the list of versions may describe more than the commands do, as after a restore
+	Overrides []Span        // in which an operator vouched or resolved, until the cluster was whole again
+	Skews     []Note        // of voters whose clocks the audit itself set wrong
+	Remote    *Remote       // nil unless someone else dealt the faults
+	OldUntil  time.Duration // until when some replica ran a release before 1.2
+	Partial   bool          // the list of versions may describe more than the commands do, as after a restore
 }
 
 // Args are those of every method.

@@ -99,7 +99,10 @@ func (m *model) show(key string, v Version, now int64) Reply {
 	reply := Reply{Fee: v.Fee, Now: now, Calls: 1}
 	if a, found := m.get(key, v); found {
 		reply.Found, reply.Balance, reply.Held, reply.Spent = true, a.balance, a.held, a.spent
-		reply.Layout, reply.Chain, reply.Notes = a.layout, a.chain, 100+a.layout%3*90
+		reply.Layout, reply.Chain, reply.Notes = a.layout, a.chain, NotesIn(a.layout)
 	}
 	return reply
 }
+
+// NotesIn is how many bytes of notes a record has in a layout.
+func NotesIn(layout int64) int64 { return 100 + layout%3*90 }

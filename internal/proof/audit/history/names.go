@@ -39,14 +39,20 @@ func (c *checker) histories() {
 // receipts checks that every answer to a write with an id says how long it is kept, and that resends say the same.
 func (c *checker) receipts() {
 	for _, command := range c.Commands {
-		var first int64
+		var first *Attempt
 		for _, a := range command.Attempts {
 			if a.Answer == nil || command.Loose || command.Reads() {
 				continue
 			}
-			if first = cmp.Or(first, a.KeptUntil); a.KeptUntil != first || first < a.Answer.Time {
-				c.fail("kept", "token %d ran at %d, and is kept until %d or %d", command.Args.Token, a.Answer.Time, first, a.KeptUntil)
+			first = cmp.Or(first, &a)
+			if agree := a.KeptUntil == first.KeptUntil || c.statesTheLastMinute(&a, first) || c.statesTheLastMinute(first, &a); !agree || a.KeptUntil < a.Answer.Time {
+				c.fail("kept", "token %d ran at %d, and is kept until %d or %d", command.Args.Token, a.Answer.Time, first.KeptUntil, a.KeptUntil)
 			}
 		}
 	}
+}
+
+// statesTheLastMinute reports whether an answer may be from a release before 1.2, and differs from another only as those do.
+func (c *checker) statesTheLastMinute(old, other *Attempt) bool {
+	return old.Sent < c.OldUntil && other.KeptUntil == max(old.Answer.Time, old.KeptUntil-int64(time.Minute))
 }

@@ -15,7 +15,7 @@ const (
 	probeEvery = 100 * time.Millisecond
 	// Both are a little under what makes a replica raise an alarm.
 	slowSync, clockStep = 50 * time.Millisecond, 100 * time.Millisecond
-	// A replica takes up to this long to be sure that its disk is slow.
+	// A replica takes up to this long to be sure that its disk is slow, or its clock wrong.
 	suspicion = 2 * time.Second
 )
 
@@ -24,7 +24,7 @@ const (
 // The zero value has suffered nothing.
 type Host struct {
 	slowSyncs  []period
-	clockSteps []time.Time
+	clockSteps []period
 }
 
 // Probe times a small sync in a folder ten times a second, and watches the wall clock, until ctx ends.
@@ -44,7 +44,7 @@ func (h *Host) Probe(ctx context.Context, dir string) error {
 			h.slowSyncs = append(h.slowSyncs, period{last, now})
 		}
 		if byWallClock := now.Round(0).Sub(last.Round(0)); (byWallClock - now.Sub(last)).Abs() > clockStep {
-			h.clockSteps = append(h.clockSteps, last)
+			h.clockSteps = append(h.clockSteps, period{last, now})
 		}
 		last = now
 	}
@@ -53,16 +53,20 @@ func (h *Host) Probe(ctx context.Context, dir string) error {
 
 // bearsOut reports whether an incident is an alarm about this machine that the drill knows to be true.
 func (h *Host) bearsOut(in *incident) bool {
-	slowNear := func(from, until time.Time) bool {
-		return slices.ContainsFunc(h.slowSyncs, func(p period) bool { return p.overlaps(from, until) })
+	near := func(troubles []period, from, until time.Time) bool {
+		return slices.ContainsFunc(troubles, func(p period) bool { return p.overlaps(from, until) })
+	}
+	// The alarm must begin with the trouble, and end soon after it.
+	throughout := func(troubles []period) bool {
+		return near(troubles, in.first.Add(-suspicion), in.first.Add(pollTimeout)) && near(troubles, in.last.Add(-afterglow), in.last.Add(pollTimeout))
 	}
 	switch {
 	case in.kind != alarm:
 		return false
 	case strings.Contains(in.what, "slow to sync"):
-		return slowNear(in.first.Add(-suspicion), in.first.Add(pollTimeout)) && slowNear(in.last.Add(-afterglow), in.last.Add(pollTimeout))
-	case strings.Contains(in.what, "clock"):
-		return slices.ContainsFunc(h.clockSteps, func(at time.Time) bool { return at.Before(in.first.Add(pollTimeout)) })
+		return throughout(h.slowSyncs)
+	case strings.Contains(in.what, "its clock is"):
+		return throughout(h.clockSteps) // all the replicas share that clock, so they soon agree again
 	}
 	return false
 }

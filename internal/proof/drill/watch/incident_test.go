@@ -95,7 +95,7 @@ func TestAnOutageIsTheLackOfAServingMajority(t *testing.T) {
 
 func TestTheHostBearsOutOnlyWhatItSuffered(t *testing.T) {
 	const slowDisk, wrongClock = "its disk is slow to sync", "its clock is 3s behind"
-	slow, stepped := Host{slowSyncs: []period{{second(10), second(11)}}}, Host{clockSteps: []time.Time{second(10)}}
+	slow, stepped := Host{slowSyncs: []period{{second(10), second(11)}}}, Host{clockSteps: []period{{second(10), second(11)}}}
 	for _, c := range []struct {
 		host        Host
 		kind        kind
@@ -108,7 +108,10 @@ func TestTheHostBearsOutOnlyWhatItSuffered(t *testing.T) {
 		{slow, alarm, slowDisk, 11, 60, false},
 		{slow, alarm, "it reaches no leader", 11, 12, false},
 		{slow, alarm, wrongClock, 11, 12, false},
-		{stepped, alarm, wrongClock, 11, 60, true},
+		{stepped, alarm, wrongClock, 11, 12, true},
+		{stepped, alarm, wrongClock, 11, 60, false},
+		{stepped, alarm, wrongClock, 59, 60, false},
+		{stepped, alarm, "finds no majority of clocks that agree", 11, 12, false},
 		{stepped, alarm, wrongClock, 2, 60, false},
 		{stepped, alarm, slowDisk, 11, 12, false},
 		{stepped, halt, wrongClock, 11, 12, false},

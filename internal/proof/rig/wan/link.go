@@ -7,13 +7,10 @@
 package wan
 
 import (
-	"bytes"
 	"errors"
-	"io"
 	"iter"
 	"log"
 	"net"
-	"os"
 	"sync"
 	"time"
 
@@ -112,22 +109,16 @@ func (l *Link) accept() {
 			complain.Do(func() { log.Printf("drill: a link cannot take connections, and will keep trying: %v", err) })
 			time.Sleep(10 * time.Millisecond)
 		default:
-			go l.connect(near, time.Now())
+			go l.connect(near)
 		}
 	}
 }
 
-func (l *Link) connect(near net.Conn, dialled time.Time) {
+func (l *Link) connect(near net.Conn) {
 	defer near.Close()
 	l.open.Store(near, nil)
 	defer l.open.Delete(near)
-	if l.awaitWhole(); time.Since(dialled) > firstRetry {
-		said, gone := givenUp(near)
-		if gone {
-			return
-		}
-		near = resumed{near.(*net.TCPConn), io.MultiReader(bytes.NewReader(said), near)}
-	}
+	l.awaitWhole()
 	time.Sleep(l.route.RoundTrip) // TCP's own handshake
 	far, err := net.Dial("tcp", l.route.To)
 	if err != nil {
@@ -140,29 +131,9 @@ func (l *Link) connect(near net.Conn, dialled time.Time) {
 	both.Wait()
 }
 
-// firstRetry is when TCP repeats a request to connect that got no answer.
-const firstRetry = time.Second
-
-// givenUp returns what a dialler has sent, and whether it has since closed the connection. A real cut would have
-// lost its request, so the far end must not meet every abandoned attempt of a long cut when that is mended.
-func givenUp(near net.Conn) (said []byte, gone bool) {
-	near.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
-	defer near.SetReadDeadline(time.Time{})
-	said, err := io.ReadAll(near)
-	return said, !errors.Is(err, os.ErrDeadlineExceeded)
-}
-
-// resumed is a connection from which some bytes have been read ahead.
-type resumed struct {
-	*net.TCPConn
-	all io.Reader
-}
-
-func (r resumed) Read(p []byte) (int, error) { return r.all.Read(p) }
-
 // carry moves bytes one way, until the sender stops.
 func (l *Link) carry(from, to net.Conn, d *Direction) {
-	defer to.(interface{ CloseWrite() error }).CloseWrite()
+	defer to.(*net.TCPConn).CloseWrite()
 	arrivals := l.fly
 	if l.route.RoundTrip == 0 {
 		arrivals = l.hop

@@ -87,58 +87,6 @@ func TestACutLinkIsSilentUntilEveryCutIsMended(t *testing.T) {
 	}
 }
 
-func TestALongCutLosesTheConnectionsThatWereGivenUp(t *testing.T) {
-	far, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer far.Close()
-	link, err := Listen(Route{To: far.Addr().String()})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer link.Close()
-	link.Cut()
-	for _, word := range []string{"gone", "kept"} {
-		near, dialler := tcpPair(t)
-		if dialler.Write([]byte(word)); word == "gone" {
-			dialler.Close()
-		}
-		go link.connect(near, time.Now().Add(-2*firstRetry))
-	}
-	link.Mend()
-	for got := ""; ; {
-		conn, err := far.Accept()
-		if err != nil {
-			if got != "kept" {
-				t.Errorf("the far end got %q", got)
-			}
-			return
-		}
-		defer conn.Close()
-		word := make([]byte, 4)
-		io.ReadFull(conn, word)
-		got += string(word)
-		far.(*net.TCPListener).SetDeadline(time.Now().Add(100 * time.Millisecond))
-	}
-}
-
-func tcpPair(t *testing.T) (accepted, dialler net.Conn) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	if dialler, err = net.Dial("tcp", listener.Addr().String()); err == nil {
-		accepted, err = listener.Accept()
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { dialler.Close() })
-	return accepted, dialler
-}
-
 // BenchmarkRoundTrip reports by how much a round trip exceeds the 10 ms asked for.
 func BenchmarkRoundTrip(b *testing.B) {
 	const asked = 10 * time.Millisecond

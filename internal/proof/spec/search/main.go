@@ -36,10 +36,12 @@ var (
 	changes   = flag.Int("changes", 9, "how many of the entries may excuse or readmit")
 	movers    = flag.Int("movers", 0, "voters that may have a witness on another machine at once")
 	without   = flag.String("without", "", "a rule to remove, or OLD to allow one more old disk")
-	plain     = flag.Bool("plain", false, "put off no steps, and restart on true disks too")
-	sample    = flag.Int("sample", 0, "keep only this many states of each world, at random, so that the search is not exhaustive")
-	census    = flag.Bool("census", false, "carry on after a violation, and count the worlds that have one")
-	trace     = flag.Bool("trace", false, "print the way to a violation")
+	// -plain checks the search's shortcuts, -census counts violations, and -trace explains one. They are off because each takes more time or memory.
+	// Set them after a change to the model, or when it fails. Their costs were not measured. See journal/a-majority-that-serves.md.
+	plain  = flag.Bool("plain", false, "put off no steps, and restart on true disks too")
+	sample = flag.Int("sample", 0, "keep only this many states of each world, at random, so that the search is not exhaustive")
+	census = flag.Bool("census", false, "carry on after a violation, and count the worlds that have one")
+	trace  = flag.Bool("trace", false, "print the way to a violation")
 )
 
 // A state holds indexes into its bucket's voters, in order.

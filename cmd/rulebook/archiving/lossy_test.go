@@ -1,0 +1,27 @@
+package archiving
+
+import (
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/internal/proof/known"
+	"example.com/rulebook/internal/proof/story"
+)
+
+func TestAnExporterCatchesUpAfterALoss(t *testing.T) {
+	t.Parallel()
+	story.Run(t, testscript.Params{Dir: "../testdata/scripts/lossy"})
+}
+
+func TestAnExporterSendsWhatWasSalvaged(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, `rulebook: [^\n]*rescued.backup.feed`) {
+		story.Run(t, testscript.Params{Dir: "../testdata/scripts/salvaged"})
+	}
+}
+
+func TestASalvagedFeedBeginsWhereTheArchiveEnds(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, `no match for .*first.* found in rescued.backup.feed`) {
+		story.Run(t, testscript.Params{Dir: "../testdata/scripts/salvaged-hole"})
+	}
+}

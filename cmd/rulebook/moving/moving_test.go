@@ -1,0 +1,14 @@
+// Package moving holds the test of the stories about adding, removing and moving voters under load.
+package moving
+
+import (
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/internal/proof/story"
+)
+
+func TestMain(m *testing.M) { story.Main(m) }
+
+func TestScripts(t *testing.T) { story.Run(t, testscript.Params{Dir: "../testdata/scripts/moving"}) }

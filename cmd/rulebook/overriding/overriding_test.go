@@ -1,0 +1,16 @@
+// Package overriding holds the test of the stories about an operator's overrides, and what they may lose.
+package overriding
+
+import (
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/internal/proof/story"
+)
+
+func TestMain(m *testing.M) { story.Main(m) }
+
+func TestScripts(t *testing.T) {
+	story.Run(t, testscript.Params{Dir: "../testdata/scripts/overriding"})
+}

@@ -1,0 +1,16 @@
+// Package rehearsing holds the test of the stories about rehearsing an upgrade, scheduling it, and its probation.
+package rehearsing
+
+import (
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/internal/proof/story"
+)
+
+func TestMain(m *testing.M) { story.Main(m) }
+
+func TestScripts(t *testing.T) {
+	story.Run(t, testscript.Params{Dir: "../testdata/scripts/rehearsing"})
+}

@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/gy/diameter"
+	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A site is a peer of a gateway, before a ledger whose time the test sets.
+type site struct {
+	*testing.T
+	*servertest.Manual
+	cluster *client.Client
+	peer    *diameter.Conn
+	answers chan credit.Answer
+	gateway *Gateway
+	handle  func(*diameter.Conn, *diam.Message) // the gateway's, unless a test replaces it
+}
+
+const payer = "447700900001"
+
+var smsc = diameter.Node{Host: "smsc.example", Realm: "example"}
+
+func newSite(t *testing.T, level int, keepEvents time.Duration) *site {
+	module, err := build.Module(t.Context(), "../../v1")
+	must(t, err)
+	s := &site{T: t, Manual: servertest.StartManual(t, level, false, module), answers: make(chan credit.Answer, 1)}
+	s.cluster, err = client.New(client.Addresses(s.Serve(s.Manual)))
+	must(t, err)
+	t.Cleanup(s.cluster.Close)
+	s.call("open", "")
+	s.call("topup", `, "amount": 5000000`)
+
+	log := slog.New(slog.DiscardHandler)
+	g := New(s.cluster, Config{Limits: Limits{Pending: 100, Wait: time.Minute}, KeepEvents: keepEvents, Log: log})
+	s.gateway, s.handle = g, g.Handle
+	handle := func(peer *diameter.Conn, m *diam.Message) { s.handle(peer, m) }
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go (&diameter.Server{Node: diameter.Node{Host: "gy.example", Realm: "example"}, Handle: handle, Log: log}).Serve(t.Context(), listener)
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	s.peer, err = diameter.Open(t.Context(), socket, smsc, time.Minute)
+	must(t, err)
+	go func() {
+		s.peer.Run(func(m *diam.Message) { s.answers <- credit.ReadAnswer(m) })
+		close(s.answers)
+	}()
+	return s
+}
+
+func (s *site) call(method, more string) (reply struct{ SMSUsed int64 }) {
+	_, err := s.cluster.Call(s.Context(), method, json.RawMessage(fmt.Sprintf(`{"account": %q%s}`, payer, more)), &reply)
+	must(s.T, err)
+	return reply
+}
+
+// advance sets the time, and lets the gateway's client learn it. The client's call may first be late by the new time.
+func (s *site) advance(d time.Duration) {
+	s.Set(s.Now().Add(d))
+	servertest.Eventually(s.T, "the client knows the time", func() bool {
+		s.cluster.Call(s.Context(), "balance", nil, nil)
+		return !s.cluster.Now().Before(s.Now())
+	})
+}
+
+// text sends a request that pays for one message.
+func (s *site) text(kind credit.Kind, session string, made time.Time) credit.Answer {
+	one := credit.Service{Label: credit.RatingGroup(1), Used: credit.Amount(1, credit.Events)}
+	r := credit.Request{Session: session, Kind: kind, Subscriber: payer, Context: credit.SMS, Services: []credit.Service{one}, Made: uint32(made.Unix())}
+	s.peer.Send(r.Message(smsc))
+	return <-s.answers
+}
+
+// Only a receipt and the dates can give these copies away: the account remembers neither the event nor the report's session.
+func TestARequestFromAFastClockIsChargedOnce(t *testing.T) {
+	t.Parallel()
+	for _, level := range []int{release.Mended - 1, release.Mended} {
+		s := newSite(t, level, 0)
+		made := s.Now().Add(time.Hour)
+		send := func() {
+			s.text(credit.Event, "event", made)
+			s.text(credit.Termination, "report", made)
+		}
+		send()
+		for i := range 16 {
+			s.text(credit.Event, fmt.Sprint("later", i), made)
+		}
+		for _, wait := range []time.Duration{10 * time.Minute, 55*time.Minute - time.Second, time.Second, time.Minute, time.Hour} {
+			s.advance(wait)
+			if send(); s.call("account", "").SMSUsed != 18 {
+				t.Fatalf("at level %d, %v after their date, 18 messages were charged as %d", level, s.Now().Sub(made), s.call("account", "").SMSUsed)
+			}
+		}
+	}
+}
+
+func TestADateThatNoReceiptCanOutlastIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, release.Mended, 25*time.Hour)
+	for _, c := range []struct {
+		kind  credit.Kind
+		ahead time.Duration
+		want  uint32
+	}{
+		{credit.Event, 20 * time.Second, diam.Success}, {credit.Event, 10 * time.Minute, diam.InvalidAVPValue},
+		{credit.Initial, 24 * time.Hour, diam.Success}, {credit.Initial, 26 * time.Hour, diam.InvalidAVPValue},
+	} {
+		if a := s.text(c.kind, fmt.Sprint(c), s.Now().Add(c.ahead)); a.Result != c.want {
+			t.Errorf("an %v that was dated %v ahead got %d %s", c.kind, c.ahead, a.Result, a.Reason)
+		}
+	}
+	if got := s.call("account", "").SMSUsed; got != 2 {
+		t.Errorf("2 messages were charged as %d", got)
+	}
+}

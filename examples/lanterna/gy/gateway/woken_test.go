@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/gy/diameter"
+	"example.com/rulebook/internal/release"
+)
+
+// The answer lies unread while the gateway stands still. It then sets the client's clock to the time at which it was written.
+func TestAnAnswerAgesWhileItLiesUnread(t *testing.T) {
+	t.Parallel()
+	for pause, want := range map[time.Duration]int64{0: 1, 5 * time.Minute: 0} {
+		s := newSite(t, release.Mended, 0)
+		s.handle = func(peer *diameter.Conn, m *diam.Message) {
+			began := time.Now().Add(-pause)
+			x := &exchange{Gateway: s.gateway, peer: peer, message: m, arrived: began, sent: began}
+			x.request, _ = credit.ReadRequest(m)
+			x.args, _ = argumentsOf(&x.request, nil)
+			x.place = x.admission.enter(peer.Peer, credit.Initial, time.Now())
+			s.cluster.Go(client.Command{Method: method, Args: x.args}, x.done)
+		}
+		one := credit.Service{Label: credit.RatingGroup(1), Asks: true, Requested: credit.Amount(1, credit.Events)}
+		r := credit.Request{Session: "s", Kind: credit.Initial, Subscriber: payer, Context: credit.SMS, Services: []credit.Service{one}}
+		s.peer.Send(r.Message(smsc))
+		if got := (<-s.answers).Grants[0].Units.Of(credit.Events); got != want {
+			t.Errorf("after a pause of %v, %d messages were granted", pause, got)
+		}
+	}
+}

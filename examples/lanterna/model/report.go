@@ -1,0 +1,268 @@
+package model
+
+import "slices"
+
+// A report is what one request of a session has used, on its way through steps 4 to 6.
+type report struct {
+	*account
+	session   *Session
+	number    uint32
+	kept      uint32
+	entries   []entry
+	joined    bool
+	newest    bool
+	draws     []draw // one for each entry
+	inDoubt   map[pool]bool
+	prices    [data + 1]int64 // of this moment in the command's zone, by service
+	allowance [data + 1]int64 // the free units that entries may use before they borrow, by service
+}
+
+// A pool names the reservations of a session that cover each other.
+type pool struct {
+	group   uint32
+	service uint8
+}
+
+// newReport decides whether a request is joined, and notes in the account if it is.
+func (c *command) newReport(a *account, s *Session, args *CreditControlArgs, entries []entry, newest bool) *report {
+	var old, lent bool
+	groupless := slices.ContainsFunc(entries, func(e entry) bool { return e.group == 0 })
+	for _, i := range a.find(s.owns) {
+		r := a.reservations[i]
+		groupless = groupless || r.Group == 0
+		old = old || r.Expires <= int64(a.earlier)+reservationLife
+		lent = lent || r.Lent > 0 && r.Expires <= int64(a.joined)+reservationLife
+	}
+	joined := old && groupless || lent
+	if joined {
+		a.joined = uint32(c.now)
+	}
+	p := &report{
+		account: a, session: s, number: args.Number, kept: args.Kept, entries: entries, joined: joined, newest: newest,
+		draws: make([]draw, len(entries)), inDoubt: map[pool]bool{},
+	}
+	for service := voice; service <= data; service++ {
+		t, _ := termsOf(c.version, c.now, serviceNames[service], args.Zone) // the zone has been checked
+		p.prices[service], p.allowance[service] = t.rate, a.free(t)
+	}
+	for _, r := range a.reservations {
+		if s.owns(r) && r.Margin > 0 {
+			p.inDoubt[p.poolOf(r.Group, r.Service)] = true
+		}
+	}
+	return p
+}
+
+func (p *report) run() {
+	p.reservations = slices.Clone(p.reservations) // the steps change this copy in place
+	borrows := make([]bool, len(p.entries))
+	for i, e := range p.entries {
+		borrows[i] = p.mayBorrow(e)
+	}
+	for i, e := range p.entries {
+		p.drawOwn(e, &p.draws[i], borrows[i])
+		if borrows[i] {
+			p.overshoot(e, &p.draws[i])
+		}
+	}
+	for i, e := range p.entries {
+		if borrows[i] {
+			p.borrow(e, &p.draws[i])
+		}
+	}
+	p.end()
+	repaid := map[pool]bool{}
+	for _, i := range p.find(p.session.owns) {
+		if id := p.poolOf(p.reservations[i].Group, p.reservations[i].Service); !repaid[id] {
+			repaid[id] = true
+			p.repay(id)
+		}
+	}
+	p.removeSpent()
+	for i, e := range p.entries {
+		p.exchange(e, &p.draws[i])
+		p.settle(e.terms, p.draws[i])
+	}
+}
+
+func (p *report) poolOf(group uint32, service uint8) pool {
+	if p.joined {
+		return pool{service: service}
+	}
+	return pool{group, service}
+}
+
+// members returns the places of a pool's reservations, oldest first.
+func (p *report) members(id pool) []int {
+	return p.find(func(r reservation) bool { return p.session.owns(r) && p.poolOf(r.Group, r.Service) == id })
+}
+
+func (p *report) early(r reservation) bool { return r.Number <= p.number }
+
+// names reports whether an entry reports on a reservation, whatever their services.
+func (p *report) names(e entry, r reservation) bool {
+	return p.session.owns(r) && p.early(r) && r.Group == e.group && r.Part == e.part
+}
+
+// own returns the places of an entry's own reservations, oldest first.
+func (p *report) own(e entry) []int {
+	return p.find(func(r reservation) bool { return p.names(e, r) && r.Service == e.service })
+}
+
+func (p *report) drawOwn(e entry, d *draw, mayBorrow bool) {
+	n := e.used
+	if e.service == data {
+		n = p.session.kilobytes(e.used)
+	}
+	*d = newDraw(n)
+	for _, i := range slices.Backward(p.own(e)) {
+		before := p.reservations[i]
+		if p.newest && before.Ended {
+			continue
+		}
+		p.drawOn(i, d)
+		if !mayBorrow {
+			p.reservations[i].Lent = before.Lent
+		}
+	}
+}
+
+// single reports whether a part stands for just one service.
+func single(part uint64) bool { return 1<<32 <= part && part < 1<<33 }
+
+// other reports whether a reservation of an entry's pool, which is not its own, is one of its others.
+func (p *report) other(e entry, r reservation) bool {
+	otherGroup := e.group != 0 && p.kept > 0 && r.Group != e.group
+	return !otherGroup && !(single(e.part) && single(r.Part))
+}
+
+// mayBorrow reports whether an entry has others, or one of its own has lent. It is asked before any draw.
+func (p *report) mayBorrow(e entry) bool {
+	return slices.ContainsFunc(p.members(p.poolOf(e.group, e.service)), func(i int) bool {
+		r := p.reservations[i]
+		if p.names(e, r) {
+			return r.Lent > 0
+		}
+		return p.other(e, r)
+	})
+}
+
+// near returns the places of the reservations that are near an entry, oldest first.
+func (p *report) near(e entry) []int {
+	members := p.members(p.poolOf(e.group, e.service))
+	if !slices.ContainsFunc(members, func(i int) bool { return p.reservations[i].Group != e.group }) {
+		return members
+	}
+	return slices.DeleteFunc(members, func(i int) bool {
+		r := p.reservations[i]
+		refiled := r.Group == e.former
+		if e.former == 0 {
+			refiled = p.kept == 0 && r.Group == 0 && r.Part == 1<<32+uint64(e.group)
+		}
+		isNear := p.names(e, r) || p.other(e, r) && (r.Group == e.group || refiled)
+		return !isNear
+	})
+}
+
+// spendAllowance covers as much of what is left of a draw as the allowance can.
+func (p *report) spendAllowance(e entry, d *draw) {
+	k := min(d.left, p.allowance[e.service])
+	p.allowance[e.service] -= k
+	d.left, d.rest = d.left-k, d.rest-k
+	p.used[e.service-1] += k
+	p.take(e.service, k)
+}
+
+// overshoot spends the allowance on what an entry's own did not cover, and puts its pool in doubt if that is too little.
+func (p *report) overshoot(e entry, d *draw) {
+	hasOwn := len(p.own(e)) > 0
+	if hasOwn {
+		p.spendAllowance(e, d)
+	}
+	id := p.poolOf(e.group, e.service)
+	hasLater := slices.ContainsFunc(p.members(id), func(i int) bool { return !p.early(p.reservations[i]) })
+	if d.left > 0 && (hasOwn || hasLater) {
+		p.inDoubt[id] = true
+	}
+}
+
+// borrow continues an entry's draw on what is near it. If its pool has more, it goes on to the allowance, and then the whole pool.
+func (p *report) borrow(e entry, d *draw) {
+	id := p.poolOf(e.group, e.service)
+	near, members := p.near(e), p.members(id)
+	for _, i := range near {
+		p.drawOn(i, d)
+	}
+	if len(near) == len(members) {
+		return
+	}
+	if p.spendAllowance(e, d); d.left > 0 {
+		p.inDoubt[id] = true
+		for _, i := range members {
+			p.drawOn(i, d)
+		}
+	}
+}
+
+// end marks the reservations that the request has reported on.
+func (p *report) end() {
+	for _, i := range p.find(p.session.owns) {
+		r := &p.reservations[i]
+		if p.session.Closed || slices.ContainsFunc(p.entries, func(e entry) bool { return p.names(e, *r) }) {
+			r.Ended = true
+		}
+	}
+}
+
+func (p *report) over(r reservation) bool { return r.Ended && !p.session.awaitsOneAfter(r.Number) }
+
+// repay moves cover from a pool's reservations that are over to the awaited ones that have lent.
+func (p *report) repay(id pool) {
+	members := p.members(id)
+	var total int64
+	for _, i := range members {
+		total += p.reservations[i].units()
+	}
+	for _, i := range slices.Backward(members) {
+		r := &p.reservations[i]
+		if p.over(*r) {
+			continue
+		}
+		if !p.inDoubt[id] {
+			r.Lent = min(r.Lent, total-r.units())
+		}
+		d := newDraw(r.Lent)
+		for _, j := range slices.Backward(members) {
+			if p.over(p.reservations[j]) {
+				r.Bundled += d.move(&p.reservations[j])
+			}
+		}
+		r.give(d.bought(), d.price, d.ceiling)
+		r.Lent = d.left
+		if p.inDoubt[id] {
+			r.Margin = min(up(r.Lent*max(r.Rate, p.prices[r.Service]))*micro, maxMargin)
+		}
+	}
+}
+
+// removeSpent removes the session's reservations that are over, or neither hold nor are owed anything.
+func (p *report) removeSpent() {
+	p.release(func(r reservation) bool {
+		return p.session.owns(r) && (p.over(r) || r.units() == 0 && r.Held == 0 && r.Lent == 0)
+	})
+}
+
+// exchange frees bundled units of an entry's pool, and leaves their reservations the draw's money in their place.
+func (p *report) exchange(e entry, d *draw) {
+	if !e.bundles || p.unreserved(e.service) < 0 {
+		return
+	}
+	x := min(d.rest-min(d.rest, p.free(e.terms)), d.bought())
+	for _, i := range p.members(p.poolOf(e.group, e.service)) {
+		r := &p.reservations[i]
+		k := min(x, r.Bundled)
+		c := min(d.ceiling, up(k*d.price)*micro)
+		x, r.Bundled, d.ceiling = x-k, r.Bundled-k, d.ceiling-c
+		r.give(k, d.price, c)
+	}
+}

@@ -1,0 +1,378 @@
+package tariff
+
+import (
+	"math/bits"
+
+	"example.com/rulebook/sdk"
+)
+
+// Which reservations cover a report.
+//
+// A network may be granted several services together and report on each, or the other way round. A part
+// does not tell which services it stands for, so a report may take the wrong grant's cover. A group's
+// reservations of one service are therefore a pool, with these rules:
+//
+//  1. Only a report under a grant's own name ends it. Until then it may claim what it has, and what it has lent. Afterwards, later requests have no claim on it.
+//  2. A report draws on the grants that it ends, and then borrows from the oldest, so what is left lasts longest.
+//  3. What is left of an ended grant repays the pool's loans, and only the rest is released.
+//  4. No grant can claim more than its whole pool has, so a loan that nobody else could have meant is forgiven.
+//  5. Nobody pays money while the pool holds bundled units: their holder gets that money as its cover instead.
+//  6. An entry that can have meant no grant but its own borrows nothing, unless that grant has lent. What it draws is no loan.
+//  7. Any other entry that outruns its own grant may have overshot it. It takes free bundled units first, and then its pool is in doubt:
+//     no loan is forgiven, and each lender keeps a margin, the price of what it is owed, which is granted to nobody else.
+//
+// The gateway of release 1.1.0 filed services with no rating group under other groups. Where that matters,
+// a session's groups are joined: they have one pool for each service.
+//
+//  8. There an entry borrows first from the grants that are near: those of its group, and of the group under which the other release's gateway files it.
+//     What they do not cover may have had no grant, so rule 7 holds for it.
+
+// coverWidth is how many reservations of one session a set can hold. Only in the upgrade from release 1.1.0 does one have over sessionHolds.
+const coverWidth = 64
+
+// maxMargin, in millionths, keeps the sum of an account's margins from overflowing.
+const maxMargin = 1e13
+
+// oneService is the high half of a part that stands for just one service, and so shares none with another such part.
+const oneService = 1
+
+// A set has bit i for the reservation at place i of a cover.
+type set = uint64
+
+// first returns the lowest place in a set that is not empty. The mask spares shifts by it their checks.
+func first(s set) uint { return uint(bits.TrailingZeros64(s)) & (coverWidth - 1) }
+
+// last returns the highest.
+func last(s set) uint { return uint(bits.Len64(s)-1) & (coverWidth - 1) }
+
+// A cover is the reservations of one session, indexed so that the longest request fits in a command's fuel.
+type cover struct {
+	all       []*Reservation // oldest first
+	names     *names         // nil if there are no reservations
+	ofService [services]set
+	early     set // those that were not granted to a later request, which this one may have overtaken
+	ended     set // before this request, if it is the session's latest: they are kept for the requests that it overtook
+	lent      set // before this request
+	doubted   set // at least one of each pool that is in doubt
+	spent     set // some of those that have no units left
+	bundled   set // those that outlast this request, and have bundled units
+	joined    bool
+	free      [services]int64 // the bundled units that nobody holds, and no entry has taken
+	aside     aside           // the bundled units that the whole account held before this request
+}
+
+// A table finds the reservations that have a 32-bit key. It lists them under each byte of it, so the fuel does not depend on the keys.
+type table [4][256]set
+
+func (t *table) add(key uint32, bit set) {
+	t[0][byte(key)] |= bit
+	t[1][byte(key>>8)] |= bit
+	t[2][byte(key>>16)] |= bit
+	t[3][key>>24] |= bit
+}
+
+func (t *table) find(key uint32) set {
+	return t[0][byte(key)] & t[1][byte(key>>8)] & t[2][byte(key>>16)] & t[3][key>>24]
+}
+
+// names finds reservations by their group, and by the halves of their part.
+type names struct{ group, low, high table }
+
+// index fills c for a request with this number, which may be higher than all that have run.
+func (c *cover) index(reservations []Reservation, s *Session, number uint32, latest bool) {
+	if c.collect(reservations, s.ID); len(c.all) == 0 {
+		return
+	}
+	n := &sdk.Slice[names](1)[:1][0]
+	c.names = n
+	bit := set(1)
+	for _, r := range c.all {
+		n.group.add(r.Group, bit)
+		n.low.add(uint32(r.Part), bit)
+		n.high.add(uint32(r.Part>>32), bit)
+		c.ofService[r.Service%services] |= bit
+		if r.Number <= number {
+			c.early |= bit
+		}
+		if r.Ended && latest {
+			c.ended |= bit
+		}
+		if r.Lent > 0 {
+			if c.lent |= bit; r.Margin > 0 {
+				c.doubted |= bit
+			}
+		}
+		bit <<= 1
+	}
+}
+
+// collect finds a session's reservations.
+func (c *cover) collect(reservations []Reservation, session uint64) {
+	all, n := sdk.Slice[*Reservation](coverWidth)[:coverWidth], 0
+	for i := range reservations {
+		r := &reservations[i]
+		c.aside.bundled[r.Service%services] += r.Bundled
+		if r.ID == session && r.Session {
+			all[n] = r
+			n++
+		}
+	}
+	c.all = all[:n]
+}
+
+// pool returns the reservations that may cover a usage of this service, given those of its group.
+func (c *cover) pool(ofGroup set, service uint8) set {
+	if c.joined {
+		return c.ofService[service%services]
+	}
+	return ofGroup & c.ofService[service%services]
+}
+
+// fromEarlierGateway reports whether the gateway of release 1.1.0 passed on a session's request. Later ones always name the receipt's life.
+func (r *CreditRequest) fromEarlierGateway() bool { return r.Kept == 0 }
+
+// mustJoin reports whether a usage may have its cover in another group: because the two releases' gateways
+// may have filed it differently, or because a loan from such a time is still open.
+func (a *account) mustJoin(c *cover, demands []demand) bool {
+	if c.lent != 0 && c.all[bits.TrailingZeros64(c.lent)].madeBy(a.Joined) {
+		return true
+	}
+	if len(c.all) == 0 || !c.all[0].madeBy(a.Earlier) {
+		return false
+	}
+	for i := range demands {
+		if demands[i].Group == 0 {
+			return true
+		}
+	}
+	return c.names.group.find(0) != 0
+}
+
+func (r *Reservation) madeBy(time uint32) bool { return r.Expires <= int64(time)+reservationLasts }
+
+// match finds each entry's reservations, and ends those that it names. It makes no calls, which would double its fuel.
+func (c *cover) match(demands []demand, formers []uint32, fromEarlierGateway bool) {
+	var ended set
+	n, early, lent := c.names, c.early, c.lent
+	singles := n.high.find(oneService)
+	singlesOfNoGroup := singles & n.group.find(0)
+	for i := range demands {
+		d := &demands[i]
+		group, part := d.Group, d.Part
+		ofGroup := n.group.find(group)
+		named := ofGroup & early & n.low.find(uint32(part)) & n.high.find(uint32(part>>32))
+		ended |= named
+		pool := c.pool(ofGroup, d.service)
+		own, others := pool&named, pool&^named
+		if group != 0 && !fromEarlierGateway {
+			others &= ofGroup
+		}
+		if part>>32 == oneService {
+			others &^= singles
+		}
+		d.candidates, d.own, d.mayBorrow = pool, own&^c.ended, others|own&lent != 0 // rule 6
+		d.near, d.hasOwn = pool, own != 0
+		if pool&^ofGroup != 0 {
+			if i < len(formers) && formers[i] != 0 {
+				ofGroup |= n.group.find(formers[i])
+			} else if fromEarlierGateway {
+				ofGroup |= singlesOfNoGroup & n.low.find(group)
+			}
+			d.near = own | others&ofGroup
+		}
+	}
+	for ; ended != 0; ended &= ended - 1 {
+		c.all[first(ended)].Ended = true
+	}
+}
+
+// findFree notes the free bundled units of rule 7.
+func (a *account) findFree(c *cover, bundles bool) {
+	for service := uint8(voice); service < services; service++ {
+		if c.ofService[service] != 0 {
+			c.free[service] = a.free(rating{service: service, bundles: bundles}, &c.aside)
+		}
+	}
+}
+
+// drawOwn draws each entry's usage on its own reservations, newest first, and then on the free bundled units.
+// It makes no calls, to save fuel.
+func (a *account) drawOwn(c *cover, demands []demand) {
+	var spent set
+	for i := range demands {
+		d := &demands[i]
+		u := &d.usage
+		for d.own&^spent != 0 && u.uncovered > 0 {
+			newest := last(d.own &^ spent)
+			r := c.all[newest]
+			lent := r.Lent
+			u.drawBundled(r)
+			if bought := min(u.uncovered, r.Bought); bought > 0 {
+				u.rate = blend(u.bought, u.rate, bought, r.Rate)
+				u.drawBought(r, bought, a.hold(r.Rate, bought))
+			}
+			if !d.mayBorrow {
+				r.Lent = lent // rule 6
+			}
+			if u.uncovered > 0 {
+				spent |= 1 << newest
+			}
+		}
+		if !d.mayBorrow || u.uncovered == 0 {
+			continue
+		}
+		if d.hasOwn && !u.takeFree(&c.free[d.service%services]) {
+			continue
+		}
+		if d.hasOwn || d.candidates&^c.early != 0 { // what it takes from a later grant may also have had no grant
+			c.doubted |= d.candidates
+		}
+	}
+	c.spent = spent
+}
+
+// borrow draws what each entry still lacks on the other reservations of its pool: the near ones first, and oldest first.
+// It makes no calls, to save fuel.
+func (a *account) borrow(c *cover, demands []demand) {
+	spent := c.spent
+	for i := range demands {
+		d := &demands[i]
+		u := &d.usage
+		for from := d.near; d.mayBorrow && u.uncovered > 0; {
+			if from&^spent == 0 {
+				if from == d.candidates {
+					break
+				}
+				if from = d.candidates; u.takeFree(&c.free[d.service%services]) { // rule 8
+					c.doubted |= from
+				}
+				continue
+			}
+			oldest := first(from &^ spent)
+			r := c.all[oldest]
+			u.drawBundled(r)
+			if bought := min(u.uncovered, r.Bought); bought > 0 {
+				u.rate = blend(u.bought, u.rate, bought, r.Rate)
+				u.drawBought(r, bought, a.hold(r.Rate, bought))
+			}
+			if u.uncovered > 0 {
+				spent |= 1 << oldest
+			}
+		}
+	}
+}
+
+// takeFree covers a usage with the free bundled units of rule 7, and reports whether it still lacks any.
+func (u *usage) takeFree(free *int64) (lacks bool) {
+	units := min(u.uncovered, *free)
+	*free -= units
+	u.bundled += units
+	u.uncovered -= units
+	return u.uncovered > 0
+}
+
+// releaseEnded removes a session's ended reservations, but for those on which a missing request may
+// still report. It also removes those that can claim nothing, and returns how many the session then holds.
+func (a *account) releaseEnded(t *Tariff, zone string, c *cover, s *Session) (holds int) {
+	var awaited, lenders set
+	missing := s.lastMissing()
+	for i, r := range c.all {
+		if r.Ended = r.Ended || s.Closed; !r.Ended || r.Number < missing {
+			if awaited |= 1 << i; r.Lent > 0 {
+				lenders |= 1 << i
+			}
+		}
+	}
+	var rates [services]int64
+	for lenders != 0 {
+		lender := c.all[first(lenders)]
+		pool := c.pool(c.names.group.find(lender.Group), lender.Service)
+		if pool&c.doubted != 0 && rates[lender.Service] == 0 {
+			rates[lender.Service] = t.rateOf(lender.Service, zone, a.now)
+		}
+		a.repay(c, pool, lenders&pool, pool&^awaited, rates[lender.Service])
+		lenders &^= pool
+	}
+	all, kept, place := a.Reservations, 0, -1
+	for i := range all {
+		if r := &all[i]; s.holds(r) {
+			if place++; awaited>>place&1 == 0 || r.units()+r.Lent+r.Held == 0 {
+				continue
+			}
+			if c.all[place] = &all[kept]; r.Bundled > 0 {
+				c.bundled |= 1 << place
+			}
+			holds++
+		}
+		if kept != i {
+			all[kept] = all[i]
+		}
+		kept++
+	}
+	a.Reservations = all[:kept]
+	return holds
+}
+
+func (r *Reservation) units() int64 { return r.Bundled + r.Bought }
+
+// repay gives a pool's lenders what is left of its reservations that are over, both newest first.
+// It forgives what the rest of the pool could never repay or, if the pool is in doubt, sets margins at no less than the present rate.
+func (a *account) repay(c *cover, pool, lenders, over set, rate int64) {
+	var total int64
+	inDoubt := pool&c.doubted != 0
+	for ; pool != 0 && !inDoubt; pool &= pool - 1 {
+		total += c.all[first(pool)].units()
+	}
+	for lenders != 0 {
+		newest := last(lenders)
+		lenders &^= 1 << newest
+		r := c.all[newest]
+		debt := usage{uncovered: r.Lent}
+		if !inDoubt {
+			debt.uncovered = min(r.Lent, total-r.units())
+		}
+		for over != 0 && debt.uncovered > 0 {
+			from := bits.Len64(over) - 1
+			if a.draw(&debt, c.all[from]); debt.uncovered > 0 {
+				over &^= 1 << from
+			}
+		}
+		r.Lent = debt.uncovered
+		r.Bundled += debt.bundled
+		r.addBought(debt.bought, debt.rate, debt.ceiling)
+		if inDoubt {
+			r.Margin = min(a.hold(max(rate, r.Rate), r.Lent), maxMargin*a.micro)
+		}
+	}
+}
+
+// exchange takes up to so many bundled units from an entry's pool, oldest first, and leaves as many of the
+// entry's bought units in their place. It returns how many it took. It makes no calls, to save fuel.
+func (a *account) exchange(c *cover, d *demand, most int64, aside *aside) (taken int64) {
+	rate, ceiling := d.usage.rate, d.usage.ceiling
+	for holders := d.candidates & c.bundled; holders != 0; holders &= holders - 1 {
+		r := c.all[first(holders)]
+		units := min(most-taken, r.Bundled)
+		money := min(ceiling, a.hold(rate, units))
+		r.addBought(units, rate, money)
+		ceiling -= money
+		taken += units
+		if r.Bundled -= units; r.Bundled > 0 {
+			break
+		}
+		c.bundled &^= holders & -holders
+	}
+	aside.bundled[d.service%services] -= taken
+	aside.held += d.usage.ceiling - ceiling
+	d.usage.bought -= taken
+	d.usage.ceiling = ceiling
+	return taken
+}
+
+func (r *Reservation) addBought(units, rate, money int64) {
+	if units > 0 {
+		r.Rate = blend(r.Bought, r.Rate, units, rate)
+		r.Bought += units
+		r.Held += money
+	}
+}

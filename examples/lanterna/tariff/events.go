@@ -1,0 +1,74 @@
+package tariff
+
+import (
+	"slices"
+
+	"example.com/rulebook/sdk"
+)
+
+const (
+	eventsRemembered = 16 // of an account
+	// leastKept is the least time for which a gateway has an event's receipt answer its copies.
+	leastKept = 300
+	// clockLead is how fast a network's clock may be for a copy to be known by its date, if the first ran without it.
+	clockLead = 120
+)
+
+// A PaidEvent is what an account remembers of an event. No event that it has forgotten is later than one that it remembers.
+type PaidEvent struct {
+	Session uint64
+	Number  uint32
+	At      uint32 // its date, or when it ran if it had none
+	Undated bool   // it had none
+}
+
+// mayHavePaidFor reports whether an event is one that the account remembers, or could be one that it has forgotten.
+func (a *account) mayHavePaidFor(r *CreditRequest) bool {
+	for i := range a.Events {
+		e := &a.Events[i]
+		if e.Session != r.Session || e.Number != r.Number {
+			continue
+		}
+		if end := int64(e.At) + leastKept; e.At == r.Made || (int64(r.Made) < end || e.Undated) && end <= a.now {
+			return true
+		}
+	}
+	forgotten, kept := a.Inherited, r.Kept
+	if len(a.Events) == eventsRemembered {
+		forgotten = max(forgotten, a.Events[0].At)
+	}
+	if r.Made <= max(a.Inherited, a.Brief) {
+		kept = min(kept, leastKept)
+	}
+	return 0 < r.Made && r.Made <= forgotten && int64(r.Made)+int64(kept) <= a.now || a.mayHaveRunUndated(r, max(a.Inherited, a.Undated))
+}
+
+// mayHaveRunUndated reports whether a dated request could have run without its date, no later than last, and so long ago that its receipt has gone.
+func (a *account) mayHaveRunUndated(r *CreditRequest, last uint32) bool {
+	earliest := int64(r.Made) - clockLead
+	return r.Made > 0 && last > 0 && earliest <= int64(last) && earliest+leastKept <= a.now
+}
+
+// noteLife keeps a longer life from being trusted for the events that ran with a shorter one.
+func (a *account) noteLife(kept uint32) {
+	if kept > a.Kept && len(a.Events) > 0 {
+		a.Brief = a.Events[len(a.Events)-1].At
+	}
+	a.Kept = kept
+}
+
+func (a *account) rememberEvent(r *CreditRequest) {
+	e := PaidEvent{r.Session, r.Number, a.dateOf(r), r.Made == 0}
+	place := len(a.Events)
+	for place > 0 && a.Events[place-1].At > e.At {
+		place--
+	}
+	events := append(sdk.Slice[PaidEvent](len(a.Events)+1), a.Events...)
+	a.Events = slices.Insert(events, place, e)
+	if len(a.Events) > eventsRemembered {
+		if first := &a.Events[0]; first.Undated {
+			a.Undated = max(a.Undated, first.At)
+		}
+		a.Events = a.Events[1:]
+	}
+}

@@ -1,0 +1,100 @@
+package tariff_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/internal/proof/known"
+)
+
+// Requests from a fast clock that the gateway of release 1.1.0 passed on without their date.
+
+// firstUndated has an account run a request without its date, and then forget it. It returns the dated copy.
+var firstUndated = map[string]func(t *testing.T, fast uint32) (*network, tariff.CreditRequest){
+	"an event under release 1.1.0": func(t *testing.T, fast uint32) (*network, tariff.CreditRequest) {
+		n := onRelease110(t, "v1", 5_000_000)
+		event := n.sendUndated(n.request("event", 1, 0, oneText), fast)
+		n.Upgrade("../from110/v1")
+		return n, event
+	},
+	"an event": func(t *testing.T, fast uint32) (*network, tariff.CreditRequest) {
+		n := newNetwork(t)
+		event := n.sendUndated(n.request("event", 1, 0, oneText), fast)
+		n.browse(16)
+		return n, event
+	},
+	"a termination": func(t *testing.T, fast uint32) (*network, tariff.CreditRequest) {
+		n := newNetwork(t)
+		ask(n.Book, "initial", 7, 0).OK(nil)
+		report := n.sendUndated(n.request("termination", 7, 1, seconds(10, 0)), fast)
+		for session := range uint64(4) {
+			ask(n.Book, "initial", session, 0).OK(nil)
+			ask(n.Book, "termination", session, 1).OK(nil)
+		}
+		return n, report
+	},
+	"an update far behind": func(t *testing.T, fast uint32) (*network, tariff.CreditRequest) {
+		n := newNetwork(t)
+		ask(n.Book, "initial", 7, 0).OK(nil)
+		report := n.sendUndated(n.request("update", 7, 1, seconds(10, 0)), fast)
+		ask(n.Book, "update", 7, 70).OK(nil)
+		return n, report
+	},
+}
+
+func (n *network) sendUndated(r tariff.CreditRequest, fast uint32) tariff.CreditRequest {
+	r.Made += fast
+	n.send(undated(r)).OK(nil)
+	return r
+}
+
+func TestAForgottenRequestFromAFastClockIsChargedOnce(t *testing.T) {
+	for name, run := range firstUndated {
+		t.Run(name, func(t *testing.T) {
+			for _, fast := range []uint32{3, 120} {
+				n, copied := run(t, fast)
+				n.wait(5 * time.Minute) // its receipt has only just gone
+				n.send(copied).Declined("too_late")
+
+				// One that may be new is charged if it is under three minutes old.
+				copied.Made = uint32(n.now) - 179
+				n.send(copied).OK(nil)
+			}
+		})
+	}
+}
+
+func TestARememberedEventIsKnownHoweverFastTheClock(t *testing.T) {
+	n := newNetwork(t)
+	event := n.sendUndated(n.request("event", 1, 0, oneText), 3600)
+	n.wait(5 * time.Minute)
+	n.send(event).Declined("too_late")
+}
+
+func TestAForgottenEventFromAVeryFastClockIsChargedOnce(t *testing.T) {
+	n, event := firstUndated["an event under release 1.1.0"](t, 300)
+	if known.Bug(t, "1 message was charged as 2") {
+		return
+	}
+	n.wait(5 * time.Minute)
+	n.send(event)
+	if got := ada(n.Book).SMSUsed; got != 1 {
+		t.Errorf("1 message was charged as %d", got)
+	}
+}
+
+func TestAForgottenEventWhoseCopyLosesItsDateIsChargedOnce(t *testing.T) {
+	n := newNetwork(t)
+	if known.Bug(t, "1 message was charged as 2") {
+		return
+	}
+	event := n.request("event", 1, 0, oneText)
+	n.send(event).OK(nil)
+	n.browse(16)
+	n.wait(5 * time.Minute)
+	n.send(undated(event))
+	if got := ada(n.Book).SMSUsed; got != 1 {
+		t.Errorf("1 message was charged as %d", got)
+	}
+}

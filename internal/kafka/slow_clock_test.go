@@ -1,0 +1,18 @@
+package kafka
+
+import (
+	"testing"
+
+	"example.com/rulebook/internal/proof/known"
+)
+
+// After a vouch, logged time may lag by as long as the cluster was stopped.
+func TestOrderRisesAcrossAnOverrideWithASlowClock(t *testing.T) {
+	if known.Bug(t, `the new write's order is not above`) {
+		return
+	}
+	records := export(t, part("old", write(9, 1), write(10, 60)), part("new", write(10, 2)))
+	if lost, later := string(records[1].Headers[1].Value), string(records[2].Headers[1].Value); later <= lost {
+		t.Errorf("the new write's order is not above the lost one's: %s, after %s", later, lost)
+	}
+}

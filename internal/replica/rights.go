@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/voters"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/wire"
+)
+
+// A replica talks to learners, and to members that it has only heard of. Their keys look like a voter's, and a voter's
+// can lead, and so write any log. This file gives that right only on evidence, for which a peer's own word is not enough.
+// What it withholds is as if lost on the way, so the rules of trust hold as before.
+
+// withinRights returns a packet without the parts that its sender has no right to send, or false if nothing is left.
+func (r *voting) withinRights(p Packet) (Packet, bool) {
+	entitled := r.entitled(p.From)
+	if !entitled && !wire.ValidParcels(p.Parcels.Data, func(_ uint64, command []byte) bool { return mayComeFromLearner(p.From, command) }) {
+		p.Parcels = wire.Parcels{}
+	}
+	if r.wouldFollow(p.From) && !r.warnedOf(p.From) {
+		return p, true
+	}
+	if p.Level > release.Highest {
+		return p, entitled // that halts only this replica, until it is started again
+	}
+	if p.Level > r.level { // this replica would pass it on
+		p.Level, p.Parcels = r.level, wire.Parcels{}
+	}
+	if p.Raft != nil {
+		p.Raft = r.fromFollower(p.Raft, entitled)
+	}
+	if !entitled && p.Note != nil {
+		p.Note = r.fromLearner(*p.Note)
+	}
+	return p, true
+}
+
+// fromFollower returns as much of a message as one who may not lead needs to be able to say, or nil. It may answer
+// this voter, and own up to an override. No term is taken from it, since a term is saved and passed on, and there is a last one.
+func (r *voting) fromFollower(m *raftpb.Message, entitled bool) *raftpb.Message {
+	kind, term, own := m.GetType(), m.GetTerm(), r.raft.Term()
+	answersLeader := kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp
+	switch {
+	case answersLeader && term == own && m.GetIndex() <= r.raft.Last():
+		return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Index: m.Index, LogTerm: m.LogTerm, Reject: m.Reject, RejectHint: m.RejectHint}
+	case answersLeader && term > own && r.raft.MayYieldToALearner() && consensus.EraOf(term) == consensus.EraOf(own):
+		// It cannot follow until the leader's term has caught up, so each such answer is worth one election.
+		return &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: m.From, To: m.To, Term: new(own + 1)}
+	case kind == raftpb.MsgPreVoteResp && !m.GetReject() && entitled: // it names the term that was asked for
+		return m
+	case term <= own && (consensus.OwnsUp(m) || entitled && (kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp)):
+		return m
+	}
+	return nil
+}
+
+// fromLearner returns a note without word of who has ended, and with no more inquiries than an observer may make.
+func (r *voting) fromLearner(n Note) *Note {
+	if n.Report != nil && n.Report.Endings != nil {
+		n.Report = new(*n.Report)
+		n.Report.Endings = nil
+	}
+	if n.Inquiry != nil {
+		if r.loop.Ticks() < r.testifyAt {
+			return nil
+		}
+		r.testifyAt = r.loop.Ticks() + testifyTicks
+	}
+	return &n
+}
+
+// entitled reports whether a member is known to be a voter, or to be leaving as one.
+func (r *voting) entitled(member int) bool {
+	return r.raft.Quorum().Voters().Has(member) || r.Book.Entitled(r.roster.Name(member))
+}
+
+func (r *voting) wouldFollow(member int) bool { return member == r.raft.Leader() || r.mayLead(member) }
+
+// warnedOf covers a disk that is no longer blank, and has yet to release the state that says that changes are signed.
+// It takes any member for a voter, so it heeds the voters that know better. It does not report that, or two might keep each other in doubt.
+func (r *voting) warnedOf(member int) bool {
+	return !r.File.Signed && member != r.raft.Leader() && !r.raft.Quorum().Voters().Has(member) && r.roster.Opposed(member) && !r.roster.Seconded(member)
+}
+
+// mayLead is more than entitled on a blank disk, whose list may name voters that were removed long ago. No quorum elects a leader
+// without a second disk that is not blank, so it waits for one that would follow this member. An override goes to any member's log.
+func (r *voting) mayLead(member int) bool {
+	switch r.raft.Standing() {
+	case consensus.Vouched, consensus.Doubted:
+		return true
+	case consensus.Blank:
+		return r.entitled(member) && (r.roster.Seconded(member) || r.mayHaveOneVoter())
+	}
+	return r.entitled(member)
+}
+
+// mayHaveOneVoter reports whether there may be nobody to second a leader. Until changes are signed, a learner has no means to tell.
+func (r *voting) mayHaveOneVoter() bool {
+	others := 0
+	for i, m := range r.File.Replicas {
+		if i+1 != r.Self && m.Stage.Votes() && !r.contacts.Removed(m.Name) {
+			others++
+		}
+	}
+	return others <= 1 || r.learning() && !r.File.Signed
+}
+
+func (r *Replica) learning() bool { return r.Self != 0 && r.File.Voter(r.Self).Stage == voters.Learner }
+
+// mayComeFromLearner allows what callers ask for, and the learner's own vote on a module.
+func mayComeFromLearner(learner int, command []byte) bool {
+	return machine.IsCallOrPing(command) || machine.IsVoteBy(command, learner)
+}
+
+// beyondRights refuses at a learner what the leader would not take from it.
+func (r *Replica) beyondRights(command []byte) *Unserved {
+	if !r.File.Signed || !r.learning() || mayComeFromLearner(r.Self, command) {
+		return nil
+	}
+	return r.unserved(protocol.Joining, "is a learner, and passes on no operator's command; try a voter")
+}

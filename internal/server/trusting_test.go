@@ -1,0 +1,78 @@
+package server_test
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/proof/known"
+	"example.com/rulebook/internal/server"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+// cramped is a replica on a machine with so many bytes of memory.
+type cramped struct {
+	server.Backend
+	memory int64
+}
+
+func (c cramped) Status() status.Status {
+	own := c.Backend.Status()
+	own.Memory = c.memory
+	return own
+}
+
+// Whatever quotas a cluster was made with, calls must be refused before its state outgrows its machines.
+func TestTheStateNeverOutgrowsItsMachines(t *testing.T) {
+	if known.Bug(t, `the state takes \d+ bytes, on a machine of`) {
+		return
+	}
+	const memory = 16 << 20
+	c := servertest.Start(t, true, "a")
+	s := server.New(server.Config{Backend: cramped{c.Replicas[0].Node, memory}, Credentials: c.Credentials(t, "a1"), Log: slog.New(slog.DiscardHandler)})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go s.Serve(listener)
+	defer s.Stop()
+	caller := speaking(t, 2, listener.Addr().String(), c.Credentials(t, "caller").ClientTLS(""))
+	for key := range 2 * memory / 100_000 {
+		_, err := caller.do("POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", fmt.Sprint(key), "Idempotency-Lifetime", "3600")
+		must(t, err)
+	}
+	var used int64
+	for _, q := range c.Replicas[0].Node.Status().Quotas {
+		used += q.Used
+	}
+	if used > memory {
+		t.Errorf("the state takes %d bytes, on a machine of %d", used, memory)
+	}
+}
+
+// Credentials that were made for backups or exports must not be able to invent an archive, whose lag is an alarm and holds the log.
+func TestAReaderOfBackupsCannotInventAnArchive(t *testing.T) {
+	if known.Bug(t, `an archive that does not exist raises an alarm`) {
+		return
+	}
+	c := servertest.Start(t, true, "a")
+	c.Admit(t, "exports", cluster.Grant{Reads: []cluster.Topic{cluster.Status, cluster.Archive}})
+	api.NewRulebookClient(dial(t, c, "exports")).ReportArchive(t.Context(), &api.ArchiveReport{Name: "nowhere", Batch: 1, Time: 1}) // which may be refused
+	if alarms := strings.Join(c.Replicas[0].Node.Status().Alarms, "; "); strings.Contains(alarms, "nowhere") {
+		t.Errorf("an archive that does not exist raises an alarm: %s", alarms)
+	}
+}
+
+// Otherwise an operator who mistypes a name is told of success, while the key that has leaked still works.
+func TestRevokingANameThatWasNeverIssuedFails(t *testing.T) {
+	if known.Bug(t, `a name that nobody has was revoked`) {
+		return
+	}
+	c := servertest.Start(t, true, "a")
+	if _, err := api.NewRulebookClient(dial(t, c, "operator")).Revoke(t.Context(), &api.RevokeRequest{Name: "calller"}); err == nil {
+		t.Error("a name that nobody has was revoked")
+	}
+}

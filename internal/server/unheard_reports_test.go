@@ -1,0 +1,67 @@
+package server_test
+
+import (
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/proof/known"
+	"example.com/rulebook/internal/server"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+// Promise 33. A replica reaches no voter by any port, and has no lease on records.
+func TestRevokedArchiversAndObserversGetNothingFromAReplicaThatReachesNobody(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, `(?s)a revoked archiver learnt.*a revoked observer got the status`) {
+		return
+	}
+	c := servertest.Start(t, true, "a", "b", "c")
+	c.Admit(t, "archiver", cluster.Grant{Reads: []cluster.Topic{cluster.Status, cluster.Archive}})
+	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
+	must(t, err)
+	file := c.File
+	file.Observers = []cluster.Replica{{Name: "o1", Site: "a", Client: "127.0.0.1:1", Peer: "127.0.0.1:2"}}
+	observer, err := authority.Issue(file, "o1", cluster.Observer)
+	must(t, err)
+
+	alone := c.Named("c3")
+	alone.Server.Stop()
+	alone.Peers.Shut()
+	servertest.Eventually(t, "c3 knows that it is cut off", func() bool { return alone.Node.Status().State != status.Serving })
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	s := server.New(server.Config{
+		Backend: marooned{alone.Node}, Recovery: alone.Node, Revocations: alone.Node.Revocations(),
+		Credentials: c.Credentials(t, alone.Name), Log: slog.New(slog.DiscardHandler),
+	})
+	go s.Serve(listener)
+	defer s.Stop()
+	connect := func(name, replica, address string) *client.Client {
+		connected, err := client.New(client.Config{Replicas: []client.Replica{{Name: replica, Address: address}}, Credentials: c.Credentials(t, name)})
+		must(t, err)
+		t.Cleanup(connected.Close)
+		return connected
+	}
+	for _, name := range []string{"archiver", "o1"} {
+		_, err := connect("operator", "a1", c.Named("a1").Client).Revoke(t.Context(), name)
+		must(t, err)
+	}
+
+	address := listener.Addr().String()
+	archiver := connect("archiver", alone.Name, address)
+	if own, err := archiver.Status(t.Context(), alone.Name); err != nil || !own.Brief {
+		t.Fatalf("the replica has a lease, or is out of reach: %v", err)
+	}
+	if log, err := archiver.ReportArchive(t.Context(), alone.Name, client.ArchiveReport{}); err == nil {
+		t.Errorf("a revoked archiver learnt that the log goes to batch %d", log.Released)
+	}
+	if got, _ := newCurl(t, address, observer.ClientTLS("")).do("GET /v1/status", ""); strings.Contains(got, `"pid"`) && !strings.Contains(got, `"pid":0`) {
+		t.Error("a revoked observer got the status")
+	}
+}

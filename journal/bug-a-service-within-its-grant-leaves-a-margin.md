@@ -1,0 +1,11 @@
+# A service within its grant leaves a margin
+
+**How it showed.** An independent tester of [the pools of cover](pools-of-cover.md) had 300 s granted to service 3, and then 300 s to services 1 and 2 of the same rating group. Services 1 and 3 each reported 300 s.
+On real processes a margin then held the price of 300 s that were paid for, so 100 s were granted where 400 were free. It lasts until the list is named, or for 300 s. No fault, upgrade or overshoot is needed.
+The margins caused this: the rules of commit d98291b granted 400 s.
+
+**Cause.** Service 1 [borrows from service 3](bug-a-single-service-takes-another-singles-terms.md), whose grant is the oldest. Service 3 then outruns its emptied grant, which `drawOwn` takes for an overshoot, so the pool is in doubt.
+
+**Still open** (`TestAServiceOnItsListsGrantLeavesNoMargin`). No fix has been tried. We keep the margins, since without them [money is granted twice](bug-an-overshoot-lets-a-top-up-be-granted-twice.md).
+
+**Left to try.** The order of borrowing that the other entry proposes. Or raise no doubt while an entry takes no more than its own grant has lent.

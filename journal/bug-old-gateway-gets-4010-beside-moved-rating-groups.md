@@ -1,0 +1,10 @@
+# The earlier gateway gets 4010 beside rating groups that have moved
+
+**How it showed.** An independent tester of [the pools of cover](pools-of-cover.md) moved a session of 16 services, each with a Rating-Group and a Service-Identifier, from the gateway of release 1.1.0 to the new one.
+On real processes, a plain call of that account through the earlier gateway then got 4010. The rules of commit d98291b had it too.
+
+**Cause.** The 16 old grants stay until they expire, and with the 16 new ones they fill the account's 32 places. `room` in `tariff/credit.go` gives the earlier gateway more only [after a joined request](bug-pooled-account-cuts-calls-in-the-upgrade.md), and a session with no group 0 is never joined.
+
+**Still open** (`TestTheEarlierGatewayHasRoomBesideRatingGroupsThatHaveMoved`). No fix has been tried.
+
+**Left to try.** Give the extra room whenever both releases' gateways have served the account within 300 s.

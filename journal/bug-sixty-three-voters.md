@@ -1,0 +1,15 @@
+# A cluster can have only 63 voters in its life
+
+**Open.**
+
+**How it showed.** The 63rd move of a single voter is refused. Nothing is lost, and the cluster goes on serving.
+
+**Who found it.** The documents of release 1.1.0 admitted it, and an independent review of that release listed it.
+
+**Cause.** A set of voters is one word, and no number is used twice, so that an old disk or roll cannot pass for a present voter's.
+
+**Fix.** Not tried. Using a number again needs a generation in every roll, vote and attestation, and in the Spin model. Wider sets would only move the limit. A restore counts afresh, at the price of an outage, and replacing a machine under its host name uses no number.
+
+**Test.** `TestAVoterCanBeMovedAnyNumberOfTimes` is expected to fail.
+
+**Cost.** None.
