@@ -4,10 +4,12 @@
 
 **Cause.** `salvage` replays the log beyond what was ever released, and threw the results away. A restored cluster's feed begins after them.
 
-**Fix.** It writes them to `FILE.feed`, and the runbook says how a reader uses that.
+**Fix.** It writes them to `FILE.feed`, which `rulebook feed` and `rulebook kafka` take as an `--archive`. The file names its history and both its ends, so a reader that would leave a hole is refused. So is one that would skip a write that was not final.
 
-**Test.** The last steps of `salvage-between-histories.txtar`, which fail without the fix.
+**What failed.** The file first held lines of JSON, which the exporter could not send. Parsing them would not do: they lack the types that `--quoted` needs, and a string that is not UTF-8 cannot be read back. So it holds the writes' own bytes, and the descriptions of their versions.
 
-**Cost.** A second file, of some 300 bytes for each write since the snapshot. The exporter cannot send it, so Kafka's consumers must take it by hand. That remains open, as `TestAnExporterSendsWhatWasSalvaged`.
+**Test.** The last steps of `salvage-between-histories.txtar`, and `TestAnExporterSendsWhatWasSalvaged`, which fail without the fix. `TestASalvagedFeedSkipsNothing` has the refusals.
 
-**Attack.** Another independent tester showed on real processes that [the file may begin after the archive has ended](bug-salvage-feed-leaves-a-hole-after-the-archive.md). In three salvages under load, of about 4,000 answers each, the file agreed with the archive, the answers and the restored state. None had a migration.
+**Cost.** A second file, with a record for each write since the snapshot. Only `rulebook` reads it, and it has no checksum.
+
+**Attack.** Another independent tester showed on real processes that [the file may begin after the archive has ended](bug-salvage-feed-leaves-a-hole-after-the-archive.md). In three salvages under load, of about 4,000 answers each, the file agreed with the archive, the answers and the restored state. None had a migration. The file then still held lines.

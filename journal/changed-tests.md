@@ -879,3 +879,9 @@ One of its tests expected the old rules. In `TestAJoinedReportBorrowsFromOtherGr
 That case is kept as "a grant not near". The old expectation is kept for a grant with the part 2^32 + 1. Both still compare the exact charge and the whole reservation.
 Three new tests cover the former group, the newest request and room.
 **Review:** as strict, by reading. The other four cases are unchanged, and all still compare exact values. The margin that "a grant not near" now expects is [a recorded cost](bug-joined-usage-with-no-grant-lets-money-be-granted-twice.md) of a fix.
+
+## Three scripts read a salvaged feed through `rulebook feed`
+
+The file [no longer holds lines](bug-salvaged-tail-reaches-no-reader.md). `salvage-between-histories.txtar` and `salvaged-hole/hole.txtar` look for the same patterns in what `rulebook feed --archive` prints of it.
+`salvaged/kafka.txtar` is no longer expected to fail. It compares the topic with the replica's own feed, and not with the file, and kills the replica first.
+**Review:** Not yet reviewed.

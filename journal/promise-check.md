@@ -120,7 +120,7 @@ The last two columns were assigned by reading, each to the promise that it touch
 | 76 | Held: spy (W8); relays (W10) |  |  |
 | 77 | Held: detour (X1) |  |  |
 | 78 | Held: every run |  | [halted-replica-lets-kafka-cross-an-override](bug-halted-replica-lets-kafka-cross-an-override.md), [first-lost-command-is-not-the-fork](bug-first-lost-command-is-not-the-fork.md) |
-| 79 | **Open.** Held: kafka (X3). The broker is a stand-in | `TestAnExporterSendsWhatWasSalvaged`, `TestOrderRisesAcrossAnOverrideWithASlowClock` | [kafka-cannot-catch-up-across-an-override](bug-kafka-cannot-catch-up-across-an-override.md), [kafka-cannot-catch-up-after-a-lossy-override](bug-kafka-cannot-catch-up-after-a-lossy-override.md), [kafka-panics-while-filling-from-the-archive](bug-kafka-panics-while-filling-from-the-archive.md), [kafka-skips-its-backlog-after-a-restore](bug-kafka-skips-its-backlog-after-a-restore.md), [kafka-added-partitions-drop-charges](bug-kafka-added-partitions-drop-charges.md), [slow-clock-lowers-kafka-order](bug-slow-clock-lowers-kafka-order.md) |
+| 79 | **Open.** Held: kafka (X3). The broker is a stand-in | `TestOrderRisesAcrossAnOverrideWithASlowClock` | [kafka-cannot-catch-up-across-an-override](bug-kafka-cannot-catch-up-across-an-override.md), [kafka-cannot-catch-up-after-a-lossy-override](bug-kafka-cannot-catch-up-after-a-lossy-override.md), [kafka-panics-while-filling-from-the-archive](bug-kafka-panics-while-filling-from-the-archive.md), [kafka-skips-its-backlog-after-a-restore](bug-kafka-skips-its-backlog-after-a-restore.md), [kafka-added-partitions-drop-charges](bug-kafka-added-partitions-drop-charges.md), [slow-clock-lowers-kafka-order](bug-slow-clock-lowers-kafka-order.md) |
 | 80 | Held: backup (X3); salvage (X10) |  | [salvage-prefers-an-abandoned-history](bug-salvage-prefers-an-abandoned-history.md) |
 | 81 | Held: bucket (X3); mildew (W3) |  | [before-version-activates-the-version](bug-before-version-activates-the-version.md), [padded-index-is-read-as-octal](bug-padded-index-is-read-as-octal.md), [rewritten-last-segment-makes-a-gap](bug-rewritten-last-segment-makes-a-gap.md) |
 | 82 | Held: backup (X3). Not for revocations |  |  |

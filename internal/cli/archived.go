@@ -21,7 +21,7 @@ import (
 // partWrites is how many a part from an archive holds.
 const partWrites = 1024
 
-// archivedFeed computes the feed by replaying an archive. It keeps the replayed state until it is closed,
+// archivedFeed computes the feed by replaying an archive, or reads a salvaged one. It keeps the replayed state until it is closed,
 // so that it can go on from there when the archive has grown.
 type archivedFeed struct {
 	place string
@@ -58,6 +58,9 @@ func (a *archivedFeed) parts(ctx context.Context, q client.FeedQuery) iter.Seq2[
 }
 
 func (a *archivedFeed) replay(ctx context.Context, fail func(error), q client.FeedQuery, send func(client.FeedPart)) error {
+	if exists(a.place) && !isArchive(a.place) {
+		return readSalvaged(ctx, a.place, q, send)
+	}
 	until := node.End
 	if err := a.load(ctx, &q); err != nil {
 		return err

@@ -74,7 +74,7 @@ type feedCommand struct {
 	feedFlags
 	After   position `default:"now" placeholder:"INDEX" help:"Begin after this index. The default is now."`
 	Until   position `default:"0" placeholder:"INDEX" help:"End after this index, or now, and not when interrupted."`
-	Archive string   `placeholder:"PLACE" help:"Compute the feed from an archive, by default from its beginning to its end. That takes as much memory as a replica."`
+	Archive string   `placeholder:"PLACE" help:"Compute the feed from an archive, or read it from a salvage's FILE.feed, by default from its beginning to its end. An archive takes as much memory as a replica."`
 	// Marks tell a reader how far it has got while no write matches. They are off because they are a second kind of line.
 	// Set it if the reader saves its place. Its gain was not measured. See journal/feed.md.
 	Marks bool `help:"Also print progress marks, several times a second."`

@@ -15,13 +15,12 @@ func TestAnExporterCatchesUpAfterALoss(t *testing.T) {
 }
 
 func TestAnExporterSendsWhatWasSalvaged(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, `rulebook: [^\n]*rescued.backup.feed`) {
-		story.Run(t, testscript.Params{Dir: "../testdata/scripts/salvaged"})
-	}
+	t.Parallel()
+	story.Run(t, testscript.Params{Dir: "../testdata/scripts/salvaged"})
 }
 
 func TestASalvagedFeedBeginsWhereTheArchiveEnds(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, `no match for .*first.* found in rescued.backup.feed`) {
+	if t.Parallel(); !known.Bug(t, `no match for .*first.* found in stdout`) {
 		story.Run(t, testscript.Params{Dir: "../testdata/scripts/salvaged-hole"})
 	}
 }

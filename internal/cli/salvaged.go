@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+
+	"example.com/rulebook/api/feed"
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/recent"
+	"example.com/rulebook/internal/schema"
+)
+
+// A salvaged feed is a stream of gobs: the feed.Mark after which it begins, a salvagedWrite for each write, and one that ends it.
+// Lines of JSON would not do, since they lack the types that --quoted needs.
+type salvagedWrite struct {
+	feed.Write        // without its types
+	Rules      []byte // the description of its version, if that is not the one before's
+	Unsure     bool   // it lies after the last final index
+	End        bool   // this is no write, and its index is the file's last
+}
+
+// feedSaver writes a salvaged feed.
+type feedSaver struct {
+	file    *bufio.Writer
+	gobs    *gob.Encoder // nil until it has begun
+	version uint32
+	err     error
+}
+
+func (s *feedSaver) begin(after feed.Mark) {
+	s.gobs = gob.NewEncoder(s.file)
+	s.err = s.gobs.Encode(after)
+}
+
+// add is called as a command is replayed.
+func (s *feedSaver) add(m *machine.Machine, r *machine.Receipt, unsure bool) {
+	w := salvagedWrite{Unsure: unsure}
+	if !recent.WriteOf(m, r, &w.Write) {
+		return
+	}
+	if w.Args.Type, w.Reply.Type = nil, nil; w.Version != s.version {
+		s.version, w.Rules = w.Version, m.Catalog().Versions[w.Version-1].Description.Bytes()
+	}
+	s.err = cmp.Or(s.err, s.gobs.Encode(w))
+}
+
+func (s *feedSaver) end(index uint64) error {
+	return cmp.Or(s.err, s.gobs.Encode(salvagedWrite{Write: feed.Write{Index: index}, End: true}), s.file.Flush())
+}
+
+// readSalvaged sends the parts of a salvaged feed that a query asks for. FromNow means from its beginning.
+func readSalvaged(ctx context.Context, path string, q client.FeedQuery, send func(client.FeedPart)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	gobs := gob.NewDecoder(file)
+	var begins feed.Mark
+	until := cmp.Or(q.Until, math.MaxUint64)
+	if err := gobs.Decode(&begins); err != nil {
+		return fmt.Errorf("%s is neither an archive nor the FILE.feed of a salvage: %w", path, err)
+	}
+	switch {
+	case q.History != begins.History && (q.History != "" || q.After > 0):
+		return fmt.Errorf("%s holds history %s, which --history or the exporter's cursor must name", path, begins.History)
+	case q.FromNow:
+		q.After = begins.Through
+	case q.After < begins.Through:
+		return fmt.Errorf("%s begins after index %d, and not %d: first read on to there from the old archive. If that ends earlier, salvage again with --archive", path, begins.Through, q.After)
+	}
+	if until < q.After {
+		return fmt.Errorf("--until %d lies before index %d, after which the feed would begin", until, q.After)
+	}
+	part := client.FeedPart{Mark: begins}
+	var rules *schema.Description
+	for ctx.Err() == nil {
+		var w salvagedWrite
+		if err = gobs.Decode(&w); err == nil && !w.End {
+			rules, err = w.retype(rules)
+		}
+		switch {
+		case err != nil:
+			return fmt.Errorf("%s is damaged or cut short: %w", path, err)
+		case w.End && w.Index < max(q.After, q.Until):
+			return fmt.Errorf("%s ends at index %d, before %d", path, w.Index, max(q.After, q.Until))
+		case w.End || w.Index > until:
+			part.Through = min(w.Index, until)
+			send(part)
+			return nil
+		case w.Index <= q.After && w.Unsure:
+			return fmt.Errorf("the write at index %d of %s was not final, so the one that you have read there may be another. Reverse what you have read after final_index, and begin after that, with --reset for an exporter", w.Index, path)
+		case w.Index > q.After && q.Match(&w.Write):
+			if part.Writes, part.Through = append(part.Writes, w.Write), w.Index; len(part.Writes) == partWrites {
+				send(part)
+				part.Writes = nil
+			}
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// retype gives the write its types. It takes the rules of the write before, and returns its own.
+func (w *salvagedWrite) retype(rules *schema.Description) (_ *schema.Description, err error) {
+	if w.Rules != nil {
+		rules, err = schema.Parse(w.Rules)
+	}
+	method := rules.Find(w.Method)
+	if method == nil {
+		return nil, cmp.Or(err, errors.New("a write has an unknown method"))
+	}
+	if w.Args.Type = method.Args; w.Outcome != feed.Failed {
+		w.Reply.Type = method.Reply
+	}
+	return rules, nil
+}
