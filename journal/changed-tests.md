@@ -885,3 +885,9 @@ Three new tests cover the former group, the newest request and room.
 The file [no longer holds lines](bug-salvaged-tail-reaches-no-reader.md). `salvage-between-histories.txtar` and `salvaged-hole/hole.txtar` look for the same patterns in what `rulebook feed --archive` prints of it.
 `salvaged/kafka.txtar` is no longer expected to fail. It compares the topic with the replica's own feed, and not with the file, and kills the replica first.
 **Review:** Not yet reviewed.
+
+## `salvaged-hole/hole.txtar` is no longer expected to fail
+
+It gives `salvage` the archive's place, which [the fix](bug-salvage-feed-leaves-a-hole-after-the-archive.md) needs, and still requires the warning without that. Its survivor now restarts with no majority, and the topic must hold the whole feed.
+The verb `await` now waits for a file that is not there yet, where it used to fail at once.
+**Review:** Not yet reviewed.

@@ -76,7 +76,7 @@ The last two columns were assigned by reading, each to the promise that it touch
 | 32 | Held: X1 |  |  |
 | 33 | **Open.** Held: grants (W5); revoke, usurp (W7); outcast (W9) | `TestARevokedNameGetsNothingFromAReplicaThatReachesNobody`, `TestARevokedOperatorsKeyCannotPromoteALearner`, `TestALearnersKeyHasNoOperatorsRightsAtLevel2`, and the other known issues of stolen keys | [halted-observer-serves-revoked-names](bug-halted-observer-serves-revoked-names.md), [learner-proposes-any-batch](bug-learner-proposes-any-batch.md), [paused-observer-renews-its-lease](bug-paused-observer-renews-its-lease.md), [revoke-does-not-wait-for-a-cut-off-observer](bug-revoke-does-not-wait-for-a-cut-off-observer.md) |
 | 34 | **Open.** Held: diameter (X8); squall (X9) | As 23, and the other known issues of Diameter | [a-loan-bills-a-bundle-in-money](bug-a-loan-bills-a-bundle-in-money.md), [dated-event-charged-twice](bug-dated-event-charged-twice.md), [fast-clock-charges-twice-across-upgrade](bug-fast-clock-charges-twice-across-upgrade.md), [joint-report-takes-an-overtaken-reports-cover](bug-joint-report-takes-an-overtaken-reports-cover.md), [mixed-gateways-bill-a-bundle-in-money](bug-mixed-gateways-bill-a-bundle-in-money.md), [service-releases-a-rating-groups-grant](bug-service-releases-a-rating-groups-grant.md), [spent-grant-blocks-borrowing](bug-spent-grant-blocks-borrowing.md), [stale-grant-bills-a-bundle-in-money](bug-stale-grant-bills-a-bundle-in-money.md), [woken-gateway-grants-without-cover](bug-woken-gateway-grants-without-cover.md), [an-overshoot-is-billed-on-a-neighbours-terms](bug-an-overshoot-is-billed-on-a-neighbours-terms.md), [after-a-lost-request-an-overshoot-takes-its-neighbours-terms](bug-after-a-lost-request-an-overshoot-takes-its-neighbours-terms.md), [margins-hold-paid-usage-after-the-termination](bug-margins-hold-paid-usage-after-the-termination.md), [longest-request-runs-out-of-fuel](bug-longest-request-runs-out-of-fuel.md), [pooled-session-gets-4010-in-the-upgrade](bug-pooled-session-gets-4010-in-the-upgrade.md), [pooled-account-cuts-calls-in-the-upgrade](bug-pooled-account-cuts-calls-in-the-upgrade.md), [joined-session-bills-on-another-groups-terms](bug-joined-session-bills-on-another-groups-terms.md), [longest-request-still-runs-out-of-fuel](bug-longest-request-still-runs-out-of-fuel.md), [an-overshoot-takes-an-overtaken-reports-cover](bug-an-overshoot-takes-an-overtaken-reports-cover.md), [a-single-service-takes-another-singles-terms](bug-a-single-service-takes-another-singles-terms.md), [a-service-within-its-grant-leaves-a-margin](bug-a-service-within-its-grant-leaves-a-margin.md), [exchange-bills-a-bundled-grant-at-the-world-price](bug-exchange-bills-a-bundled-grant-at-the-world-price.md), [old-gateway-gets-4010-beside-moved-rating-groups](bug-old-gateway-gets-4010-beside-moved-rating-groups.md), [a-late-overshoot-takes-the-next-grants-terms](bug-a-late-overshoot-takes-the-next-grants-terms.md) |
-| 35 | **Open.** Held: every run | `TestASalvagedFeedBeginsWhereTheArchiveEnds` | [kafka-delivers-another-historys-archive](bug-kafka-delivers-another-historys-archive.md), [stop-while-loading-loses-the-feed](bug-stop-while-loading-loses-the-feed.md), [archive-feed-ignores-until-now](bug-archive-feed-ignores-until-now.md), [unnamed-reader-misses-a-restore](bug-unnamed-reader-misses-a-restore.md), [salvaged-tail-reaches-no-reader](bug-salvaged-tail-reaches-no-reader.md), [salvage-feed-leaves-a-hole-after-the-archive](bug-salvage-feed-leaves-a-hole-after-the-archive.md) |
+| 35 | Held: every run | | [kafka-delivers-another-historys-archive](bug-kafka-delivers-another-historys-archive.md), [stop-while-loading-loses-the-feed](bug-stop-while-loading-loses-the-feed.md), [archive-feed-ignores-until-now](bug-archive-feed-ignores-until-now.md), [unnamed-reader-misses-a-restore](bug-unnamed-reader-misses-a-restore.md), [salvaged-tail-reaches-no-reader](bug-salvaged-tail-reaches-no-reader.md), [salvage-feed-leaves-a-hole-after-the-archive](bug-salvage-feed-leaves-a-hole-after-the-archive.md) |
 | 36 | Held: bucket (X3); archive (X10); mildew (W3) |  | [archiver-makes-a-needless-gap](bug-archiver-makes-a-needless-gap.md), [restored-index-is-off-by-one](bug-restored-index-is-off-by-one.md), [store-clock-jump-prunes-archive](bug-store-clock-jump-prunes-archive.md), [one-404-makes-a-gap-in-the-archive](bug-one-404-makes-a-gap-in-the-archive.md), [new-disk-keeps-no-log-for-an-archive](bug-new-disk-keeps-no-log-for-an-archive.md), [second-archiver-breaks-the-chain-after-a-rewrite](bug-second-archiver-breaks-the-chain-after-a-rewrite.md), [damaged-last-segment-stops-a-running-archiver](bug-damaged-last-segment-stops-a-running-archiver.md), [killed-archiver-fills-its-disk](bug-killed-archiver-fills-its-disk.md), [failing-archiver-deletes-the-others-snapshots](bug-failing-archiver-deletes-the-others-snapshots.md), [own-abandoned-upload-blocks-every-snapshot](bug-own-abandoned-upload-blocks-every-snapshot.md) |
 | 37 | Held: quotas (X3); lifetime (X4); overdue (X7) |  |  |
 | 38 | Held: batch (X3); sidedoor (W7) |  | [batch-stopped-by-its-credentials-runs-twice](bug-batch-stopped-by-its-credentials-runs-twice.md), [batch-loses-large-answers](bug-batch-loses-large-answers.md) |

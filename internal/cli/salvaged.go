@@ -30,13 +30,16 @@ type salvagedWrite struct {
 type feedSaver struct {
 	file    *bufio.Writer
 	gobs    *gob.Encoder // nil until it has begun
-	version uint32
-	err     error
+	history string
+	// It begins after one index, and salvageCommand.bridge takes it through the other.
+	after, through uint64
+	version        uint32
+	err            error
 }
 
-func (s *feedSaver) begin(after feed.Mark) {
-	s.gobs = gob.NewEncoder(s.file)
-	s.err = s.gobs.Encode(after)
+func (s *feedSaver) begin(after uint64) {
+	s.gobs, s.after = gob.NewEncoder(s.file), after
+	s.err = s.gobs.Encode(feed.Mark{Through: after, History: s.history})
 }
 
 // add is called as a command is replayed.

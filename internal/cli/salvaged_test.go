@@ -19,8 +19,8 @@ const oneMethod = `{"name":"r","layout":1,"record":{"kind":"struct"},"methods":[
 // The file holds the indexes after 10 through 20, of which 12 and 14 are final writes, and 17 is a write that is not.
 func TestASalvagedFeedSkipsNothing(t *testing.T) {
 	var file bytes.Buffer
-	s := feedSaver{file: bufio.NewWriter(&file)}
-	s.begin(feed.Mark{Through: 10, History: "old"})
+	s := feedSaver{file: bufio.NewWriter(&file), history: "old"}
+	s.begin(10)
 	s.gobs.Encode(salvagedWrite{Write: feed.Write{Index: 12, Method: "m"}, Rules: []byte(oneMethod)})
 	s.gobs.Encode(salvagedWrite{Write: feed.Write{Index: 14, Method: "m", Keys: [][]byte{[]byte("ann")}}})
 	s.gobs.Encode(salvagedWrite{Write: feed.Write{Index: 17, Method: "m"}, Unsure: true})

@@ -5,7 +5,6 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/proof/story"
 )
 
@@ -20,7 +19,6 @@ func TestAnExporterSendsWhatWasSalvaged(t *testing.T) {
 }
 
 func TestASalvagedFeedBeginsWhereTheArchiveEnds(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, `no match for .*first.* found in stdout`) {
-		story.Run(t, testscript.Params{Dir: "../testdata/scripts/salvaged-hole"})
-	}
+	t.Parallel()
+	story.Run(t, testscript.Params{Dir: "../testdata/scripts/salvaged-hole"})
 }

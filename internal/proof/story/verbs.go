@@ -130,7 +130,10 @@ func finish(ts *testscript.TestScript, negated bool, names []string) {
 
 // await FILE PATTERN waits until a file matches.
 func await(ts *testscript.TestScript, _ bool, args []string) {
-	Eventually(ts, args[1], func() string { return ts.ReadFile(args[0]) })
+	Eventually(ts, args[1], func() string {
+		text, _ := os.ReadFile(ts.MkAbs(args[0])) // which may not be there yet
+		return string(text)
+	})
 }
 
 // until PATTERN PROGRAM ARGUMENTS... repeats a program until its output matches.
