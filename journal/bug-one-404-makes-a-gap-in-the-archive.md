@@ -6,7 +6,7 @@
 
 **Fix.** An object is missing only if the answer holds S3's own error. A HEAD has no body, so a GET confirms it. The archiver goes on without a last segment only if a snapshot alone names it.
 
-**Test.** `TestOnlyTheServerItselfCanSayThatAnObjectIsMissing`, which fails without the fix.
+**Test.** `TestOnlyTheServerItselfCanSayThatAnObjectIsMissing` and `TestALastSegmentThatIsListedIsNeverTakenForLost`. Each fails without its half of the fix.
 
 **Cost.** One more request for an object that is not there.
 
