@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"time"
 
-	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/archive/store"
@@ -74,17 +72,8 @@ func (c *archiveCommand) retire(ctx context.Context, out *output, place string) 
 	if err != nil {
 		return err
 	}
-	if members, err = c.withObservers(ctx, config, members); err != nil {
+	if members, err = c.withFollowers(ctx, config, members); err != nil { // a learner would tell the others again
 		return err
-	}
-	for _, v := range members.latestVoters().Members {
-		if v.Stage == voters.Learner && !slices.Contains(members.names(), v.Name) { // which would tell the others again
-			config.Replicas = []client.Replica{{Name: v.Name, Site: v.Site, Address: v.Client}}
-			learner, err := poll(ctx, config)
-			if members = append(members, learner...); err != nil {
-				return err
-			}
-		}
 	}
 	forgot, failures := []string{}, error(nil)
 	for _, m := range members {

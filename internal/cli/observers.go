@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 )
 
@@ -37,6 +38,20 @@ func (t *target) withObservers(ctx context.Context, config client.Config, member
 		members, next = append(members, found...), nil
 	}
 	return members, err
+}
+
+// withFollowers adds the learners, and then the observers.
+func (t *target) withFollowers(ctx context.Context, config client.Config, members roster) (roster, error) {
+	for _, v := range members.latestVoters().Members {
+		if v.Stage == voters.Learner && !slices.Contains(members.names(), v.Name) {
+			config.Replicas = []client.Replica{{Name: v.Name, Site: v.Site, Address: v.Client}}
+			learner, err := poll(ctx, config)
+			if members = append(members, learner...); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return t.withObservers(ctx, config, members)
 }
 
 // showObservers lists them under their parents.

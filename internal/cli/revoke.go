@@ -43,7 +43,7 @@ func (c *revokeCommand) Run(ctx context.Context, out *output) error {
 	defer cluster.Close()
 	config, members, err := c.survey(ctx)
 	if err == nil {
-		members, err = c.withObservers(ctx, config, members)
+		members, err = c.withFollowers(ctx, config, members)
 	}
 	if err != nil {
 		return err

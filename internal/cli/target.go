@@ -159,8 +159,9 @@ func (t *target) everyone(ctx context.Context) (client.Config, error) {
 }
 
 // followVoters brings the replicas of a cluster file up to date. It keeps the file's addresses, and leaves out the learners.
+// After an override even a list with no changes counts, since the file may have a change that was lost.
 func followVoters(listed []client.Replica, list voters.List) (present []client.Replica) {
-	if list.Changes == 0 {
+	if list.Revision == (voters.Revision{}) || len(list.Members) == 0 {
 		return listed
 	}
 	for _, m := range list.Members {
