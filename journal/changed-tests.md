@@ -891,3 +891,9 @@ The file [no longer holds lines](bug-salvaged-tail-reaches-no-reader.md). `salva
 It gives `salvage` the archive's place, which [the fix](bug-salvage-feed-leaves-a-hole-after-the-archive.md) needs, and still requires the warning without that. Its survivor now restarts with no majority, and the topic must hold the whole feed.
 The verb `await` now waits for a file that is not there yet, where it used to fail at once.
 **Review:** Not yet reviewed.
+## The simulated operator resumes a sweep at a replica that exists
+
+`TestChangesOfVoters` failed at seed 3002307 with "r12 has not finished an upgrade". The storm had paused the sweep, and removed nine of twelve members.
+Once a second the operator drew one member to read the pause from, and another to send `resume` to. In the minute of calm it saw the pause eight times, and each time sent `resume` to a removed member that had stopped. So no replica ever got one.
+After the storm, both draws now pass over such members. The storm is the same, and so are the seeds, the limit and the checks. That seed failed every time, and now passes.
+**Not yet reviewed.**

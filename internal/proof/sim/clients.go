@@ -102,7 +102,7 @@ func (w *world) steerSweep() {
 // keepResuming lifts any pause, also one that is ordered after the storm.
 func (w *world) keepResuming() {
 	w.after(time.Second, func() {
-		if b := w.anyDoor().boot; b != nil {
+		if b := w.unremoved(w.anyDoor).boot; b != nil {
 			if c := b.replica.Catalog(); c != nil && c.Migration != nil && c.Migration.Paused {
 				w.note("sweep resumed")
 				w.steer(machine.Resume)
@@ -113,9 +113,18 @@ func (w *world) keepResuming() {
 }
 
 func (w *world) steer(kind machine.Kind) {
-	if b := w.doorFor(kind).boot; b != nil {
+	if b := w.unremoved(w.anyHost).boot; b != nil {
 		b.on(0, func() { b.replica.Submit((&machine.Command{Kind: kind}).Append(nil), func(machine.Receipt, error) {}) })
 	}
+}
+
+// unremoved draws a host. Once the storm is over, it passes over those that have stopped because they were removed.
+func (w *world) unremoved(draw func() *host) *host {
+	h := draw()
+	for tries := 0; !w.stormy && h.disk.removed && tries < 100; tries++ {
+		h = draw()
+	}
+	return h
 }
 
 func (w *world) newCall(method string, a args) *request {
