@@ -288,6 +288,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [A key that was reused for another command got the first one's answer, once in 2^32 times](bug-narrow-fingerprint.md)
 - [A log in a newer format of Pebble was discarded as damaged](bug-newer-pebble-format-counts-as-damage.md)
 - [A change of voters was refused for one that had just ended](bug-next-change-planned-from-a-stale-list.md)
+- [`status --wait` could succeed, and print that a voter does not serve](bug-wait-succeeds-and-shows-a-missing-voter.md)
 - [Addresses of observers could make every greeting too large](bug-observer-addresses-break-every-handshake.md)
 - [An observer whose disk hung filled its memory without bound](bug-observer-with-a-hung-disk.md)
 - [Observers at more than six sites without a voter were never fed](bug-observers-at-other-sites-are-never-fed.md)

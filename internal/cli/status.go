@@ -38,7 +38,8 @@ With --json it prints one replica's status object, the same as GET /v1/status. I
 }
 
 func (c *statusCommand) Run(ctx context.Context, out *output) error {
-	if err := c.await(ctx); err != nil {
+	config, members, err := c.await(ctx)
+	if err != nil {
 		return err
 	}
 	if out.json && c.MayRestart == "" && (len(c.Addr) == 1 || len(c.Addr) == 0 && c.Credentials == "" && !c.besideDev()) {
@@ -49,9 +50,10 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 		cluster.Close()
 		return cmp.Or(out.result(own, nil), roster{{Name: own.Name, Status: &own}}.outage())
 	}
-	config, members, err := c.survey(ctx)
-	if err != nil {
-		return err
+	if members == nil {
+		if config, members, err = c.survey(ctx); err != nil {
+			return err
+		}
 	}
 	if members, err = c.withObservers(ctx, config, members); err != nil {
 		return err
@@ -72,22 +74,22 @@ func (r roster) outage() error {
 	return errors.New("no majority serves. Start any voters that are down, and do what the reasons above say")
 }
 
-// await returns once every voter serves, if that was asked for.
-func (c *statusCommand) await(ctx context.Context) error {
+// await returns the first survey in which every voter serves, or none if no wait was asked for.
+func (c *statusCommand) await(ctx context.Context) (client.Config, roster, error) {
 	for began := time.Now(); c.Wait > 0; {
-		_, members, err := c.survey(ctx)
+		config, members, err := c.survey(ctx)
 		if err == nil {
 			missing := members.where(func(m member) bool { return !m.is(status.Serving) })
 			if len(missing) == 0 {
-				break
+				return config, members, nil
 			}
 			err = fmt.Errorf("%s: %s", missing[0].Name, missing[0].trouble())
 		}
 		if time.Since(began) > c.Wait || pause(ctx, pollEvery) != nil {
-			return fmt.Errorf("not every voter serves, so stop no other. %w", err)
+			return config, nil, fmt.Errorf("not every voter serves, so stop no other. %w", err)
 		}
 	}
-	return nil
+	return client.Config{}, nil, nil
 }
 
 func (r roster) show(w io.Writer) {
