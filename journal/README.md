@@ -296,6 +296,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [In a new cluster, any observer's key could call any method in any name](bug-observers-key-makes-money-by-default.md)
 - [One observer with too small a disk kept every new observer beneath it from serving](bug-observers-wait-beneath-a-barren-parent.md)
 - [A change of voters does not reach a caller's folder, nor the wait of release 1.0.0](bug-old-files-miss-new-voters.md)
+- [The alarm for a stopped archiver blamed a trouble that had passed](bug-old-trouble-hides-a-stopped-archiver.md)
 - [A leader from before an outage overtook a `vouch`, so answers were lost and the history kept its name](bug-old-leader-overtakes-a-vouch.md)
 - [A vouched voter's old witness let two commands share one index of one history](bug-old-witness-in-a-new-history.md)
 - [One caller could have everybody's writes refused, and held the long quota for thirty days after it was revoked](bug-one-caller-fills-the-receipts.md)

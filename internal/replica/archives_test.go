@@ -33,6 +33,18 @@ func TestAnArchiveHoldsTheLogUntilItIsRetired(t *testing.T) {
 	}
 }
 
+func TestAnOldTroubleDoesNotHideThatAnArchiverHasGone(t *testing.T) {
+	var as archives
+	as.note(ArchiveReport{Name: "vault", Time: 1, AlarmAfter: time.Second, Trouble: "no replica serves"}, time.Hour)
+	for silence, advised := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		s := status.Status{Time: time.Unix(100, 0)}
+		as.describe(&s, time.Hour+silence)
+		if alarm := s.Alarms[0]; !strings.Contains(alarm, "no replica serves") || strings.Contains(alarm, "check that `rulebook archive` runs") != advised {
+			t.Errorf("after a silence of %v, the alarm is: %s", silence, alarm)
+		}
+	}
+}
+
 func TestARecalledArchiveHoldsAllTheLogUntilItsArchiverHasLooked(t *testing.T) {
 	as := recall([]ArchiveReport{{Name: "vault", ID: "real", Batch: 10, Time: 1}})
 	for _, step := range []struct {
