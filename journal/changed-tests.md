@@ -891,9 +891,25 @@ The file [no longer holds lines](bug-salvaged-tail-reaches-no-reader.md). `salva
 It gives `salvage` the archive's place, which [the fix](bug-salvage-feed-leaves-a-hole-after-the-archive.md) needs, and still requires the warning without that. Its survivor now restarts with no majority, and the topic must hold the whole feed.
 The verb `await` now waits for a file that is not there yet, where it used to fail at once.
 **Review:** Not yet reviewed.
+
 ## The simulated operator resumes a sweep at a replica that exists
 
 `TestChangesOfVoters` failed at seed 3002307 with "r12 has not finished an upgrade". The storm had paused the sweep, and removed nine of twelve members.
 Once a second the operator drew one member to read the pause from, and another to send `resume` to. In the minute of calm it saw the pause eight times, and each time sent `resume` to a removed member that had stopped. So no replica ever got one.
 After the storm, both draws now pass over such members. The storm is the same, and so are the seeds, the limit and the checks. That seed failed every time, and now passes.
+**Not yet reviewed.**
+
+## Tests that one slow sync could fail
+
+A sync of 400 ms rightly raises the alarm "its disk is slow to sync" for three seconds, as it did twice in scripts on a busy machine. These tests took that for the trouble that they look for.
+
+| Test | It forbade | Now |
+|---|---|---|
+| `roll.txtar`, `roll-to-level-3.txtar` | Any alarm | The verb `no-alarm` forbids every other match in the same status, and requires that alarm to end |
+| `damage.txtar` | The words "its disk" | The same verb |
+| The server's `mustStillServe`, in its fuzz tests | Any alarm | `Replica.Alarms` returns the others as they were at that moment, and requires that alarm to end |
+| `TestOneNameCannotHideAnothersArchive` | Any but two alarms | The same method |
+
+They no longer notice that alarm if it is false and passes by itself. None of them is about the speed of a disk, which a test on real time cannot control.
+With that alarm planted for a replica's first 25 s, `roll.txtar`, `damage.txtar`, `FuzzHTTP` and the last test each failed in one run of one, and each passed afterwards. The others were not run so.
 **Not yet reviewed.**

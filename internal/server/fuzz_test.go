@@ -29,8 +29,8 @@ import (
 // These send an operator's requests to a real replica, which must go on serving.
 
 func mustStillServe(t *testing.T, r *servertest.Replica) {
-	if s := r.Node.Status(); s.State == "halted" || len(s.Alarms) > 0 {
-		t.Fatalf("the replica is %s: %s %v", s.State, s.Reason, s.Alarms)
+	if s, alarms := r.Node.Status(), r.Alarms(t); s.State == "halted" || len(alarms) > 0 {
+		t.Fatalf("the replica is %s: %s %v", s.State, s.Reason, alarms)
 	}
 }
 

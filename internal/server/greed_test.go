@@ -78,8 +78,8 @@ func TestOneNameCannotHideAnothersArchive(t *testing.T) {
 
 	_, err := clientAs(t, c, "operator").Revoke(t.Context(), "greedy")
 	must(t, err)
-	if s := own.Status(); len(s.Archives) != 2 || len(s.Alarms) != 2 {
-		t.Errorf("after the revocation the status has %+v and %q", s.Archives, s.Alarms)
+	if s, alarms := own.Status(), c.Replicas[0].Alarms(t); len(s.Archives) != 2 || len(alarms) != 2 {
+		t.Errorf("after the revocation the status has %+v and %q", s.Archives, alarms)
 	}
 }
 

@@ -34,7 +34,7 @@ var verbs = map[string]func(ts *testscript.TestScript, negated bool, args []stri
 	"kill-replica": killReplica, "curl": curl, "fill": fill, "flip": flip, "flip-log": flipLog, "reformat": reformat, "repeat": repeat, "exhaust": exhaust, "lines": lines, "kill-after": killAfter,
 	"traffic": traffic, "replace": replace, "await-url": awaitURL, "has-metrics": hasMetrics,
 	"ledger": ledger, "join": join, "kill-leader-in": killLeaderIn,
-	"remember":  remember,
+	"remember": remember, "no-alarm": noAlarm,
 	"provision": provision, "load": load, "unload": unload, "roll": roll, "hold": hold, "hung-up": hungUp, "revoke-busy": revokeBusy,
 	"broker": broker, "delivered": delivered,
 	"shows": shows, "edit": edit, "pause": pause,
@@ -158,6 +158,21 @@ func awaitURL(ts *testscript.TestScript, _ bool, args []string) {
 		body, _ := io.ReadAll(response.Body)
 		return string(body)
 	})
+}
+
+// no-alarm PATTERN checks that the status which was just printed has no match. On a busy machine
+// one slow sync rightly raises an alarm for a few seconds, so that alarm need only end.
+func noAlarm(ts *testscript.TestScript, _ bool, args []string) {
+	const slowDisk = "ALARM: its disk is slow to sync"
+	status := ts.ReadFile("stdout")
+	if found := regexp.MustCompile(args[0]).FindString(strings.ReplaceAll(status, slowDisk, "")); found != "" {
+		ts.Fatalf("the status has %q", found)
+	}
+	if strings.Contains(status, slowDisk) {
+		Eventually(ts, "true", func() string {
+			return fmt.Sprint(ts.Exec("rulebook", "status") == nil && !strings.Contains(ts.ReadFile("stdout"), slowDisk))
+		})
+	}
 }
 
 // has-metrics FILES... checks that the last output has every metric that they name.

@@ -9,6 +9,8 @@ import (
 	"net"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -165,6 +167,15 @@ func (c *Cluster) Frugal(t testing.TB, r *Replica, budget int64) string {
 func (c *Cluster) Named(name string) *Replica {
 	number, _ := c.File.Number(name)
 	return c.Replicas[number-1]
+}
+
+// Alarms returns the replica's present ones. On a busy machine one slow sync rightly raises an alarm for a few seconds, so that one need only end.
+func (r *Replica) Alarms(t testing.TB) []string {
+	t.Helper()
+	slowDisk := func(alarm string) bool { return strings.HasPrefix(alarm, "its disk is slow to sync") }
+	alarms := slices.DeleteFunc(slices.Clone(r.Node.Status().Alarms), slowDisk)
+	Eventually(t, "its disk is no longer slow", func() bool { return !slices.ContainsFunc(r.Node.Status().Alarms, slowDisk) })
+	return alarms
 }
 
 // Stop ends the replica for good.
