@@ -109,6 +109,8 @@ type Answer struct {
 	method      string
 	description *Description
 	reply       []byte
+	id          ID // these two are for an error in decoding the reply
+	deadline    int64
 }
 
 // Decode puts the reply into the struct that reply points to, by JSON names, or
@@ -167,7 +169,7 @@ type Error struct {
 	Unknown bool `json:"unknown"`
 	// Index is set if the command was ordered and then refused.
 	Index uint64 `json:"index,omitempty"`
-	// ID and Deadline are those that the command was sent with, if it had any.
+	// ID and Deadline are those that the command was given or sent with, if it had any.
 	ID       ID        `json:"-"`
 	Deadline time.Time `json:"-"`
 
@@ -231,7 +233,7 @@ func (c *Client) Call(ctx context.Context, method string, args, reply any) (Answ
 	}
 	if err := answer.Decode(reply); err != nil {
 		message := fmt.Sprintf("%s ran at index %d, but its reply cannot be decoded: %v", method, answer.Index, err)
-		return answer, &Error{Code: CodeBadReply, Message: message, Unknown: true, cause: err}
+		return answer, &Error{Code: CodeBadReply, Message: message, Unknown: true, ID: answer.id, Deadline: api.Time(answer.deadline), cause: err}
 	}
 	return answer, nil
 }
