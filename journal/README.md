@@ -189,6 +189,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [A voter that had slept kept dropping a newcomer at a reused address](bug-reused-address-keeps-a-majority-apart.md)
 - [A retired archive came back through a learner](bug-retired-archive-returns-through-a-learner.md)
 - [`call --key ''` ran with no key](bug-empty-key-is-no-key.md)
+- [An empty `Idempotency-Key` counted as none](bug-empty-header-is-no-key.md)
 - [With a slow clock, a new history's writes may look like repeats in Kafka](bug-slow-clock-lowers-kafka-order.md)
 - [The last writes of a salvaged file reached no reader](bug-salvaged-tail-reaches-no-reader.md)
 - [A second `vouch` passed over an observer of the first history](bug-second-vouch-passes-over-an-observer.md)

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attack.** Another independent tester ran it on real processes, and it held. But an empty `Idempotency-Key` header over HTTP still meant no key, and that call ran twice.
+**Attack.** Another independent tester ran it on real processes, and it held. But [an empty `Idempotency-Key` header](bug-empty-header-is-no-key.md) over HTTP still meant no key, and that call ran twice.

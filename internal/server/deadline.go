@@ -37,6 +37,9 @@ func (s *Server) date(from *conn, c *api.Command) *api.Refusal {
 	return nil
 }
 
+// emptyKey is the id that a caller sends whose variable is not set. All its calls would share one receipt.
+var emptyKey = machine.ID(api.KeyID(""))
+
 // identify gives a command the id, deadline and life of a call that has been dated.
 func identify(command *machine.Command, c *api.Command) *api.Refusal {
 	if len(c.Id) == 0 && c.Deadline == 0 && c.LifetimeSeconds == 0 && command.Sequence == 0 {
@@ -44,6 +47,9 @@ func identify(command *machine.Command, c *api.Command) *api.Refusal {
 	}
 	if len(c.Id) != len(command.ID) || machine.ID(c.Id) == (machine.ID{}) {
 		return refuse(api.CodeBadRequest, "an id is %d bytes, not all of them zero, and a deadline, a lifetime or a sequence needs one", len(command.ID))
+	}
+	if machine.ID(c.Id) == emptyKey {
+		return refuse(api.CodeBadRequest, "the idempotency key is empty; give each command a key of its own")
 	}
 	command.ID, command.Deadline, command.Life = machine.ID(c.Id), c.Deadline, int64(c.LifetimeSeconds)*int64(time.Second)
 	return nil

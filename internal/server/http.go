@@ -144,26 +144,27 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 		return nil, refusal
 	}
 	command := &api.Command{Method: r.PathValue("method"), Json: cmp.Or(string(arguments), "{}"), IntegersAsStrings: quoted}
-	if refusal := readKey(command, r.Header.Get("Idempotency-Key"), r.Header.Get("Idempotency-Lifetime"), r.Header.Get("Idempotency-Deadline")); refusal != nil {
+	header := func(name string) (string, bool) { return r.Header.Get(name), r.Header.Values(name) != nil }
+	if refusal := readKey(command, header); refusal != nil {
 		return nil, refusal
 	}
 	return s.call(r.Context(), connOfRequest(r), command)
 }
 
 // readKey gives a command the id, lifetime and deadline that its request's headers ask for.
-func readKey(command *api.Command, key, lifetime, deadline string) *api.Refusal {
-	if key != "" {
-		id := api.KeyID(key)
+func readKey(command *api.Command, header func(name string) (value string, sent bool)) *api.Refusal {
+	if key, sent := header("idempotency-key"); sent {
+		id := api.KeyID(key) // identify refuses that of an empty key
 		command.Id = id[:]
 	}
-	if lifetime != "" {
+	if lifetime, _ := header("idempotency-lifetime"); lifetime != "" {
 		seconds, err := strconv.ParseUint(lifetime, 10, 32)
 		if err != nil || seconds == 0 || command.Id == nil {
 			return refuse(api.CodeBadRequest, "Idempotency-Lifetime is a whole number of seconds, above 0, and goes with an Idempotency-Key")
 		}
 		command.LifetimeSeconds = uint32(seconds)
 	}
-	if deadline != "" {
+	if deadline, sent := header("idempotency-deadline"); sent {
 		at, err := time.Parse(time.RFC3339, deadline)
 		if err != nil || at.Unix() <= 0 || !api.Time(at.UnixNano()).Equal(at) || command.Id == nil {
 			return refuse(api.CodeBadRequest, "Idempotency-Deadline is a time such as 2027-01-04T15:31:00Z, and goes with an Idempotency-Key")

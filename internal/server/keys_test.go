@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -60,5 +61,22 @@ func TestAnAnswerSaysHowLongItsKeyIsKept(t *testing.T) {
 		must(t, err)
 		wantKept(t, answer.Time, answer.KeptUntil, want)
 		web.want(t, `200 ...`+answer.KeptUntil.Format(time.RFC3339), add, pay, "Idempotency-Key", ask.String())
+	}
+}
+
+// A caller whose variable is not set must not be charged for each resend, nor have all its calls share one key.
+func TestAnEmptyKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, true, "a")
+	const add, pay = "POST /v1/call/add", `{"account": "ann", "amount": 1}`
+	_, err := clientAs(t, cluster, "caller").Do(t.Context(), client.Command{Method: "add", Args: json.RawMessage(pay), ID: client.KeyID("")})
+	if e, _ := errors.AsType[*client.Error](err); e == nil || e.Code != api.CodeBadRequest || e.Unknown {
+		t.Errorf("the id of an empty key got %v", err)
+	}
+	for _, version := range []int{1, 2} {
+		web := speaking(t, version, cluster.Replicas[0].Client, cluster.Credentials(t, "caller").ClientTLS(""))
+		web.want(t, `400 {"code":"bad_request"...key is empty`, add, pay, "Idempotency-Key", "")
+		web.want(t, `400 {"code":"bad_request"...Idempotency-Deadline is`, add, pay, "Idempotency-Key", "k", "Idempotency-Deadline", "")
+		web.want(t, `200 ..."reply":{"balance":0}`, "POST /v1/call/get", `{"account": "ann"}`)
 	}
 }

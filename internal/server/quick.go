@@ -75,7 +75,7 @@ func (s *Server) takeCall(from *conn, r *h2.Request) bool {
 // encode returns nil unless the call is sound. A path with anything odd in it names no method.
 func (k *quickCall) encode(from *conn, r *h2.Request) []byte {
 	k.call.Json = cmp.Or(string(r.Body), "{}")
-	if len(r.Body) > api.MaxMessageBytes || readKey(&k.call, r.Header("idempotency-key"), r.Header("idempotency-lifetime"), r.Header("idempotency-deadline")) != nil {
+	if len(r.Body) > api.MaxMessageBytes || readKey(&k.call, r.Lookup) != nil {
 		return nil
 	}
 	command, _, _ := k.server.encode(from, &k.call, k.server.backend.Catalog())

@@ -113,12 +113,18 @@ const (
 
 // Header returns the first value of a header, whose name must be in lower case.
 func (r *Request) Header(name string) string {
+	value, _ := r.Lookup(name)
+	return value
+}
+
+// Lookup is Header, but tells an empty header from a missing one.
+func (r *Request) Lookup(name string) (value string, sent bool) {
 	for _, field := range r.fields {
 		if field.Name == name {
-			return field.Value
+			return field.Value, true
 		}
 	}
-	return ""
+	return "", false
 }
 
 // Response is a whole response, or the next part of one.

@@ -59,7 +59,7 @@ func typed(kind, description string) object { return object{"type": kind, "descr
 func keyParameters() object {
 	return object{
 		"IdempotencyKey": object{
-			"name": "Idempotency-Key", "in": "header", "schema": object{"type": "string"},
+			"name": "Idempotency-Key", "in": "header", "schema": object{"type": "string", "minLength": 1},
 			"description": "Until the answer's `kept_until`, a call with the same key gets the same answer, and does not run again.",
 		},
 		"IdempotencyLifetime": object{
