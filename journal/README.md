@@ -177,6 +177,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [`salvage` named too late an index for what may be lost](bug-salvage-understates-the-loss.md)
 - [A full quota refused reads in a migration](bug-full-quota-refuses-reads.md)
 - [`vouch` and `salvage` missed an observer that held answered writes](bug-vouch-and-salvage-miss-the-observers.md)
+- [`vouch` took a failed question for nothing to lose](bug-vouch-ignores-a-failed-question.md)
 - [Readers were sent to the wrong index after an override](bug-first-lost-command-is-not-the-fork.md)
 - [A batch that its credentials stopped advised running it twice](bug-batch-stopped-by-its-credentials-runs-twice.md)
 - [A resend in another spelling was refused as `id_reused`](bug-protobuf-zero-makes-a-resend-id-reused.md)
