@@ -181,6 +181,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [Readers were sent to the wrong index after an override](bug-first-lost-command-is-not-the-fork.md)
 - [A batch that its credentials stopped advised running it twice](bug-batch-stopped-by-its-credentials-runs-twice.md)
 - [A resend in another spelling was refused as `id_reused`](bug-protobuf-zero-makes-a-resend-id-reused.md)
+- [Arguments full of zeros held up the log](bug-zeros-hold-up-the-log.md)
 - [A reader that named no history missed a restore](bug-unnamed-reader-misses-a-restore.md)
 - [One 404 from a balancer made a gap in the archive](bug-one-404-makes-a-gap-in-the-archive.md)
 - [A scheduled upgrade lapsed because the active version had failed its probation](bug-schedule-lapses-unannounced.md)

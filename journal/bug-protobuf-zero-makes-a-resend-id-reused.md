@@ -9,6 +9,6 @@ We did not rewrite the arguments at the front door, which would have refused a r
 
 **Test.** `TestAResendIsKnownHoweverItsArgumentsAreSpelt`, which fails without the fix. `FuzzCanonical` compares the form with a guest's.
 
-**Cost.** A change of results at level 3. Arguments that hold a byte of zero are read once more, in the call's turn. A tester measured 3 ms for a list of 60,000 zeros, which no fuel bounds. A flood of such resends raised another caller's median wait from 4 ms to between 167 and 315 ms. Below level 3 the bug remains, and `TestAResendIsKnownInAnySpellingAtLevel2` is expected to fail.
+**Cost.** A change of results at level 3. Arguments that hold a byte of zero are read once more, in the call's turn. A tester measured 3 ms for a list of 60,000 zeros, which no fuel bounds. A flood of such resends raised another caller's median wait from 4 ms to between 167 and 315 ms. That has since [been made cheaper](bug-zeros-hold-up-the-log.md). Below level 3 the bug remains, and `TestAResendIsKnownInAnySpellingAtLevel2` is expected to fail.
 
 **Attack.** Another independent tester sent real processes about 160,000 resends in other spellings, 34,000 of them across the raise, and 340,000 with other arguments. All were answered rightly. By reading only, a zero for an argument that only a later version has still gets `id_reused`.

@@ -10,22 +10,32 @@ func MayBeRespelt(wire []byte) bool { return bytes.IndexByte(wire, 0) >= 0 }
 func (t *Type) Canonical(dst, wire []byte) ([]byte, error) {
 	for i := 0; i < len(t.Fields) && len(wire) > 0; i++ {
 		f := &t.Fields[i]
-		var items []item
-		count, rest, err := f.cutItems(wire, func(_ int, it item) error {
-			items = append(items, it)
-			return nil
-		})
+		count, rest, err := f.cutItems(wire, func(int, item) error { return nil })
 		if err != nil {
 			return nil, err
+		} else if count == 0 {
+			wire = rest
+			continue
 		}
-		dst, err = f.appendItems(dst, count, func(dst []byte, i int) ([]byte, error) {
-			switch of := f.Type.item(); {
-			case of.Kind.scalar():
-				return of.appendScalar(dst, items[i].scalar), nil
-			case of.Kind == Struct:
-				return of.Canonical(dst, items[i].chunk)
+		// The items are sound, and are cut again one by one. This runs in the log's way, where a list of them would cost far more.
+		of, packed := f.Type.item(), f.Type.packed()
+		if packed {
+			wire, _ = f.tag.cut(wire)
+			wire, _, _ = cutChunk(wire)
+		}
+		dst, err = f.appendItems(dst, count, func(dst []byte, _ int) ([]byte, error) {
+			if !packed {
+				wire, _ = f.tag.cut(wire)
 			}
-			return append(dst, items[i].chunk...), nil
+			var it item
+			if of.Kind.scalar() {
+				it.scalar, wire, _ = of.cutScalar(wire)
+				return of.appendScalar(dst, it.scalar), nil
+			}
+			if it.chunk, wire, _ = cutChunk(wire); of.Kind == Struct {
+				return of.Canonical(dst, it.chunk)
+			}
+			return append(dst, it.chunk...), nil
 		})
 		if wire = rest; err != nil {
 			return nil, err

@@ -21,3 +21,21 @@ func FuzzCanonical(f *testing.F) {
 		}
 	})
 }
+
+// It runs for one command at a time and burns no fuel, so a caller must not be able to make it dear.
+func TestTheCanonicalFormOfALongListTakesNoMemory(t *testing.T) {
+	type lists struct {
+		Numbers []int32
+		Structs []struct{ A int32 }
+	}
+	typ := descriptionOf[lists](t).Record
+	wire, err := typ.Marshal(nil, &lists{make([]int32, 30_000), make([]struct{ A int32 }, 15_000)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := make([]byte, 0, 2*len(wire))
+	allocations := testing.AllocsPerRun(3, func() { got, err = typ.Canonical(got[:0], wire) })
+	if allocations > 0 || err != nil || !bytes.Equal(got, wire) {
+		t.Errorf("it made %d bytes of %d, with %v allocations: %v", len(got), len(wire), allocations, err)
+	}
+}
