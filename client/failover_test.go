@@ -110,11 +110,14 @@ func TestFailover(t *testing.T) {
 				t.Errorf("a command went to %s", attempt.Replica)
 			}
 		}
+		servertest.Eventually(t, "b2 knows that it is cut off", func() bool { // one that was held up says joining first
+			return strings.Contains(cluster.Named("b2").Node.Status().Reason, "reaches only 1 of 3 voters, and waits")
+		})
 		var err error
-		servertest.Eventually(t, "b2 answers, and has not just been held up", func() bool {
+		servertest.Eventually(t, "b2 answers", func() bool { // how soon is for TestACutOffReplicaRefusesAtOnce, whose clock is steady
 			_, err = c.Do(t.Context(), client.Command{Method: "add", Args: change{Account: "bob", Amount: 1}, Replica: "b2", Once: true})
 			e, _ := errors.AsType[*client.Error](err)
-			return e == nil || e.Code != client.CodeStalled && (e.Code != "joining" || e.Unknown || !strings.Contains(e.Message, "was held up"))
+			return e == nil || e.Code != client.CodeStalled
 		})
 		wantError(t, err, "no_majority", false)
 		for _, r := range cluster.Replicas {

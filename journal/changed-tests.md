@@ -608,6 +608,10 @@ With every link cut, it required that one call to b2 get `no_majority`. But a re
 It now repeats the call while it gets one of those two, and then requires the same refusal. The balance still shows that none of the calls ran. With the same pauses, over 100 rounds passed.
 **Review:** as strict on what it checks, by reading. It no longer notices a replica that is merely late to refuse. That this caused the failure in CI is an inference.
 
+Both halves have since been made strict again. It waits until b2 says that it is cut off, and then takes no `joining`. It still repeats a call that the client gave up as late, which a pause of the process can cause.
+`TestACutOffReplicaRefusesAtOnce` has the real server and client on a controlled clock, and allows one call and 50 ms. It fails with a delay of 100 ms planted in the server. `minority.txt` holds the replica itself to no delay at all.
+**Review:** Not yet reviewed.
+
 ## Release 1.2.0
 
 Someone who had not made the change reviewed each of these, and someone else again reviewed the reviewers' own edits. Many reviews were by reading alone. The entry of each bug says how its first reproduction was changed.
