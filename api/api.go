@@ -50,6 +50,7 @@ const (
 	CodeJoining    = protocol.Joining
 	CodeNoMajority = protocol.NoMajority
 	CodeOverloaded = protocol.Overloaded
+	CodeRemembered = "remembered" // it does not serve, and tells an archiver only that it knows of an archive in that place
 	CodeStopping   = protocol.Stopping
 	CodeTimeout    = "timeout"
 )

@@ -157,6 +157,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [Moving the only voter stopped the archive, with no alarm](bug-move-of-the-only-voter-strands-the-archiver.md)
 - [An index with a leading zero was read as octal](bug-padded-index-is-read-as-octal.md)
 - [A halted observer served revoked operators, monitors and observers](bug-halted-observer-serves-revoked-names.md)
+- [A replica that reached nobody answered revoked archivers and observers](bug-revoked-archivers-and-observers-are-answered.md)
 - [An observer that had been paused gave a revoked caller the feed for another ten seconds](bug-paused-observer-renews-its-lease.md)
 - [A replica kept a revocation that an override had lost](bug-rejoin-keeps-a-lost-revocation.md)
 - [The commands took a withheld status for a true one](bug-brief-status-reads-as-level-0.md)

@@ -6,8 +6,7 @@ A revoked observer copied its snapshot, and that of a voter that was cut off.
 **Cause.** An observer asked who is revoked only before a few of the operator's RPCs. The peer port had no lease.
 
 **Fix.** An observer that does not serve asks before any request that needs a permission. No replica begins to send an observer a snapshot unless it serves, nor a held plan once its lease is over.
-A report of an archive is still answered there, since an archiver needs to know how far the log goes. That holds no record, and the page on access now says so.
-An observer's key still gets the status there. A replica that reaches nobody cannot tell a revoked name from another, so it could only refuse them all. Both stay open (`TestRevokedArchiversAndObserversGetNothingFromAReplicaThatReachesNobody`).
+An archiver's report and an observer's request for the status were still answered there, and [have their own entry](bug-revoked-archivers-and-observers-are-answered.md).
 
 Another tester found that a voter which had just woken still sent one (`woken-voter-gives-a-revoked-observer-its-snapshot`), so none begins within three seconds of a stall.
 

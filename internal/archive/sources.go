@@ -105,13 +105,16 @@ func (s *sources) keepTold(ctx context.Context, to *source) error {
 	for {
 		began := time.Now()
 		log, err := c.ReportArchive(ctx, to.Name, s.report())
-		if e, ok := errors.AsType[*client.Error](err); ok && (e.Code == api.CodeForbidden || e.Code == protocol.Revoked) {
+		refusal, _ := errors.AsType[*client.Error](err)
+		if refusal != nil && (refusal.Code == api.CodeForbidden || refusal.Code == protocol.Revoked) {
 			return err
 		}
 		s.mu.Lock()
 		if to.client, to.err = c, err; err == nil {
 			took := time.Since(began)
 			to.ReleasedLog, to.roundTrip = log, min(cmp.Or(to.roundTrip, took), took)
+		} else if refusal != nil && slices.Contains([]string{api.CodeRemembered, api.CodeJoining, api.CodeHalted}, refusal.Code) {
+			to.Remembers = refusal.Code == api.CodeRemembered
 		}
 		if log.Serving {
 			to.servedAt = time.Now()

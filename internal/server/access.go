@@ -142,7 +142,8 @@ func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
 		return refuse(api.CodeForbidden, "%s needs credentials that may call every method, and %s may %v", request, name, c.grant)
 	case n == needFeed, n == needReplica && c.member.Role == cluster.Observer:
 		return s.mayHaveRecords(c)
-	case n <= needStatus && request != api.Rulebook_Status_FullMethodName: // see statusFor
+	case request == api.Rulebook_Status_FullMethodName, request == "/v1/status" && c.member.Role == cluster.Observer: // see statusFor
+	case n <= needStatus:
 		return s.mayHaveStatus(c)
 	}
 	return nil

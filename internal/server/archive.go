@@ -28,11 +28,19 @@ func (s *service) ReportArchive(ctx context.Context, r *api.ArchiveReport) (*api
 	if s.recovery == nil {
 		return nil, notOffered("its log")
 	}
-	return releasedLog(s.recovery.ReportArchive(replica.ArchiveReport{
+	log, err := s.recovery.ReportArchive(replica.ArchiveReport{
 		Name: clip(r.Name, archiveNameBytes), ID: clip(r.Id, archiveNameBytes), By: connOf(ctx).member.Name,
 		Level: int(r.Level), Batch: r.Batch, Index: r.Index, Time: r.Time,
 		AlarmAfter: time.Duration(r.AlarmAfterMilliseconds) * time.Millisecond, Trouble: clip(r.Trouble, archiveTroubleBytes),
-	}))
+	})
+	// The report is taken all the same, since log that is let go can never be archived.
+	if refusal := s.mayHaveRecords(connOf(ctx)); refusal != nil {
+		if log.Remembers {
+			refusal.Code = api.CodeRemembered
+		}
+		return nil, grpcError(refusal)
+	}
+	return releasedLog(log, err)
 }
 
 func (s *service) RetireArchive(ctx context.Context, r *api.RetireArchiveRequest) (*api.RetireArchiveReply, error) {

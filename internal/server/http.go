@@ -36,7 +36,7 @@ func (s *Server) newHTTP() *http.Server {
 	mux.Handle("GET /v1/versions", endpoint(s.getVersions))
 	mux.Handle("GET /v1/rehearsal", surveys.take(s.getRehearsal))
 	mux.Handle("GET /v1/rehearsal/held", endpoint(s.getHeldPlan))
-	mux.Handle("GET /v1/status", endpoint(func(*http.Request) (any, *api.Refusal) { return s.status(), nil }))
+	mux.Handle("GET /v1/status", endpoint(func(r *http.Request) (any, *api.Refusal) { return s.statusFor(connOfRequest(r)), nil }))
 	mux.HandleFunc("GET /v1/feed", s.getFeed)
 	mux.Handle("GET /v1/record", endpoint(s.getRecord))
 	mux.Handle("GET /v1/vitals", newTurns().takeForCallers(s.getVitals))

@@ -39,9 +39,9 @@ func (s *Server) mayHaveRecords(c *conn) *api.Refusal {
 	return &api.Refusal{Code: string(own.State), Message: message, Retryable: true}
 }
 
-// mayHaveStatus also exempts monitors, which must be able to say why a cluster has stopped.
+// mayHaveStatus also exempts monitors, which must be able to say why a cluster has stopped. An observer has their grant, but is none.
 func (s *Server) mayHaveStatus(c *conn) *api.Refusal {
-	if c.grant.OnlyMonitors() {
+	if c.grant.OnlyMonitors() && c.member.Role != cluster.Observer {
 		return nil
 	}
 	return s.mayHaveRecords(c)
@@ -53,7 +53,11 @@ func (s *Server) statusFor(c *conn) status.Status {
 	if refusal == nil {
 		return own
 	}
-	return status.Status{Name: own.Name, Site: own.Site, Address: own.Address, Role: own.Role, State: status.State(refusal.Code), Reason: refusal.Message, Brief: true}
+	brief := status.Status{Name: own.Name, Site: own.Site, Address: own.Address, Role: own.Role, State: status.State(refusal.Code), Reason: refusal.Message, Brief: true}
+	if c.member.Role == cluster.Observer { // which must still learn whom to turn away
+		brief.History, brief.Revoked = own.History, own.Revoked
+	}
+	return brief
 }
 
 func (s *Server) watchRevocations() {

@@ -1,16 +1,17 @@
 package server_test
 
 import (
+	"errors"
 	"log/slog"
 	"net"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -18,9 +19,6 @@ import (
 // Promise 33. A replica reaches no voter by any port, and has no lease on records.
 func TestRevokedArchiversAndObserversGetNothingFromAReplicaThatReachesNobody(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, `(?s)a revoked archiver learnt.*a revoked observer got the status`) {
-		return
-	}
 	c := servertest.Start(t, true, "a", "b", "c")
 	c.Admit(t, "archiver", cluster.Grant{Reads: []cluster.Topic{cluster.Status, cluster.Archive}})
 	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
@@ -31,6 +29,9 @@ func TestRevokedArchiversAndObserversGetNothingFromAReplicaThatReachesNobody(t *
 	must(t, err)
 
 	alone := c.Named("c3")
+	_, err = clientAs(t, c, "operator").Revoke(t.Context(), "shop")
+	must(t, err)
+	servertest.Eventually(t, "c3 knows of a revocation", func() bool { return alone.Node.Revocations().Has("shop") && len(alone.Node.Status().Revoked) > 0 })
 	alone.Server.Stop()
 	alone.Peers.Shut()
 	servertest.Eventually(t, "c3 knows that it is cut off", func() bool { return alone.Node.Status().State != status.Serving })
@@ -63,5 +64,14 @@ func TestRevokedArchiversAndObserversGetNothingFromAReplicaThatReachesNobody(t *
 	}
 	if got, _ := newCurl(t, address, observer.ClientTLS("")).do("GET /v1/status", ""); strings.Contains(got, `"pid"`) && !strings.Contains(got, `"pid":0`) {
 		t.Error("a revoked observer got the status")
+	}
+
+	// Those that are not revoked still get what keeps them safe.
+	web := newCurl(t, address, observer.ClientTLS(""))
+	web.want(t, `200 ..."history":"`+alone.Node.History()+`"..."revoked":["shop"]`, "GET /v1/status", "")
+	web.want(t, "503 ", "GET /v1/vitals", "")
+	_, err = archiver.ReportArchive(t.Context(), alone.Name, client.ArchiveReport{Name: "/mnt/archive", ID: "1", Batch: 1, Time: 1})
+	if e, _ := errors.AsType[*client.Error](err); e == nil || e.Code != api.CodeRemembered || len(alone.Node.Status().Archives) != 1 {
+		t.Errorf("a report got %v, and the replica knows of the archives %+v", err, alone.Node.Status().Archives)
 	}
 }
