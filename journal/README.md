@@ -348,7 +348,9 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [`salvage` passed over the survivor with the newest log](bug-salvage-skips-newest-survivor.md)
 - [A learner that had begun an override in vain waited for ever for a removed voter](bug-learner-waits-for-a-removed-voter.md)
 - [A schedule was refused for good, for a reason that did not matter or would pass](bug-schedule-lapses-needlessly.md)
+- [A scheduled upgrade can wait past its time](bug-schedule-waits-past-its-time.md)
 - [`call --batch` lost answers although nothing had failed](bug-batch-loses-large-answers.md)
+- [`call --batch` loses the answers that are on their way when a replica fails](bug-batch-loses-answers-at-a-failure.md)
 - [`voters move` said that nothing was changed, after it had made a step](bug-move-says-that-nothing-was-changed.md)
 - [`lost` gave a call the index of a copy that was refused](bug-lost-gives-a-refused-copys-index.md)
 - [`salvage` preferred the survivor of an abandoned history](bug-salvage-prefers-an-abandoned-history.md)

@@ -10,6 +10,6 @@
 
 **Test.** `schedule-outlasts-its-reasons.txt`, whose last part shows the old results at level 2. The alarm has no test. Below level 3 the bug stays open, as `TestAScheduledRepairOutlastsItsMigrationAtLevel2`, since a fix would change old results.
 
-**Cost.** While it waits, commands after its time run the old version, as they do behind a migration.
+**Cost.** While it waits, commands after its time run the old version, as they do behind a migration. [That is open](bug-schedule-waits-past-its-time.md).
 
 **Attack.** Another independent tester saw a schedule take effect on real processes across a move of the only voter, and across an addition and a removal with one voter down. The wait for votes, its alarm and the scheduled repair were only read.

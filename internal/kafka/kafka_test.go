@@ -17,6 +17,7 @@ import (
 
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -89,6 +90,19 @@ func TestAWriteOfAnySizeIsDelivered(t *testing.T) {
 		if err := json.Unmarshal(records[i].Value, &w); err != nil || fmt.Sprint(w.Index, w.Omitted) != want || string(records[i].Key) != "ann" {
 			t.Errorf("got %.200s under the key %s, and want %s", records[i].Value, records[i].Key, want)
 		}
+	}
+}
+
+// Promise 79. The brokers take no record of over a megabyte, by default.
+func TestAWriteOfAnySizeIsDeliveredWhole(t *testing.T) {
+	if known.Bug(t, `the topic has 0 of its 262144 keys`) {
+		return
+	}
+	large := write(1, 1)
+	large.Keys = slices.Repeat(large.Keys, 1<<18)
+	var w struct{ Keys []string }
+	if err := json.Unmarshal(export(t, part("h", large))[0].Value, &w); err != nil || len(w.Keys) != len(large.Keys) {
+		t.Errorf("the topic has %d of its %d keys: %v", len(w.Keys), len(large.Keys), err)
 	}
 }
 

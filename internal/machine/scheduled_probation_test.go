@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"strings"
 	"testing"
 
 	"example.com/rulebook/api/protocol"
@@ -70,5 +71,37 @@ func TestAScheduledRepairOutlastsItsMigrationAtLevel2(t *testing.T) {
 		ping`)
 	if c.Schedule != nil {
 		t.Errorf("it lapsed as %s:%s", c.Schedule.Lapsed, said)
+	}
+}
+
+// Promise 59. To activate without the votes could halt a majority, and to refuse calls meanwhile would stop the service.
+func TestAScheduleWaitsForNoVote(t *testing.T) {
+	if known.Bug(t, `version 1 ran a call at the scheduled time`) {
+		return
+	}
+	wantOnSchedule(t, `start whole level=3
+		stage fee
+		ready fee voter=1
+		ready fee voter=2
+		activate fee at=1s
+		ready fee voter=2 incapable refusal=it~needs~host~level~2`)
+}
+
+// Promise 59. The new rules could not read the records that are two layouts old.
+func TestAScheduleWaitsForNoMigration(t *testing.T) {
+	if known.Bug(t, `version 2 ran a call at the scheduled time`) {
+		return
+	}
+	wantOnSchedule(t, `start whole level=3
+		call set key=a
+		upgrade tenths
+		upgrade hundredths at=1s`)
+}
+
+// wantOnSchedule plays a script that schedules an upgrade for 1s, and then makes a call at that time.
+func wantOnSchedule(t *testing.T, script string) {
+	c, said := played(t, script+"\nwait 1s\ncall set key=b")
+	if last := strings.Fields(said[strings.LastIndex(said, "index="):]); c.Schedule != nil && last[3] == "ok" {
+		t.Errorf("version %d ran a call at the scheduled time:%s", c.Active().Number, said)
 	}
 }

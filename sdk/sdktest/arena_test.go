@@ -7,6 +7,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 )
 
@@ -77,5 +78,26 @@ func TestBulkyArgumentsHoldUpNoSequence(t *testing.T) {
 	}
 	if tally := b.machine.Usage().Probation; tally != (protocol.Tally{Calls: 1}) {
 		t.Errorf("the probation has counted %+v", tally)
+	}
+}
+
+// Promise 57. But if these failures counted, any caller could undo an upgrade.
+func TestEveryFailureOfASequenceCountsAgainstAProbation(t *testing.T) {
+	if known.Bug(t, `101 calls failed, and version 2 is still active`) {
+		return
+	}
+	b := Start(t, "testdata/nested")
+	first := b.machine.Catalog().Active()
+	b.apply(machine.Command{Kind: machine.Stage, Module: first.Module, Size: first.Size})
+	b.apply(machine.Command{Kind: machine.Ready, Module: first.Module, Voter: 1})
+	b.apply(machine.Command{Kind: machine.Activate, Module: first.Module, Replaces: 1, Probation: protocol.UsualTerms})
+	call := machine.Command{Kind: machine.Call, Method: "count", ID: machine.ID{1}, Deadline: b.now.UnixNano(), Args: bytes.Repeat([]byte{1<<3 | 2, 0}, 2000)}
+	for range 101 {
+		if call.Sequence++; b.apply(call).Outcome != machine.Failed {
+			return
+		}
+	}
+	if v := b.machine.Catalog().Active(); v.Probation.Verdict == protocol.ProbationRunning {
+		t.Errorf("101 calls failed, and version %d is still active, on probation", v.Number)
 	}
 }
