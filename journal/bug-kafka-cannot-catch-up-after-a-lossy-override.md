@@ -4,10 +4,13 @@
 
 **Cause.** The archiver stops at such an override, so its archive never leads into the new history, and nothing in it says where the two part.
 
-**Fix.** The operator says where they part, with [`--until`](bug-kafka-skips-its-backlog-after-a-restore.md).
+**Fix.** The exporter asks a serving replica which of the archive's batches its history has kept, as an archiver does, and finds the last by bisection. It sends the archive's writes through there, and then goes on at the replicas.
+That needs `--read archive`. Without it, the operator says where they part, with [`--until`](bug-kafka-skips-its-backlog-after-a-restore.md).
 
-**Test.** `lossy/kafka.txtar`, which fails without the fix.
+**What we rejected.** Comparing the archive with the digest of a replica's snapshot. Ten seconds after the override, every snapshot lies beyond the parting.
 
-**Cost.** None.
+**Test.** `lossy/kafka.txtar`, which fails without either way. `TestAnArchivePartsWhereTheHistoryDoes` tries every place.
 
-**Attack.** An independent tester ran `--until` after such an override on real processes. It delivered everything if the archive had saved the kept writes before the override. Otherwise it was refused as of another cluster. A reset to the exporter's own index, with `--archive`, then delivered everything, but the error does not say so. Another tester read the fix, and found nothing.
+**Cost.** Only where it used to stop: some dozens of requests, and loading the archive's snapshot twice.
+
+**Attack.** An independent tester ran `--until` after such an override on real processes. It delivered everything if the archive had saved the kept writes before the override. Otherwise it was refused as of another cluster. A reset to the exporter's own index, with `--archive`, then delivered everything, but the error does not say so. Another tester read the fix, and found nothing. Both came before the exporter could ask a replica.

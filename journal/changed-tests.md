@@ -917,3 +917,9 @@ A sync of 400 ms rightly raises the alarm "its disk is slow to sync" for three s
 They no longer notice that alarm if it is false and passes by itself. None of them is about the speed of a disk, which a test on real time cannot control.
 With that alarm planted for a replica's first 25 s, `roll.txtar`, `damage.txtar`, `FuzzHTTP` and the last test each failed in one run of one, and each passed afterwards. The others were not run so.
 **Not yet reviewed.**
+
+## `lossy/kafka.txtar` requires the plain command to succeed again
+
+The exporter [now finds where the histories part](bug-kafka-cannot-catch-up-after-a-lossy-override.md). With the operator's credentials, which the script always had, the plain command must deliver exactly the kept writes and the new one.
+The refusal and `--until` are checked as before, with credentials that may only read the feed.
+**Review:** Not yet reviewed.

@@ -136,8 +136,10 @@ func (a *archivedFeed) checkHistory(ctx context.Context, q client.FeedQuery) err
 	if last, err := a.state.LastHistory(ctx); err != nil || last == q.History {
 		return err
 	}
-	return fmt.Errorf("the archive is of another cluster, or of the other side of an override or a restore: after index %d it holds history %s, and not %s", q.After, held, q.History)
+	return fmt.Errorf("%w: after index %d it holds history %s, and not %s", errOtherSide, q.After, held, q.History)
 }
+
+var errOtherSide = errors.New("the archive is of another cluster, or of the other side of an override or a restore")
 
 // load makes sure of a state at or before the query's index.
 func (a *archivedFeed) load(ctx context.Context, q *client.FeedQuery) error {
@@ -182,6 +184,55 @@ func (a *archivedFeed) oneHistory(ctx context.Context, q client.FeedQuery) iter.
 	}
 }
 
+// keptBy is oneHistory. But if an override has lost the end of the archive, and a replica can say from where, it gives the part before that.
+func (a *archivedFeed) keptBy(ctx context.Context, live *client.Client, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
+	return func(yield func(client.FeedPart, error) bool) {
+		var refused error
+		for part, err := range a.oneHistory(ctx, q) {
+			if errors.Is(err, errOtherSide) { // which comes before any part
+				refused = err
+			} else if !yield(part, err) {
+				return
+			}
+		}
+		if refused == nil {
+			return
+		}
+		index, own, err := a.parting(ctx, live, q.History)
+		if err != nil {
+			pause(ctx, time.Second)
+		}
+		if index <= q.After {
+			yield(client.FeedPart{}, cmp.Or(err, refused))
+			return
+		}
+		defer a.close()
+		for part, err := range a.parts(ctx, client.FeedQuery{After: q.After, Until: index, History: own, Filter: q.Filter}) {
+			if part.History = q.History; !yield(part, err) {
+				return
+			}
+		}
+	}
+}
+
+// parting is archive.Archive.Parting, by the first replica that answers. If none does, the exporter may try again.
+// It gives 0 if the replica refuses, as it does credentials without --read archive.
+func (a *archivedFeed) parting(ctx context.Context, live *client.Client, history string) (index uint64, own string, err error) {
+	opened, err := openArchive(ctx, a.place)
+	if err != nil {
+		return 0, "", err
+	}
+	for _, r := range live.Replicas() {
+		index, own, err = opened.Parting(ctx, history, func(after client.LogPosition) (client.ReleasedLog, error) {
+			return live.ReadReleased(ctx, r.Name, after)
+		})
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || !refusal.Retryable {
+			return index, own, nil
+		}
+	}
+	return 0, "", err
+}
+
 // behind returns a cluster's feed, with the archive filling in whatever its replicas no longer have.
 func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.FeedQuery) iter.Seq2[client.FeedPart, error] {
 	return func(ctx context.Context, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
@@ -215,7 +266,7 @@ func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.
 				before := q.After
 				q.History = cmp.Or(q.History, present)
 				a.out.say("no replica has what follows index %s, so it comes from the archive", count(before))
-				for part, err := range a.oneHistory(ctx, q) {
+				for part, err := range a.keptBy(ctx, live, q) {
 					if !pass(part, err) {
 						return
 					}
