@@ -923,3 +923,8 @@ With that alarm planted for a replica's first 25 s, `roll.txtar`, `damage.txtar`
 The exporter [now finds where the histories part](bug-kafka-cannot-catch-up-after-a-lossy-override.md). With the operator's credentials, which the script always had, the plain command must deliver exactly the kept writes and the new one.
 The refusal and `--until` are checked as before, with credentials that may only read the feed.
 **Review:** Not yet reviewed.
+
+## `TestOrderRisesAcrossAnOverrideWithASlowClock` has a second case
+
+Its new write may also have a lower index than the lost one, which defeats [a fix that we tried](bug-slow-clock-lowers-kafka-order.md). The kept write moves from index 9 to 8 to make room. It is still expected to fail.
+**Review:** Not yet reviewed.

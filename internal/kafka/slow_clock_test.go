@@ -11,8 +11,10 @@ func TestOrderRisesAcrossAnOverrideWithASlowClock(t *testing.T) {
 	if known.Bug(t, `the new write's order is not above`) {
 		return
 	}
-	records := export(t, part("old", write(9, 1), write(10, 60)), part("new", write(10, 2)))
-	if lost, later := string(records[1].Headers[1].Value), string(records[2].Headers[1].Value); later <= lost {
-		t.Errorf("the new write's order is not above the lost one's: %s, after %s", later, lost)
+	for _, index := range []uint64{10, 9} { // The lost history had a read at 9.
+		records := export(t, part("old", write(8, 1), write(10, 60)), part("new", write(index, 2)))
+		if lost, later := string(records[1].Headers[1].Value), string(records[2].Headers[1].Value); later <= lost {
+			t.Errorf("the new write's order is not above the lost one's: %s, after %s", later, lost)
+		}
 	}
 }
