@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/server"
 )
@@ -65,6 +66,10 @@ func (c *revokeCommand) Run(ctx context.Context, out *output) error {
 	// An observer that is cut off is on no replica's list of children.
 	if seen > len(members)-len(members.voters()) {
 		awaited = append(slices.Clip(awaited), "any observer that is out of reach")
+	}
+	// Nor may a voter have heard of its removal.
+	if slices.ContainsFunc(members.latestVoters().Members, func(m voters.Member) bool { return m.Stage == voters.Removed }) {
+		awaited = append(slices.Clip(awaited), "any removed voter that still runs")
 	}
 	if len(awaited) > 0 {
 		out.say("Waiting until %s can give a caller nothing without having heard of it.", strings.Join(awaited, ", "))
