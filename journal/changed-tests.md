@@ -928,3 +928,9 @@ The refusal and `--until` are checked as before, with credentials that may only 
 
 Its new write may also have a lower index than the lost one, which defeats [a fix that we tried](bug-slow-clock-lowers-kafka-order.md). The kept write moves from index 9 to 8 to make room. It is still expected to fail.
 **Review:** Not yet reviewed.
+
+## The audit's restore judged the original cluster's names twice
+
+It checks again the commands that its backup holds. If an override came after that backup, none of those was answered during it, so the new name first showed at a much later resend, and looked unexplained. That failed seed 9407.
+In the restored check alone, an earlier override now counts until the restore begins. The check of the whole history, which has the same attempts, is unchanged.
+**Review:** Not yet reviewed.

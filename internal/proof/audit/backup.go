@@ -44,7 +44,12 @@ func (a *audit) restore() {
 	if versions[len(versions)-1].Number != a.backup.Version {
 		a.fail("backup", "%+v should name version %+v", a.backup, versions[len(versions)-1])
 	}
-	a.history = history.History{Began: whole.Began, Versions: versions, Overrides: append(slices.Clone(whole.Overrides), history.Span{From: a.now(), To: a.now() + 2*patience}), Partial: true}
+	// The commands that are kept may first show an override's name long after it. The whole history has judged those attempts.
+	overrides := slices.Clone(whole.Overrides)
+	for i := range overrides {
+		overrides[i].To = a.now()
+	}
+	a.history = history.History{Began: whole.Began, Versions: versions, Overrides: append(overrides, history.Span{From: a.now(), To: a.now() + 2*patience}), Partial: true}
 	for _, c := range whole.Commands {
 		if answer := c.Answer(); keyed(c) && answer != nil && answer.Index <= a.backup.Index {
 			kept := *c
