@@ -10,3 +10,5 @@ The same happened to a loop whose resend had failed before it left the client.
 **Test.** `TestEveryErrorNamesItsCommand`, which fails without either half. The tester's program passes too.
 
 **Cost.** An answer is 24 bytes larger.
+
+**Attack.** An independent tester made 12,982 calls to real replicas that were being killed, and resent each with the `ID` and `Deadline` of its latest error. Its clients were also closed, full or new. The 33,510 errors included 1,710 of `bad_reply`. None lost or changed an id or a deadline, and each call ran once.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attack.**
+**Attack.** An independent tester broke a real archiver's folder. All three voters gave the trouble alone while it ran, and added the advice once it had been paused or killed for 12 s. The advice went when it resumed, a restarted voter still gave it, and the alarm ended when all was mended. Nothing was found.

@@ -9,3 +9,6 @@
 **Test.** `revoke-waits-for-a-cut-off-learner.txtar`, which fails without the fix. The tester's script passes too.
 
 **Cost.** While a learner is out of reach, or was never started, `revoke` takes 13 s to return.
+
+**Attack.** An independent tester cut links between real processes. `revoke` waited for a learner, with `--addr` too, and for an unlisted observer while a learner served. The caller then got nothing there.
+But if the cut-off voter or learner was removed just before, `revoke` returned at once, and the caller read the feed there for nine seconds.

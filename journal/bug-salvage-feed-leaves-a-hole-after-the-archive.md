@@ -14,4 +14,5 @@ The warning no longer says where the archive ends. A replica saves that only eve
 
 **Cost.** One more argument, and the time to load and replay the archive. The two states are never in memory together. If no survivor has kept the log, nothing can give those writes, and a reader of the file is told of the hole.
 
-**Attack.** None yet.
+**Attack.** An independent tester found no hole on real processes: with an archiver that ran to the end, one that had stopped five versions earlier, a damaged segment, and a `vouch` after the archive's end.
+But where the archive reached further than the survivor's log, `salvage --archive` left out ten answered top-ups that the archive held, and did not say that it held them. S3 was not tried.

@@ -13,3 +13,6 @@
 **Cost.** A second file, with a record for each write since the snapshot. Only `rulebook` reads it, and it has no checksum.
 
 **Attack.** Another independent tester showed on real processes that [the file may begin after the archive has ended](bug-salvage-feed-leaves-a-hole-after-the-archive.md). In three salvages under load, of about 4,000 answers each, the file agreed with the archive, the answers and the restored state. None had a migration. The file then still held lines.
+A third tried the present form on real processes, in seven salvages of Lanterna under load. Four files spanned six versions, with two migrations and a rollback, and two salvages came during a migration. The lines, plain, quoted and filtered, matched the live feed and the answers.
+So did three topics each time, one from an exporter that was interrupted six times. A cursor after a write that was not final was refused, and so were 60 of 60 cut files. That refusal also meets an exporter that is run again after it has sent such a write itself.
+But of 200 files with one bit flipped, 92 gave a wrong line and no error.

@@ -9,3 +9,5 @@
 **Test.** `lost-first-removal.txtar`, which fails without the fix. The tester's script passes too.
 
 **Cost.** None.
+
+**Attack.** On real processes, an independent tester had an override lose a first removal at level 2, and a first addition and a first move at level 3. `rejoin` worked, and `status --wait` and `--may-restart` refused while any one of the three voters was down. `revoke` waited for the voter whose removal was lost. Nothing was found.

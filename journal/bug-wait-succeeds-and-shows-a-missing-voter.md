@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attack.**
+**Attack.** An independent tester ran it 108 times while real voters were stopped, killed and paused, with and without `--json` and `--addr`. Each of the 94 that succeeded showed only voters that served. The second request of `--json` with one address could still differ, by reading, but was not seen to.
