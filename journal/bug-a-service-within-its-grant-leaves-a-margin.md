@@ -6,6 +6,6 @@ The margins caused this: the rules of commit d98291b granted 400 s.
 
 **Cause.** Service 1 [borrows from service 3](bug-a-single-service-takes-another-singles-terms.md), whose grant is the oldest. Service 3 then outruns its emptied grant, which `drawOwn` takes for an overshoot, so the pool is in doubt.
 
-**Still open** (`TestAServiceOnItsListsGrantLeavesNoMargin`). No fix has been tried. We keep the margins, since without them [money is granted twice](bug-an-overshoot-lets-a-top-up-be-granted-twice.md).
+**Fix.** That of the other entry, and this bug is still open where that one is. We keep the margins, since without them [money is granted twice](bug-an-overshoot-lets-a-top-up-be-granted-twice.md).
 
-**Left to try.** The order of borrowing that the other entry proposes. Or raise no doubt while an entry takes no more than its own grant has lent.
+**Test.** `TestAServiceOnItsListsGrantLeavesNoMargin` failed without the fix.

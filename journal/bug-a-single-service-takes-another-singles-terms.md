@@ -5,7 +5,13 @@ On real processes those 300 s cost 1,101,989, and not 3,600,000. No fault, upgra
 
 **Cause.** In `tariff/cover.go`, `match` leaves other single services out when it decides whether an entry may borrow. But `borrow` then takes the oldest of the whole pool, although two single services share nothing.
 
-**Still open** (`TestAServiceOnItsGroupsGrantTakesNoOtherServicesTerms`). No fix has been tried.
+**Fix.** Rule 9: a single service that can have meant just one grant beside its own borrows from that first. The usage was that grant's, so no other grant loses cover by it.
 
-**Left to try.** Let a single service borrow first from the grants that it can have meant, as rule 8 does in a joined session. It must still reach the others, which may hold cover that has moved.
-What is left may then not last longest, as [happened with rule 8](bug-joined-session-bills-on-another-groups-terms.md). The search of short histories should also compare each bill with its grant's terms, which it does not.
+**Test.** `TestAServiceOnItsGroupsGrantTakesNoOtherServicesTerms` failed without the fix. In 30,000 short histories of each kind, the same seeds fail as before.
+
+**What failed.** Letting a single service always borrow from other single services last. A list's report may have used such a grant and taken the service's cover, which then lies in that grant. If the service takes a newer one instead, the older expires, and money is granted twice.
+The search met that at seed 21634 of "services of a group", and `TestAServiceFindsItsCoverInAnotherServicesGrant` fails with it.
+
+**Still open** beside two shared grants, or once the service's own grant has lent (`TestAServiceInTwoSharedGrantsTakesNoOtherServicesTerms`). A loan does not record whether a list took it, so the rules cannot tell there whether cover has moved.
+
+**Cost.** A little fuel.

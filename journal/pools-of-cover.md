@@ -13,7 +13,7 @@ Five fixes to the way in which a Diameter report finds its cover each caused ano
 The network knows which grant each second was used under, and the four points are checked after every request. CI runs 1,500 histories of each kind, and `-histories` sets how many. 200,000 passed, and before this change each kind failed within 20. Since rule 8, about one in 9,000 histories of an upgrade meets [an open bug](bug-joined-session-bills-on-another-groups-terms.md).
 It counts seconds, so it does not see [the kilobyte in pieces](bug-kilobyte-in-pieces.md). It also leaves out [two things that the earlier gateway hides](bug-mixed-gateways-bill-a-bundle-in-money.md), and checks point 3 only for entries that are filed under their true group.
 
-**The mechanism** is the eight rules at the head of `tariff/cover.go`.
+**The mechanism** is the nine rules at the head of `tariff/cover.go`.
 
 | Before | Now |
 |---|---|
@@ -63,7 +63,7 @@ A margin is at the price of the session's last request, so it falls short if the
 
 An independent tester ran about 7,000 random sessions on real processes against the first form of these rules, and an upgrade with kills and pauses, all clean. Directed cases showed four new bugs: [a top-up granted twice](bug-an-overshoot-lets-a-top-up-be-granted-twice.md), [a neighbour's terms](bug-an-overshoot-is-billed-on-a-neighbours-terms.md), [too little fuel](bug-longest-request-runs-out-of-fuel.md) and [4010 in the upgrade](bug-pooled-session-gets-4010-in-the-upgrade.md). Another tester attacked the corrections: about 3,500 random sessions were clean, but directed cases and a search for fuel showed six more bugs, which those four entries describe. Rollback, and the expiry of loans in real time, were not tried.
 
-A third tester attacked the fixes of those six, and showed five bugs that are open: [a late overshoot](bug-a-late-overshoot-takes-the-next-grants-terms.md), [another single service's terms](bug-a-single-service-takes-another-singles-terms.md), [a needless margin](bug-a-service-within-its-grant-leaves-a-margin.md), [an exchange that raises the bill](bug-exchange-bills-a-bundled-grant-at-the-world-price.md) and [4010 at the earlier gateway](bug-old-gateway-gets-4010-beside-moved-rating-groups.md).
+A third tester attacked the fixes of those six, and showed five bugs, whose entries say what is still open: [a late overshoot](bug-a-late-overshoot-takes-the-next-grants-terms.md), [another single service's terms](bug-a-single-service-takes-another-singles-terms.md), [a needless margin](bug-a-service-within-its-grant-leaves-a-margin.md), [an exchange that raises the bill](bug-exchange-bills-a-bundled-grant-at-the-world-price.md) and [4010 at the earlier gateway](bug-old-gateway-gets-4010-beside-moved-rating-groups.md).
 
 ## Why the pools stay
 

@@ -26,6 +26,11 @@ import (
 //
 //  8. There an entry borrows first from the grants that are near: those of its group, and of the group under which the other release's gateway files it.
 //     What they do not cover may have had no grant, so rule 7 holds for it.
+//
+// The oldest grant may be another single service's, whose terms a single service can never have meant.
+//
+//  9. A single service that can have meant just one grant beside its own borrows from that first.
+//     With two, or if its own has lent, its cover may have moved to any grant, and rule 2 stands.
 
 // coverWidth is how many reservations of one session a set can hold. Only in the upgrade from release 1.1.0 does one have over sessionHolds.
 const coverWidth = 64
@@ -179,6 +184,8 @@ func (c *cover) match(demands []demand, formers []uint32, fromEarlierGateway boo
 				ofGroup |= singlesOfNoGroup & n.low.find(group)
 			}
 			d.near = own | others&ofGroup
+		} else if shared := others & early &^ c.ended; part>>32 == oneService && shared&(shared-1) == 0 && own&lent == 0 {
+			d.meant = shared // rule 9
 		}
 	}
 	for ; ended != 0; ended &= ended - 1 {
@@ -231,7 +238,7 @@ func (a *account) drawOwn(c *cover, demands []demand) {
 	c.spent = spent
 }
 
-// borrow draws what each entry still lacks on the other reservations of its pool: the near ones first, and oldest first.
+// borrow draws what each entry still lacks on the other reservations of its pool: the one that it meant, then the near ones, and oldest first.
 // It makes no calls, to save fuel.
 func (a *account) borrow(c *cover, demands []demand) {
 	spent := c.spent
@@ -248,15 +255,18 @@ func (a *account) borrow(c *cover, demands []demand) {
 				}
 				continue
 			}
-			oldest := first(from &^ spent)
-			r := c.all[oldest]
+			next := first(from &^ spent)
+			if d.meant&^spent != 0 {
+				next = first(d.meant)
+			}
+			r := c.all[next]
 			u.drawBundled(r)
 			if bought := min(u.uncovered, r.Bought); bought > 0 {
 				u.rate = blend(u.bought, u.rate, bought, r.Rate)
 				u.drawBought(r, bought, a.hold(r.Rate, bought))
 			}
 			if u.uncovered > 0 {
-				spent |= 1 << oldest
+				spent |= 1 << next
 			}
 		}
 	}
