@@ -6,6 +6,8 @@ The pools caused this: the rules of commit d98291b charged 550,000.
 
 **Cause.** `exchange` in `tariff/cover.go` gives service 1 the bundled units. It leaves its bought ones in their place at its grant's rate, and not at the lower price that it would have paid.
 
-**Still open** (`TestAnExchangeOfBundledUnitsRaisesNoBill`). No fix has been tried.
+**Fix.** Those units are left at the lower of the grant's rate and the price of the moment. The rest of the money is released.
 
-**Left to try.** Leave those units at the lower of the grant's rate and the price of the moment. RULES.md specifies the exchange, so it and the model must change too.
+**Test.** `TestAnExchangeOfBundledUnitsRaisesNoBill` failed without the fix.
+
+**Cost.** None.

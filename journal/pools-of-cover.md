@@ -29,7 +29,7 @@ Simply lifting the bar would let a service that overruns its grant take its neig
 
 **Cost.**
 
-- Within a pool, the first to report gets the bundle. A service that was granted bundled units may then pay what its neighbour had set aside. Together they pay no more than was set aside, but [that may be more than their grants' terms come to](bug-exchange-bills-a-bundled-grant-at-the-world-price.md).
+- Within a pool, the first to report gets the bundle. A service that was granted bundled units may then pay what its neighbour had set aside. It pays [no more than that neighbour would have](bug-exchange-bills-a-bundled-grant-at-the-world-price.md).
 - Cover that moves keeps its money, and its new holder gets the mean price.
 - The rest of the other gateway's grant [is no longer released](bug-idle-report-leaves-a-stale-grant.md). So that it takes no new grant's place, an account that is not pooled may hold 64 reservations during the upgrade, and so may a pooled account's session.
 - An account has one more field, `joined`.

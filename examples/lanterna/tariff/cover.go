@@ -357,9 +357,9 @@ func (a *account) repay(c *cover, pool, lenders, over set, rate int64) {
 }
 
 // exchange takes up to so many bundled units from an entry's pool, oldest first, and leaves as many of the
-// entry's bought units in their place. It returns how many it took. It makes no calls, to save fuel.
+// entry's bought units in their place, at the price that it would have paid. It returns how many it took. It makes no calls, to save fuel.
 func (a *account) exchange(c *cover, d *demand, most int64, aside *aside) (taken int64) {
-	rate, ceiling := d.usage.rate, d.usage.ceiling
+	rate, ceiling := min(d.usage.rate, d.rate), d.usage.ceiling
 	for holders := d.candidates & c.bundled; holders != 0; holders &= holders - 1 {
 		r := c.all[first(holders)]
 		units := min(most-taken, r.Bundled)

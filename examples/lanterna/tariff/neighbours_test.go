@@ -67,9 +67,6 @@ func TestAServiceFindsItsCoverInAnotherServicesGrant(t *testing.T) {
 
 // Service 2 is granted a bundle's last 300 s at home, and reports from the world. Service 1 is granted 300 s in the world, and reports at home.
 func TestAnExchangeOfBundledUnitsRaisesNoBill(t *testing.T) {
-	if known.Bug(t, "300 s from a bundle and 300 s at home cost 3600000") {
-		return
-	}
 	n := withSeconds(t, 12_000)
 	n.Call("buy", `{"account": "ada", "offer": "talk-month"}`).OK(nil)
 	n.Call("charge", `{"account": "ada", "service": "voice", "units": 11700}`).OK(nil)
