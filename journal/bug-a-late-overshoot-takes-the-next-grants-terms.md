@@ -7,6 +7,12 @@ The pools caused both: the rules of commit d98291b charged 458,334.
 **Cause.** In `tariff/cover.go`, `match` counts a later grant of the entry's own name among those that it may borrow from. In the second case, `borrow` goes on from the near grants to the whole joined pool.
 Either lender keeps a margin, but that buys nothing, so it pays the price of the moment for what it lent.
 
-**Still open** (`TestALateOvershootLeavesTheNextGrantItsTerms`, `TestAnOvershootInAnUpgradeLeavesAnotherServiceItsTerms`). No fix has been tried.
+**Fix.** Later grants of its own name give an entry no right to borrow, if it has a grant of its own. Without one it still may, since a grant of release 1.1.0 is converted with its session's latest number, and so can look later than it is.
+An entry that may borrow for another reason still reaches its later grants, like [any overshoot beside a list](pools-of-cover.md#overshoots).
 
-**Left to try.** Keep an entry from borrowing from later grants of its own name. The second case may look just like [a grant to both services](bug-joined-usage-with-no-grant-lets-money-be-granted-twice.md), which the earlier gateway files under the first.
+**Test.** `TestALateOvershootLeavesTheNextGrantItsTerms` failed without the fix.
+
+**Cost.** A little fuel.
+
+**Still open** in the second case (`TestAnOvershootInAnUpgradeLeavesAnotherServiceItsTerms`), which no rule can mend. The earlier gateway files a grant to services 7 and 8 under 7, just like a grant to service 7 alone.
+If it was to both, service 8 kept within its grants, and service 7 overshot by 50 s in the zone `world`. The rules then get the very same commands, and the bill that is wrong in the test is right.

@@ -165,10 +165,11 @@ func (c *cover) match(demands []demand, formers []uint32, fromEarlierGateway boo
 		d := &demands[i]
 		group, part := d.Group, d.Part
 		ofGroup := n.group.find(group)
-		named := ofGroup & early & n.low.find(uint32(part)) & n.high.find(uint32(part>>32))
-		ended |= named
+		named := ofGroup & n.low.find(uint32(part)) & n.high.find(uint32(part>>32))
+		ended |= named & early
 		pool := c.pool(ofGroup, d.service)
-		own, others := pool&named, pool&^named
+		own := pool & named & early
+		others := pool &^ own
 		if group != 0 && !fromEarlierGateway {
 			others &= ofGroup
 		}
@@ -176,6 +177,9 @@ func (c *cover) match(demands []demand, formers []uint32, fromEarlierGateway boo
 			others &^= singles
 		}
 		d.candidates, d.own, d.mayBorrow = pool, own&^c.ended, others|own&lent != 0 // rule 6
+		if own != 0 && others&^named == 0 {
+			d.mayBorrow = own&lent != 0 // it cannot have meant its next grant
+		}
 		d.near, d.hasOwn = pool, own != 0
 		if pool&^ofGroup != 0 {
 			if i < len(formers) && formers[i] != 0 {

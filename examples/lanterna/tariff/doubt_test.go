@@ -154,9 +154,6 @@ func TestAnOvershootLeavesAnOvertakenReportItsCover(t *testing.T) {
 
 // Request 1 overshoots the first grant, and comes after request 2. The second grant is used in full, and reported from the world.
 func TestALateOvershootLeavesTheNextGrantItsTerms(t *testing.T) {
-	if known.Bug(t, "250 s that were used or granted at home cost 900000") {
-		return
-	}
 	n := withSeconds(t, 6000)
 	n.send(n.request("initial", 7, 0, inGroup(0, 0, 100))).OK(nil)
 	n.send(n.request("update", 7, 2, inGroup(0, 0, 100))).OK(nil)
@@ -168,6 +165,7 @@ func TestALateOvershootLeavesTheNextGrantItsTerms(t *testing.T) {
 }
 
 // The earlier gateway filed services 7 and 8 under groups 7 and 8. Service 8 overshoots at home, and service 7 reports from the world.
+// The rules see the same requests as when the first grant was to both services, and service 7 overshoots it in the world.
 func TestAnOvershootInAnUpgradeLeavesAnotherServiceItsTerms(t *testing.T) {
 	if known.Bug(t, "250 s that were used or granted at home cost 900000") {
 		return
