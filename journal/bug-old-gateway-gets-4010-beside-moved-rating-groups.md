@@ -5,6 +5,8 @@ On real processes, a plain call of that account through the earlier gateway then
 
 **Cause.** The 16 old grants stay until they expire, and with the 16 new ones they fill the account's 32 places. `room` in `tariff/credit.go` gives the earlier gateway more only [after a joined request](bug-pooled-account-cuts-calls-in-the-upgrade.md), and a session with no group 0 is never joined.
 
-**Still open** (`TestTheEarlierGatewayHasRoomBesideRatingGroupsThatHaveMoved`). No fix has been tried.
+**Fix.** The earlier gateway also gets the extra room while the account holds a grant with a part. Only a later gateway asks for those, and a service of a rating group holds two reservations only if its new one has a part.
 
-**Left to try.** Give the extra room whenever both releases' gateways have served the account within 300 s.
+**Test.** `TestTheEarlierGatewayHasRoomBesideRatingGroupsThatHaveMoved` failed without the fix.
+
+**Cost.** A little fuel in the earlier gateway's requests.

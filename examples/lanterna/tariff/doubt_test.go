@@ -126,9 +126,6 @@ func TestTheEarlierGatewayHasRoomBesideASessionThatHasMoved(t *testing.T) {
 
 // As above, but each service has a Rating-Group, so the session is not joined.
 func TestTheEarlierGatewayHasRoomBesideRatingGroupsThatHaveMoved(t *testing.T) {
-	if known.Bug(t, "too_many_reservations") {
-		return
-	}
 	n := withSeconds(t, 6000)
 	before, after := n.request("initial", 7, 0), n.request("update", 7, 1)
 	for service := range uint32(16) {
