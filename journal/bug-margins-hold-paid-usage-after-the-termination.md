@@ -9,6 +9,7 @@
 **Test.** `TestNoMarginIsKeptForUsageThatWasPaidFor` failed without the fix.
 
 **Still open,** beside a grant to a list or to a whole group. There a report under a grant's own name may have meant another, so it must count as a loan (`TestNoMarginIsKeptForWhatListsHavePaidFor`).
-A smaller margin needs each pool to remember how many of its units are in doubt, which we have not tried. No rule can tell the second case from an overshoot, where a smaller margin would let money be granted twice (`TestAServiceThatAlsoUsesItsGroupsGrantLeavesNoMargin`).
+We tried raising doubt only when an entry borrows something. That test then passed, but money was granted twice: the missing request may only be late, and hold 600 s that kept to a grant.
+The rules get the same commands until it comes, and only the margin pays for it (`TestAMarginPaysForAReportThatTheTerminationOvertook`). So no rule mends the first case. Nor can one tell the second case from an overshoot, where a smaller margin would let money be granted twice (`TestAServiceThatAlsoUsesItsGroupsGrantLeavesNoMargin`).
 
 **Attack.** Another independent tester reran the finder's case of single services on real processes, and it passed. Both open cases showed there too, and the rules of commit d98291b had neither. That tester also found [a margin where every service keeps to one grant](bug-a-service-within-its-grant-leaves-a-margin.md).

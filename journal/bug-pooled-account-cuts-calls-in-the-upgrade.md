@@ -8,7 +8,7 @@
 
 **Test.** `TestTheEarlierGatewayHasRoomBesideASessionThatHasMoved` failed without the fix.
 
-**Still open** for a pooled account (`TestAPooledAccountsCallsAllMoveToTheNewGateway`). We weighed two ways, and built neither. Room for 512 would add to the fuel of every request, and [the longest](bug-longest-request-still-runs-out-of-fuel.md) has under a tenth to spare.
+**Still open** for a pooled account (`TestAPooledAccountsCallsAllMoveToTheNewGateway`). We built room for 512, and that test passed. But the longest request of `TestTheFullestAccountFitsTheLimits` then took 892,000 fuel and not 747,000, and [the costliest known](bug-longest-request-still-runs-out-of-fuel.md) has less than that difference to spare. It would leave usage unrecorded, so we dropped it.
 Releasing the old grant may release a rating group's, or one that a second service still uses, and so grant money twice.
 
-**Attack.** Another independent tester reran the finder's cases on real processes. The call through the earlier gateway passed, but [still gets 4010 if the services have rating groups](bug-old-gateway-gets-4010-beside-moved-rating-groups.md). The pooled account still lost 144 of 200 calls.
+**Attack.** Another independent tester reran the finder's cases on real processes. The call through the earlier gateway passed, but [still got 4010 if the services had rating groups](bug-old-gateway-gets-4010-beside-moved-rating-groups.md). The pooled account still lost 144 of 200 calls.

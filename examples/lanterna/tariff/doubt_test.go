@@ -35,6 +35,17 @@ func TestNoMarginIsKeptForWhatListsHavePaidFor(t *testing.T) {
 	overshootByASecond(t, 12, 34)
 }
 
+// The requests are those of the test above, but request 1 is only late, and reports on part 34's grant. What the termination reports for that part had no grant.
+func TestAMarginPaysForAReportThatTheTerminationOvertook(t *testing.T) {
+	book := withAda(t, "v1", 3000*1500)
+	ask(book, "initial", 7, 0, inGroup(12, 0, 600), inGroup(34, 0, 600)).OK(nil)
+	ask(book, "update", 7, 2, inGroup(12, 600, 600)).OK(nil)
+	ask(book, "termination", 7, 3, inGroup(12, 601, 0), inGroup(34, 600, 0)).OK(nil)
+	spendTheRest(book)
+	ask(book, "update", 7, 1, inGroup(34, 600, 0)).OK(nil)
+	requirePaid(t, book)
+}
+
 // overshootByASecond does so in a session's termination, after request 1 was lost.
 func overshootByASecond(t *testing.T, one, other uint64) {
 	book := withAda(t, "v1", 3000*1500)
