@@ -56,7 +56,7 @@ type cover struct {
 	names     *names         // nil if there are no reservations
 	ofService [services]set
 	early     set // those that were not granted to a later request, which this one may have overtaken
-	ended     set // before this request, if it is the session's latest: they are kept for the requests that it overtook
+	ended     set // by requests with lower numbers, as far as that is known: they are kept for those that were overtaken
 	lent      set // before this request
 	doubted   set // at least one of each pool that is in doubt
 	spent     set // some of those that have no units left
@@ -99,7 +99,7 @@ func (c *cover) index(reservations []Reservation, s *Session, number uint32, lat
 		if r.Number <= number {
 			c.early |= bit
 		}
-		if r.Ended && latest {
+		if r.Ended {
 			c.ended |= bit
 		}
 		if r.Lent > 0 {
@@ -109,6 +109,29 @@ func (c *cover) index(reservations []Reservation, s *Session, number uint32, lat
 		}
 		bit <<= 1
 	}
+	if !latest {
+		c.ended = c.replaced(c.ended & c.early)
+	}
+}
+
+// replaced returns those of some reservations whose name has an early grant with a higher number. The request for that grant ended them.
+func (c *cover) replaced(some set) (replaced set) {
+	for n := c.names; some != 0; {
+		r := c.all[first(some)]
+		named := c.early & n.group.find(r.Group) & n.low.find(uint32(r.Part)) & n.high.find(uint32(r.Part>>32))
+		var highest uint32
+		var current set
+		for s := named; s != 0; s &= s - 1 {
+			if number := c.all[first(s)].Number; number > highest {
+				highest, current = number, s&-s
+			} else if number == highest {
+				current |= s & -s
+			}
+		}
+		replaced |= some & named &^ current
+		some &^= named
+	}
+	return replaced
 }
 
 // collect finds a session's reservations.

@@ -111,6 +111,7 @@ func TestShortHistoriesKeepTheirCover(t *testing.T) {
 		"any services overshoot":        {labels: withTheWhole, overshoots: true},
 		"overshoots in an upgrade":      {labels: ofNoGroup, overshoots: true, upgrades: true},
 		"single services lose requests": {labels: []label{{1, 0b001}, {1, 0b010}, {1, 0b100}, bystander}, overshoots: true, singly: true, loses: true},
+		"rating groups lose requests":   {labels: []label{{1, 0}, {2, 0}, bystander}, overshoots: true, loses: true},
 		"any services lose requests":    {labels: withTheWhole, overshoots: true, loses: true},
 		"lost requests in an upgrade":   {labels: ofNoGroup, overshoots: true, upgrades: true, loses: true},
 		"no grant, in an upgrade":       {labels: []label{{0, 0b001}, {0, 0b100}, {0, 0}, {2, 0}, bystander}, overshoots: true, upgrades: true, ungranted: true},
