@@ -65,6 +65,9 @@ An independent tester ran about 7,000 random sessions on real processes against 
 
 A third tester attacked the fixes of those six, and showed five bugs, whose entries say what is still open: [a late overshoot](bug-a-late-overshoot-takes-the-next-grants-terms.md), [another single service's terms](bug-a-single-service-takes-another-singles-terms.md), [a needless margin](bug-a-service-within-its-grant-leaves-a-margin.md), [an exchange that raises the bill](bug-exchange-bills-a-bundled-grant-at-the-world-price.md) and [4010 at the earlier gateway](bug-old-gateway-gets-4010-beside-moved-rating-groups.md).
 
+After the fixes of those five, and of [an overtaken overshoot](bug-an-overshoot-takes-an-overtaken-reports-cover.md), 80,000 histories of each kind were searched. Nineteen failed, all in an upgrade, and the same seeds had failed before.
+The fixes add up to 18,000 fuel to the long requests of the tests, and 17,000 more to an overtaken one whose session has 32 ended grants. The search for the costliest request was not repeated.
+
 ## Why the pools stay
 
 Each of three attacks found bugs that the rules of d98291b did not have, and some are still open. A third tester ran every known case on both, on real processes.
