@@ -192,7 +192,8 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 	p := c.newReport(a, &s, args, entries, newest)
 	p.run()
 	before := len(a.reservations)
-	upgrading := c.now < int64(a.joined)+reservationLife || args.Kept > 0 && c.now < int64(a.earlier)+reservationLife
+	parted := slices.ContainsFunc(a.reservations, func(r reservation) bool { return r.Part != 0 })
+	upgrading := c.now < int64(a.joined)+reservationLife || (args.Kept > 0 || parted) && c.now < int64(a.earlier)+reservationLife
 	grants := make([]Grant, len(entries))
 	for i, e := range entries {
 		switch {

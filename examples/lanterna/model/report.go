@@ -55,9 +55,9 @@ func (c *command) newReport(a *account, s *Session, args *CreditControlArgs, ent
 
 func (p *report) run() {
 	p.reservations = slices.Clone(p.reservations) // the steps change this copy in place
-	borrows := make([]bool, len(p.entries))
+	borrows, meant := make([]bool, len(p.entries)), make([][]int, len(p.entries))
 	for i, e := range p.entries {
-		borrows[i] = p.mayBorrow(e)
+		borrows[i], meant[i] = p.mayBorrow(e), p.meant(e)
 	}
 	for i, e := range p.entries {
 		p.drawOwn(e, &p.draws[i], borrows[i])
@@ -67,7 +67,7 @@ func (p *report) run() {
 	}
 	for i, e := range p.entries {
 		if borrows[i] {
-			p.borrow(e, &p.draws[i])
+			p.borrow(e, &p.draws[i], meant[i])
 		}
 	}
 	p.end()
@@ -109,6 +109,13 @@ func (p *report) own(e entry) []int {
 	return p.find(func(r reservation) bool { return p.names(e, r) && r.Service == e.service })
 }
 
+// past reports whether a reservation has ended, and the request cannot have been reporting on it. It is asked before step 5.
+func (p *report) past(r reservation) bool {
+	return r.Ended && (p.newest || slices.ContainsFunc(p.reservations, func(later reservation) bool {
+		return p.session.owns(later) && p.early(later) && later.Group == r.Group && later.Part == r.Part && later.Number > r.Number
+	}))
+}
+
 func (p *report) drawOwn(e entry, d *draw, mayBorrow bool) {
 	n := e.used
 	if e.service == data {
@@ -117,7 +124,7 @@ func (p *report) drawOwn(e entry, d *draw, mayBorrow bool) {
 	*d = newDraw(n)
 	for _, i := range slices.Backward(p.own(e)) {
 		before := p.reservations[i]
-		if p.newest && before.Ended {
+		if p.past(before) {
 			continue
 		}
 		p.drawOn(i, d)
@@ -136,21 +143,49 @@ func (p *report) other(e entry, r reservation) bool {
 	return !otherGroup && !(single(e.part) && single(r.Part))
 }
 
-// mayBorrow reports whether an entry has others, or one of its own has lent. It is asked before any draw.
-func (p *report) mayBorrow(e entry) bool {
-	return slices.ContainsFunc(p.members(p.poolOf(e.group, e.service)), func(i int) bool {
-		r := p.reservations[i]
-		if p.names(e, r) {
-			return r.Lent > 0
-		}
-		return p.other(e, r)
+// others returns the places of an entry's others, oldest first.
+func (p *report) others(e entry) []int {
+	return slices.DeleteFunc(p.members(p.poolOf(e.group, e.service)), func(i int) bool {
+		return p.names(e, p.reservations[i]) || !p.other(e, p.reservations[i])
 	})
+}
+
+// hasLent reports whether one of an entry's own has lent.
+func (p *report) hasLent(e entry) bool {
+	return slices.ContainsFunc(p.own(e), func(i int) bool { return p.reservations[i].Lent > 0 })
+}
+
+// inOneGroup reports whether every reservation of an entry's pool has the entry's group.
+func (p *report) inOneGroup(e entry) bool {
+	return !slices.ContainsFunc(p.members(p.poolOf(e.group, e.service)), func(i int) bool { return p.reservations[i].Group != e.group })
+}
+
+// mayBorrow reports whether an entry has others beside its later grants, or one of its own has lent. It is asked before any draw.
+func (p *report) mayBorrow(e entry) bool {
+	hasOwn := len(p.own(e)) > 0
+	return p.hasLent(e) || slices.ContainsFunc(p.others(e), func(i int) bool {
+		r := p.reservations[i]
+		laterGrant := hasOwn && r.Group == e.group && r.Part == e.part
+		return !laterGrant
+	})
+}
+
+// meant returns the place of the shared grant that an entry meant, or none. It is asked before any draw.
+func (p *report) meant(e entry) []int {
+	if !single(e.part) || !p.inOneGroup(e) || p.hasLent(e) {
+		return nil
+	}
+	shared := slices.DeleteFunc(p.others(e), func(i int) bool { return !p.early(p.reservations[i]) || p.past(p.reservations[i]) })
+	if len(shared) != 1 {
+		return nil
+	}
+	return shared
 }
 
 // near returns the places of the reservations that are near an entry, oldest first.
 func (p *report) near(e entry) []int {
 	members := p.members(p.poolOf(e.group, e.service))
-	if !slices.ContainsFunc(members, func(i int) bool { return p.reservations[i].Group != e.group }) {
+	if p.inOneGroup(e) {
 		return members
 	}
 	return slices.DeleteFunc(members, func(i int) bool {
@@ -186,11 +221,12 @@ func (p *report) overshoot(e entry, d *draw) {
 	}
 }
 
-// borrow continues an entry's draw on what is near it. If its pool has more, it goes on to the allowance, and then the whole pool.
-func (p *report) borrow(e entry, d *draw) {
+// borrow continues an entry's draw on the grant that it meant, and then on what is near it.
+// If its pool has more, it goes on to the allowance, and then the whole pool.
+func (p *report) borrow(e entry, d *draw, meant []int) {
 	id := p.poolOf(e.group, e.service)
 	near, members := p.near(e), p.members(id)
-	for _, i := range near {
+	for _, i := range slices.Concat(meant, near) {
 		p.drawOn(i, d)
 	}
 	if len(near) == len(members) {
@@ -258,11 +294,12 @@ func (p *report) exchange(e entry, d *draw) {
 		return
 	}
 	x := min(d.rest-min(d.rest, p.free(e.terms)), d.bought())
+	q := min(d.price, e.rate)
 	for _, i := range p.members(p.poolOf(e.group, e.service)) {
 		r := &p.reservations[i]
 		k := min(x, r.Bundled)
-		c := min(d.ceiling, up(k*d.price)*micro)
+		c := min(d.ceiling, up(k*q)*micro)
 		x, r.Bundled, d.ceiling = x-k, r.Bundled-k, d.ceiling-c
-		r.give(k, d.price, c)
+		r.give(k, q, c)
 	}
 }
