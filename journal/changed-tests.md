@@ -879,3 +879,18 @@ One of its tests expected the old rules. In `TestAJoinedReportBorrowsFromOtherGr
 That case is kept as "a grant not near". The old expectation is kept for a grant with the part 2^32 + 1. Both still compare the exact charge and the whole reservation.
 Three new tests cover the former group, the newest request and room.
 **Review:** as strict, by reading. The other four cases are unchanged, and all still compare exact values. The margin that "a grant not near" now expects is [a recorded cost](bug-joined-usage-with-no-grant-lets-money-be-granted-twice.md) of a fix.
+
+## Lanterna's model: past grants, and the grant that an entry meant
+
+Not yet reviewed.
+
+An independent tester changed `examples/lanterna/model` from RULES.md alone, without reading the tariff. No test's limits, workload or seed changed.
+
+- An entry's draw on its own passes over those that are *past*.
+- An entry's later grants no longer let it borrow, if it has some of its own.
+- A single service borrows first from the one shared grant that it *meant*.
+- An exchange goes at the lower of the draw's price and the price of the moment.
+- The bounds of an upgrade also hold for a request with `kept` 0, if some reservation of the account has a `part`.
+
+The model and the rules agreed at the first run. They also agreed on 28 other seeds, with added sessions whose requests cross more often: 3.5 million commands, in a run that is not kept.
+The history of `TestCreditControlAgreesWithTheModel` fails if any one of the five changes is taken out of the model.
