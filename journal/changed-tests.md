@@ -934,3 +934,18 @@ Its new write may also have a lower index than the lost one, which defeats [a fi
 It checks again the commands that its backup holds. If an override came after that backup, none of those was answered during it, so the new name first showed at a much later resend, and looked unexplained. That failed seed 9407.
 In the restored check alone, an earlier override now counts until the restore begins. The check of the whole history, which has the same attempts, is unchanged.
 **Review:** Not yet reviewed.
+
+## Lanterna's model: past grants, and the grant that an entry meant
+
+Not yet reviewed.
+
+An independent tester changed `examples/lanterna/model` from RULES.md alone, without reading the tariff. No test's limits, workload or seed changed.
+
+- An entry's draw on its own passes over those that are *past*.
+- An entry's later grants no longer let it borrow, if it has some of its own.
+- A single service borrows first from the one shared grant that it *meant*.
+- An exchange goes at the lower of the draw's price and the price of the moment.
+- The bounds of an upgrade also hold for a request with `kept` 0, if some reservation of the account has a `part`.
+
+The model and the rules agreed at the first run. They also agreed on 28 other seeds, with added sessions whose requests cross more often: 3.5 million commands, in a run that is not kept.
+The history of `TestCreditControlAgreesWithTheModel` fails if any one of the five changes is taken out of the model.

@@ -26,6 +26,11 @@ import (
 //
 //  8. There an entry borrows first from the grants that are near: those of its group, and of the group under which the other release's gateway files it.
 //     What they do not cover may have had no grant, so rule 7 holds for it.
+//
+// The oldest grant may be another single service's, whose terms a single service can never have meant.
+//
+//  9. A single service that can have meant just one grant beside its own borrows from that first.
+//     With two, or if its own has lent, its cover may have moved to any grant, and rule 2 stands.
 
 // coverWidth is how many reservations of one session a set can hold. Only in the upgrade from release 1.1.0 does one have over sessionHolds.
 const coverWidth = 64
@@ -51,7 +56,7 @@ type cover struct {
 	names     *names         // nil if there are no reservations
 	ofService [services]set
 	early     set // those that were not granted to a later request, which this one may have overtaken
-	ended     set // before this request, if it is the session's latest: they are kept for the requests that it overtook
+	ended     set // by requests with lower numbers, as far as that is known: they are kept for those that were overtaken
 	lent      set // before this request
 	doubted   set // at least one of each pool that is in doubt
 	spent     set // some of those that have no units left
@@ -94,7 +99,7 @@ func (c *cover) index(reservations []Reservation, s *Session, number uint32, lat
 		if r.Number <= number {
 			c.early |= bit
 		}
-		if r.Ended && latest {
+		if r.Ended {
 			c.ended |= bit
 		}
 		if r.Lent > 0 {
@@ -104,6 +109,29 @@ func (c *cover) index(reservations []Reservation, s *Session, number uint32, lat
 		}
 		bit <<= 1
 	}
+	if !latest {
+		c.ended = c.replaced(c.ended & c.early)
+	}
+}
+
+// replaced returns those of some reservations whose name has an early grant with a higher number. The request for that grant ended them.
+func (c *cover) replaced(some set) (replaced set) {
+	for n := c.names; some != 0; {
+		r := c.all[first(some)]
+		named := c.early & n.group.find(r.Group) & n.low.find(uint32(r.Part)) & n.high.find(uint32(r.Part>>32))
+		var highest uint32
+		var current set
+		for s := named; s != 0; s &= s - 1 {
+			if number := c.all[first(s)].Number; number > highest {
+				highest, current = number, s&-s
+			} else if number == highest {
+				current |= s & -s
+			}
+		}
+		replaced |= some & named &^ current
+		some &^= named
+	}
+	return replaced
 }
 
 // collect finds a session's reservations.
@@ -160,10 +188,11 @@ func (c *cover) match(demands []demand, formers []uint32, fromEarlierGateway boo
 		d := &demands[i]
 		group, part := d.Group, d.Part
 		ofGroup := n.group.find(group)
-		named := ofGroup & early & n.low.find(uint32(part)) & n.high.find(uint32(part>>32))
-		ended |= named
+		named := ofGroup & n.low.find(uint32(part)) & n.high.find(uint32(part>>32))
+		ended |= named & early
 		pool := c.pool(ofGroup, d.service)
-		own, others := pool&named, pool&^named
+		own := pool & named & early
+		others := pool &^ own
 		if group != 0 && !fromEarlierGateway {
 			others &= ofGroup
 		}
@@ -171,6 +200,9 @@ func (c *cover) match(demands []demand, formers []uint32, fromEarlierGateway boo
 			others &^= singles
 		}
 		d.candidates, d.own, d.mayBorrow = pool, own&^c.ended, others|own&lent != 0 // rule 6
+		if own != 0 && others&^named == 0 {
+			d.mayBorrow = own&lent != 0 // it cannot have meant its next grant
+		}
 		d.near, d.hasOwn = pool, own != 0
 		if pool&^ofGroup != 0 {
 			if i < len(formers) && formers[i] != 0 {
@@ -179,6 +211,8 @@ func (c *cover) match(demands []demand, formers []uint32, fromEarlierGateway boo
 				ofGroup |= singlesOfNoGroup & n.low.find(group)
 			}
 			d.near = own | others&ofGroup
+		} else if shared := others & early &^ c.ended; part>>32 == oneService && shared&(shared-1) == 0 && own&lent == 0 {
+			d.meant = shared // rule 9
 		}
 	}
 	for ; ended != 0; ended &= ended - 1 {
@@ -231,7 +265,7 @@ func (a *account) drawOwn(c *cover, demands []demand) {
 	c.spent = spent
 }
 
-// borrow draws what each entry still lacks on the other reservations of its pool: the near ones first, and oldest first.
+// borrow draws what each entry still lacks on the other reservations of its pool: the one that it meant, then the near ones, and oldest first.
 // It makes no calls, to save fuel.
 func (a *account) borrow(c *cover, demands []demand) {
 	spent := c.spent
@@ -248,15 +282,18 @@ func (a *account) borrow(c *cover, demands []demand) {
 				}
 				continue
 			}
-			oldest := first(from &^ spent)
-			r := c.all[oldest]
+			next := first(from &^ spent)
+			if d.meant&^spent != 0 {
+				next = first(d.meant)
+			}
+			r := c.all[next]
 			u.drawBundled(r)
 			if bought := min(u.uncovered, r.Bought); bought > 0 {
 				u.rate = blend(u.bought, u.rate, bought, r.Rate)
 				u.drawBought(r, bought, a.hold(r.Rate, bought))
 			}
 			if u.uncovered > 0 {
-				spent |= 1 << oldest
+				spent |= 1 << next
 			}
 		}
 	}
@@ -347,9 +384,9 @@ func (a *account) repay(c *cover, pool, lenders, over set, rate int64) {
 }
 
 // exchange takes up to so many bundled units from an entry's pool, oldest first, and leaves as many of the
-// entry's bought units in their place. It returns how many it took. It makes no calls, to save fuel.
+// entry's bought units in their place, at the price that it would have paid. It returns how many it took. It makes no calls, to save fuel.
 func (a *account) exchange(c *cover, d *demand, most int64, aside *aside) (taken int64) {
-	rate, ceiling := d.usage.rate, d.usage.ceiling
+	rate, ceiling := min(d.usage.rate, d.rate), d.usage.ceiling
 	for holders := d.candidates & c.bundled; holders != 0; holders &= holders - 1 {
 		r := c.all[first(holders)]
 		units := min(most-taken, r.Bundled)

@@ -35,6 +35,17 @@ func TestNoMarginIsKeptForWhatListsHavePaidFor(t *testing.T) {
 	overshootByASecond(t, 12, 34)
 }
 
+// The requests are those of the test above, but request 1 is only late, and reports on part 34's grant. What the termination reports for that part had no grant.
+func TestAMarginPaysForAReportThatTheTerminationOvertook(t *testing.T) {
+	book := withAda(t, "v1", 3000*1500)
+	ask(book, "initial", 7, 0, inGroup(12, 0, 600), inGroup(34, 0, 600)).OK(nil)
+	ask(book, "update", 7, 2, inGroup(12, 600, 600)).OK(nil)
+	ask(book, "termination", 7, 3, inGroup(12, 601, 0), inGroup(34, 600, 0)).OK(nil)
+	spendTheRest(book)
+	ask(book, "update", 7, 1, inGroup(34, 600, 0)).OK(nil)
+	requirePaid(t, book)
+}
+
 // overshootByASecond does so in a session's termination, after request 1 was lost.
 func overshootByASecond(t *testing.T, one, other uint64) {
 	book := withAda(t, "v1", 3000*1500)
@@ -126,9 +137,6 @@ func TestTheEarlierGatewayHasRoomBesideASessionThatHasMoved(t *testing.T) {
 
 // As above, but each service has a Rating-Group, so the session is not joined.
 func TestTheEarlierGatewayHasRoomBesideRatingGroupsThatHaveMoved(t *testing.T) {
-	if known.Bug(t, "too_many_reservations") {
-		return
-	}
 	n := withSeconds(t, 6000)
 	before, after := n.request("initial", 7, 0), n.request("update", 7, 1)
 	for service := range uint32(16) {
@@ -152,11 +160,21 @@ func TestAnOvershootLeavesAnOvertakenReportItsCover(t *testing.T) {
 	requirePaid(t, book)
 }
 
+// As above, but request 3 is overtaken too.
+func TestALateOvershootLeavesAnOvertakenReportItsCover(t *testing.T) {
+	book := withAda(t, "v1", 200*1500)
+	ask(book, "initial", 7, 0, seconds(0, 100)).OK(nil)
+	ask(book, "update", 7, 2, seconds(0, 100)).OK(nil)
+	ask(book, "update", 7, 4).OK(nil)
+	ask(book, "update", 7, 3, seconds(150, 0)).OK(nil)
+	book.Call("topup", tariff.Payment{Account: "ada", Amount: 1000 * 1500}).OK(nil)
+	spendTheRest(book)
+	ask(book, "update", 7, 1, seconds(100, 0)).OK(nil)
+	requirePaid(t, book)
+}
+
 // Request 1 overshoots the first grant, and comes after request 2. The second grant is used in full, and reported from the world.
 func TestALateOvershootLeavesTheNextGrantItsTerms(t *testing.T) {
-	if known.Bug(t, "250 s that were used or granted at home cost 900000") {
-		return
-	}
 	n := withSeconds(t, 6000)
 	n.send(n.request("initial", 7, 0, inGroup(0, 0, 100))).OK(nil)
 	n.send(n.request("update", 7, 2, inGroup(0, 0, 100))).OK(nil)
@@ -168,6 +186,7 @@ func TestALateOvershootLeavesTheNextGrantItsTerms(t *testing.T) {
 }
 
 // The earlier gateway filed services 7 and 8 under groups 7 and 8. Service 8 overshoots at home, and service 7 reports from the world.
+// The rules see the same requests as when the first grant was to both services, and service 7 overshoots it in the world.
 func TestAnOvershootInAnUpgradeLeavesAnotherServiceItsTerms(t *testing.T) {
 	if known.Bug(t, "250 s that were used or granted at home cost 900000") {
 		return
