@@ -272,10 +272,18 @@ func (u *upgrade) awaitTurn(ctx context.Context, turn func(*api.ProgressReply) b
 }
 
 // follow watches the migration that this version started or repaired, if there is one.
+// An upgrade that is run again also watches the one that its module began before.
 func (u *upgrade) follow(ctx context.Context) error {
 	description, _, err := u.client.Describe(ctx, u.Version)
 	if err != nil {
 		return err
+	}
+	versions, err := u.client.versions(ctx)
+	if err != nil {
+		return err
+	}
+	earlier := func(m *api.Migration) bool {
+		return m.Version < u.Version && !slices.ContainsFunc(versions, func(v *api.Version) bool { return v.Number == m.Version && v.Module == u.Module })
 	}
 	for ; ; sleep(ctx, migrationPoll) {
 		state, err := u.look(ctx)
@@ -286,7 +294,7 @@ func (u *upgrade) follow(ctx context.Context) error {
 			return err
 		}
 		m := state.Migration
-		if m == nil || m.Version < u.Version || m.ToLayout != description.Layout {
+		if m == nil || earlier(m) || m.ToLayout != description.Layout {
 			u.Converted, u.Stuck, u.StuckKeys, u.Paused = u.Total, 0, nil, false
 			u.enter(Done)
 			return nil

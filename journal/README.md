@@ -204,6 +204,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [A salvaged feed began after the archive had ended](bug-salvage-feed-leaves-a-hole-after-the-archive.md)
 - [After an override had lost the first removal, commands kept the lost list of voters](bug-status-wait-misses-a-voter-after-a-lost-removal.md)
 - [`revoke` did not wait for a learner that was cut off](bug-revoke-does-not-wait-for-a-learner.md)
+- [An upgrade that was run again succeeded while its migration ran](bug-repeated-upgrade-returns-early.md)
 - [`revoke` did not wait for a voter that was cut off, and then removed](bug-revoke-does-not-wait-for-a-removed-voter.md)
 - [Two errors of the Go client lacked the command's id](bug-go-error-loses-its-id.md)
 - [An archiver's own abandoned upload took the room of every later snapshot](bug-own-abandoned-upload-blocks-every-snapshot.md)

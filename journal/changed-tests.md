@@ -949,3 +949,8 @@ An independent tester changed `examples/lanterna/model` from RULES.md alone, wit
 
 The model and the rules agreed at the first run. They also agreed on 28 other seeds, with added sessions whose requests cross more often: 3.5 million commands, in a run that is not kept.
 The history of `TestCreditControlAgreesWithTheModel` fails if any one of the five changes is taken out of the model.
+
+## `repeated-rewrite.txtar` requires the repeat to fail
+
+It accepted either exit status. It now requires [the error about the stuck record](bug-repeated-upgrade-returns-early.md).
+**Review:** Not yet reviewed.
