@@ -12,4 +12,4 @@
 
 **Cost.** One more `go list` for each build of rules, unmeasured.
 
-**Attack.** Nobody has attacked this fix.
+**Attack.** An independent tester changed `sdk/guest_wasm.go` after a cached pass of a test of the sandbox, and the test ran again. The scripts' part was only read.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Attack.** The finder's script passes on real processes, as does that of the replaced segment. Nobody else has tried to break the fix.
+**Attack.** The finder's script passes on real processes, as does that of the replaced segment.
+Another flipped, emptied, shortened, deleted and overwrote the last segment under a real archiver. It went on each time, the newest state could be exported rightly once a later snapshot was saved, and `verify` named each spoilt segment.
+But a running archiver raised no alarm for the first three, although it had read them, and no restore can pass such a segment until the next snapshot.

@@ -12,4 +12,5 @@ Two cases look just like a call without a key, and stay so: an empty `id` in Pro
 
 **Cost.** A caller that sends an empty header to mean none must leave it out.
 
-**Attack.** Not yet tried.
+**Attack.** An independent tester sent empty keys and deadlines to two real voters and an observer, over both versions of HTTP, with `curl`, Node and a bare socket. All were refused, and none ran.
+Over HTTP/2, a key of one space is a key like any other. The Go client was not tried. By reading only, the JavaScript example and the Diameter gateway never make an empty key.

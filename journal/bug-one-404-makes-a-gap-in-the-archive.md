@@ -11,3 +11,4 @@
 **Cost.** One more request for an object that is not there.
 
 **Attack.** The finder's script passes. Another independent tester ran two real archivers through 123 bare 404s, and lost, late and cut replies. Sixteen exports were right, and twelve failed with an error.
+A third had a proxy answer 336 requests of five methods with five kinds of 404, some after the server had obeyed them, and killed the archiver meanwhile. The archive passed `verify`, and its export held all 4,135 answered writes.

@@ -15,4 +15,7 @@
 **Cost.** An observer's console shows only an error for a replica that has not served for 10 s, and not its reason: ask a voter's.
 An archiver no longer learns that such a replica has dropped the log that it lacks, so it may wait a minute longer before it gives that up.
 
-**Attack.** Not yet tried.
+**Attack.** An independent tester ran real archivers, of this release and of 1.1.0, through lost and frozen majorities, power cuts and `vouch`. No archive got a gap or stalled, even with more log waiting than replicas keep unasked.
+With this release's archiver, none began in an unmounted folder, nor where only halted voters remembered one, until it was retired there too. A true gap was given up after a minute, while one voter did not serve.
+Restarted observers of this release heeded revocations that only one voter without a majority knew of, and followed a change of most voters. One of 1.1.0 went on showing its status to those names while it did not serve.
+A voter that had not heard gave a revoked observer only the brief status, on fourteen paths that were tried.

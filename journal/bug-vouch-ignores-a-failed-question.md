@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Attack.** Not yet tried.
+**Attack.** An independent tester ran `vouch` on real processes, with observers that were up to date, down, blank, of release 1.1.0, or one or two overrides behind. It never needed `--force`, and refused for one that held a lost history.
+No question was made to fail, and no log had been trimmed.

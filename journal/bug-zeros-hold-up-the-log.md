@@ -19,4 +19,4 @@ These are milliseconds for a call of 60 KB to a method that does nothing, each t
 
 **Cost.** None.
 
-**Attack.** Not yet tried.
+**Attack.** An independent tester compared the old code with the new on 366,000 more fuzzed inputs, for two types with nested lists and arrays. Bytes and errors were the same, and nothing panicked. It was not tried on real processes.
