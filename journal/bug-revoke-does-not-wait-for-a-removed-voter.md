@@ -9,3 +9,5 @@
 **Test.** `revoke-waits-for-a-removed-replica.txtar`, which fails without the fix. The tester's script passes too.
 
 **Cost.** Once a voter has been removed, `revoke` always takes 13 s to return. The revocation itself is no later.
+
+**Attack.** Another independent tester ran that script on real processes, once with a voter and once with a learner, each cut off and then removed. `revoke` took 13 s, and the caller got nothing there afterwards. Reading the fix showed no other way. No override was tried with it.
