@@ -10,7 +10,7 @@
 
 **Test.** The last steps of `salvage-between-histories.txtar`, and `TestAnExporterSendsWhatWasSalvaged`, which fail without the fix. `TestASalvagedFeedSkipsNothing` has the refusals.
 
-**Cost.** A second file, with a record for each write since the snapshot. Only `rulebook` reads it, and it has no checksum.
+**Cost.** A second file, with a record for each write since the snapshot. Only `rulebook` reads it. At first it had [no checksum](bug-damaged-salvaged-feed-is-believed.md).
 
 **Attack.** Another independent tester showed on real processes that [the file may begin after the archive has ended](bug-salvage-feed-leaves-a-hole-after-the-archive.md). In three salvages under load, of about 4,000 answers each, the file agreed with the archive, the answers and the restored state. None had a migration. The file then still held lines.
 A third tried the present form on real processes, in seven salvages of Lanterna under load. Four files spanned six versions, with two migrations and a rollback, and two salvages came during a migration. The lines, plain, quoted and filtered, matched the live feed and the answers.

@@ -2,11 +2,15 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"hash"
+	"io"
 	"math"
 	"os"
 
@@ -18,6 +22,7 @@ import (
 )
 
 // A salvaged feed is a stream of gobs: the feed.Mark after which it begins, a salvagedWrite for each write, and one that ends it.
+// The SHA-256 of them all follows.
 // Lines of JSON would not do, since they lack the types that --quoted needs.
 type salvagedWrite struct {
 	feed.Write        // without its types
@@ -30,6 +35,7 @@ type salvagedWrite struct {
 type feedSaver struct {
 	file    *bufio.Writer
 	gobs    *gob.Encoder // nil until it has begun
+	sum     hash.Hash    // of the gobs
 	history string
 	// It begins after one index, and salvageCommand.bridge takes it through the other.
 	after, through uint64
@@ -38,7 +44,8 @@ type feedSaver struct {
 }
 
 func (s *feedSaver) begin(after uint64) {
-	s.gobs, s.after = gob.NewEncoder(s.file), after
+	s.sum, s.after = sha256.New(), after
+	s.gobs = gob.NewEncoder(io.MultiWriter(s.file, s.sum))
 	s.err = s.gobs.Encode(feed.Mark{Through: after, History: s.history})
 }
 
@@ -55,7 +62,26 @@ func (s *feedSaver) add(m *machine.Machine, r *machine.Receipt, unsure bool) {
 }
 
 func (s *feedSaver) end(index uint64) error {
-	return cmp.Or(s.err, s.gobs.Encode(salvagedWrite{Write: feed.Write{Index: index}, End: true}), s.file.Flush())
+	s.err = cmp.Or(s.err, s.gobs.Encode(salvagedWrite{Write: feed.Write{Index: index}, End: true}))
+	_, err := s.file.Write(s.sum.Sum(nil))
+	return cmp.Or(s.err, err, s.file.Flush())
+}
+
+// checkedGobs reads a whole salvaged feed before it gives any of it, since a write that was sent cannot be taken back.
+func checkedGobs(file *os.File) (*gob.Decoder, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size, sum := max(info.Size()-sha256.Size, 0), sha256.New()
+	if _, err := io.CopyN(sum, file, size); err != nil {
+		return nil, err
+	}
+	saved, err := io.ReadAll(file)
+	if err == nil && !bytes.Equal(saved, sum.Sum(nil)) {
+		err = fmt.Errorf("%s is damaged or cut short, or is neither an archive nor the FILE.feed of a salvage. Nothing was read from it: copy it again, or salvage again", file.Name())
+	}
+	return gob.NewDecoder(io.NewSectionReader(file, 0, size)), err
 }
 
 // readSalvaged sends the parts of a salvaged feed that a query asks for. FromNow means from its beginning.
@@ -65,7 +91,10 @@ func readSalvaged(ctx context.Context, path string, q client.FeedQuery, send fun
 		return err
 	}
 	defer file.Close()
-	gobs := gob.NewDecoder(file)
+	gobs, err := checkedGobs(file)
+	if err != nil {
+		return err
+	}
 	var begins feed.Mark
 	until := cmp.Or(q.Until, math.MaxUint64)
 	if err := gobs.Decode(&begins); err != nil {

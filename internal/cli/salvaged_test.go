@@ -57,3 +57,33 @@ func TestASalvagedFeedSkipsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedSalvagedFeedSendsNothing(t *testing.T) {
+	var file bytes.Buffer
+	s := feedSaver{file: bufio.NewWriter(&file), history: "old"}
+	s.begin(10)
+	s.gobs.Encode(salvagedWrite{Write: feed.Write{Index: 12, Method: "m", Keys: [][]byte{[]byte("ann")}}, Rules: []byte(oneMethod)})
+	s.gobs.Encode(salvagedWrite{Write: feed.Write{Index: 14, Method: "m"}})
+	s.end(20)
+	path := filepath.Join(t.TempDir(), "feed")
+	read := func(content []byte) (sent bool, err error) {
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		// This query is answered before the file's end.
+		err = readSalvaged(t.Context(), path, client.FeedQuery{FromNow: true, Until: 12}, func(client.FeedPart) { sent = true })
+		return sent, err
+	}
+	if sent, err := read(file.Bytes()); !sent || err != nil {
+		t.Fatalf("the sound file: sent is %v, and the error %v", sent, err)
+	}
+	for i := range file.Len() {
+		flipped := bytes.Clone(file.Bytes())
+		flipped[i] ^= 1 << (i % 8)
+		for how, content := range map[string][]byte{"flipped": flipped, "cut": flipped[:i]} {
+			if sent, err := read(content); sent || err == nil {
+				t.Fatalf("%s at byte %d: sent is %v, and the error %v", how, i, sent, err)
+			}
+		}
+	}
+}
