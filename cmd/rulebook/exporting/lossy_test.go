@@ -22,3 +22,8 @@ func TestASalvagedFeedBeginsWhereTheArchiveEnds(t *testing.T) {
 	t.Parallel()
 	story.Run(t, testscript.Params{Dir: "../testdata/scripts/salvaged-hole"})
 }
+
+func TestSalvageRefusesToDropWhatTheArchiveHolds(t *testing.T) {
+	t.Parallel()
+	story.Run(t, testscript.Params{Dir: "../testdata/scripts/salvaged-behind"})
+}

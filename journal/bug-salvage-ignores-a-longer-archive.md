@@ -1,0 +1,14 @@
+# `salvage` dropped answered writes that its archive held
+
+**How it showed.** An independent tester kept one site away for a while, and then lost the other two. `salvage --archive` succeeded with a balance of 2. The archive that it was given held the answered balance, 1,002.
+
+**Cause.** It replayed the archive only as far as the survivor's snapshot, and never asked where the archive ends.
+
+**Fix.** It replays the archive to its end, as `restore` would. If that lies after the snapshot, the survivor's log must lead to the same index, running hash and digest. Otherwise nothing is salvaged, and it says to restore the archive. Indexes alone would not do, since a longer log may have an end that a later leader replaced.
+The archive no longer needs a snapshot as old as the survivor's. Without `--archive`, it names each archive that any survivor knows of, and says that it may hold more.
+
+**Test.** `TestSalvageRefusesToDropWhatTheArchiveHolds`, which fails without the fix. One of its archives begins after the survivor's log ends.
+
+**Cost.** An operator whose survivor is behind runs `restore` on the archive instead. A flaw after the archive's newest snapshot counts as its end, with a warning, since no restore can pass it either. A flaw before that snapshot is not looked for.
+
+**Attack.** None yet.
