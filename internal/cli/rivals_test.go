@@ -14,6 +14,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/server/servertest"
 )
 
 // survivor is a replica whose log holds the batches after base, all of one term. It fails one question about that log.
@@ -67,7 +68,10 @@ func TestVouchTakesNoFailedQuestionForNothingToLose(t *testing.T) {
 		voter.own.Seekers = []status.Child{{Name: observer.Name, Address: observer.Address}}
 		disk := voter.start(t, "a1")
 		c := vouchCommand{target: target{Addr: []string{disk.Address}, Timeout: time.Minute}}
-		ahead, err = c.ahead(t.Context(), roster{disk}, roster{disk})
+		servertest.Eventually(t, "it asks about a log", func() bool { // which it does not, if this process stood still while it waited for a status
+			ahead, err = c.ahead(t.Context(), roster{disk}, roster{disk})
+			return questions.Load() != failing
+		})
 		return ahead, questions.Load() <= 0, err
 	}
 	for failing := int64(1); ; failing++ {

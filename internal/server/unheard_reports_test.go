@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/server"
@@ -34,7 +33,9 @@ func TestRevokedArchiversAndObserversGetNothingFromAReplicaThatReachesNobody(t *
 	servertest.Eventually(t, "c3 knows of a revocation", func() bool { return alone.Node.Revocations().Has("shop") && len(alone.Node.Status().Revoked) > 0 })
 	alone.Server.Stop()
 	alone.Peers.Shut()
-	servertest.Eventually(t, "c3 knows that it is cut off", func() bool { return alone.Node.Status().State != status.Serving })
+	servertest.Eventually(t, "c3 knows that it is cut off", func() bool { // one that was only held up may serve again
+		return strings.Contains(alone.Node.Status().Reason, "reaches only 1 of 3 voters, and waits")
+	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	s := server.New(server.Config{
