@@ -610,7 +610,7 @@ It now repeats the call while it gets one of those two, and then requires the sa
 
 Both halves have since been made strict again. It waits until b2 says that it is cut off, and then takes no `joining`. It still repeats a call that the client gave up as late, which a pause of the process can cause.
 `TestACutOffReplicaRefusesAtOnce` has the real server and client on a controlled clock, and allows one call and 50 ms. It fails with a delay of 100 ms planted in the server. `minority.txt` holds the replica itself to no delay at all.
-**Review:** Not yet reviewed.
+**Review:** stricter. A replica that has said `no_majority` cannot return to that `joining`, so the wait is for a state that lasts. Both tests passed 25 runs of 25 with the process paused at random. No one test times the refusal of a whole real replica.
 
 ## Release 1.2.0
 
@@ -888,20 +888,20 @@ Three new tests cover the former group, the newest request and room.
 
 The file [no longer holds lines](bug-salvaged-tail-reaches-no-reader.md). `salvage-between-histories.txtar` and `salvaged-hole/hole.txtar` look for the same patterns in what `rulebook feed --archive` prints of it.
 `salvaged/kafka.txtar` is no longer expected to fail. It compares the topic with the replica's own feed, and not with the file, and kills the replica first.
-**Review:** Not yet reviewed.
+**Review:** as strict, by reading. The patterns are the same, and the topic is now held to a source that the salvage did not write.
 
 ## `salvaged-hole/hole.txtar` is no longer expected to fail
 
 It gives `salvage` the archive's place, which [the fix](bug-salvage-feed-leaves-a-hole-after-the-archive.md) needs, and still requires the warning without that. Its survivor now restarts with no majority, and the topic must hold the whole feed.
 The verb `await` now waits for a file that is not there yet, where it used to fail at once.
-**Review:** Not yet reviewed.
+**Review:** stricter with `--archive`, by reading. The old script asked for that write without the flag. There the hole remains, and only the warning is required. `await` still fails if the file never matches.
 
 ## The simulated operator resumes a sweep at a replica that exists
 
 `TestChangesOfVoters` failed at seed 3002307 with "r12 has not finished an upgrade". The storm had paused the sweep, and removed nine of twelve members.
 Once a second the operator drew one member to read the pause from, and another to send `resume` to. In the minute of calm it saw the pause eight times, and each time sent `resume` to a removed member that had stopped. So no replica ever got one.
 After the storm, both draws now pass over such members. The storm is the same, and so are the seeds, the limit and the checks. That seed failed every time, and now passes.
-**Not yet reviewed.**
+**Review:** as strict, by reading. The replicas were right to stay paused. `doorFor` already drew any voter for these commands, so the storm's draws are the same.
 
 ## Tests that one slow sync could fail
 
@@ -916,28 +916,28 @@ A sync of 400 ms rightly raises the alarm "its disk is slow to sync" for three s
 
 They no longer notice that alarm if it is false and passes by itself. None of them is about the speed of a disk, which a test on real time cannot control.
 With that alarm planted for a replica's first 25 s, `roll.txtar`, `damage.txtar`, `FuzzHTTP` and the last test each failed in one run of one, and each passed afterwards. The others were not run so.
-**Not yet reviewed.**
+**Review:** the old tests were wrong, and the new ones were easier in just that way. Each alarm has its own line, so the excuse hides no other.
+The reviewer added `no-false-slow-disk.txt`, which forbids that alarm on the simulator's clock through restarts, a damaged log, a vouch, a raise and a new voter. It failed with each of three planted bugs: the alarm for a replica's first 300 ms, and either threshold halved.
+What stays lost is a real disk layer that makes a sync slow only now and then. A process that is paused during a sync also raises the alarm, so the story pauses none.
 
 ## `lossy/kafka.txtar` requires the plain command to succeed again
 
 The exporter [now finds where the histories part](bug-kafka-cannot-catch-up-after-a-lossy-override.md). With the operator's credentials, which the script always had, the plain command must deliver exactly the kept writes and the new one.
 The refusal and `--until` are checked as before, with credentials that may only read the feed.
-**Review:** Not yet reviewed.
+**Review:** stricter, by reading. It adds an exact delivery, and every old check stands.
 
 ## `TestOrderRisesAcrossAnOverrideWithASlowClock` has a second case
 
 Its new write may also have a lower index than the lost one, which defeats [a fix that we tried](bug-slow-clock-lowers-kafka-order.md). The kept write moves from index 9 to 8 to make room. It is still expected to fail.
-**Review:** Not yet reviewed.
+**Review:** stricter, by reading. The mark can go only once both cases pass.
 
 ## The audit's restore judged the original cluster's names twice
 
 It checks again the commands that its backup holds. If an override came after that backup, none of those was answered during it, so the new name first showed at a much later resend, and looked unexplained. That failed seed 9407.
 In the restored check alone, an earlier override now counts until the restore begins. The check of the whole history, which has the same attempts, is unchanged.
-**Review:** Not yet reviewed.
+**Review:** as strict, by reading. Every attempt that the longer spans excuse has been judged by the whole history, with the true spans. They end before the restored cluster's first answer. The audit was not run for this review.
 
 ## Lanterna's model: past grants, and the grant that an entry meant
-
-Not yet reviewed.
 
 An independent tester changed `examples/lanterna/model` from RULES.md alone, without reading the tariff. No test's limits, workload or seed changed.
 
@@ -949,8 +949,29 @@ An independent tester changed `examples/lanterna/model` from RULES.md alone, wit
 
 The model and the rules agreed at the first run. They also agreed on 28 other seeds, with added sessions whose requests cross more often: 3.5 million commands, in a run that is not kept.
 The history of `TestCreditControlAgreesWithTheModel` fails if any one of the five changes is taken out of the model.
+**Review:** as strict. Each of the five says what RULES.md says, by reading, and the comparison is unchanged.
 
 ## `repeated-rewrite.txtar` requires the repeat to fail
 
 It accepted either exit status. It now requires [the error about the stuck record](bug-repeated-upgrade-returns-early.md).
-**Review:** Not yet reviewed.
+**Review:** stricter, by reading.
+
+## Six more tests are no longer expected to fail
+
+Five are Lanterna's: `TestTheEarlierGatewayHasRoomBesideRatingGroupsThatHaveMoved`, `TestALateOvershootLeavesTheNextGrantItsTerms`, `TestAServiceOnItsGroupsGrantTakesNoOtherServicesTerms`, `TestAServiceOnItsListsGrantLeavesNoMargin` and `TestAnExchangeOfBundledUnitsRaisesNoBill`. Its search also has one more kind of history.
+The sixth is `TestRevokedArchiversAndObserversGetNothingFromAReplicaThatReachesNobody`, which now also checks what those that are not revoked still get.
+**Review:** stricter. Each lost its mark and none of its checks. With the earlier tariff, each of the five failed in its known way.
+The reviewer made the sixth wait until its replica says that it is cut off, since one that was only held up may serve again.
+
+## The stories of the feed and Kafka have a package of their own
+
+Five scripts and three tests moved to `cmd/rulebook/exporting`, so that each package fits Go's ten minutes on two cores.
+**Review:** as strict. The scripts are the same bytes, and the new package runs them all.
+
+## Four new tests allow for a replica that is held up
+
+Commands wait three seconds for a status, so on a busy machine they may name one more replica than a test expects. The reviewer made these changes, by reading.
+
+- `lost-first-removal.txtar` still requires its first wait to fail, and repeats it until it names the stopped voter.
+- The two scripts `revoke-waits-for-a-*` let the command name others beside the replica that it must wait for. The caller's first request must still fail and show nothing. Only the words of the refusal are awaited.
+- `TestVouchTakesNoFailedQuestionForNothingToLose` asks again if no question about a log was put at all.

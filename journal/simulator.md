@@ -80,7 +80,7 @@ The review also found the judge too kind. The calm restarted whatever had halted
 bug that made one replica differ. Now a host may halt, or give up its state, only for a fault that the
 run dealt. A snapshot must be of a batch that proves final, and power often fails just after an answer.
 
-**Not yet corrected: the operator can fail to resume a paused sweep** (seed 3002307 of `TestChangesOfVoters`, at 0d65f6c). Once a second it looks at a random host, and if
+**[Since corrected](changed-tests.md): the operator could fail to resume a paused sweep** (seed 3002307 of `TestChangesOfVoters`, at 0d65f6c). Once a second it looks at a random host, and if
 that shows a pause, sends `resume` to another random host. Nine of twelve had been removed, and all eight tries of the calm went to those. So the run ended with
 "r12 has not finished an upgrade", though the replicas were right to stay paused. With the same storm, it passes once `resume` goes to a running voter.
 
