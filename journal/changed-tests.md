@@ -975,3 +975,11 @@ Commands wait three seconds for a status, so on a busy machine they may name one
 - `lost-first-removal.txtar` still requires its first wait to fail, and repeats it until it names the stopped voter.
 - The two scripts `revoke-waits-for-a-*` let the command name others beside the replica that it must wait for. The caller's first request must still fail and show nothing. Only the words of the refusal are awaited.
 - `TestVouchTakesNoFailedQuestionForNothingToLose` asks again if no question about a log was put at all.
+
+**Review:** Not yet reviewed.
+
+## `TestAnUndeclaredForkRestartOrLostCommandFailsTheRun` waits for its cluster to start
+
+Site B's clients give up after ten seconds, so that the planted loss of their network leaves commands unanswered. On two busy cores they once gave up while the seven replicas were still starting, before any load.
+A client with the usual timeout now connects first. The load, the faults and the checks are the same.
+**Review:** Not yet reviewed.

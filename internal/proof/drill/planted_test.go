@@ -18,6 +18,7 @@ import (
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/drill/drilltest"
+	"example.com/rulebook/internal/proof/drill/load"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/proof/rig"
 )
@@ -53,6 +54,10 @@ func TestAnUndeclaredForkRestartOrLostCommandFailsTheRun(t *testing.T) {
 	declared, progress := filepath.Join(t.TempDir(), "faults"), &cues{Writer: t.Output()}
 	network, loseNetwork := context.WithCancel(t.Context())
 	defer loseNetwork()
+	// The short timeout below is for the lost network, and not for the cluster's start.
+	if _, err := new(load.GoClient).Connect(network, 0, configOf(cluster.Callers["B"], cluster.Callers["B"].File, "B")); err != nil {
+		t.Fatal(err)
+	}
 
 	group, ctx := errgroup.WithContext(t.Context())
 	for number, site := range []string{"A", "B"} {
