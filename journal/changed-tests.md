@@ -982,4 +982,4 @@ Commands wait three seconds for a status, so on a busy machine they may name one
 
 Site B's clients give up after ten seconds, so that the planted loss of their network leaves commands unanswered. On two busy cores they once gave up while the seven replicas were still starting, before any load.
 A client with the usual timeout now connects first. The load, the faults and the checks are the same.
-**Review:** Not yet reviewed.
+**Review:** as strict, by reading. The wait comes before the run, and sends no write.
