@@ -1,8 +1,58 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
+
+## The check at 04cf7de
+
+**66 promises held, 22 are broken with an open test, and one was not checked (20).** These runs found no new bug in the system, and one in the audit.
+They are not the whole audit: 129 of its 141 episodes ended in a checked history. The audit checked 3,086,739 commands, and a second checker 109,308 under Lanterna's rules.
+There was no time or memory for bare, bucket, canopy, crush, late, multiplex, race, reboot, relapse, squall, stopwatch, wreck. The counts leave out what other testers found at this commit.
+
+The audit ran at 300 commands a second on 2,000 accounts. Through Y5, three or four clusters shared eight cores, which made them two to three times as slow. From Y6 on, two ran at a time, on four cores each.
+All but Y1, Y14, Y15 and the profiles had `GOGC=100`, to save memory.
+
+| | Seed | Episodes | Commands | Result |
+|---|--:|---|--:|---|
+| Y1 | 9403 | abandon, bystanders, diverge, gamble, laggard, misuse, overload, quorum, rollback, snatch, taint, void | 257,154 | Passed |
+| Y2 | 9404 | ambiguity, cancel, downgrade, garble, lapse, mixup, parents, quotas, rolling, spy, tangle, vouch | 149,796 | Passed |
+| Y3 | 9405 | amnesia, canopy, duel, ghosts, late, multiplex, partition, race, rot, squall, wreck |  | Stopped in canopy, to free memory. No violation until then, and no history checked |
+| Y4 | 9406 | archive, collide, eavesdrop, grants, launder, namesake, pause, rehearse, rotate, staging, treacle | 289,527 | Passed |
+| Y5 | 9407 | backup, cramped, echo, handover, leap, neighbours, perjury, relay, salvage, stammer, triangle | 365,809 | **Failed** `restored history`, by a fault of the audit: see below. Its history passed |
+| Y6 | 9408 | batch, crash, encore, haste, lifetime, noreturn, phantom, relays, schedule, standby, tumult | 241,189 | Passed |
+| Y7 | 9409 | behind, crowd, excusal, heartbeat, limp, oldhost, plant, resolve, shed, stepback, twins | 141,265 | Passed |
+| Y8 | 9410 | bitflip, damage, feeder, hoard, linchpin, oldmajority, premature, restarts, sickdisk, stranded, unsweep | 122,071 | Passed |
+| Y9 | 9411 | blackout, dawdle, figurehead, hostile, margin, oldobserver, probation, retire, sidedoor, strangers, unwind | 253,896 | Passed |
+| Y10 | 9412 | bloat, deluded, flap, idle, mend, orphans, probes, retreat, siege, stuck, upgrade | 221,305 | Passed |
+| Y11 | 9413 | bootstrap, detour, folders, interleave, migration, outcast, quarrel, revoke, skew, survivors, usurp | 193,564 | Passed |
+| Y12 | 9414 | bulk, diameter, fright, kafka, mildew, overdue, queue, rewind, snapshot, sweep, vanish | 254,958 | Passed |
+| Y13 | 9405 | amnesia, duel, ghosts, partition, rot, thirds | 32,315 | Passed |
+| Y14 | 9401 | `-changes 1 -from 2` | 277,900 | Passed |
+| Y15 | 9402 | `-upgrades 120` | 285,990 | Passed |
+| Y16 | 9421 | Lanterna, on the release build, and then a restore | 74,855 | Passed |
+| Y17 | 9422 | Lanterna, with clocks that jumped by 29 days in all | 34,453 | Passed |
+
+**Y5** took its last backup before perjury's overrides. The check of the restored cluster keeps only the commands up to the backup, and none of those was answered during an override. So it first met the new name in a later resend, and blamed that.
+That resend went to the original cluster, before the restore began, and passed the same check as part of the whole history. Any run with an override after its last backup can fail so.
+
+**Y16 and Y17** used a new model, written from RULES.md alone, with the pools of cover. It is not in the repository. Twelve HTTP callers used every method on seven voters, from v1 to v5, with a rollback and a bad variant.
+Meanwhile voters were killed, stopped, paused, wiped and robbed of their witnesses, and all seven lost power six times. No link was cut. Every answer, the feed and the exported balances agreed with the model, and the checker caught five planted violations in each record.
+
+**The failure of `-upgrades 30` in X2 was the check's fault, and no leak.** Three idle voters took 72 upgrades, and one was profiled after forced collections. Its live heap rose from 35 MiB to 66 at the 42nd, and then stayed between 56 and 73.
+Nearly all of the rise was entries that it had received, which stop growing at 35 to 41 MB. That fits the log's cache of 32 MiB, and the collector lets the heap grow to four times its live size.
+Outside the heap, memory rose by about 0.7 MiB an upgrade, or one packed module. In Y15, memory rose by 214 MiB from the first tenth to the third, and by 0.9 MiB an upgrade over the last four tenths.
+The check allows only a tenth of the run for warming up, so it needs about 120 upgrades or more. It is unchanged.
+
+Only these verdicts differ from [the table below](#the-verdicts-after-the-fixes-of-d98291b). A promise whose episodes did not run here keeps its verdict from there, as 65 does.
+
+| | Verdict |
+|--:|---|
+| 20 | Still not checked: it needs many machines |
+| 24 | Held: Y16, Y17. In them, 452 draws met a grant of an earlier layout, and 2,523 requests a session of one. Not for the modules of `from110` |
+| 29 | Held: Y15. X2 is explained above |
+| 82 | Held, now for revocations too: Y16 |
+| 83 | Held: Y16, Y17. Not for the modules of `from110` |
 
 ## The check after the fixes of d98291b
 
@@ -10,7 +60,7 @@
 Other testers had broken twelve at d98291b. By the journal, those breaches of 25, 30, 36, 38, 54, 78 and 81 are fixed, those of 45 and 59 are fixed at level 3, those of 35 and 79 are fixed except after a salvage, and that of 57 is open.
 The audit found no new bug in the system, in 950,200 commands. It has no episode for those breaches, and their reproductions were not repeated here, so it shows only that the fixes broke nothing that it sees.
 
-### The latest runs
+### The runs after the fixes of d98291b
 
 Two ran at a time, on four cores each, at 300 commands a second on 2,000 accounts. But X5 had the usual 1,500 on 20,000, and X11 has a load of its own. Each took a recent commit, so no one commit had them all, and X3 came before the last fixes to the archiver.
 
@@ -35,7 +85,7 @@ The likely cause is the log's cache of 32 MiB, which some twenty modules fill, o
 X11 used the second checker's model of Lanterna as it was at d98291b, before the rules had [pools of cover](pools-of-cover.md). It differed in 2,269 answers and 73 records, of 52 accounts, and no other check failed.
 Each account first differed at or after a `credit_control` call, and the first difference of all was a loan that the rules no longer kept. That fits the change, but could hide a bug. There was no time to update the model.
 
-### The latest verdicts
+### The verdicts after the fixes of d98291b
 
 Each row names its episodes, with the latest run that had them. A W is a run [at d98291b](#the-check-at-d98291b), before the fixes.
 The last two columns were assigned by reading, each to the promise that it touches most directly. A bug is fixed unless the README's known issues still have it. Some of those, such as a mistyped revocation, break none of the 89.
