@@ -10,4 +10,4 @@
 
 **Cost.** The file is read twice. No release wrote the earlier format.
 
-**Attack.** None yet.
+**Attack.** An independent tester found no fault on real processes. `rulebook feed` refused all of 200 flipped bits and 60 cuts. `rulebook kafka` refused a file of 2,578 writes that was flipped near its end, cut, lengthened, doubled or emptied, with and without `--reset`. It sent nothing and kept its cursor, and the sound file then completed the topic.
