@@ -16,3 +16,5 @@ An entry that may borrow for another reason still reaches its later grants, like
 
 **Still open** in the second case (`TestAnOvershootInAnUpgradeLeavesAnotherServiceItsTerms`), which no rule can mend. The earlier gateway files a grant to services 7 and 8 under 7, just like a grant to service 7 alone.
 If it was to both, service 8 kept within its grants, and service 7 overshot by 50 s in the zone `world`. The rules then get the very same commands, and the bill that is wrong in the test is right.
+
+**Attack.** An independent tester saw the first case cost 375,000 on real processes, and 900,000 without the fix. On an empty account, a later top-up was granted only once. Of 156,000 short histories that ran under both rules, none lacked cover only with the fix.

@@ -9,3 +9,5 @@ The margins caused this: the rules of commit d98291b granted 400 s.
 **Fix.** That of the other entry, and this bug is still open where that one is. We keep the margins, since without them [money is granted twice](bug-an-overshoot-lets-a-top-up-be-granted-twice.md).
 
 **Test.** `TestAServiceOnItsListsGrantLeavesNoMargin` failed without the fix.
+
+**Attack.** An independent tester reran the finder's case on real processes: 400 s were granted, and 100 s without the fix. The open cases were not tried.

@@ -15,3 +15,5 @@ The search met that at seed 21634 of "services of a group", and `TestAServiceFin
 **Still open** beside two shared grants, or once the service's own grant has lent (`TestAServiceInTwoSharedGrantsTakesNoOtherServicesTerms`). A loan does not record whether a list took it, so the rules cannot tell there whether cover has moved.
 
 **Cost.** A little fuel.
+
+**Attack.** An independent tester saw the test's 300 s cost 3,600,000 on real processes, and 1,020,087 without the fix. Of 156,000 short histories that ran under both rules, none lacked cover only with the fix. The open cases were not tried on real processes.

@@ -19,3 +19,8 @@
 **Cost.** Some fuel in an overtaken request, for each ended grant of its session.
 
 **What it leaves.** A reservation does not record which request ended it. So if that request was granted nothing, an overtaken report of usage with no grant at all still draws on it.
+That is still open, and older than this fix: on real processes 1,000 s were granted where 950 were free, and 50 s of a grant went unpaid (`TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover`).
+
+**Attack.** An independent tester saw both tests' cases pass on real processes, and showed two faults of the second fix's rules there.
+If request 2 is granted before request 1, it has not ended request 1's grant, but an overtaken report passes over that grant all the same. So 100 s that were granted at home, and reported from the zone `world`, cost 1,095,000 and not 150,000 as before.
+And an overtaken request of 204 entries, on a full pooled account whose session holds about 64 reservations, ran out of fuel under every version. With the limit lifted, a search reached 1,057,000 fuel, and 1,009,000 before the last five fixes to the pools. With 32 reservations it reached 919,000, and with 160 entries 915,000.

@@ -11,3 +11,5 @@ The pools caused this: the rules of commit d98291b charged 550,000.
 **Test.** `TestAnExchangeOfBundledUnitsRaisesNoBill` failed without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester saw the test's two services pay 450,000 on real processes, and 3,600,000 without the fix. Of 12,000 short histories of single services that roam with a bundle, none cost more than its grants' terms only with the fix.

@@ -12,4 +12,4 @@
 
 **Cost.** Four lost sessions keep a fifth waiting for up to 300 s. The drill's workloads use two ids for an account, or 64 if it is pooled, so they never meet this.
 
-**Attack.** Nobody has attacked this fix.
+**Attack.** An independent tester ran five sessions on real processes, alone and beside a Diameter call. The fifth was granted nothing, even when it reported usage, one of the four could still renew, and nothing went unpaid. A pooled account was not tried.

@@ -10,3 +10,6 @@ On real processes, a plain call of that account through the earlier gateway then
 **Test.** `TestTheEarlierGatewayHasRoomBesideRatingGroupsThatHaveMoved` failed without the fix.
 
 **Cost.** A little fuel in the earlier gateway's requests.
+
+**Attack.** An independent tester saw the finder's call get 2001 on real processes, but showed a cost for an account that asks for over 32 reservations. The extra room ends with the last grant that has a part.
+An account then held 47 through the earlier gateway, and 15 of a running session's 16 services got 4010 when they renewed. Without the fix, the newest session was refused instead, and those services went on.

@@ -173,6 +173,22 @@ func TestALateOvershootLeavesAnOvertakenReportItsCover(t *testing.T) {
 	requirePaid(t, book)
 }
 
+// As above, but request 2 is granted nothing, so request 3 has no grant at all.
+func TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover(t *testing.T) {
+	if known.Bug(t, "75000 is unpaid") {
+		return
+	}
+	book := withAda(t, "v1", 100*1500)
+	ask(book, "initial", 7, 0, seconds(0, 100)).OK(nil)
+	ask(book, "update", 7, 2, seconds(0, 0)).OK(nil)
+	ask(book, "update", 7, 4).OK(nil)
+	ask(book, "update", 7, 3, seconds(50, 0)).OK(nil)
+	book.Call("topup", tariff.Payment{Account: "ada", Amount: 1000 * 1500}).OK(nil)
+	spendTheRest(book)
+	ask(book, "update", 7, 1, seconds(100, 0)).OK(nil)
+	requirePaid(t, book)
+}
+
 // Request 1 overshoots the first grant, and comes after request 2. The second grant is used in full, and reported from the world.
 func TestALateOvershootLeavesTheNextGrantItsTerms(t *testing.T) {
 	n := withSeconds(t, 6000)
