@@ -24,3 +24,13 @@ That is still open, and older than this fix: on real processes 1,000 s were gran
 **Attack.** An independent tester saw both tests' cases pass on real processes, and showed two faults of the second fix's rules there.
 If request 2 is granted before request 1, it has not ended request 1's grant, but an overtaken report passes over that grant all the same. So 100 s that were granted at home, and reported from the zone `world`, cost 1,095,000 and not 150,000 as before.
 And an overtaken request of 204 entries, on a full pooled account whose session holds about 64 reservations, ran out of fuel under every version. With the limit lifted, a search reached 1,057,000 fuel, and 1,009,000 before the last five fixes to the pools. With 32 reservations it reached 919,000, and with 160 entries 915,000.
+
+## If two requests cross
+
+**How it showed.** An independent tester found that the last fix caused a bug. Request 2 is granted 10 s, and then request 1 is granted 100 s, at home. The termination overtakes request 3, which reports 100 s from the world. They cost 1,095,000 and not 150,000.
+
+**Cause.** The rules took it that request 2 had ended the grant to request 1, which did not yet exist.
+
+**Fix.** The grant with the higher number must also be the newer.
+
+**Test.** `TestACrossedGrantKeepsItsTermsForALateReport` failed without the fix.

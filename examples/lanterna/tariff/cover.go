@@ -114,21 +114,19 @@ func (c *cover) index(reservations []Reservation, s *Session, number uint32, lat
 	}
 }
 
-// replaced returns those of some reservations whose name has an early grant with a higher number. The request for that grant ended them.
+// replaced returns those of some reservations whose name has a newer early grant with a higher number. The request for that grant ended them.
 func (c *cover) replaced(some set) (replaced set) {
 	for n := c.names; some != 0; {
 		r := c.all[first(some)]
 		named := c.early & n.group.find(r.Group) & n.low.find(uint32(r.Part)) & n.high.find(uint32(r.Part>>32))
 		var highest uint32
-		var current set
-		for s := named; s != 0; s &= s - 1 {
-			if number := c.all[first(s)].Number; number > highest {
-				highest, current = number, s&-s
-			} else if number == highest {
-				current |= s & -s
+		for s := named; s != 0; s &^= 1 << last(s) {
+			if number := c.all[last(s)].Number; number < highest {
+				replaced |= some & (1 << last(s))
+			} else {
+				highest = number
 			}
 		}
-		replaced |= some & named &^ current
 		some &^= named
 	}
 	return replaced

@@ -189,6 +189,19 @@ func TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover(t *testing.T) {
 	requirePaid(t, book)
 }
 
+// Requests 1 and 2 cross, so request 2 did not end the grant to request 1. Its report comes from the world, after the termination.
+func TestACrossedGrantKeepsItsTermsForALateReport(t *testing.T) {
+	n := withSeconds(t, 6000)
+	n.send(n.request("initial", 7, 0)).OK(nil)
+	n.send(n.request("update", 7, 2, inGroup(0, 0, 10))).OK(nil)
+	n.send(n.request("update", 7, 1, inGroup(0, 0, 100))).OK(nil)
+	n.send(n.request("termination", 7, 4)).OK(nil)
+	n.send(inWorld(n.request("update", 7, 3, inGroup(0, 100, 0)))).OK(nil)
+	if spent := ada(n.Book).Spent; spent != 100*1500 {
+		t.Errorf("100 s that were granted at home cost %d", spent)
+	}
+}
+
 // Request 1 overshoots the first grant, and comes after request 2. The second grant is used in full, and reported from the world.
 func TestALateOvershootLeavesTheNextGrantItsTerms(t *testing.T) {
 	n := withSeconds(t, 6000)
