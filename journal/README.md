@@ -125,6 +125,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [A pooled account cuts calls in the upgrade](bug-pooled-account-cuts-calls-in-the-upgrade.md).
 - [A joined session bills on another group's terms](bug-joined-session-bills-on-another-groups-terms.md).
 - [The longest request still runs out of fuel](bug-longest-request-still-runs-out-of-fuel.md).
+- [The longest request runs out of fuel if it is overtaken](bug-longest-overtaken-request-runs-out-of-fuel.md).
 - [An overshoot takes an overtaken report's cover](bug-an-overshoot-takes-an-overtaken-reports-cover.md).
 - [A single service takes another single service's terms](bug-a-single-service-takes-another-singles-terms.md).
 - [A service within its grant leaves a margin](bug-a-service-within-its-grant-leaves-a-margin.md).

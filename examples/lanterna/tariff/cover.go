@@ -53,6 +53,7 @@ func last(s set) uint { return uint(bits.Len64(s)-1) & (coverWidth - 1) }
 // A cover is the reservations of one session, indexed so that the longest request fits in a command's fuel.
 type cover struct {
 	all       []*Reservation // oldest first
+	indexes   []int          // of each in the account's list
 	names     *names         // nil if there are no reservations
 	ofService [services]set
 	early     set // those that were not granted to a later request, which this one may have overtaken
@@ -67,17 +68,17 @@ type cover struct {
 }
 
 // A table finds the reservations that have a 32-bit key. It lists them under each byte of it, so the fuel does not depend on the keys.
-type table [4][256]set
+type table [256][4]set
 
 func (t *table) add(key uint32, bit set) {
-	t[0][byte(key)] |= bit
-	t[1][byte(key>>8)] |= bit
-	t[2][byte(key>>16)] |= bit
-	t[3][key>>24] |= bit
+	t[byte(key)][0] |= bit
+	t[byte(key>>8)][1] |= bit
+	t[byte(key>>16)][2] |= bit
+	t[key>>24][3] |= bit
 }
 
 func (t *table) find(key uint32) set {
-	return t[0][byte(key)] & t[1][byte(key>>8)] & t[2][byte(key>>16)] & t[3][key>>24]
+	return t[byte(key)][0] & t[byte(key>>8)][1] & t[byte(key>>16)][2] & t[key>>24][3]
 }
 
 // names finds reservations by their group, and by the halves of their part.
@@ -135,21 +136,22 @@ func (c *cover) replaced(some set) (replaced set) {
 // collect finds a session's reservations.
 func (c *cover) collect(reservations []Reservation, session uint64) {
 	all, n := sdk.Slice[*Reservation](coverWidth)[:coverWidth], 0
+	indexes := sdk.Slice[int](coverWidth)[:coverWidth]
 	for i := range reservations {
 		r := &reservations[i]
 		c.aside.bundled[r.Service%services] += r.Bundled
 		if r.ID == session && r.Session {
-			all[n] = r
+			all[n], indexes[n] = r, i
 			n++
 		}
 	}
-	c.all = all[:n]
+	c.all, c.indexes = all[:n], indexes[:n]
 }
 
 // pool returns the reservations that may cover a usage of this service, given those of its group.
 func (c *cover) pool(ofGroup set, service uint8) set {
 	if c.joined {
-		return c.ofService[service%services]
+		ofGroup = ^set(0)
 	}
 	return ofGroup & c.ofService[service%services]
 }
@@ -266,33 +268,39 @@ func (a *account) drawOwn(c *cover, demands []demand) {
 // borrow draws what each entry still lacks on the other reservations of its pool: the one that it meant, then the near ones, and oldest first.
 // It makes no calls, to save fuel.
 func (a *account) borrow(c *cover, demands []demand) {
-	spent := c.spent
+	all, spent := c.all[:coverWidth], c.spent // at its full width, it needs no bounds checks
 	for i := range demands {
 		d := &demands[i]
+		if !d.mayBorrow {
+			continue
+		}
 		u := &d.usage
-		for from := d.near; d.mayBorrow && u.uncovered > 0; {
+		for from := d.near; u.uncovered > 0; {
 			if from&^spent == 0 {
 				if from == d.candidates {
 					break
 				}
-				if from = d.candidates; u.takeFree(&c.free[d.service%services]) { // rule 8
-					c.doubted |= from
+				if from = d.candidates; !u.takeFree(&c.free[d.service%services]) { // rule 8
+					break
 				}
-				continue
+				if c.doubted |= from; from&^spent == 0 {
+					break
+				}
 			}
-			next := first(from &^ spent)
+			lenders := from &^ spent
 			if d.meant&^spent != 0 {
-				next = first(d.meant)
+				lenders = d.meant
 			}
-			r := c.all[next]
+			r := all[first(lenders)]
 			u.drawBundled(r)
 			if bought := min(u.uncovered, r.Bought); bought > 0 {
 				u.rate = blend(u.bought, u.rate, bought, r.Rate)
 				u.drawBought(r, bought, a.hold(r.Rate, bought))
 			}
-			if u.uncovered > 0 {
-				spent |= 1 << next
+			if u.uncovered == 0 {
+				break
 			}
+			spent |= lenders & -lenders
 		}
 	}
 }
@@ -328,24 +336,24 @@ func (a *account) releaseEnded(t *Tariff, zone string, c *cover, s *Session) (ho
 		a.repay(c, pool, lenders&pool, pool&^awaited, rates[lender.Service])
 		lenders &^= pool
 	}
-	all, kept, place := a.Reservations, 0, -1
-	for i := range all {
-		if r := &all[i]; s.holds(r) {
-			if place++; awaited>>place&1 == 0 || r.units()+r.Lent+r.Held == 0 {
-				continue
-			}
-			if c.all[place] = &all[kept]; r.Bundled > 0 {
-				c.bundled |= 1 << place
-			}
-			holds++
+	return a.keepOnly(c, awaited)
+}
+
+// keepOnly removes a session's reservations, but for those awaited that can claim something, and returns how many it kept.
+// It moves the rest of the account's in runs, to save fuel.
+func (a *account) keepOnly(c *cover, awaited set) (holds int) {
+	all, gone, unmoved := a.Reservations, 0, 0
+	for place, i := range c.indexes {
+		if r := &all[i]; awaited>>place&1 == 0 || r.units()+r.Lent+r.Held == 0 {
+			copy(all[unmoved-gone:], all[unmoved:i])
+			gone, unmoved = gone+1, i+1
+		} else if c.all[place] = &all[i-gone]; r.Bundled > 0 {
+			c.bundled |= 1 << place
 		}
-		if kept != i {
-			all[kept] = all[i]
-		}
-		kept++
 	}
-	a.Reservations = all[:kept]
-	return holds
+	copy(all[unmoved-gone:], all[unmoved:])
+	a.Reservations = all[:len(all)-gone]
+	return len(c.all) - gone
 }
 
 func (r *Reservation) units() int64 { return r.Bundled + r.Bought }
@@ -381,27 +389,48 @@ func (a *account) repay(c *cover, pool, lenders, over set, rate int64) {
 	}
 }
 
-// exchange takes up to so many bundled units from an entry's pool, oldest first, and leaves as many of the
-// entry's bought units in their place, at the price that it would have paid. It returns how many it took. It makes no calls, to save fuel.
-func (a *account) exchange(c *cover, d *demand, most int64, aside *aside) (taken int64) {
-	rate, ceiling := min(d.usage.rate, d.rate), d.usage.ceiling
-	for holders := d.candidates & c.bundled; holders != 0; holders &= holders - 1 {
-		r := c.all[first(holders)]
-		units := min(most-taken, r.Bundled)
-		money := min(ceiling, a.hold(rate, units))
-		r.addBought(units, rate, money)
-		ceiling -= money
-		taken += units
-		if r.Bundled -= units; r.Bundled > 0 {
-			break
+// exchange covers each entry with its service's unreserved units. For the bought units that are left, it takes bundled ones from
+// the entry's pool, oldest first, and leaves as many bought ones in their place, at the price that the entry would have paid.
+// It returns how many bundled units it found, of both kinds. It makes no calls, to save fuel.
+func (a *account) exchange(c *cover, demands []demand, unreserved [services]int64, aside *aside) (covered [services]int64) {
+	var taken [services]int64
+	var held int64
+	all, holders := c.all[:coverWidth], c.bundled
+	for i := range demands {
+		d := &demands[i]
+		u, service := &d.usage, d.service%services
+		if !d.bundles || unreserved[service] < 0 {
+			continue
 		}
-		c.bundled &^= holders & -holders
+		most := u.bought
+		if unreserved[service] > 0 {
+			d.free = min(u.unbundled(), unreserved[service])
+			unreserved[service] -= d.free
+			covered[service] += d.free
+			most = min(most, u.unbundled()-d.free)
+		}
+		for most > 0 && d.candidates&holders != 0 {
+			oldest := first(d.candidates & holders)
+			r := all[oldest]
+			units, rate := min(most, r.Bundled), min(u.rate, d.rate)
+			money := min(u.ceiling, a.hold(rate, units))
+			r.addBought(units, rate, money)
+			if r.Bundled -= units; r.Bundled == 0 {
+				holders &^= 1 << oldest
+			}
+			u.bought -= units
+			u.ceiling -= money
+			taken[service] += units
+			held += money
+			most -= units
+		}
 	}
-	aside.bundled[d.service%services] -= taken
-	aside.held += d.usage.ceiling - ceiling
-	d.usage.bought -= taken
-	d.usage.ceiling = ceiling
-	return taken
+	aside.held += held
+	for service, units := range taken {
+		aside.bundled[service] -= units
+		covered[service] += units
+	}
+	return covered
 }
 
 func (r *Reservation) addBought(units, rate, money int64) {

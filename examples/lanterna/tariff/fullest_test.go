@@ -134,3 +134,56 @@ func longestJoinedRequest(t *testing.T, group uint32, used, first int64) {
 		}
 	}
 }
+
+// While gateways are replaced, a session holds 64 reservations: the older half bought, and the newer bundled. Its longest request
+// is overtaken by those that ask for the newer half and end the older. Every entry borrows and exchanges, and then 32 are granted.
+func TestTheLongestOvertakenRequestFitsTheFuel(t *testing.T) {
+	for _, c := range []struct{ from, to string }{{"v1", "v2"}, {"v2", "v3"}, {"v4", "v5"}} {
+		book := sdktest.Start(t, "../"+c.from)
+		book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
+		book.Call("topup", `{"account": "1", "amount": 1000000000000}`).OK(nil)
+		send := func(session uint64, number uint32, zone string, entries []tariff.ServiceUse) {
+			r := wideRequest("update", session, number, entries)
+			r.Zone = zone
+			book.Call("credit_control", r).OK(nil)
+		}
+		named := func(from, n int, used, want int64) []tariff.ServiceUse {
+			entries := wide(n, used, want)
+			for i := range entries {
+				entries[i].Group, entries[i].Part = math.MaxUint32-uint32(from+i), math.MaxUint64
+			}
+			return entries
+		}
+		for session := range uint64(256) {
+			book.Call("credit_control", wideRequest("initial", 255-session, 0, nil)).OK(nil)
+			send(255-session, 65, "home", wide(1, 200, 0))
+		}
+		book.Call("credit_control", undated(wideRequest("update", 1, 66, nil))).OK(nil)
+		for i := range 8 {
+			send(0, uint32(66+i), "world", named(4*i, 4, 0, 1e8))
+		}
+		for _, offer := range []string{"data-week", "data-month", "talk-month", "text-month"} {
+			book.Call("buy", tariff.Order{Account: "1", Offer: offer}).OK(nil)
+		}
+		send(0, 75, "home", named(32, 32, 0, 1e8))
+		for session := range uint64(6) {
+			send(2+session, 66, "home", wide(32, 0, 1e11))
+		}
+		send(0, 76, "world", named(0, 32, 1000, 0))
+		if err := book.Activate("../" + c.to); err != nil {
+			t.Fatal(err)
+		}
+
+		late := wideRequest("update", 0, 74, wide(tariff.MaxServices, 15e6+200, 0))
+		for i := range late.Services {
+			late.Services[i].Group, late.Services[i].Part = 0, single(uint64(i))
+			late.Former = append(late.Former, 1+uint32(i))
+			if i >= tariff.MaxServices-32 {
+				late.Services[i].Want = 1e6
+			}
+		}
+		if fuel := book.Call("credit_control", late).OK(nil).Fuel; fuel > 950_000 {
+			t.Errorf("under %s, it took %d fuel", c.to, fuel)
+		}
+	}
+}
