@@ -1,6 +1,7 @@
 package tariff_test
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/rulebook/examples/lanterna/tariff"
@@ -146,6 +147,31 @@ func TestTheEarlierGatewayHasRoomBesideRatingGroupsThatHaveMoved(t *testing.T) {
 	n.send(undated(before)).OK(nil)
 	n.send(after).OK(nil)
 	n.send(undated(n.request("initial", 8, 0, seconds(0, 60)))).OK(nil)
+}
+
+// The account asks for 47 reservations through the earlier gateway, and has room for them only while the call with a part lasts.
+func TestRunningServicesOutlastTheExtraRoom(t *testing.T) {
+	if known.Bug(t, "15 of 16 running services were refused") {
+		return
+	}
+	n := withSeconds(t, 6000)
+	earlier := func(kind string, session uint64, number, services uint32) (reply tariff.Credit) {
+		r := n.request(kind, session, number)
+		for service := range services {
+			r.Services = append(r.Services, tariff.ServiceUse{Group: 1 + service, Service: "voice", Want: 60})
+		}
+		n.send(undated(r)).Reply.Decode(&reply)
+		return reply
+	}
+	earlier("initial", 1, 0, 16)
+	earlier("initial", 2, 0, 15)
+	n.send(n.request("initial", 3, 0, inGroup(single(1), 0, 60))).OK(nil)
+	earlier("initial", 4, 0, 16)
+	n.send(n.request("termination", 3, 1, inGroup(single(1), 10, 0))).OK(nil)
+	granted := slices.DeleteFunc(earlier("update", 1, 1, 16).Grants, func(g tariff.Grant) bool { return g.Units == 0 })
+	if len(granted) != 16 {
+		t.Errorf("%d of 16 running services were refused", 16-len(granted))
+	}
 }
 
 // Request 1 comes last, with all of the first grant. Request 3 overshoots the second.
