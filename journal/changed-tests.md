@@ -954,3 +954,10 @@ The history of `TestCreditControlAgreesWithTheModel` fails if any one of the fiv
 
 It accepted either exit status. It now requires [the error about the stuck record](bug-repeated-upgrade-returns-early.md).
 **Review:** Not yet reviewed.
+
+## Lanterna's model: only a grant that was made later makes another past
+
+Not yet reviewed.
+
+An independent tester changed `examples/lanterna/model` from RULES.md alone, without reading the tariff. A reservation with a higher `number` now makes an ended one *past* only if it also comes after it in `reservations`.
+No test's limits, workload or seed changed.

@@ -109,9 +109,10 @@ func (p *report) own(e entry) []int {
 	return p.find(func(r reservation) bool { return p.names(e, r) && r.Service == e.service })
 }
 
-// past reports whether a reservation has ended, and the request cannot have been reporting on it. It is asked before step 5.
-func (p *report) past(r reservation) bool {
-	return r.Ended && (p.newest || slices.ContainsFunc(p.reservations, func(later reservation) bool {
+// past reports whether the reservation at a place has ended, and the request cannot have been reporting on it. It is asked before step 5.
+func (p *report) past(i int) bool {
+	r := p.reservations[i]
+	return r.Ended && (p.newest || slices.ContainsFunc(p.reservations[i+1:], func(later reservation) bool {
 		return p.session.owns(later) && p.early(later) && later.Group == r.Group && later.Part == r.Part && later.Number > r.Number
 	}))
 }
@@ -124,7 +125,7 @@ func (p *report) drawOwn(e entry, d *draw, mayBorrow bool) {
 	*d = newDraw(n)
 	for _, i := range slices.Backward(p.own(e)) {
 		before := p.reservations[i]
-		if p.past(before) {
+		if p.past(i) {
 			continue
 		}
 		p.drawOn(i, d)
@@ -175,7 +176,7 @@ func (p *report) meant(e entry) []int {
 	if !single(e.part) || !p.inOneGroup(e) || p.hasLent(e) {
 		return nil
 	}
-	shared := slices.DeleteFunc(p.others(e), func(i int) bool { return !p.early(p.reservations[i]) || p.past(p.reservations[i]) })
+	shared := slices.DeleteFunc(p.others(e), func(i int) bool { return !p.early(p.reservations[i]) || p.past(i) })
 	if len(shared) != 1 {
 		return nil
 	}
