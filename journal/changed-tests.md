@@ -983,3 +983,10 @@ Commands wait three seconds for a status, so on a busy machine they may name one
 Site B's clients give up after ten seconds, so that the planted loss of their network leaves commands unanswered. On two busy cores they once gave up while the seven replicas were still starting, before any load.
 A client with the usual timeout now connects first. The load, the faults and the checks are the same.
 **Review:** as strict, by reading. The wait comes before the run, and sends no write.
+
+## Lanterna's model: only a grant that was made later makes another past
+
+Not yet reviewed.
+
+An independent tester changed `examples/lanterna/model` from RULES.md alone, without reading the tariff. A reservation with a higher `number` now makes an ended one *past* only if it also comes after it in `reservations`.
+No test's limits, workload or seed changed.

@@ -1,6 +1,7 @@
 package tariff_test
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/rulebook/examples/lanterna/tariff"
@@ -148,6 +149,31 @@ func TestTheEarlierGatewayHasRoomBesideRatingGroupsThatHaveMoved(t *testing.T) {
 	n.send(undated(n.request("initial", 8, 0, seconds(0, 60)))).OK(nil)
 }
 
+// The account asks for 47 reservations through the earlier gateway, and has room for them only while the call with a part lasts.
+func TestRunningServicesOutlastTheExtraRoom(t *testing.T) {
+	if known.Bug(t, "15 of 16 running services were refused") {
+		return
+	}
+	n := withSeconds(t, 6000)
+	earlier := func(kind string, session uint64, number, services uint32) (reply tariff.Credit) {
+		r := n.request(kind, session, number)
+		for service := range services {
+			r.Services = append(r.Services, tariff.ServiceUse{Group: 1 + service, Service: "voice", Want: 60})
+		}
+		n.send(undated(r)).Reply.Decode(&reply)
+		return reply
+	}
+	earlier("initial", 1, 0, 16)
+	earlier("initial", 2, 0, 15)
+	n.send(n.request("initial", 3, 0, inGroup(single(1), 0, 60))).OK(nil)
+	earlier("initial", 4, 0, 16)
+	n.send(n.request("termination", 3, 1, inGroup(single(1), 10, 0))).OK(nil)
+	granted := slices.DeleteFunc(earlier("update", 1, 1, 16).Grants, func(g tariff.Grant) bool { return g.Units == 0 })
+	if len(granted) != 16 {
+		t.Errorf("%d of 16 running services were refused", 16-len(granted))
+	}
+}
+
 // Request 1 comes last, with all of the first grant. Request 3 overshoots the second.
 func TestAnOvershootLeavesAnOvertakenReportItsCover(t *testing.T) {
 	book := withAda(t, "v1", 200*1500)
@@ -171,6 +197,35 @@ func TestALateOvershootLeavesAnOvertakenReportItsCover(t *testing.T) {
 	spendTheRest(book)
 	ask(book, "update", 7, 1, seconds(100, 0)).OK(nil)
 	requirePaid(t, book)
+}
+
+// As above, but request 2 is granted nothing, so request 3 has no grant at all.
+func TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover(t *testing.T) {
+	if known.Bug(t, "75000 is unpaid") {
+		return
+	}
+	book := withAda(t, "v1", 100*1500)
+	ask(book, "initial", 7, 0, seconds(0, 100)).OK(nil)
+	ask(book, "update", 7, 2, seconds(0, 0)).OK(nil)
+	ask(book, "update", 7, 4).OK(nil)
+	ask(book, "update", 7, 3, seconds(50, 0)).OK(nil)
+	book.Call("topup", tariff.Payment{Account: "ada", Amount: 1000 * 1500}).OK(nil)
+	spendTheRest(book)
+	ask(book, "update", 7, 1, seconds(100, 0)).OK(nil)
+	requirePaid(t, book)
+}
+
+// Requests 1 and 2 cross, so request 2 did not end the grant to request 1. Its report comes from the world, after the termination.
+func TestACrossedGrantKeepsItsTermsForALateReport(t *testing.T) {
+	n := withSeconds(t, 6000)
+	n.send(n.request("initial", 7, 0)).OK(nil)
+	n.send(n.request("update", 7, 2, inGroup(0, 0, 10))).OK(nil)
+	n.send(n.request("update", 7, 1, inGroup(0, 0, 100))).OK(nil)
+	n.send(n.request("termination", 7, 4)).OK(nil)
+	n.send(inWorld(n.request("update", 7, 3, inGroup(0, 100, 0)))).OK(nil)
+	if spent := ada(n.Book).Spent; spent != 100*1500 {
+		t.Errorf("100 s that were granted at home cost %d", spent)
+	}
 }
 
 // Request 1 overshoots the first grant, and comes after request 2. The second grant is used in full, and reported from the world.
