@@ -17,5 +17,5 @@ That needs `--read archive`. Without it, the operator says where they part, with
 
 **Attack.** A third independent tester attacked the asking, on real processes under load: 14 lossy overrides in four clusters, in a row and as rivals, at levels 3 and 2 and with replicas of 1.1.0, while the old history's voter was down, halted or frozen.
 In 66 runs of the exporter, against every archive so far, it sent no lost write and skipped no kept one. It refused the archive for a restored cluster and for another cluster. A `resolve` and then a lossy `vouch` gave the right writes, or stopped where the results differ.
-**The other order broke it,** with the fault build as a host that miscomputes. A lossy `vouch` forgot an archived answer, and `resolve --accept-loss` then chose that host's result for the same command. The exporter sent the archive's result under the new history's name, since it asks only whether the batch is kept.
+**The other order broke it,** with the fault build as a host that miscomputes. A lossy `vouch` forgot an archived answer, and `resolve --accept-loss` then chose that host's result for the same command. The exporter sent the archive's result under the new history's name, since it asks only whether the batch is kept. [That is fixed](bug-kafka-sends-a-result-that-resolve-replaced.md), and the exporter now needs a replica's log from the parting on.
 The tester only read the code for a rival history that still serves, for twins, for gaps and for trimmed logs, and found nothing there.

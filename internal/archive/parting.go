@@ -3,17 +3,29 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"sort"
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/wire"
 )
 
 // AskReplica is client.Client.ReadReleased, for one replica.
 type AskReplica func(after client.LogPosition) (client.ReleasedLog, error)
+
+// serving takes only the word of a replica that serves.
+func (ask AskReplica) serving(after consensus.Position) (client.ReleasedLog, error) {
+	log, err := ask(client.LogPosition{Term: after.Term, Index: after.Index})
+	if err == nil && !log.Serving {
+		err = &client.Error{Code: string(status.Joining), Message: "a replica that does not serve cannot say what its history has kept", Retryable: true}
+	}
+	return log, err
+}
 
 // Parting returns the last index that a history has kept, if an override has lost the end of the archive, and otherwise 0.
 // It also returns the history in which the archive ends. Nothing in an archive says where they part, so it asks a replica of the other.
@@ -66,14 +78,96 @@ func (s *segment) lostIn(history string, batch uint64, ask AskReplica) (bool, er
 	at := s.position(batch)
 	// Outside its log, a replica judges only the batches of earlier eras. It shows that this is one by denying an index that no log has.
 	for _, index := range []uint64{math.MaxUint64, at.Index} {
-		log, err := ask(client.LogPosition{Term: at.Term, Index: index})
-		if err == nil && !log.Serving {
-			err = &client.Error{Code: string(status.Joining), Message: "a replica that does not serve cannot say what its history has kept", Retryable: true}
-		}
+		log, err := ask.serving(consensus.Position{Term: at.Term, Index: index})
 		twin := consensus.EraOf(at.Term) == s.Mark.Era && s.Mark.Contradicts(markAt(log, at))
 		if err != nil || log.Cluster != s.Cluster || log.History != history || twin || log.Contradicts != (index != at.Index) {
 			return true, err
 		}
 	}
 	return false, nil
+}
+
+var errUnconfirmed = errors.New("no replica that serves has the log from where they part, so the results cannot be compared")
+
+// ConfirmKept checks that a history has the results that a replay gives from one index to the last that it has kept.
+// It may have other results for the same batches, since a resolve can replace an answer that a lossy override has forgotten.
+// So the replay goes on through a replica's log, and must come to that replica's hash, which covers all earlier results.
+// The error is a retryable one if no replica answered.
+func (a *Archive) ConfirmKept(ctx context.Context, after, kept uint64, history string, replicas []AskReplica) error {
+	from := node.End
+	from.Index = after
+	state, err := a.Load(ctx, from)
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	if err := state.runThrough(ctx, kept); err != nil {
+		return err
+	}
+	var lacking, away error
+	for _, ask := range replicas {
+		err := state.follow(history, ask)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Retryable {
+			away = err
+		} else if errors.Is(err, errUnconfirmed) {
+			lacking = err
+		} else {
+			return err
+		}
+	}
+	return cmp.Or(lacking, away, errUnconfirmed)
+}
+
+// runThrough stops with the batch that holds an index. Advance would also run any empty ones after that, which may be lost.
+func (s *State) runThrough(ctx context.Context, index uint64) error {
+	e, err := s.archive.extent(ctx)
+	if err != nil {
+		return err
+	}
+	var parsed wire.Batch
+	for next, err := range s.archive.segments(ctx, s.next, e.last) {
+		if err != nil {
+			return err
+		}
+		part, n := *next, 0
+		for at := part.AfterIndex; at < index && n < len(part.batches); n++ {
+			if err := parsed.Parse(part.batches[n].Data); err != nil {
+				return err
+			}
+			at += uint64(len(parsed.Commands))
+		}
+		part.batches = part.batches[:n]
+		if _, err := s.run(&part, node.End, nil); err != nil || s.Index() == index {
+			return err
+		}
+	}
+	return fmt.Errorf("no batch of the archive ends at index %d", index)
+}
+
+// follow runs what a replica had released when it was first asked, and compares the hashes there.
+// If that replica cannot supply it, the state is left for another to go on from.
+func (s *State) follow(history string, ask AskReplica) error {
+	var seal wire.Seal
+	for {
+		log, err := ask.serving(s.Position())
+		if err != nil || log.History != history || log.Contradicts {
+			return cmp.Or(err, errUnconfirmed)
+		}
+		seal = cmp.Or(seal, wire.Seal{Index: log.Released, Hash: log.Hash})
+		var batches []consensus.Batch
+		for _, b := range log.Batches {
+			if b.Index <= seal.Index {
+				batches = append(batches, consensus.Batch{Position: consensus.Position{Term: b.Term, Index: b.Index}, Data: b.Data})
+			}
+		}
+		if _, err := s.Run(batches, node.End, nil); err != nil {
+			return err
+		}
+		if s.Position().Index == seal.Index {
+			return s.Check(seal)
+		}
+		if len(batches) == 0 {
+			return errUnconfirmed
+		}
+	}
 }

@@ -6,7 +6,9 @@ import (
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/server/servertest"
 )
 
 func TestAnArchivePartsWhereTheHistoryDoes(t *testing.T) {
@@ -53,4 +55,62 @@ func TestAnArchivePartsWhereTheHistoryDoes(t *testing.T) {
 			t.Errorf("by a replica that %s, they part after index %d", name, index)
 		}
 	}
+}
+
+// behindTheLedger archives some writes, and lets the ledger go on. It returns a check of the archive by replicas whose replies are changed.
+func behindTheLedger(t *testing.T) func(changes ...func(*client.ReleasedLog)) error {
+	l, ctx := newLedger(t, "a"), t.Context()
+	l.archived(t, 4)
+	a := open(t, l.dir)
+	state, err := a.Load(ctx, node.End)
+	must(t, err)
+	defer state.Close()
+	after := state.Index()
+	_, err = state.Advance(ctx, node.End, nil)
+	must(t, err)
+	kept, history := state.Index(), state.History
+	l.add(t, 1)
+	return func(changes ...func(*client.ReleasedLog)) error {
+		var replicas []AskReplica
+		for _, change := range changes {
+			replicas = append(replicas, func(after client.LogPosition) (log client.ReleasedLog, err error) {
+				servertest.Eventually(t, "the replica serves", func() bool {
+					log, err = l.client.ReadReleased(ctx, l.client.Replicas()[0].Name, after)
+					return err == nil && log.Serving
+				})
+				change(&log)
+				return log, nil
+			})
+		}
+		return a.ConfirmKept(ctx, after, kept, history, replicas)
+	}
+}
+
+func trimmed(log *client.ReleasedLog) { log.Base, log.Batches = log.Released, nil }
+
+func TestKeptResultsMustLeadToAReplicasHash(t *testing.T) {
+	t.Parallel()
+	confirm := behindTheLedger(t)
+	if err := confirm(trimmed, func(log *client.ReleasedLog) { log.Batches = log.Batches[:min(len(log.Batches), 1)] }); err != nil {
+		t.Errorf("the same results were not confirmed: %v", err)
+	}
+	for name, change := range map[string]func(*client.ReleasedLog){
+		"has other results":              func(log *client.ReleasedLog) { log.Hash[0]++ },
+		"has other results, and no log":  func(log *client.ReleasedLog) { log.Hash[0]++; trimmed(log) },
+		"is of another history":          func(log *client.ReleasedLog) { log.History = "other" },
+		"does not serve":                 func(log *client.ReleasedLog) { log.Serving = false },
+		"lacks the archive's last batch": func(log *client.ReleasedLog) { log.Contradicts = true },
+	} {
+		if confirm(change) == nil {
+			t.Errorf("the results were confirmed by a replica that %s", name)
+		}
+	}
+}
+
+// Promise 79. Nothing but the log ties the archive's results to a later hash.
+func TestKeptResultsAreConfirmedOnceTheLogIsTrimmed(t *testing.T) {
+	if known.Bug(t, `no replica that serves has the log from where they part`) {
+		return
+	}
+	must(t, behindTheLedger(t)(trimmed))
 }

@@ -184,7 +184,7 @@ func (a *archivedFeed) oneHistory(ctx context.Context, q client.FeedQuery) iter.
 	}
 }
 
-// keptBy is oneHistory. But if an override has lost the end of the archive, and a replica can say from where, it gives the part before that.
+// keptBy is oneHistory. But if an override has lost the end of the archive, and the replicas can say from where and confirm its results, it gives the part before that.
 func (a *archivedFeed) keptBy(ctx context.Context, live *client.Client, q client.FeedQuery) iter.Seq2[client.FeedPart, error] {
 	return func(yield func(client.FeedPart, error) bool) {
 		var refused error
@@ -206,6 +206,12 @@ func (a *archivedFeed) keptBy(ctx context.Context, live *client.Client, q client
 			yield(client.FeedPart{}, cmp.Or(err, refused))
 			return
 		}
+		if err := a.confirmKept(ctx, live, q, index); err != nil {
+			pause(ctx, time.Second)
+			yield(client.FeedPart{}, cmp.Or(ctx.Err(), fmt.Errorf("%w\nNothing was sent from it. The cluster has its commands through index %d, but a `rulebook resolve` may have changed their results: %w\n"+
+				"--until checks nothing, so give it that index only if no resolve has been run since", refused, index, err)))
+			return
+		}
 		defer a.close()
 		for part, err := range a.parts(ctx, client.FeedQuery{After: q.After, Until: index, History: own, Filter: q.Filter}) {
 			if part.History = q.History; !yield(part, err) {
@@ -222,15 +228,30 @@ func (a *archivedFeed) parting(ctx context.Context, live *client.Client, history
 	if err != nil {
 		return 0, "", err
 	}
-	for _, r := range live.Replicas() {
-		index, own, err = opened.Parting(ctx, history, func(after client.LogPosition) (client.ReleasedLog, error) {
-			return live.ReadReleased(ctx, r.Name, after)
-		})
+	for _, ask := range askEach(ctx, live) {
+		index, own, err = opened.Parting(ctx, history, ask)
 		if refusal, ok := errors.AsType[*client.Error](err); !ok || !refusal.Retryable {
 			return index, own, nil
 		}
 	}
 	return 0, "", err
+}
+
+func (a *archivedFeed) confirmKept(ctx context.Context, live *client.Client, q client.FeedQuery, kept uint64) error {
+	opened, err := openArchive(ctx, a.place)
+	if err != nil {
+		return err
+	}
+	return opened.ConfirmKept(ctx, q.After, kept, q.History, askEach(ctx, live))
+}
+
+func askEach(ctx context.Context, live *client.Client) (replicas []archive.AskReplica) {
+	for _, r := range live.Replicas() {
+		replicas = append(replicas, func(after client.LogPosition) (client.ReleasedLog, error) {
+			return live.ReadReleased(ctx, r.Name, after)
+		})
+	}
+	return replicas
 }
 
 // behind returns a cluster's feed, with the archive filling in whatever its replicas no longer have.
