@@ -17,3 +17,7 @@ The rules from before and after gave the same replies and accounts in 32,000 of 
 **Test.** `TestTheLongestOvertakenRequestFitsTheFuel` is a regular form of the search's worst case. Without the fix it took 979,000 fuel, where it allows 950,000.
 
 **Cost.** None.
+
+**Attack.** Another independent tester found no fault. On real processes, the finder's two requests now get 2001.
+In `sdktest`, the rules from before and after gave the same replies and stored records in 712,000 random requests, under v2, v5, and v5 after the upgrade from 1.1.0, and none failed. Their accounts included empty and pooled ones, bundles that had expired under reservations, and sessions with no reservations or 64.
+The finder's search peaked at 884,413 fuel from 37 fresh starts, and at 908,188 from three of its earlier worst cases.

@@ -989,3 +989,4 @@ A client with the usual timeout now connects first. The load, the faults and the
 An independent tester changed `examples/lanterna/model` from RULES.md alone, without reading the tariff. A reservation with a higher `number` now makes an ended one *past* only if it also comes after it in `reservations`.
 No test's limits, workload or seed changed.
 **Review:** as strict. It says what RULES.md says, by reading, and the comparison is unchanged.
+A second independent reviewer agrees, and saw `TestCreditControlAgreesWithTheModel` pass with the change and fail without it.
