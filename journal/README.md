@@ -132,6 +132,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [An exchange bills a bundled grant at the world's price](bug-exchange-bills-a-bundled-grant-at-the-world-price.md).
 - [The earlier gateway gets 4010 beside rating groups that have moved](bug-old-gateway-gets-4010-beside-moved-rating-groups.md).
 - [A late overshoot takes the next grant's terms](bug-a-late-overshoot-takes-the-next-grants-terms.md).
+- [A late grant prices the current one](bug-gy-late-grant-prices-the-current-one.md). Open.
 - [A loan piled up reservations until the session got 4010](bug-a-loan-piles-up-reservations-until-4010.md)
 - [A loan bills a bundle in money](bug-a-loan-bills-a-bundle-in-money.md)
 - [A fast clock has a request charged twice across the upgrade from release 1.1.0](bug-fast-clock-charges-twice-across-upgrade.md)

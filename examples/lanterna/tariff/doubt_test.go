@@ -257,3 +257,18 @@ func TestAnOvershootInAnUpgradeLeavesAnotherServiceItsTerms(t *testing.T) {
 		t.Errorf("250 s that were used or granted at home cost %d", spent)
 	}
 }
+
+// Requests 1 and 2 cross, and the network keeps to the grant to request 2.
+func TestACrossedGrantLeavesTheOtherItsTerms(t *testing.T) {
+	if known.Bug(t, "granted at home cost") {
+		return
+	}
+	n := withSeconds(t, 6000)
+	n.send(n.request("initial", 7, 0)).OK(nil)
+	n.send(n.request("update", 7, 2, inGroup(0, 0, 100))).OK(nil)
+	n.send(inWorld(n.request("update", 7, 1, inGroup(0, 0, 100)))).OK(nil)
+	n.send(inWorld(n.request("update", 7, 3, inGroup(0, 100, 0)))).OK(nil)
+	if spent := ada(n.Book).Spent; spent != 100*1500 {
+		t.Errorf("100 s that were granted at home cost %d", spent)
+	}
+}
