@@ -206,6 +206,7 @@ Why Rulebook is built as it is: each problem, the options with their numbers, an
 - [A running archiver stopped at a damaged last segment](bug-damaged-last-segment-stops-a-running-archiver.md)
 - [A salvaged feed began after the archive had ended](bug-salvage-feed-leaves-a-hole-after-the-archive.md)
 - [`salvage` dropped answered writes that its archive held](bug-salvage-ignores-a-longer-archive.md)
+- [`salvage` left out places that held more](bug-salvage-hides-places-that-hold-more.md)
 - [A damaged salvaged feed was believed](bug-damaged-salvaged-feed-is-believed.md)
 - [After an override had lost the first removal, commands kept the lost list of voters](bug-status-wait-misses-a-voter-after-a-lost-removal.md)
 - [`revoke` did not wait for a learner that was cut off](bug-revoke-does-not-wait-for-a-learner.md)
