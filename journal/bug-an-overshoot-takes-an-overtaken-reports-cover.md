@@ -36,4 +36,4 @@ And an overtaken request of 204 entries, on a full pooled account whose session 
 **Test.** `TestACrossedGrantKeepsItsTermsForALateReport` failed without the fix.
 
 **Attack.** Another independent tester saw the test's case pass on real processes, and showed its mirror image there, under v2. Request 2 is granted 100 s at home, and then request 1 is granted 100 s in the zone `world`. The network keeps to the first of those grants, and request 3 reports 100 s from the world.
-They cost 1,200,000 and not 133,334, since a report draws on the newest grant first. If request 3 comes in order, that was so before this fix. If it is overtaken, this fix caused it. The rules cannot tell which of two crossed grants was used. Drawing on the cheaper first has not been tried.
+They cost 1,200,000 and not 133,334, since a report draws on the newest grant first. If request 3 comes in order, that was so before this fix. If it is overtaken, this fix caused it. The rules cannot tell which of two crossed grants was used. Drawing on the cheaper first [failed](bug-gy-late-grant-prices-the-current-one.md).

@@ -6,4 +6,16 @@ If request 3 comes in order, the bug is older than that fix. If the termination 
 
 **Cause.** `drawOwn` takes an entry's own grants newest first. The rules cannot tell which of two crossed grants the network used.
 
+**What failed.** We tried two rules. Each mends both halves, and each overcharges another report that is within its grant. The prices below are v1's, and every grant and report is of 100 s.
+
+1. Draw on the cheapest own grant first: one with bundled units, and then the lowest rate. After the same two grants, request 4 reports usage at home and overtakes request 3.
+   It takes the home grant, which leaves the dear one to request 3. The session costs 1,350,000, where it now costs 300,000.
+2. Do so only while no request of the session is missing. That mends the case above, but what is left of an ended grant also repays lenders.
+   A list is granted at home. A single service's two requests cross as before, and request 1 also reports usage with no grant, which borrows the list's.
+   Request 3 reports at home and takes the cheap grant, so the list is repaid with the dear one. Its report from the world costs 1,200,000, where it now costs 150,000. The first rule does this too.
+
+Under both, looking for the cheapest also took too much fuel. After two crossed requests of 32 entries with one name, a report of 204 entries ran out, where it now takes 578,000.
+
+A rule that takes the cheaper grant only where that lowers the report's own price has not been tried.
+
 **Test.** `TestACrossedGrantLeavesTheOtherItsTerms` is expected to fail. The bug is open.
