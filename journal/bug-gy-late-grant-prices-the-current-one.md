@@ -16,6 +16,6 @@ If request 3 comes in order, the bug is older than that fix. If the termination 
 
 Under both, looking for the cheapest also took too much fuel. After two crossed requests of 32 entries with one name, a report of 204 entries ran out, where it now takes 578,000.
 
-A rule that takes the cheaper grant only where that lowers the report's own price has not been tried.
+We did not run a third rule, which takes the cheaper grant only where that lowers the price of the report itself. By reading, the same cases defeat it once the report that is made at home comes from `europe`.
 
 **Test.** `TestACrossedGrantLeavesTheOtherItsTerms` is expected to fail. The bug is open.
