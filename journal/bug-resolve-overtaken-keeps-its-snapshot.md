@@ -1,6 +1,6 @@
 # The snapshot of a `resolve` that was overtaken still passes as attested
 
-**Open.**
+**Open** in part: the stop is fixed.
 
 **How it showed.** An independent tester damaged the memory of two of three voters, ran `resolve` for one of those, and killed it before anyone had copied its snapshot. The other two restarted, agreed, and answered the disputed command with another balance. They then went down, and the chosen voter returned.
 
@@ -11,4 +11,19 @@ The simulator then showed worse. If the others also go down before the log has a
 
 **Cause.** Every other snapshot holds a state that a majority has attested. The one that `resolve` writes does not, and nothing in it says so. So a replica that loads it shows it as released, offers it to others, and replays from it after a seal has contradicted it.
 
-**Tests.** `resolve-overtaken-looks-final.txt`, `resolve-overtaken-is-served.txt` and `resolve-overtaken-is-copied.txt` are expected to fail.
+**Fix of the stop.** The sound voter had replayed through the seal, but wrote no snapshot, since it did not serve. Now a replica that does not serve writes its released state, once a fork has held up a voter behind it for 10 s. The others copy that. It is attested like any other, so no format or result changes.
+`resolve-overtaken-is-copied.txt` fails without this, and the tester's case now serves the right balance by itself.
+
+**Cost.** One more snapshot in a cluster that has stopped.
+
+**What failed.**
+
+| Attempt | What defeats it |
+|---|---|
+| Withhold a snapshot whose hash a seal contradicts (weighed, not built) | The copy is made before its holder has the seal. And the seal names a later batch, so a sound snapshot on a faulty host looks the same |
+| Mark the snapshot, and do not show its state as released | A replica with a state takes its catalog, voters and time from what it shows, so it panics as it loads |
+| Have `salvage` heed such a mark (weighed, not built) | It could lower `final_index`, but not give the right balance. The chosen snapshot has replaced that disk's only attested state |
+
+A whole fix must keep the attested snapshot beside the chosen one, until a majority has attested that.
+
+**Tests.** `resolve-overtaken-looks-final.txt` and `resolve-overtaken-is-served.txt` are expected to fail.

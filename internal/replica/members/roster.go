@@ -351,6 +351,16 @@ func (r *Roster) OutOfAction() (names []string, split bool) {
 	return names, split
 }
 
+// SplitBefore reports whether a fork holds up a voter within reach that has not released the given batch.
+func (r *Roster) SplitBefore(index uint64) bool {
+	for _, p := range r.InReach() {
+		if p.Report.Split && p.Report.Released < index {
+			return true
+		}
+	}
+	return false
+}
+
 // AnyServing reports whether another voter within reach serves.
 func (r *Roster) AnyServing() bool {
 	for _, p := range r.InReach() {
