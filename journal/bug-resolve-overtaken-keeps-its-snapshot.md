@@ -22,6 +22,7 @@ The simulator then showed worse. If the others also go down before the log has a
 |---|---|
 | Withhold a snapshot whose hash a seal contradicts (weighed, not built) | The copy is made before its holder has the seal. And the seal names a later batch, so a sound snapshot on a faulty host looks the same |
 | Mark the snapshot, and do not show its state as released | A replica with a state takes its catalog, voters and time from what it shows, so it panics as it loads |
+| Mark the snapshot, and withhold it after a restart until something later is released | This ends the contradiction by a running cluster, but makes two stops. A right `resolve` no longer completes if the chosen voter restarts. And if the others have then lost their snapshots, nobody may copy the only one, and `resolve` is refused, since there is no fork |
 | Have `salvage` heed such a mark (weighed, not built) | It could lower `final_index`, but not give the right balance. The chosen snapshot has replaced that disk's only attested state |
 
 A whole fix must keep the attested snapshot beside the chosen one, until a majority has attested that.
