@@ -976,7 +976,10 @@ Commands wait three seconds for a status, so on a busy machine they may name one
 - The two scripts `revoke-waits-for-a-*` let the command name others beside the replica that it must wait for. The caller's first request must still fail and show nothing. Only the words of the refusal are awaited.
 - `TestVouchTakesNoFailedQuestionForNothingToLose` asks again if no question about a log was put at all.
 
-**Review:** Not yet reviewed.
+**Review:** each is as strict, by a second reviewer's reading of the diff.
+A wait that overlooks b1 never names it. Both revocations must still name the wait that the fix added, and the first request is judged at once, though a later one is not searched for a leak.
+The test of `vouch` repeats no attempt that asked a question, and now fails if none ever does.
+The same commit makes `TestRevokedArchiversAndObserversGetNothingFromAReplicaThatReachesNobody` wait for a narrower state, with the same checks.
 
 ## `TestAnUndeclaredForkRestartOrLostCommandFailsTheRun` waits for its cluster to start
 
