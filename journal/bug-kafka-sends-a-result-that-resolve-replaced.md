@@ -16,4 +16,8 @@
 
 **Still open.** A replica keeps about 320 MiB of log. Once all have dropped the parting, nothing ties the archive's results to a hash of theirs, so the exporter stops, and the operator must use `--until` (`TestKeptResultsAreConfirmedOnceTheLogIsTrimmed`).
 
-**Attack.** None yet.
+**Attack.** An independent tester ran the exporter 12 times after three lossy overrides, with writes going on, an upgrade in the kept stretch, another in the replicas' log, and a voter down or frozen. Four runs asked for a stretch outside their archive. The other eight sent no wrong write, and no confirmation failed.
+**A sibling path still gave the replaced result,** with the fault build as the host that miscomputes. If the archive ends with the disputed command and one more, the new history keeps all of it, and the archiver goes on. The old history's seal then counts as confirming the write.
+`rulebook kafka` sent it under the new history's name, and only then stopped at the next seal. `feed --archive --history NEW --until` printed it, and succeeded.
+By reading, the exporter also stops if one replica lacks the log while the one that has it is briefly away. It can then be run again.
+The tester also steadied the script, whose checks of the results are unchanged: it now repeats a backup, a `vouch` or a `resolve` that met a replica which was held up. It then passed over 16 runs with no failure, most of them with its processes frozen at random for up to 3 or 5 seconds.

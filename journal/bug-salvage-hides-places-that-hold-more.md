@@ -12,4 +12,5 @@ And its refusal advised restoring an archive with a balance of 12, while a reach
 
 **Cost.** It reads the head of each survivor's snapshot. A status names an archive only by its place. So one that is mounted elsewhere is named although it was read, and an old copy in the original's place passes for the original.
 
-**Attack.** None yet.
+**Attack.** An independent tester reran the four first cases on real processes, and tried a survivor with a damaged snapshot, and three archives with each of them or a wrong place given. Every ending named the place that held more, and none named the archive that it had read.
+Observers, S3 and overrides were not tried.
