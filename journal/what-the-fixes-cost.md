@@ -43,11 +43,49 @@ The host held up the first run of 1.1.0: its cores waited for 76 s in all, again
 
 In the last two pairs, the mended code's p50 is 3 to 5% higher, its p99 is 9% higher, and an upgrade takes half a second longer, much as before.
 Its worst five seconds are 1.4 and 2.4 times as slow, which is worse than before, although its cores hardly waited for the host. We did not find the cause of that, or of the 4.18 GB in its first run.
-We did not run `failover.json` again, and the fixes after fb73570, some of them to Lanterna's rules, are not measured.
+
+## A third measurement
+
+We ran both workloads in the same way against commit 88f114b. These are all twelve runs, and none had a violation or an unanswered command.
+The host held up the first pair of `failover.json`, and nearly every run of `rewrite-5m.json`, as the first row of each table shows.
+
+| `failover.json`, against commit 88f114b | 1.1.0 | Mended |
+|---|--:|--:|
+| The cores' wait for the host, in s | 256, 4, 1 | 270, 1, 1 |
+| p50, in ms | 45.7, 34.7, 30.5 | 50.4, 34.3, 34.2 |
+| p99 | 135, 85, 72 | 201, 83, 84 |
+| p99 of writes in the worst five seconds | 372, 354, 288 | 336, 292, 325 |
+| Longest wait | 632, 601, 479 | 574, 475, 544 |
+| The gap when the leader is killed | 361, 403, 304 | 407, 230, 336 |
+| When its site is cut off | 524, 569, 356 | 520, 418, 481 |
+| When it is paused | 607, 446, 456 | 550, 454, 532 |
+| From submitting v3 to its activation, in s | 1.60, 0.95, 0.90 | 1.84, 1.46, 1.56 |
+| From then to the end of its rewrite | 70.6, 48.4, 47.3 | 108.9, 48.9, 49.6 |
+| Peak memory of the largest replica, in GB | 4.16, 4.04, 4.05 | 4.24, 4.14, 4.17 |
+
+In the two quiet pairs, the mended code's p50 is 1% lower and 12% higher, and its p99 is 2% lower and 16% higher. Its gaps are shorter in some cases and longer in others.
+In the first pair, v3's rewrite was still running when the site was cut off, and it took the mended code 38 s longer. We did not find out how much of that is the host's doing.
+
+| `rewrite-5m.json`, against commit 88f114b | 1.1.0 | Mended |
+|---|--:|--:|
+| The cores' wait for the host, in s | 1,518, 184, 8 | 840, 87, 52 |
+| p50, in ms | 59.5, 22.8, 17.9 | 43.9, 20.9, 20.5 |
+| p99 | 311, 52.0, 33.0 | 105, 45.1, 39.9 |
+| p99 of writes in the worst five seconds | 462, 80, 41 | 145, 70, 62 |
+| Longest wait | 608, 132, 75 | 267, 137, 88 |
+| From submitting v3 to its activation, in s | 1.92, 1.12, 0.80 | 1.86, 1.57, 1.44 |
+| From then to the end of its rewrite | 79.5, 35.0, 34.4 | 59.1, 34.8, 34.8 |
+| Cores of the busiest replica | 2.12, 2.51, 2.62 | 2.32, 2.62, 2.58 |
+| Peak memory of the largest replica, in GB | 3.39, 3.19, 3.42 | 3.43, 3.30, 3.56 |
+
+The six runs' p50, p99 and worst five seconds rank exactly as their waits for the host do, so they cannot tell what the fixes cost.
+In the quietest pair, the mended code's p50 is 15% higher, its p99 is 21% higher, and its worst five seconds are 1.5 times as slow, but its cores waited six times as long.
+In the last two pairs of both workloads, an upgrade takes about half a second longer, as before, and a replica's memory is 2 to 4% larger.
+The fixes after 88f114b, some of them to Lanterna's rules, are not measured.
 
 ## The last fixes
 
-The workloads above were not run on these. Their entries record the following.
+These came after fb73570, so only the third measurement includes them. Their entries record the following.
 
 **Formats.**
 
