@@ -2,6 +2,7 @@
 
 Why Rulebook is built as it is: each problem, the options with their numbers, and our wrong guesses.
 "spikes/x at 7852344" is a folder of early experiments, kept in that commit.
+The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the hashes that entries give for them no longer resolve.
 
 **Upgrades**
 
