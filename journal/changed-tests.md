@@ -993,3 +993,8 @@ An independent tester changed `examples/lanterna/model` from RULES.md alone, wit
 No test's limits, workload or seed changed.
 **Review:** as strict. It says what RULES.md says, by reading, and the comparison is unchanged.
 A second independent reviewer agrees, and saw `TestCreditControlAgreesWithTheModel` pass with the change and fail without it.
+
+## The new `kafka-after-a-resolve.txtar` allows for replicas that are held up
+
+Its set-up now waits for the backup from the right replica, for the dispute, and for `vouch` and `resolve` to be accepted. It then passed 21 runs of 21, twelve of them with random pauses.
+**Review:** as strict, by another's reading. Only the way to the exporter's run has changed, and its checks are the same. It was not run again without the fix.
