@@ -5,4 +5,14 @@
 
 **Cause.** An archive that leads into a history was taken to have that history's results, though it only has its batches. Writes went out once any seal covered them, and the old history's did.
 
-**Test.** `TestALaterHistoryNamesOnlyResultsThatItHasSealed`, which is expected to fail.
+**Fix.** Before anything goes out under a later history's name, a replay must come to a hash that a replica of that history gave the archiver. It covers all earlier results.
+That replay begins at the last snapshot that follows from the stretch and precedes the history, and its state is freed before the feed's is loaded.
+
+**What we rejected.** Holding the writes until such a seal, which takes memory without bound. Trusting the seals within batches, which may be the old history's.
+
+**Test.** `TestALaterHistoryNamesOnlyResultsThatItHasSealed`, which fails without the fix. The tester's case now ends in the refusal, with nothing sent. If `resolve` chooses the sound host, every write is delivered.
+
+**Cost.** A read across an override loads one more snapshot, and replays from there into the new history. It is refused if a gap or damage lies on that way, or if the results differ anywhere on it, even after `--until`. The old history's name still gives that stretch.
+Until the archiver has once caught up with the new history, `feed` is refused, and the exporter waits.
+
+**Attack.** None yet.

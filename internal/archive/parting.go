@@ -171,3 +171,59 @@ func (s *State) follow(history string, ask AskReplica) error {
 		}
 	}
 }
+
+// ErrUnsealed means that the archiver has gone on into a history, but has not yet caught up with it.
+var ErrUnsealed = errors.New("the archive has none of that history's hashes yet: let the archiver catch up")
+
+// ConfirmLater checks the results after an index, if the archive leads from there into the history in which it ends, and reports whether it did.
+// That history has kept the batches, but a resolve may have replaced results that an earlier one had sealed.
+// So the replay must come to a hash that a replica of that history gave, which covers all earlier results.
+func (a *Archive) ConfirmLater(ctx context.Context, after uint64, history string) (confirmed bool, err error) {
+	e, err := a.extent(ctx)
+	if err != nil {
+		return false, err
+	}
+	// An archiver's own snapshots carry on the hash of the one before, so the last before that history will do.
+	first := sort.Search(len(e.snapshots), func(i int) bool { return e.snapshots[i].Index > after }) - 1
+	from := -1
+	for i := first; i >= 0 && i < len(e.snapshots) && (i == first || !e.snapshots[i].Copied); i++ {
+		s, err := a.segment(ctx, e.snapshots[i].Segment)
+		if err != nil && !isFlaw(err) {
+			return false, err
+		} else if err != nil || s.History == history {
+			break
+		}
+		from = i
+	}
+	if from < 0 {
+		return false, nil
+	}
+	if last, err := a.segment(ctx, e.last); isFlaw(err) {
+		return false, nil // The reader may have named the stretch's own history.
+	} else if err != nil || last.History != history {
+		return false, err
+	}
+	state, err := a.load(ctx, e.snapshots[from], 0)
+	for ; isFlaw(err) && from > 0; from-- {
+		state, err = a.load(ctx, e.snapshots[from-1], 0)
+	}
+	if err != nil {
+		return false, err
+	}
+	defer state.Close()
+	for next, err := range a.segments(ctx, state.next, e.last) {
+		if err == nil {
+			_, err = state.run(next, node.End, nil)
+		}
+		// A batch's own seal may be an earlier history's.
+		if err != nil || next.History == history && next.Seal.Index != 0 {
+			return err == nil, err
+		}
+	}
+	return false, ErrUnsealed
+}
+
+func isFlaw(err error) bool {
+	_, flawed := errors.AsType[*Flaw](err)
+	return flawed
+}

@@ -27,6 +27,7 @@ type archivedFeed struct {
 	place string
 	out   *output
 	state *archive.State
+	later string // a history that the archive leads into, and whose seal has confirmed the state's results
 }
 
 func (a *archivedFeed) close() {
@@ -133,7 +134,7 @@ func (a *archivedFeed) checkHistory(ctx context.Context, q client.FeedQuery) err
 	if q.History == "" || held == "" || q.History == held {
 		return nil
 	}
-	if last, err := a.state.LastHistory(ctx); err != nil || last == q.History {
+	if last, err := a.state.LastHistory(ctx); err != nil || last == q.History && last == a.later {
 		return err
 	}
 	return fmt.Errorf("%w: after index %d it holds history %s, and not %s", errOtherSide, q.After, held, q.History)
@@ -152,6 +153,17 @@ func (a *archivedFeed) load(ctx context.Context, q *client.FeedQuery) error {
 	}
 	if err != nil {
 		return err
+	}
+	if a.later = ""; q.History != "" {
+		switch confirmed, err := opened.ConfirmLater(ctx, q.After, q.History); {
+		case errors.Is(err, archive.ErrUnsealed):
+			pause(ctx, time.Second)
+			return &client.Error{Code: api.CodeGone, Message: fmt.Sprintf("the results cannot be given as those of history %s, since %v", q.History, err), Retryable: true}
+		case err != nil:
+			return fmt.Errorf("the archive leads into history %s, but a `rulebook resolve` may have changed its earlier results, and they are not confirmed: %w", q.History, err)
+		case confirmed:
+			a.later = q.History
+		}
 	}
 	from := node.End
 	from.Index = q.After

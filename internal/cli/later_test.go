@@ -17,7 +17,6 @@ import (
 	"example.com/rulebook/internal/archive"
 	"example.com/rulebook/internal/archive/store"
 	"example.com/rulebook/internal/node"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/replica/wire"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -98,9 +97,6 @@ func goOnInto(t *testing.T, place string, change func(*wire.Seal)) (undo func())
 
 // Promise 79. A resolve keeps the batches, and may replace results that the old history had sealed.
 func TestALaterHistoryNamesOnlyResultsThatItHasSealed(t *testing.T) {
-	if known.Bug(t, `other results, until \d+: the write was given as new's`) {
-		return
-	}
 	place, index := archiveAWrite(t)
 	for _, c := range []struct {
 		name   string
