@@ -15,4 +15,5 @@ That replay begins at the last snapshot that follows from the stretch and preced
 **Cost.** A read across an override loads one more snapshot, and replays from there into the new history. It is refused if a gap or damage lies on that way, or if the results differ anywhere on it, even after `--until`. The old history's name still gives that stretch.
 Until the archiver has once caught up with the new history, `feed` is refused, and the exporter waits.
 
-**Attack.** None yet.
+**Attack.** An independent tester vouched between spells of steady load, with the archiver left running. `feed --archive` gave every write under the new name, also beside `--keep 8s` where the archive reached back, and without that flag the exporter delivered all 6,124. The two `across-an-override` scripts passed eight times each, six of them under random pauses.
+No wrong result got out. One lead comes from reading, and the tries to bring it about failed: an idle archiver keeps the old history's seal in its empty draft. If it then saves that draft in the new history before it has caught up, the old seal passes for the new history's.
