@@ -394,3 +394,4 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A witness that a vouched voter left on another machine could undo the override's answers](bug-vouched-voter-left-a-witness.md)
 - [A valid module of 3 KB halted every replica, and one of 41 KB took 1.6 GB to compile](bug-wide-calls-halt-every-replica.md)
 - [A gateway that had stood still gave out a grant whose reservation had expired](bug-woken-gateway-grants-without-cover.md)
+- [A late packet from a dead boot makes a good witness count for nothing](bug-late-packet-voids-a-witness.md)
