@@ -212,6 +212,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A damaged salvaged feed was believed](bug-damaged-salvaged-feed-is-believed.md)
 - [After an override had lost the first removal, commands kept the lost list of voters](bug-status-wait-misses-a-voter-after-a-lost-removal.md)
 - [`revoke` did not wait for a learner that was cut off](bug-revoke-does-not-wait-for-a-learner.md)
+- [An archiver that was stopped just after an outage did not catch up](bug-stopped-archiver-gives-up-too-soon.md)
 - [An upgrade that was run again succeeded while its migration ran](bug-repeated-upgrade-returns-early.md)
 - [`revoke` did not wait for a voter that was cut off, and then removed](bug-revoke-does-not-wait-for-a-removed-voter.md)
 - [Two errors of the Go client lacked the command's id](bug-go-error-loses-its-id.md)

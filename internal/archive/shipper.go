@@ -25,6 +25,8 @@ const (
 	pingWithin = 2 * time.Second
 	// A last segment that has stood for this long is read again, since an operator may have had it replaced.
 	staleAfter = 2 * time.Second
+	// Once stopped, it waits this long for a source, since the replicas' last replies may be out of date.
+	lastChance = 3 * time.Second
 )
 
 // shipper copies the log from the cluster to the store. It holds one segment at a time: while
@@ -45,8 +47,11 @@ type shipper struct {
 
 // run ends once it has caught up after the end of stopping, and a snapshot leads to what it has saved.
 func (s *shipper) run(ctx, stopping context.Context) error {
-	for {
+	for stopped := (time.Time{}); ; {
 		last := stopping.Err() != nil
+		if last && stopped.IsZero() {
+			stopped = time.Now()
+		}
 		err := s.ship(ctx)
 		if _, refused := errors.AsType[refusal](err); refused {
 			return err
@@ -57,7 +62,7 @@ func (s *shipper) run(ctx, stopping context.Context) error {
 		switch {
 		case last && err == nil && s.drained && s.tail != nil && s.isBased():
 			return nil
-		case ctx.Err() != nil || last && errors.Is(err, errNoSource):
+		case ctx.Err() != nil || last && errors.Is(err, errNoSource) && time.Since(stopped) >= lastChance:
 			s.Log.Warn("stopping with the archive perhaps behind", "index", s.report().Index)
 			return nil
 		case err == errWaiting:
