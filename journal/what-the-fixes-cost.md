@@ -91,13 +91,15 @@ These came after fb73570, so only the third measurement includes them. Their ent
 
 - Results change at level 3 for [resends in another spelling](bug-protobuf-zero-makes-a-resend-id-reused.md), [reads at a full quota](bug-full-quota-refuses-reads.md), [the rollback of a repair](bug-repair-cannot-be-rolled-back.md), [a resume](bug-accepted-conversion-is-suspect-again.md), and schedules that [wait](bug-schedule-lapses-needlessly.md) or [outlast a failed probation](bug-schedule-lapses-unannounced.md).
 - Release 1.1.0 ignores [the voters' notes on archives](bug-new-disk-keeps-no-log-for-an-archive.md) and [an archive's folder of dates](bug-keep-follows-wrong-clocks.md). The status gains `seekers` and `heard_archives`.
-- Kafka's cursor [gains a header](bug-kafka-added-partitions-drop-charges.md), a restored cluster's id [gains a suffix](bug-unnamed-reader-misses-a-restore.md), and `salvage` writes [a second file](bug-salvaged-tail-reaches-no-reader.md).
+- Kafka's cursor [gains a header](bug-kafka-added-partitions-drop-charges.md), a restored cluster's id [gains a suffix](bug-unnamed-reader-misses-a-restore.md), and `salvage` writes [a second file](bug-salvaged-tail-reaches-no-reader.md), which is binary.
 - Lanterna's accounts and reservations [gain fields](pools-of-cover.md).
 
 **Availability.**
 
 - After a repair is rolled back in mid-migration, calls that need an unconverted record are refused until another repair.
 - A schedule that waits for votes takes effect late.
+- An archive gives no results under a later history's name [until that history has sealed them](bug-archive-feed-names-a-replaced-result.md).
+- Once a voter has been removed, `revoke` [takes 13 s](bug-revoke-does-not-wait-for-a-removed-voter.md). With the cluster down, an archiver [takes 3 s longer](bug-stopped-archiver-gives-up-too-soon.md) to stop.
 - `salvage` [needs `--from`](bug-salvage-prefers-an-abandoned-history.md), and `vouch` [needs `--force`](bug-second-vouch-passes-over-an-observer.md), where histories contradict each other. `archive --retire` must reach the learners too.
 - Partitions that are added to a Kafka topic get no keys, and a restored cluster refuses readers that resume without a history.
 - For up to 300 s, Lanterna may hold money that nobody will use, so a nearly empty account [gets 4012 early](bug-idle-report-leaves-a-stale-grant.md).
