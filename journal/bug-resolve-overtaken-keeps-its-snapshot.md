@@ -17,7 +17,7 @@ The simulator then showed worse. If the others also go down before the log has a
 **Cost.** One more snapshot in a cluster that has stopped.
 
 **Attack.** An independent tester ran the case on three real voters, once plainly and once with each of six disturbances. The sound voter was killed just after its snapshot, or all three were. Its snapshot folder was read-only for 35 s, or its rules' memory was damaged. Or `resolve` was run about 10 s after its start: for it, or for the wrong voter, which was refused. Each time all three then served the right balance. Eleven forks under load and faults left no wrong one among 11,154 answers.
-But the snapshot did not wait for the cluster to stop, and was repeated every 10 s while its writer released more. With three of five voters serving and one held up by a fork, the fifth, which was partly cut off, wrote 4 in 45 s. Without the fork it wrote none. It now waits until no voter in reach serves: `no-rescue-while-others-serve.txt` fails without that, and nobody has attacked it. A large state and a lying peer were not tried.
+But the snapshot did not wait for the cluster to stop, and was repeated every 10 s while its writer released more. With three of five voters serving and one held up by a fork, the fifth, which was partly cut off, wrote 4 in 45 s. Without the fork it wrote none. It now waits until no voter in reach serves: `no-rescue-while-others-serve.txt` fails without that. An independent tester read this condition, ran nothing against it, and found no fault. It can only withhold a snapshot. But each report of serving begins the 10 s anew, so a voter that serves now and then would put the rescue off. A large state and a lying peer were not tried.
 
 **What failed.**
 
