@@ -1,8 +1,66 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
+
+## The check after the last fixes
+
+**65 promises held, 23 are broken with a test that is expected to fail, and one was not checked (20).** These runs found no new bug in the system, and one in the audit, which is not fixed.
+Of 141 episodes, 130 ended in a checked history. There was no time to finish batch, crash, encore, haste, lifetime, noreturn, phantom, relays, schedule, standby, tumult, whose promises keep their earlier verdicts. The audit checked 4,342,024 commands, and a second checker 207,953 under Lanterna's rules.
+
+Each run took the newest commit that had been built, so no one commit had them all. Five or six ran at a time on a busy machine, each on three or four cores of its own, at 300 commands a second on 2,000 accounts.
+But Z13 had the usual 1,500 on 20,000. None was repeated after a failure. None had the change to a stopped archiver in 074a1ff.
+
+| | Commit | Seed | Episodes | Commands | Result |
+|---|---|--:|---|--:|---|
+| Z1 | 297e008 | 9503 | abandon, bystanders, diverge, gamble, laggard, misuse, overload, quorum, rollback, snatch, taint, void | 253,174 | Passed |
+| Z2 | 7dcd6f4 | 9504 | ambiguity, cancel, downgrade, garble, lapse, mixup, parents, quotas, rolling, spy, tangle, vouch | 78,428 | Passed |
+| Z3 | 297e008 | 9505 | amnesia, canopy, duel, ghosts, late, multiplex, partition, race, rot, squall, thirds, wreck | 241,604 | **Failed** `alarm` and `upgrade` in canopy: see below. Its history passed |
+| Z4 | 297e008 | 9506 | archive, collide, eavesdrop, grants, launder, namesake, pause, rehearse, rotate, staging, treacle | 229,735 | Passed |
+| Z5 | 297e008 | 9507 | backup, cramped, echo, handover, leap, neighbours, perjury, relay, salvage, stammer, triangle | 539,885 | Passed |
+| Z6 | 1319059 | 9508 | batch, crash, encore, haste, lifetime, noreturn, phantom, relays, schedule, standby, tumult |  | Stopped for lack of time, in batch. No violation until then, and no history checked |
+| Z7 | 7dcd6f4 | 9509 | behind, crowd, excusal, heartbeat, limp, oldhost, plant, resolve, shed, stepback, twins | 179,914 | Passed |
+| Z8 | 1319059 | 9510 | bitflip, damage, feeder, hoard, linchpin, oldmajority, premature, restarts, sickdisk, stranded, unsweep | 153,036 | Passed |
+| Z9 | 1319059 | 9511 | blackout, dawdle, figurehead, hostile, margin, oldobserver, probation, retire, sidedoor, strangers, unwind | 350,674 | Passed |
+| Z10 | 1319059 | 9512 | bloat, deluded, flap, idle, mend, orphans, probes, retreat, siege, stuck, upgrade | 182,336 | Passed |
+| Z11 | 1319059 | 9513 | bootstrap, detour, folders, interleave, migration, outcast, quarrel, revoke, skew, survivors, usurp | 252,977 | Passed |
+| Z12 | 297e008 | 9514 | bulk, diameter, fright, kafka, mildew, overdue, queue, rewind, snapshot, sweep, vanish | 412,272 | Passed |
+| Z13 | 297e008 | 9531 | bare, crush | 369,976 | Passed |
+| Z14 | 297e008 | 9532 | stopwatch | 39,480 | Passed |
+| Z15 | 297e008 | 9515 | bucket | 202,192 | Passed |
+| Z16 | 297e008 | 9516 | reboot, relapse | 44,196 | **Failed** `majority` in each, and nothing else. Both are known issues |
+| Z17 | 297e008 | 9501 | `-changes 1 -from 2` | 304,246 | Passed |
+| Z18 | 297e008 | 9502 | `-upgrades 120` | 366,357 | Passed |
+| Z19 | 1319059 | 9541 | kafka, salvage, diverge, quorum | 58,986 | Passed |
+| Z20 | 1319059 | 9542 | archive | 59,778 | Passed |
+| Z21 | 601605b | 9543 | diverge, quorum, resolve, quarrel | 22,778 | Passed |
+| Z22 | 297e008 | 9517 | Lanterna, on the release build, and then a restore | 57,818 | Passed |
+| Z23 | 297e008 | 9517 | Lanterna, with clocks that jumped by 165 days in all | 150,135 | Passed, after a step by hand: see below |
+
+**In Z3, six observers raised no alarm, because their fault never came.** canopy spoils them just after an activation, and the fault waits for the next write. They stood before the activation, presumably still compiling, and then gave up that state for a snapshot.
+Their logs show three skipping ahead from index 113,678, where the version began at 113,685, and three from 175,763, where it began at 175,766. No digest differed. The episode should wait until they run the new version, and is unchanged. So this run did not show that an observer deep in a tree raises that alarm.
+One of its six upgrades was also refused, with nothing changed, since no voter had compiled the module within a minute. The other five took 25 to 43 s to activate, as 26 replicas shared four cores. That cause is inferred: there was no time for a run on more cores.
+
+**Z22 and Z23** used the model of Y16, brought up to date from RULES.md alone. It caught five planted violations in each record.
+In Z23 the checker's script spent its tries at one upgrade while all seven voters were down, and its next upgrade then waited for that version, as documented. The tester sent the missing one by hand, and the run went on.
+
+The broken promises are 8, 11, 22, 23, 25, 27, 30, 33, 34, 40, 45, 48, 53, 57, 59, 64, 69, 71, 72, 75, 79, 86 and 87. They were assigned by reading the README's known issues, and no run above but Z16 shows one.
+Only these rows differ from [the table below](#the-verdicts-after-the-fixes-of-d98291b). Every test that it names is still open.
+
+| | Verdict |
+|--:|---|
+| 23, 34 | **Open,** now also by `TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover`, `TestACrossedGrantLeavesTheOtherItsTerms` and `TestRunningServicesOutlastTheExtraRoom` |
+| 24, 83 | Held: Z22, Z23. Not for the modules of `from110` |
+| 25 | **Open,** now also by `late-packet-voids-a-witness.txt` |
+| 29 | Held: Z18 |
+| 35 | Held. It counted as broken at 04cf7de, until [the salvaged feed was fixed](bug-salvage-feed-leaves-a-hole-after-the-archive.md) |
+| 38 | Held, since the calls run once and the counts are exact. But answers can be lost: `TestAFileGetsEveryAnswerThoughItsConnectionBreaks` |
+| 57 | **Open,** now also by `TestEveryFailureOfASequenceCountsAgainstAProbation` |
+| 59 | **Open,** now at level 3 too: `TestAScheduleWaitsForNoVote`, `TestAScheduleWaitsForNoMigration` |
+| 71, 86 | **Newly open:** `resolve-overtaken-looks-final.txt`, `resolve-overtaken-is-served.txt`. The second also breaks 8 and 30, now at level 3 too |
+| 79 | **Open,** now also by `TestAWriteOfAnySizeIsDeliveredWhole` and `TestKeptResultsAreConfirmedOnceTheLogIsTrimmed` |
+| 82 | Held, for revocations too: Z22 |
 
 ## The check at 04cf7de
 
