@@ -998,3 +998,9 @@ A second independent reviewer agrees, and saw `TestCreditControlAgreesWithTheMod
 
 Its set-up now waits for the backup from the right replica, for the dispute, and for `vouch` and `resolve` to be accepted. It then passed 21 runs of 21, twelve of them with random pauses.
 **Review:** as strict, by another's reading. Only the way to the exporter's run has changed, and its checks are the same. It was not run again without the fix.
+
+## `rehearsal-traffic.txtar` runs with the drills
+
+It needs enough traffic that its slow rules could not keep up. Under the race detector, beside tests that filled every core, its callers once reached only 3,787 calls a second. The rules would then have taken 68% of a replica's time, so the rehearsal rightly passed them, and the script failed.
+It has moved to `cmd/rulebook/pacing`, which CI runs with the drills, after the other tests. Its bytes are the same. A plain `go test ./...` on a very busy machine can still fail it.
+**Review:** Not yet reviewed.

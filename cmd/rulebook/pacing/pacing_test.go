@@ -1,0 +1,16 @@
+// Package pacing holds the test of the story that needs thousands of calls a second, so CI runs it with the drills.
+package pacing
+
+import (
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/internal/proof/story"
+)
+
+func TestMain(m *testing.M) { story.Main(m) }
+
+func TestScripts(t *testing.T) {
+	story.Run(t, testscript.Params{Dir: "../testdata/scripts/pacing"})
+}
