@@ -1003,4 +1003,4 @@ Its set-up now waits for the backup from the right replica, for the dispute, and
 
 It needs enough traffic that its slow rules could not keep up. Under the race detector, beside tests that filled every core, its callers once reached only 3,787 calls a second. The rules would then have taken 68% of a replica's time, so the rehearsal rightly passed them, and the script failed.
 It has moved to `cmd/rulebook/pacing`, which CI runs with the drills, after the other tests. Its bytes are the same. A plain `go test ./...` on a very busy machine can still fail it.
-**Review:** Not yet reviewed.
+**Review:** the test was wrong, and is as strict. By the log, the rate was not understated. Alone on six cores and under the race detector, three runs gave 386 to 506% against the limit of 70%. It still depends on the machine's speed.
