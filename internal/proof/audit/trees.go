@@ -84,6 +84,7 @@ func (a *audit) canopy() {
 			a.wipe(some...)
 			a.startSmall(some...)
 		case 2:
+			a.mustRunActive(some...)
 			a.mustAlarm(a.spoil("diverge", some...), some...)
 			a.rage(voters, nil, 3)
 		}
@@ -96,6 +97,17 @@ func (a *audit) canopy() {
 	time.Sleep(4 * time.Second)
 	end()
 	a.signal("resume", syscall.SIGCONT, four...)
+}
+
+// mustRunActive waits for replicas to reach the active version. One that is still compiling it
+// may skip ahead to a snapshot, and so drop a fault that waits for its next write.
+func (a *audit) mustRunActive(replicas ...int) {
+	version := a.active().Number
+	for _, i := range replicas {
+		if !eventually(patience, func() bool { return a.status(i).Version >= version }) {
+			a.fail("version", "not yet at version %d: %+v", version, a.status(i))
+		}
+	}
 }
 
 func (a *audit) startSmall(replicas ...int) {
