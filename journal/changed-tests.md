@@ -1004,3 +1004,8 @@ Its set-up now waits for the backup from the right replica, for the dispute, and
 It needs enough traffic that its slow rules could not keep up. Under the race detector, beside tests that filled every core, its callers once reached only 3,787 calls a second. The rules would then have taken 68% of a replica's time, so the rehearsal rightly passed them, and the script failed.
 It has moved to `cmd/rulebook/pacing`, which CI runs with the drills, after the other tests. Its bytes are the same. A plain `go test ./...` on a very busy machine can still fail it.
 **Review:** the test was wrong, and is as strict. By the log, the rate was not understated. Alone on six cores and under the race detector, three runs gave 386 to 506% against the limit of 70%. It still depends on the machine's speed.
+
+## The audit's `canopy` spoils observers once they run the new version
+
+It spoils them just after an activation, and the fault waits for their next write. Observers that were still compiling skipped ahead to a snapshot, and so dropped the fault: see Z3 in [the check of the promises](promise-check.md).
+It now waits until they have reached the active version, and fails if they do not. The alarm is required as before.

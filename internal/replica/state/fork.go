@@ -170,6 +170,7 @@ func (f *Forks) watchStall() {
 		return
 	}
 	if _, newer := f.keeper.source(min(index, f.forkAt)); released >= f.forkAt || newer != 0 {
+		f.stalled = 0 // the replay may end the dispute, so it is too soon to call for an operator
 		f.note(index, f.Inquest.newEvidence(noMajority))
 		f.keeper.abandon(Empty)
 	}
