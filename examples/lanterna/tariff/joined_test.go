@@ -94,3 +94,18 @@ func TestAServiceInTwoJointGrantsLeavesTheLaterOneCovered(t *testing.T) {
 	n.send(r).OK(nil)
 	requirePaid(t, n.Book)
 }
+
+// The rules get the same commands as above until the last. But the first grant is to rating group 2, which stays idle,
+// and service 1 uses up the second, which is its own. So once the first has expired, its money is free.
+func TestAnIdleGroupsExpiredGrantIsFreeBesideAServiceThatHasMoved(t *testing.T) {
+	n := withSeconds(t, 200)
+	n.send(undated(n.request("initial", 7, 0, tariff.ServiceUse{Group: 2, Service: "voice", Want: 100}))).OK(nil)
+	n.wait(100 * time.Second)
+	n.send(undated(n.request("update", 7, 1, inGroup(0, 0, 100)))).OK(nil)
+	n.send(n.alone("update", 2, 100, 0)).OK(nil)
+	n.wait(210 * time.Second)
+	var rest tariff.Granted
+	if talk(n.Book, 99, 0, 1e9).Reply.Decode(&rest); rest.Granted != 100 {
+		t.Errorf("with money for 100 s, and no grant that has anything left, %d s were granted", rest.Granted)
+	}
+}
