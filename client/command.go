@@ -47,7 +47,8 @@ type Command struct {
 	// The default is five minutes if you give an ID and no Deadline.
 	Lifetime time.Duration
 	// Sequence makes this a call of the series that ID names, numbered from 1. It runs only if it
-	// is the next, and keeps no receipt: a copy is refused as "out_of_sequence". See Client.Position.
+	// is the next, and keeps no receipt: a copy gets the first answer if its replica still remembers
+	// that, and is otherwise refused as "out_of_sequence". See Client.Position.
 	Sequence uint64
 	// Replica names where the first attempt goes, in place of the current replica.
 	Replica string

@@ -363,7 +363,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A schedule was refused for good, for a reason that did not matter or would pass](bug-schedule-lapses-needlessly.md)
 - [A scheduled upgrade can wait past its time](bug-schedule-waits-past-its-time.md)
 - [`call --batch` lost answers although nothing had failed](bug-batch-loses-large-answers.md)
-- [`call --batch` loses the answers that are on their way when a replica fails](bug-batch-loses-answers-at-a-failure.md)
+- [`call --batch` lost the answers that were on their way when a replica failed](bug-batch-loses-answers-at-a-failure.md)
 - [`voters move` said that nothing was changed, after it had made a step](bug-move-says-that-nothing-was-changed.md)
 - [`lost` gave a call the index of a copy that was refused](bug-lost-gives-a-refused-copys-index.md)
 - [`salvage` preferred the survivor of an abandoned history](bug-salvage-prefers-an-abandoned-history.md)

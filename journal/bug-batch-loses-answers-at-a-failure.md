@@ -1,18 +1,22 @@
-# `call --batch` loses the answers that are on their way when a replica fails
+# `call --batch` lost the answers that were on their way when a replica failed
 
-**Open.**
+**How it showed.** An independent tester killed a replica during a file of calls. Every call ran once, but `--answers` lacked those that were under way, and a repeat did not bring them.
 
-**How it showed.** An independent tester killed a replica during a file of calls. Every call ran once, but `--answers` lacked those that were under way, and a repeat did not bring them. The report says how many, and the counts of outcomes are exact.
+**Cause.** A call of a sequence [has no receipt](batches.md), so its answer was given only once.
 
-**Cause.** A call of a sequence [has no receipt](batches.md), so its answer is given only once.
+**Fix.** Every replica runs every call, so each now remembers a sequence's last 8,192 answers ([recall.go](../internal/machine/recall.go)). That memory is in no digest or snapshot, so the fix needs no format level, and takes no quota.
 
-**Why it stays.** We weighed these, and built none:
+- The log still refuses a copy, on every replica alike. Only the replica that took it gives its sender the first answer in place of the refusal.
+- That answer leaves when the copy's batch is released. The running hash then covers the first call too, and a rewind forgets what it undoes.
+- It goes only to the same name, with the same id, number, method and arguments, and after the same checks as any call. A hash guards it against spoilt memory.
+- After a setback, the command sends the unanswered calls again. If its replica lacks an answer, it asks each voter. A majority ran the call, so one of them outlives a minority's failure.
+- A repeat does the same for the answers that are later than the last line of an existing `--answers` file.
 
-| Option | What defeats it |
-|---|---|
-| Fewer calls under way | One is enough, as the test shows |
-| Fetch the answers from the feed | A loader need not have that permission. The feed has no reads, and no id by which to tell the file's calls from equal ones under the same name |
-| A short receipt for each call | It would mend a failure within a run, but not a repeat on the next day. And a file would then fill the quota that everyone's writes need, which sequences exist to avoid |
-| Keep each sequence's last 4,096 answers | This would be whole. But it takes a new format of the state and a new request, and up to 4 MiB of quota or more for each file, for thirty days, where a file now takes 4 KiB |
+We weighed a short receipt for each call, which would let a file fill the quota that everyone's writes need. The feed has no reads, and a loader need not have that permission.
 
-**Test.** `TestAFileGetsEveryAnswerThoughItsConnectionBreaks` is expected to fail.
+**Cost.** Up to 64 MiB on each replica, or 16 MiB on one core, and one allocation for each call of a sequence. A repeat with `--answers` orders up to 8,192 copies that do nothing, and as many for each voter if the answers are forgotten.
+
+**What is left.** The answers are gone if every voter has since loaded a later snapshot, or has dropped them for room. One file keeps at most half of that memory, and the idlest file gives way first, so a caller that begins thousands of sequences can push out another's answers.
+Answers in the state would outlast a snapshot, but each file would then hold megabytes of quota for thirty days. That was not built. `TestASequencesAnswerOutlastsASnapshot` is expected to fail.
+
+**Test.** `TestAFileGetsEveryAnswerThoughItsConnectionBreaks` failed before the fix, and so did the script `batch-answers`, at its repeat. `TestOnlyACopyFromItsSenderGetsASequencesAnswer`, `TestAnAnswerThatWasUndoneIsNotRecalled` and `TestRecalledAnswersStayWithinTheirRoom` hold the rest.

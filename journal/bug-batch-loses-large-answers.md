@@ -13,6 +13,6 @@ Also, 4,096 calls were under way whatever the size of their replies, and a repli
 
 **Cost.** A file of calls stands still for 2.5 s, by default, if its replica freezes. With replies of 60 KB it took 13 to 19 s where it had taken 10 s, on two cores.
 
-**What is left.** A failed replica [still takes its answers with it](bug-batch-loses-answers-at-a-failure.md), and a sudden change from small replies to large ones can lose some. Both are reported. A window that was safe for any reply would hold about a hundred calls.
+**What is left.** A failed replica took its answers with it, and a sudden change from small replies to large ones could lose some. [Replicas now remember the latest](bug-batch-loses-answers-at-a-failure.md). A window that was safe for any reply would hold about a hundred calls.
 
 **Attack.** An independent tester read the fix, and ran files of 120,000 small calls on real processes, through freezes, cuts, kills and two revocations. In the ten rounds that were examined, the balances and the advice were right. Answers were lost only at a kill, and that was reported. Large replies and `forbidden` were not tried.

@@ -33,6 +33,9 @@ func (m *Machine) applyInSequence(o *order, r *result) error {
 		m.receipt.Reply, m.receipt.KeptUntil = e, q.Until
 	case o.Sequence != q.Ran+1:
 		m.refuse(protocol.OutOfSequence, "this is call %d of its sequence, and the next to run is %d", o.Sequence, q.Ran+1)
+		if o.Sequence <= q.Ran {
+			m.recalled = m.recall.find(q.ID, o.Sequence, r.fingerprint)
+		}
 	case o.Deadline < m.time:
 		m.expire()
 	case q.Ran == 0 && !m.hasRoom(kept.Long, quota, q.ID):
@@ -45,6 +48,7 @@ func (m *Machine) applyInSequence(o *order, r *result) error {
 		q.Declined += uint64(flag(m.receipt.Outcome == Declined))
 		q.Failed += uint64(flag(m.receipt.Outcome == Failed))
 		m.receipt.KeptUntil = m.receipts.KeepSequence(q, &m.undo.receipts)
+		m.recall.note(q.ID, q.Ran, r.fingerprint, &m.receipt)
 	}
 	return nil
 }

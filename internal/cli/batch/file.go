@@ -3,6 +3,7 @@
 // The file's calls are one sequence, whose id is a hash of the file. The cluster runs a call only if
 // it is the next of its sequence, and remembers how far each has got. So nothing needs to be saved here:
 // after any trouble, in this run or a later one, we ask for the position and go on from there.
+// The calls before it whose answers are missing are sent again, since replicas remember the latest answers.
 package batch
 
 import (

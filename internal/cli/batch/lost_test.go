@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -29,9 +28,6 @@ func (c brittle) Read(b []byte) (int, error) {
 
 // The connection breaks once the only call has run, and before its answer has been read.
 func TestAFileGetsEveryAnswerThoughItsConnectionBreaks(t *testing.T) {
-	if known.Bug(t, `1 call ran, and 0 answers came`) {
-		return
-	}
 	must := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
