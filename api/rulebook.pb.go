@@ -802,8 +802,10 @@ type PositionReply struct {
 	KeptUntil int64 `protobuf:"fixed64,4,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
 	// The most that a call's arguments may take. Replicas before 1.2.0 leave it out.
 	MaxArgumentBytes uint32 `protobuf:"varint,5,opt,name=max_argument_bytes,json=maxArgumentBytes,proto3" json:"max_argument_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those that were refused as skipped. They also count in failed, for older clients.
+	Skipped       uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PositionReply) Reset() {
@@ -867,6 +869,13 @@ func (x *PositionReply) GetKeptUntil() int64 {
 func (x *PositionReply) GetMaxArgumentBytes() uint32 {
 	if x != nil {
 		return x.MaxArgumentBytes
+	}
+	return 0
+}
+
+func (x *PositionReply) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
 	}
 	return 0
 }
@@ -5023,14 +5032,15 @@ const file_rulebook_proto_rawDesc = "" +
 	"inMajority\x12\x17\n" +
 	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"!\n" +
 	"\x0fPositionRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"\xa2\x01\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\xbc\x01\n" +
 	"\rPositionReply\x12\x10\n" +
 	"\x03ran\x18\x01 \x01(\x04R\x03ran\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\x04R\bdeclined\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\x04R\x06failed\x12\x1d\n" +
 	"\n" +
 	"kept_until\x18\x04 \x01(\x10R\tkeptUntil\x12,\n" +
-	"\x12max_argument_bytes\x18\x05 \x01(\rR\x10maxArgumentBytes\"\r\n" +
+	"\x12max_argument_bytes\x18\x05 \x01(\rR\x10maxArgumentBytes\x12\x18\n" +
+	"\askipped\x18\x06 \x01(\x04R\askipped\"\r\n" +
 	"\vPingRequest\"O\n" +
 	"\tPingReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +

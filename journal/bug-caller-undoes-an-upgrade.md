@@ -14,7 +14,7 @@ A caller can still fail a probation with rules that panic, or meet a limit, on s
 A probation promises a rollback whenever over 1% of the calls fail, and its tests hold it to that with one caller and a method that panics in every version. That is what `--no-probation` is for.
 Counting by caller would also spare a version that fails only for the gateway, which is one caller. No rule can pass that test and keep what [a probation promises](../docs/after-an-upgrade.md#probation): its calls are 101 failures among a version's first 10,000, after which the previous rules must return.
 Running each failed call under the previous rules too, and counting it only if it succeeds there, would be a different promise. It would also leave a new method that panics to any one caller. This part stays open, and `TestOneCallerCannotFailAProbationAlone` is expected to fail.
-In a sequence a bulky call fails, and does not count, so the answers can hold more than 101 failures. To count it would bring this bug back, and to refuse it would stop its file for ever. `TestEveryFailureOfASequenceCountsAgainstAProbation` is expected to fail.
+In a sequence such a call is [skipped](bug-bulky-failures-outlast-a-probation.md).
 A version whose arena is too small for honest calls now refuses them, and is not rolled back for it. The SDK's arena is the same in every version.
 
 **Test.** The script `caller-undoes-upgrade` failed before the fix. `TestBulkyArgumentsAreNoFailureOfTheRules` holds both levels and the arguments that only just fit. The script `caller-undoes-upgrade-at-level-2` holds the client port.
@@ -22,5 +22,5 @@ A version whose arena is too small for honest calls now refuses them, and is not
 **Cost.** A result changes at level 3. Below it, each call during a probation is decoded once more at the client port, which was not measured, and bulky arguments are refused then even if they would have run.
 
 **Attack.** An independent reviewer sent Lanterna 118,482 calls with long lists, long strings and extreme numbers at level 3, and those of them that the client port would let in at level 2. None failed.
-The fix had a new bug: a refusal does not advance a sequence, so one bulky line would have stopped `call --batch` for ever. In a sequence such a call now fails, as it did before, and still does not count against a probation. `TestBulkyArgumentsHoldUpNoSequence` failed before that.
+The fix had a new bug: a refusal does not advance a sequence, so one bulky line would have stopped `call --batch` for ever. In a sequence such a call was then made to fail, as it did before, and still not to count against a probation. `TestBulkyArgumentsHoldUpNoSequence` failed before that.
 A second reviewer read that change, and found no fault in it. By reading, below level 3 the client port still refuses such a line, so there it holds up its sequence until the probation ends.

@@ -1012,3 +1012,8 @@ It now waits until they have reached the active version, and fails if they do no
 ## `TestAFileGetsEveryAnswerThoughItsConnectionBreaks` is no longer expected to fail
 
 Only its mark was removed, since [the bug](bug-batch-loses-answers-at-a-failure.md) is fixed.
+
+## A bulky call of a sequence is skipped
+
+`TestBulkyArgumentsHoldUpNoSequence` required that call to be answered as failed, which was [the bug](bug-bulky-failures-outlast-a-probation.md). It now requires the refusal `skipped`, and also checks the position after a snapshot. Its other checks are the same.
+`TestEveryFailureOfASequenceCountsAgainstAProbation` lost only its mark. The scenarios print a position's new count only if it is not zero, so their files are unchanged.

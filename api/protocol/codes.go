@@ -53,6 +53,7 @@ const (
 	TooLarge      = "too_large"    // the arguments, or a staged module
 	RecordStuck   = "record_stuck" // retryable, after a repair
 	StateFull     = "state_full"   // retryable, after deletes
+	Skipped       = "skipped"      // its arguments are too bulky to run, and its sequence goes on without it
 	KeyCollides   = "key_collides" // too many stored keys hash like a new one
 )
 

@@ -16,7 +16,7 @@ const (
 	OK       Outcome = iota
 	Declined         // the rules said no; their writes were discarded
 	Failed           // the rules trapped or met a limit; their writes were discarded
-	Refused          // it was ordered but had no effect, and no receipt is kept
+	Refused          // it was ordered but had no effect, and no receipt is kept; only a skipped call moves its sequence on
 	Expired          // it was ordered after its deadline; an earlier copy may have run
 )
 

@@ -335,7 +335,7 @@ func (s *story) sayReceipt(command []byte, r *Receipt) {
 	if s.check(c.Parse(command)); c.Kind == Ping && c.Sequence > 0 {
 		position, err := ParsePosition(r.Reply)
 		s.check(err)
-		text += fmt.Sprintf(" %+v", position)
+		text += strings.Replace(fmt.Sprintf(" %+v", position), " Skipped:0", "", 1)
 	} else if c.Kind == Call && r.Outcome <= Declined {
 		d := s.m.Catalog().Versions[r.Version-1].Description
 		i, _ := d.Method(c.Method)

@@ -8,12 +8,16 @@ import (
 )
 
 // Position is how far a sequence of calls has got.
-type Position struct{ Ran, Declined, Failed uint64 }
+type Position struct{ Ran, Declined, Failed, Skipped uint64 }
 
 // ParsePosition reads the reply to a ping that names a sequence.
 func ParsePosition(reply []byte) (Position, error) {
 	d := decoder{rest: reply}
-	if p := (Position{d.uint64(), d.uint64(), d.uint64()}); d.done() {
+	p := Position{Ran: d.uint64(), Declined: d.uint64(), Failed: d.uint64()}
+	if len(d.rest) > 0 {
+		p.Skipped = d.uint64()
+	}
+	if d.done() {
 		return p, nil
 	}
 	return Position{}, errors.New("the position of a sequence is malformed")
@@ -29,7 +33,9 @@ func (m *Machine) applyInSequence(o *order, r *result) error {
 		var e encoder
 		e.uint64(q.Ran)
 		e.uint64(q.Declined)
-		e.uint64(q.Failed)
+		if e.uint64(q.Failed); q.Skipped > 0 { // never below level 3
+			e.uint64(q.Skipped)
+		}
 		m.receipt.Reply, m.receipt.KeptUntil = e, q.Until
 	case o.Sequence != q.Ran+1:
 		m.refuse(protocol.OutOfSequence, "this is call %d of its sequence, and the next to run is %d", o.Sequence, q.Ran+1)
@@ -41,12 +47,13 @@ func (m *Machine) applyInSequence(o *order, r *result) error {
 	case q.Ran == 0 && !m.hasRoom(kept.Long, quota, q.ID):
 		m.refuseForNow(protocol.ReceiptsFull, "long-lived receipts fill their %d bytes, so no sequence can begin; have an operator raise the quota", quota)
 	default:
-		if err := m.execute(o, r); err != nil || m.receipt.Outcome == Refused {
+		if err := m.execute(o, r); err != nil || m.receipt.Outcome == Refused && m.receipt.Reason != protocol.Skipped {
 			return err
 		}
 		q.Ran++
 		q.Declined += uint64(flag(m.receipt.Outcome == Declined))
 		q.Failed += uint64(flag(m.receipt.Outcome == Failed))
+		q.Skipped += uint64(flag(m.receipt.Outcome == Refused))
 		m.receipt.KeptUntil = m.receipts.KeepSequence(q, &m.undo.receipts)
 		m.recall.note(q.ID, q.Ran, r.fingerprint, &m.receipt)
 	}

@@ -98,7 +98,7 @@ func (s *service) Position(ctx context.Context, request *api.PositionRequest) (*
 		return nil, grpcError(refusal)
 	}
 	at, err := machine.ParsePosition(receipt.Reply)
-	reply := &api.PositionReply{Ran: at.Ran, Declined: at.Declined, Failed: at.Failed, KeptUntil: receipt.KeptUntil}
+	reply := &api.PositionReply{Ran: at.Ran, Declined: at.Declined, Failed: at.Failed + at.Skipped, Skipped: at.Skipped, KeptUntil: receipt.KeptUntil}
 	if catalog := s.backend.Catalog(); catalog != nil {
 		reply.MaxArgumentBytes = uint32(catalog.Limits.ArgsBytes)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 )
 
@@ -60,7 +59,7 @@ func TestBulkyArgumentsAreNoFailureOfTheRules(t *testing.T) {
 	b.Call("count", lists(nearlyAll)).OK(size{1})
 }
 
-// A refusal would hold up its sequence for ever. So there a bulky call fails, and still does not count against a probation.
+// A plain refusal would hold up its sequence for ever. So there a bulky call is skipped, and still does not count against a probation.
 func TestBulkyArgumentsHoldUpNoSequence(t *testing.T) {
 	b := Start(t, "testdata/nested")
 	first := b.machine.Catalog().Active()
@@ -69,7 +68,7 @@ func TestBulkyArgumentsHoldUpNoSequence(t *testing.T) {
 	b.apply(machine.Command{Kind: machine.Activate, Module: first.Module, Replaces: 1, Probation: protocol.UsualTerms})
 	call := machine.Command{Kind: machine.Call, Method: "count", ID: machine.ID{1}, Deadline: b.now.UnixNano(), Sequence: 1}
 	call.Args = bytes.Repeat([]byte{1<<3 | 2, 0}, 2000)
-	if r := b.apply(call); r.Outcome != machine.Failed || r.Reason != "out_of_memory" {
+	if r := b.apply(call); r.Outcome != machine.Refused || r.Reason != protocol.Skipped {
 		t.Errorf("the bulky call got %+v", r)
 	}
 	call.Args, call.Sequence = nil, 2
@@ -79,13 +78,21 @@ func TestBulkyArgumentsHoldUpNoSequence(t *testing.T) {
 	if tally := b.machine.Usage().Probation; tally != (protocol.Tally{Calls: 1}) {
 		t.Errorf("the probation has counted %+v", tally)
 	}
+
+	var saved bytes.Buffer
+	_, err := b.machine.Snapshot().WriteTo(&saved)
+	b.must(err)
+	b.machine, err = machine.Restore(&saved, machine.Options{Loader: loader{}})
+	b.must(err)
+	t.Cleanup(b.machine.Close)
+	at, err := machine.ParsePosition(b.apply(machine.Command{Kind: machine.Ping, ID: call.ID, Sequence: 1}).Reply)
+	if b.must(err); at != (machine.Position{Ran: 2, Skipped: 1}) {
+		t.Errorf("after a snapshot, the sequence is at %+v", at)
+	}
 }
 
-// Promise 57. But if these failures counted, any caller could undo an upgrade.
+// Promise 57. A bulky call must be no failure, since any caller could undo an upgrade if it counted.
 func TestEveryFailureOfASequenceCountsAgainstAProbation(t *testing.T) {
-	if known.Bug(t, `101 calls failed, and version 2 is still active`) {
-		return
-	}
 	b := Start(t, "testdata/nested")
 	first := b.machine.Catalog().Active()
 	b.apply(machine.Command{Kind: machine.Stage, Module: first.Module, Size: first.Size})

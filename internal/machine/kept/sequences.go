@@ -16,7 +16,8 @@ import (
 type Sequence struct {
 	ID                    [16]byte
 	Ran, Declined, Failed uint64
-	Until                 int64 // when it expires, which is at midnight
+	Skipped               uint64 // which Ran counts too
+	Until                 int64  // when it expires, which is at midnight
 }
 
 const (
@@ -30,16 +31,35 @@ const (
 	sequenceMemory = 256
 )
 
+// hasSkipped is set in a sequence's time, which is even, if that count follows. It came with level 3.
+const hasSkipped = 1
+
 func (q *Sequence) append(b []byte) []byte {
 	b = append(b, q.ID[:]...)
-	for _, n := range [...]uint64{q.Ran, q.Declined, q.Failed, uint64(q.Until)} {
+	for _, n := range [...]uint64{q.Ran, q.Declined, q.Failed} {
 		b = binary.LittleEndian.AppendUint64(b, n)
 	}
-	return b
+	if q.Skipped == 0 {
+		return binary.LittleEndian.AppendUint64(b, uint64(q.Until))
+	}
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, uint64(q.Until|hasSkipped)), q.Skipped)
+}
+
+func (q *Sequence) read(r *bufio.Reader) (err error) {
+	for _, field := range [...]any{&q.ID, &q.Ran, &q.Declined, &q.Failed, &q.Until} {
+		if err = binary.Read(r, binary.LittleEndian, field); err != nil {
+			return err
+		}
+	}
+	if q.Until&hasSkipped != 0 {
+		q.Until &^= hasSkipped
+		err = binary.Read(r, binary.LittleEndian, &q.Skipped)
+	}
+	return err
 }
 
 func (q *Sequence) tally(seed uint64) tally {
-	var b [48]byte
+	var b [56]byte
 	return tally{table.Hash(q.append(b[:0]), seed), 1, sequenceBytes}
 }
 
@@ -123,7 +143,7 @@ func (s *Set) loadSequences(r *bufio.Reader) error {
 	count, err := binary.ReadUvarint(r)
 	for ; err == nil && count > 0; count-- {
 		var q Sequence
-		if err = binary.Read(r, binary.LittleEndian, &q); err != nil {
+		if err = q.read(r); err != nil {
 			break
 		}
 		if q.Until <= s.now || q.Until%day != 0 {
