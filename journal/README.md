@@ -362,7 +362,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A learner that had begun an override in vain waited for ever for a removed voter](bug-learner-waits-for-a-removed-voter.md)
 - [A schedule was refused for good, for a reason that did not matter or would pass](bug-schedule-lapses-needlessly.md)
 - [A version outlasted its 101st failure, if those were bulky calls of a file](bug-bulky-failures-outlast-a-probation.md)
-- [A scheduled upgrade can wait past its time](bug-schedule-waits-past-its-time.md)
+- [Calls ran the old version after the time of a scheduled upgrade](bug-schedule-waits-past-its-time.md)
 - [`call --batch` lost answers although nothing had failed](bug-batch-loses-large-answers.md)
 - [`call --batch` lost the answers that were on their way when a replica failed](bug-batch-loses-answers-at-a-failure.md)
 - [`voters move` said that nothing was changed, after it had made a step](bug-move-says-that-nothing-was-changed.md)

@@ -1,18 +1,26 @@
-# A scheduled upgrade can wait past its time
+# Calls ran the old version after the time of a scheduled upgrade
 
-**Open.**
+**How it showed.** An independent reviewer compared the documents with promise 59, by which every command from a schedule's time on runs the new version. The documents allowed two waits, during which calls ran the old one.
 
-**How it showed.** An independent reviewer compared the documents with promise 59, by which every command from a schedule's time on runs the new version. The documents allow two waits, during which commands run the old one.
+**Cause.** The new version could not run yet. Either some records were still two layouts old, or no majority was known to be able to run its module, as after a change of voters.
 
-**Cause.** The new version cannot run yet. Either no majority is known to be able to run its module, as after a change of voters or of their binaries, or some records are still two layouts old.
+**Fix.** Both parts need level 3.
 
-**Why it stays.** A command at that time can only run the old version, run the new one, or not run. We weighed these, and built neither:
+- A change of layout is not scheduled while a migration runs. It gets `migration_running`, as it does without `--at`, and the client waits for its turn. A later migration needs another version, which makes the schedule lapse anyway. So none can be in its way.
+  To refuse calls until the migration had ended would have stopped the service for minutes, or for as long as the sweep was paused.
+- While a due schedule awaits votes, calls are refused as `not_ready`, which is retryable. That includes reads, which would quote old prices. A resend still gets its receipt.
+  Any majority that serves will vote, so if no voter has declined the module, this lasts about as long as a compilation. If one has, it ends 30 s after the schedule's time.
 
-| Option | What defeats it |
-|---|---|
-| Activate all the same | Voters that cannot run the module halt, and they may be a majority. Behind a migration, the new rules have no conversion for the oldest records |
-| Refuse calls, as retryable, until it can be activated | The missing vote may be a dead voter's, and a migration may be paused or stuck. The whole service would then stop until an operator came, which is worse than a late price |
+**Cost.** Those calls are refused, and `rulebook cancel` ends that at once. An operator can no longer schedule a second new layout during the first one's migration. Results change at level 3.
 
-`status` shows the schedule meanwhile, and has an alarm for missing votes. Every answer names the version that ran it.
+**Test.** `TestAScheduleWaitsForNoVote`, `TestAScheduleWaitsForNoMigration`, `TestAScheduleHoldsCallsUntilANewVoterHasVoted` and the script `dry-run-paused` failed before the fix.
 
-**Test.** `TestAScheduleWaitsForNoVote` and `TestAScheduleWaitsForNoMigration` are expected to fail.
+## What no rule can avoid
+
+Take three voters. The first is ready, the second has since become unable to run the module, and the third is down. The first two are a majority, so the cluster must serve.
+Every answer needs the second's attestation, and it can attest nothing that the new version has run. So until the third returns, which may be never, a call either runs the old version or gets no answer.
+
+Writes may be refused during an upgrade, but the service may stop only for a fork. So the refusals must end, and a call then runs the old version, under an alarm. Each answer names its version.
+No replica can tell a dead voter from one that is still compiling, hence the 30 s. `TestAScheduleWaitsForNoDeadVoter` is expected to fail.
+
+Logs of level 2 must replay as they did, so a schedule that was taken there behind a migration still waits. `TestAScheduleWaitsForNoMigrationAtLevel2` is expected to fail.

@@ -1017,3 +1017,9 @@ Only its mark was removed, since [the bug](bug-batch-loses-answers-at-a-failure.
 
 `TestBulkyArgumentsHoldUpNoSequence` required that call to be answered as failed, which was [the bug](bug-bulky-failures-outlast-a-probation.md). It now requires the refusal `skipped`, and also checks the position after a snapshot. Its other checks are the same.
 `TestEveryFailureOfASequenceCountsAgainstAProbation` lost only its mark. The scenarios print a position's new count only if it is not zero, so their files are unchanged.
+
+## A new layout is not scheduled behind a migration
+
+The end of `dry-run-paused.txtar` and the audit's `queue` required such a schedule to be taken. `queue` then had it wait past its time, which was [the bug](bug-schedule-waits-past-its-time.md).
+At level 3, both now require a refusal while the migration is paused, and a schedule once it has ended. `queue` keeps its fault and its other checks.
+`TestAScheduleWaitsForNoVote` and `TestAScheduleWaitsForNoMigration` lost only their marks.

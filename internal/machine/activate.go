@@ -17,9 +17,10 @@ func (m *Machine) activate(c *Command) error {
 	case !c.Repair && d.Layout == m.upgrades.layout() && m.Catalog().ConversionIsSuspect():
 		// One that was scheduled before the failure still comes, since nobody meant it as the cure.
 		m.refuse(protocol.RepairNeeded, "the rules of version %d failed their probation, and their conversion would go on under the new ones; upgrade with a repair, or first accept it by resuming the sweep", m.upgrades.migration.Version)
+	case (c.At == 0 || m.upgrades.level >= release.Mended) && !m.turnHasCome(d):
+		// Nothing says that the migration ends before a schedule is due, and no later one can get in its way.
 	case c.At != 0:
 		m.schedule(c, d)
-	case !m.turnHasCome(d):
 	case c.Repair:
 		m.addVersion(c, d, protocol.ByRepair, m.index+1)
 	default:

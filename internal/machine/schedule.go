@@ -37,7 +37,7 @@ func (s *Schedule) lapse(reason string) *Schedule {
 }
 
 // Due reports whether the schedule is judged before a command that is logged at a time.
-// A change of layout waits its turn, as any other does.
+// A change of layout that was scheduled during a migration, below level 3, waits its turn.
 func (c *Catalog) Due(time int64) bool {
 	s := c.Schedule
 	if !s.Pending() || time < s.At {
@@ -53,6 +53,26 @@ func (c *Catalog) ScheduleAwaitsVotes() bool {
 	}
 	s := c.Find(c.Schedule.Module)
 	return s != nil && c.MayGetMajority(s.Votes) && !c.majority(s.Votes, func(v Vote) bool { return v.Ready })
+}
+
+// LongestHold is how long after its time a schedule holds up calls, if a voter has declined its module.
+const LongestHold = 30 * time.Second
+
+// Holds reports whether calls that are logged at a time are refused, lest they run the old version while the schedule awaits votes.
+//
+// Any majority that serves will vote, so that wait is short unless a voter has declined. Then the missing votes may be
+// those of dead voters, and the rest cannot run the new version. The service must go on, so that hold has an end.
+func (c *Catalog) Holds(time int64) bool {
+	s := c.Schedule
+	if !s.Pending() || time < s.At || s.Replaces != c.Active().Number || !c.ScheduleAwaitsVotes() {
+		return false
+	}
+	for i, v := range c.Find(s.Module).Votes {
+		if c.Counts(i+1) && v.Cast() && !v.Ready {
+			return time-s.At < int64(LongestHold)
+		}
+	}
+	return true
 }
 
 // schedule keeps an activation that has passed its checks for later.

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/proof/known"
+	"example.com/rulebook/internal/release"
 )
 
 func played(t *testing.T, script string) (*Catalog, string) {
@@ -74,11 +76,8 @@ func TestAScheduledRepairOutlastsItsMigrationAtLevel2(t *testing.T) {
 	}
 }
 
-// Promise 59. To activate without the votes could halt a majority, and to refuse calls meanwhile would stop the service.
+// Promise 59. To activate without the votes could halt a majority, so calls are refused meanwhile.
 func TestAScheduleWaitsForNoVote(t *testing.T) {
-	if known.Bug(t, `version 1 ran a call at the scheduled time`) {
-		return
-	}
 	wantOnSchedule(t, `start whole level=3
 		stage fee
 		ready fee voter=1
@@ -87,12 +86,59 @@ func TestAScheduleWaitsForNoVote(t *testing.T) {
 		ready fee voter=2 incapable refusal=it~needs~host~level~2`)
 }
 
-// Promise 59. The new rules could not read the records that are two layouts old.
-func TestAScheduleWaitsForNoMigration(t *testing.T) {
-	if known.Bug(t, `version 2 ran a call at the scheduled time`) {
+// Promise 59. Voter 3 is dead, so voter 2 must attest every answer, and cannot run the new version.
+func TestAScheduleWaitsForNoDeadVoter(t *testing.T) {
+	if known.Bug(t, `version 1 ran a call at the scheduled time`) {
 		return
 	}
 	wantOnSchedule(t, `start whole level=3
+		stage fee
+		ready fee voter=1
+		ready fee voter=2
+		activate fee at=1s
+		ready fee voter=2 incapable refusal=it~needs~host~level~2
+		wait 30s`)
+}
+
+// No voter has declined, so the votes will come from any majority that serves, however late that is.
+func TestAScheduleHoldsCallsUntilANewVoterHasVoted(t *testing.T) {
+	m := start(t, Genesis{Voters: 1, Level: release.Mended, Module: variant(t, "whole")}, Options{})
+	defer m.Close()
+	chunks := chunksOf(variant(t, "fee"))
+	hash := chunks[0].Module
+	keyed := call(t, m, "add", `{"key": "a", "amount": 1}`)
+	keyed.ID, keyed.Life = ID{1}, 2*3600*second
+	two := voters.List{Revision: voters.Revision{Changes: 1}, Members: []voters.Member{{Name: "a"}, {Name: "b"}}}
+	apply(t, m, append(chunks, keyed, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: 1, At: second}, Command{Kind: SetVoters, Voters: two})...)
+	add := call(t, m, "add", `{"key": "b", "amount": 100}`)
+	if r := toldOf(t, m, second-1, add); r.Outcome != OK {
+		t.Errorf("before its time, a call got %+v", r)
+	}
+	if r := toldOf(t, m, 3600*second, add); r.Reason != protocol.NotReady || !r.Retryable {
+		t.Errorf("after its time, a call got %+v", r)
+	}
+	if r := receiptOf(t, m, keyed); r.Outcome != OK {
+		t.Errorf("a resend got %+v", r)
+	}
+	apply(t, m, Command{Kind: Ready, Module: hash, Voter: 2})
+	if r := receiptOf(t, m, add); r.Outcome != OK || r.Version != 2 {
+		t.Errorf("after the vote, a call got %+v", r)
+	}
+}
+
+// Promise 59. The new rules could not read the records that are two layouts old, so they are not scheduled.
+func TestAScheduleWaitsForNoMigration(t *testing.T) {
+	wantOnSchedule(t, `start whole level=3
+		call set key=a
+		upgrade tenths
+		upgrade hundredths at=1s`)
+}
+
+func TestAScheduleWaitsForNoMigrationAtLevel2(t *testing.T) {
+	if known.Bug(t, `version 2 ran a call at the scheduled time`) {
+		return
+	}
+	wantOnSchedule(t, `start whole level=2
 		call set key=a
 		upgrade tenths
 		upgrade hundredths at=1s`)

@@ -88,13 +88,23 @@ func (a *audit) lapse() {
 	}
 }
 
-// queue schedules a new layout behind a paused migration. It must wait, through a fault, and come when that ends.
+// queue schedules a new layout behind a paused migration. That might outlast its time, so it must be refused.
+// After a fault and the migration's end it must be taken, and rule every command from its time on.
 func (a *audit) queue() {
 	wait := a.submit(a.next(1, "none"), client.UpgradeOptions{}, client.Active)
 	a.did("pause the sweep")
 	paused := a.operator.PauseSweep(context.Background()) == nil // unless it has already ended
 	m, version := a.next(1, "none"), a.active().Number
-	time.Sleep(time.Until(a.plan(m, 2*time.Second)))
+	waits := *level == 1 || *level == 2 // there it is taken, and waits
+	if code := m.code; waits {
+		time.Sleep(time.Until(a.plan(m, 2*time.Second)))
+	} else if paused {
+		err := a.submit(m, client.UpgradeOptions{At: time.Now().Add(time.Hour)}, client.Scheduled)()
+		if e, _ := errors.AsType[*client.Error](err); e == nil || e.Code != protocol.MigrationRunning || a.outlook().Schedule != nil {
+			a.fail("schedule", "behind a paused migration, it ended with %#v", err)
+		}
+		m.code = code
+	}
 	a.strike(a.lineup())
 	a.mustRecover("a fault with the sweep paused")
 	if o := a.outlook(); paused && (o.Active.Number != version || o.Migration == nil || !o.Migration.Paused) {
@@ -102,6 +112,10 @@ func (a *audit) queue() {
 	}
 	a.say("  resume: %v", a.operator.ResumeSweep(context.Background()))
 	a.say("  %v", wait()) // the client may have given up at the pause
+	if !waits {
+		a.mustSettle()
+		a.plan(m, 2*time.Second)
+	}
 	a.mustFollow("schedule", version)
 	a.mustSettle()
 }
