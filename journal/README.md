@@ -361,6 +361,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [`salvage` passed over the survivor with the newest log](bug-salvage-skips-newest-survivor.md)
 - [A learner that had begun an override in vain waited for ever for a removed voter](bug-learner-waits-for-a-removed-voter.md)
 - [A schedule was refused for good, for a reason that did not matter or would pass](bug-schedule-lapses-needlessly.md)
+- [A stop waited for every module that was queued for the compiler](bug-stop-waits-for-the-compiler.md)
 - [A version outlasted its 101st failure, if those were bulky calls of a file](bug-bulky-failures-outlast-a-probation.md)
 - [Calls ran the old version after the time of a scheduled upgrade](bug-schedule-waits-past-its-time.md)
 - [`call --batch` lost answers although nothing had failed](bug-batch-loses-large-answers.md)

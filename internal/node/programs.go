@@ -11,7 +11,11 @@ import (
 
 // programs compiles each module once, whichever lane asks first.
 type programs struct {
+	load    func([]byte, sandbox.Options) (*sandbox.Program, error)
+	stopped <-chan struct{} // the loop, which must not take this for a failure of the host; nil outside a replica
+
 	mu        sync.Mutex
+	closed    bool
 	byHash    map[protocol.Hash]*program
 	rehearsed []protocol.Hash // Keep spares these
 }
@@ -22,29 +26,55 @@ type program struct {
 	done chan struct{}
 }
 
-func newPrograms() *programs { return &programs{byHash: map[protocol.Hash]*program{}} }
+func newPrograms() *programs {
+	return &programs{byHash: map[protocol.Hash]*program{}, load: sandbox.Load}
+}
 
+// Load gives up once the loop has stopped. A compilation cannot be interrupted, so each has a goroutine that nothing need wait for.
 func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error) {
+	select {
+	case <-ps.stopped:
+		return nil, errClosed
+	default:
+	}
 	ps.mu.Lock()
 	p, started := ps.byHash[h]
 	if !started {
 		p = &program{done: make(chan struct{})}
 		ps.byHash[h] = p
+		go ps.compile(h, p, wasm)
 	}
 	ps.mu.Unlock()
-	if !started {
-		// One worker is this goroutine, on which a panic of the compiler is an error. On any other it would end the process.
-		options := sandbox.Options{Screened: true, Spares: workers(), Workers: 1}
-		beside(options.Workers, func() { p.Program, p.err = sandbox.Load(wasm, options) })
-		if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
-			ps.mu.Lock()
-			delete(ps.byHash, h) // the host's trouble may pass
-			ps.mu.Unlock()
-		}
-		close(p.done)
+	select {
+	case <-p.done:
+		return p.Program, p.err
+	case <-ps.stopped:
+		return nil, errClosed
 	}
-	<-p.done
-	return p.Program, p.err
+}
+
+func (ps *programs) compile(h protocol.Hash, p *program, wasm []byte) {
+	// One worker is this goroutine, on which a panic of the compiler is an error. On any other it would end the process.
+	options := sandbox.Options{Screened: true, Spares: workers(), Workers: 1}
+	beside(options.Workers, func() { p.Program, p.err = ps.load(wasm, options) })
+	ps.mu.Lock()
+	if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
+		delete(ps.byHash, h) // the host's trouble may pass
+	}
+	close(p.done)
+	closed := ps.closed
+	ps.mu.Unlock()
+	if closed {
+		ps.Keep(nil)
+	}
+}
+
+// close frees the programs, and those still being compiled once they are done. The lanes must have stopped.
+func (ps *programs) close() {
+	ps.mu.Lock()
+	ps.closed = true
+	ps.mu.Unlock()
+	ps.Keep(nil)
 }
 
 func (ps *programs) Keep(modules []protocol.Hash) {
