@@ -10,6 +10,7 @@
   To refuse calls until the migration had ended would have stopped the service for minutes, or for as long as the sweep was paused.
 - While a due schedule awaits votes, calls are refused as `not_ready`, which is retryable. That includes reads, which would quote old prices. A resend still gets its receipt.
   Any majority that serves will vote, so if no voter has declined the module, this lasts about as long as a compilation. If one has, it ends 30 s after the schedule's time.
+  So it does while a change of voters is unfinished, since a dead newcomer counts in the list before it counts in a quorum (`TestAScheduleHoldsNoCallForEverForAPromotion`).
 
 **Cost.** Those calls are refused, and `rulebook cancel` ends that at once. An operator can no longer schedule a second new layout during the first one's migration. Results change at level 3.
 

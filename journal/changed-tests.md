@@ -1009,6 +1009,7 @@ It has moved to `cmd/rulebook/pacing`, which CI runs with the drills, after the 
 
 It spoils them just after an activation, and the fault waits for their next write. Observers that were still compiling skipped ahead to a snapshot, and so dropped the fault: see Z3 in [the check of the promises](promise-check.md).
 It now waits until they have reached the active version, and fails if they do not. The alarm is required as before.
+
 ## `TestAFileGetsEveryAnswerThoughItsConnectionBreaks` is no longer expected to fail
 
 Only its mark was removed, since [the bug](bug-batch-loses-answers-at-a-failure.md) is fixed.

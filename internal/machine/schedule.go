@@ -55,24 +55,24 @@ func (c *Catalog) ScheduleAwaitsVotes() bool {
 	return s != nil && c.MayGetMajority(s.Votes) && !c.majority(s.Votes, func(v Vote) bool { return v.Ready })
 }
 
-// LongestHold is how long after its time a schedule holds up calls, if a voter has declined its module.
+// LongestHold is how long after its time a schedule holds up calls, if its votes may never come.
 const LongestHold = 30 * time.Second
 
 // Holds reports whether calls that are logged at a time are refused, lest they run the old version while the schedule awaits votes.
 //
-// Any majority that serves will vote, so that wait is short unless a voter has declined. Then the missing votes may be
-// those of dead voters, and the rest cannot run the new version. The service must go on, so that hold has an end.
+// Any majority that serves will vote, so that wait is short. But if a voter has declined, or the quorums have yet to
+// follow the list, the missing votes may be those of dead members. The service must go on, so that hold has an end.
 func (c *Catalog) Holds(time int64) bool {
 	s := c.Schedule
 	if !s.Pending() || time < s.At || s.Replaces != c.Active().Number || !c.ScheduleAwaitsVotes() {
 		return false
 	}
+	_, unsettled := c.Voters.Unsettled()
+	sure := unsettled == 0
 	for i, v := range c.Find(s.Module).Votes {
-		if c.Counts(i+1) && v.Cast() && !v.Ready {
-			return time-s.At < int64(LongestHold)
-		}
+		sure = sure && (v.Ready || !v.Cast() || !c.Counts(i+1))
 	}
-	return true
+	return sure || time-s.At < int64(LongestHold)
 }
 
 // schedule keeps an activation that has passed its checks for later.

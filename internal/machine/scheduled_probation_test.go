@@ -126,6 +126,23 @@ func TestAScheduleHoldsCallsUntilANewVoterHasVoted(t *testing.T) {
 	}
 }
 
+// The newcomer may be dead, and in no quorum yet.
+func TestAScheduleHoldsNoCallForEverForAPromotion(t *testing.T) {
+	m := start(t, Genesis{Voters: 1, Level: release.Mended, Module: variant(t, "whole")}, Options{})
+	defer m.Close()
+	chunks := chunksOf(variant(t, "fee"))
+	hash := chunks[0].Module
+	two := voters.List{
+		Revision: voters.Revision{Changes: 1}, Members: []voters.Member{{Name: "a"}, {Name: "b", Stage: voters.Promoting}},
+		Orders: []voters.Order{{Step: voters.Promote, Name: "b"}},
+	}
+	apply(t, m, append(chunks, Command{Kind: Ready, Module: hash, Voter: 1}, Command{Kind: Activate, Module: hash, Replaces: 1, At: second}, Command{Kind: SetVoters, Voters: two})...)
+	add := call(t, m, "add", `{"key": "b", "amount": 100}`)
+	if held, late := toldOf(t, m, second, add), toldOf(t, m, second+int64(LongestHold), add); held.Reason != protocol.NotReady || late.Outcome != OK {
+		t.Errorf("the calls got %+v and %+v", held, late)
+	}
+}
+
 // Promise 59. The new rules could not read the records that are two layouts old, so they are not scheduled.
 func TestAScheduleWaitsForNoMigration(t *testing.T) {
 	wantOnSchedule(t, `start whole level=3

@@ -171,7 +171,7 @@ func scheduleAlarm(c *machine.Catalog) string {
 		return fmt.Sprintf("the scheduled upgrade to %s %s will be refused, since version %d is no longer active. "+
 			"Run `rulebook cancel`, and schedule it again", s.Name, s.Label, s.Replaces)
 	case c.ScheduleAwaitsVotes():
-		return fmt.Sprintf("the scheduled upgrade to %s %s waits, even past its time, until a majority is ready for its module. Calls are then refused, though for only %v if a voter has declined it. "+
+		return fmt.Sprintf("the scheduled upgrade to %s %s waits, even past its time, until a majority is ready for its module. Calls are then refused, though for only %v if those votes may never come. "+
 			"Start any voters that are down, or run `rulebook cancel`", s.Name, s.Label, machine.LongestHold)
 	}
 	return ""
