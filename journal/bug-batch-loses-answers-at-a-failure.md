@@ -9,7 +9,7 @@
 - The log still refuses a copy, on every replica alike. Only the replica that took it gives its sender the first answer in place of the refusal.
 - That answer leaves when the copy's batch is released. The running hash then covers the first call too, and a rewind forgets what it undoes.
 - It goes only to the same name, with the same id, number, method and arguments, and after the same checks as any call. A hash guards it against spoilt memory.
-- After a setback, the command sends the unanswered calls again. If its replica lacks an answer, it asks each voter. A majority ran the call, so one of them outlives a minority's failure.
+- After a setback, the command sends the unanswered calls again. If its replica lacks an answer, it asks each voter whose address it has. A majority ran the call, so one of them outlives a minority's failure.
 - A repeat does the same for the answers that are later than the last line of an existing `--answers` file.
 
 We weighed a short receipt for each call, which would let a file fill the quota that everyone's writes need. The feed has no reads, and a loader need not have that permission.

@@ -15,6 +15,7 @@
 **Cost.** Those calls are refused, and `rulebook cancel` ends that at once. An operator can no longer schedule a second new layout during the first one's migration. Results change at level 3.
 
 **Test.** `TestAScheduleWaitsForNoVote`, `TestAScheduleWaitsForNoMigration`, `TestAScheduleHoldsCallsUntilANewVoterHasVoted` and the script `dry-run-paused` failed before the fix.
+On three real replicas in the state below, calls were refused from the schedule's time for 30 s, and then ran the old version.
 
 ## What no rule can avoid
 
