@@ -1024,3 +1024,10 @@ Only its mark was removed, since [the bug](bug-batch-loses-answers-at-a-failure.
 The end of `dry-run-paused.txtar` and the audit's `queue` required such a schedule to be taken. `queue` then had it wait past its time, which was [the bug](bug-schedule-waits-past-its-time.md).
 At level 3, both now require a refusal while the migration is paused, and a schedule once it has ended. `queue` keeps its fault and its other checks.
 `TestAScheduleWaitsForNoVote` and `TestAScheduleWaitsForNoMigration` lost only their marks.
+
+## A `resolve` keeps the chosen state beside the snapshot
+
+`resolve-overtaken-looks-final.txt` and `resolve-overtaken-is-served.txt` have lost their marks as open bugs, and are otherwise the same. The simulator counts the writing of a chosen state as a `"snapshot"`, and checks it as one, so the stories that count those mean what they did.
+The opening of a story is now a function of its own, for `TestResolves`. The planted bugs `no-repeat`, `no-new-snapshot` and `snapshot-before-the-seal` follow the code that has moved.
+`resolve-overtaken-is-copied.txt` is unchanged, but now passes without the rescuing snapshot. The new `rescue-after-wrong-replays.txt` and the planted bug `no-rescue` guard that instead.
+**Review:** none yet.

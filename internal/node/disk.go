@@ -26,7 +26,7 @@ import (
 	"example.com/rulebook/internal/size"
 )
 
-const snapshotStream = "snapshot"
+const snapshotStream, chosenStream = "snapshot", "chosen"
 
 // machineFile names the machine on which a voter's disk was last proven, if it has a witness there.
 const machineFile = "witnessed-on"
@@ -182,24 +182,55 @@ func (d *disk) FetchSnapshot(from cluster.Replica, within time.Duration) (err er
 		ctx, cancel = context.WithTimeout(ctx, within)
 		defer cancel()
 	}
-	dialling, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	conn, err := d.mesh.Dial(dialling, from, snapshotStream)
+	conn, err := d.dial(ctx, from, snapshotStream)
 	if err != nil {
-		return errors.New(err.Error()) // or a peer that does not answer would pass for a copy that is too slow
+		return err
 	}
 	defer conn.Close()
 	_, err = d.Disk.FetchSnapshot(ctx, conn)
 	return err
 }
 
-// serve is the other end of a peer's FetchSnapshot.
+func (d *disk) dial(ctx context.Context, to cluster.Replica, purpose string) (net.Conn, error) {
+	dialling, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	conn, err := d.mesh.Dial(dialling, to, purpose)
+	if err != nil {
+		return nil, errors.New(err.Error()) // or a peer that does not answer would pass for a copy that is too slow
+	}
+	return conn, nil
+}
+
+func (d *disk) Chosen() consensus.SnapshotMeta { return d.Disk.Chosen().Meta }
+func (d *disk) AdoptChosen() error             { return d.Disk.AdoptChosen(d.ctx) }
+func (d *disk) DiscardChosen() error           { return d.Disk.DiscardChosen(d.ctx) }
+
+func (d *disk) WriteChosen(meta consensus.SnapshotMeta, state io.WriterTo) (err error) {
+	yielding(func() { err = d.Disk.WriteChosen(d.ctx, meta, patient{state, &d.progress}) })
+	d.metrics.noteSnapshot(err, "written", "write_failed")
+	return err
+}
+
+func (d *disk) FetchChosen(from cluster.Replica, order uint64) (err error) {
+	defer func() { d.metrics.noteSnapshot(err, "fetched", "fetch_failed") }()
+	conn, err := d.dial(d.ctx, from, chosenStream)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return d.Disk.FetchChosen(d.ctx, conn, order)
+}
+
+// serve is the other end of a peer's FetchSnapshot or FetchChosen.
 func (d *disk) serve(from int, purpose string, conn net.Conn) {
 	defer conn.Close()
-	if purpose != snapshotStream {
+	send := d.ServeSnapshot
+	if purpose == chosenStream && from != 0 {
+		send = d.ServeChosen
+	} else if purpose != snapshotStream {
 		return
 	}
-	if err := d.ServeSnapshot(conn); err != nil {
+	if err := send(conn); err != nil {
 		to := "the observer at " + conn.RemoteAddr().String()
 		if from != 0 {
 			to = d.book.File().Voter(from).Name

@@ -18,7 +18,7 @@ func (d *Disk) Abandon(name string) error {
 		return err
 	}
 	kept := d.root.sub(name)
-	for _, part := range []string{logName, snapshotsName} {
+	for _, part := range []string{chosenName, logName, snapshotsName} {
 		if err := d.root.moveTo(part, kept, part); err != nil {
 			return err
 		}

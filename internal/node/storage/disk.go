@@ -4,6 +4,7 @@
 //	log/         batches and hard state, in Pebble, and the count of synced saves
 //	doubt        what the log may have lost, until the replica has caught up
 //	snapshots/   the latest snapshot, one on its way in, and those that are still being copied
+//	chosen/      a state that an operator has chosen, until a majority holds it
 //	aside/       the last damaged log and snapshot, kept as evidence
 //	history-*/   a log and snapshot that the cluster's history contradicted
 //
@@ -40,11 +41,12 @@ const (
 	logName       = "log"
 	newLogName    = "log.new"
 	snapshotsName = "snapshots"
+	chosenName    = "chosen"
 	asideName     = "aside"
 )
 
 // RecordFolders are the folders of an open disk that hold commands and records.
-var RecordFolders = []string{logName, snapshotsName}
+var RecordFolders = []string{logName, snapshotsName, chosenName}
 
 var (
 	// ErrDamaged means that stored bytes are not those that were written.
@@ -57,13 +59,13 @@ var (
 
 // Disk is an open disk. Save belongs to one goroutine; the rest is safe from any.
 type Disk struct {
-	root  folder
-	lock  io.Closer
-	label label
-	doubt *consensus.Doubt
-	log   *batchLog
-	saved consensus.Saved
-	shelf *shelf
+	root          folder
+	lock          io.Closer
+	label         label
+	doubt         *consensus.Doubt
+	log           *batchLog
+	saved         consensus.Saved
+	shelf, chosen *shelf
 
 	waiting *waitingFS
 	volume  atomic.Pointer[string] // nil once the log has had a batch
@@ -149,13 +151,17 @@ func (d *Disk) load(root folder, id Identity, log *slog.Logger, tableSize int) (
 	if d.shelf, err = openShelf(root, log); err != nil {
 		return err
 	}
-	if d.log, err = recoverLog(root, log, tableSize); err != nil {
+	if d.chosen, err = openShelfIn(root, chosenName, log); err != nil {
 		d.shelf.close()
+		return err
+	}
+	if d.log, err = recoverLog(root, log, tableSize); err != nil {
+		d.closeShelves()
 		return err
 	}
 	d.saved = d.log.head.Saved
 	if d.doubt, err = readDoubt(root); err != nil {
-		d.shelf.close()
+		d.closeShelves()
 		return errors.Join(err, d.log.close())
 	}
 	if d.doubt != nil {
@@ -221,12 +227,17 @@ func (d *Disk) SetAside() error { return d.log.condemn() }
 
 // Close releases the disk, and ends any snapshot being written or transferred.
 func (d *Disk) Close() error {
-	d.shelf.close()
+	d.closeShelves()
 	err := d.log.close()
 	if errors.Is(err, ErrClosed) {
 		return nil
 	}
 	return errors.Join(err, d.lock.Close())
+}
+
+func (d *Disk) closeShelves() {
+	d.shelf.close()
+	d.chosen.close()
 }
 
 func damaged(format string, args ...any) error {

@@ -31,13 +31,15 @@ func (d *Disk) SnapshotOwed() bool { return d.shelf.owes() }
 
 // LatestSnapshot returns the snapshot that was written or fetched last. It may
 // lie beyond the log, if a crash came before the log was reset to it.
-func (d *Disk) LatestSnapshot() (Snapshot, bool) {
-	d.shelf.mu.Lock()
-	defer d.shelf.mu.Unlock()
-	if d.shelf.latest == nil {
+func (d *Disk) LatestSnapshot() (Snapshot, bool) { return d.shelf.newest() }
+
+func (s *shelf) newest() (Snapshot, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.latest == nil {
 		return Snapshot{}, false
 	}
-	return d.shelf.latest.Snapshot, true
+	return s.latest.Snapshot, true
 }
 
 // ReadSnapshot returns the state in the latest snapshot, which must be s. Each

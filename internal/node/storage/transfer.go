@@ -42,10 +42,12 @@ var (
 
 // ServeSnapshot sends the latest snapshot to a peer's FetchSnapshot, at the disk's
 // pace. If the file proves damaged, it is discarded and the error wraps ErrDamaged.
-func (d *Disk) ServeSnapshot(stream io.ReadWriter) error {
-	defer closeAtEnd(d.shelf.ctx, stream)()
+func (d *Disk) ServeSnapshot(stream io.ReadWriter) error { return d.serve(d.shelf, stream) }
+
+func (d *Disk) serve(s *shelf, stream io.ReadWriter) error {
+	defer closeAtEnd(s.ctx, stream)()
 	peer := &patientStream{stream, stallLimit}
-	file, err := d.shelf.borrow()
+	file, err := s.borrow()
 	if err != nil {
 		writeMessage(peer, offer{})
 		return err
@@ -64,7 +66,7 @@ func (d *Disk) ServeSnapshot(stream io.ReadWriter) error {
 	}
 	err = d.send(peer, file, chain{want.Offset, want.Sum})
 	if errors.Is(err, ErrDamaged) {
-		return d.scrub(file, err)
+		return d.scrub(s, file, err)
 	}
 	return err
 }
@@ -88,10 +90,10 @@ func (d *Disk) send(peer io.Writer, file *loan, from chain) error {
 
 // scrub checks a file from its start before it is discarded: a peer that named a
 // false place to resume from must not cost us a sound snapshot.
-func (d *Disk) scrub(file *loan, suspicion error) error {
+func (d *Disk) scrub(s *shelf, file *loan, suspicion error) error {
 	err := d.send(io.Discard, file, chain{})
 	if errors.Is(err, ErrDamaged) {
-		return errors.Join(err, d.DiscardSnapshot(file.image.Snapshot))
+		return errors.Join(err, s.discard(file.image.Snapshot))
 	}
 	return cmp.Or(err, fmt.Errorf("the peer cannot resume from where it asked (%v)", suspicion))
 }
@@ -102,13 +104,18 @@ func (d *Disk) scrub(file *loan, suspicion error) error {
 // and wraps ErrNoSnapshot if the peer has none. The end of ctx closes the stream.
 // If ctx has a deadline, it gives up as soon as its pace shows that it would miss that.
 func (d *Disk) FetchSnapshot(ctx context.Context, stream io.ReadWriter) (Snapshot, error) {
-	ctx, leave, err := d.shelf.enter(ctx)
+	return d.shelf.fetchFrom(ctx, stream, 0)
+}
+
+// fetchFrom takes only the state of the given order, unless that is 0.
+func (s *shelf) fetchFrom(ctx context.Context, stream io.ReadWriter, order uint64) (Snapshot, error) {
+	ctx, leave, err := s.enter(ctx)
 	if err != nil {
 		return Snapshot{}, err
 	}
 	defer leave()
 	defer closeAtEnd(ctx, stream)()
-	snapshot, err := d.shelf.fetch(ctx, &patientStream{stream, stallLimit})
+	snapshot, err := s.fetch(ctx, &patientStream{stream, stallLimit}, order)
 	if errors.Is(err, ErrDamaged) {
 		err = fmt.Errorf("the transfer broke off (%s)", strings.TrimPrefix(err.Error(), ErrDamaged.Error()+": "))
 	}
@@ -118,12 +125,12 @@ func (d *Disk) FetchSnapshot(ctx context.Context, stream io.ReadWriter) (Snapsho
 	return snapshot, nil
 }
 
-func (s *shelf) fetch(ctx context.Context, peer io.ReadWriter) (Snapshot, error) {
+func (s *shelf) fetch(ctx context.Context, peer io.ReadWriter, order uint64) (Snapshot, error) {
 	var offered offer
 	if err := readMessage(peer, &offered); err != nil {
 		return Snapshot{}, err
 	}
-	if offered.Snapshot == nil {
+	if offered.Snapshot == nil || order != 0 && offered.Snapshot.Meta.Order != order {
 		return Snapshot{}, ErrNoSnapshot
 	}
 	snapshot := *offered.Snapshot
@@ -151,7 +158,11 @@ func (s *shelf) fetch(ctx context.Context, peer io.ReadWriter) (Snapshot, error)
 	if err != nil {
 		return Snapshot{}, err
 	}
-	if found, err := s.describe(partial); err != nil || found != snapshot {
+	found, err := s.describe(partial)
+	if order == 0 {
+		snapshot.Meta.Order = found.Meta.Order // a release before 1.2.0 leaves it out of its offer
+	}
+	if err != nil || found != snapshot {
 		s.shred(s.dir, partial)
 		return Snapshot{}, cmp.Or(err, errors.New("the peer sent another file than it offered"))
 	}

@@ -87,4 +87,6 @@ type SnapshotMeta struct {
 	// Unconverted counts the records that a migration has yet to convert. Its
 	// cursor is in the state itself.
 	Unconverted uint64 `json:"unconverted"`
+	// Order is the number of the operator's order that chose this state, if one did.
+	Order uint64 `json:"order,omitempty"`
 }

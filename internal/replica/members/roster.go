@@ -55,12 +55,22 @@ type Report struct {
 
 	MayNotLead consensus.Set `json:",omitempty"` // the members that it would not follow. Releases before 1.2.0 leave it out
 
+	Choice *Choice `json:",omitempty"` // releases before 1.2.0 leave it out
+
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.
 	RoundTrips []time.Duration
 	// Sent is the sender's clock, and Echo the receiver's last Sent plus the
 	// time for which the sender held it. It is 0 unless that came from the receiver's present boot.
 	Sent, Echo time.Duration
 	Held       time.Duration `json:",omitempty"` // that part of Echo. Releases before 1.2.0 leave it out
+}
+
+// Choice is the sender's part in a resolve, whose orders have random numbers. See state.Choice.
+type Choice struct {
+	Heeds   uint64   `json:",omitempty"` // an order
+	Holds   uint64   `json:",omitempty"` // the order whose state lies beside its snapshot
+	Adopted uint64   `json:",omitempty"` // the order whose state is its snapshot
+	Boots   []uint64 `json:",omitempty"` // those that the order names, if the sender is the chosen voter
 }
 
 // Answering reports whether the sender takes commands, or has some left to answer.
@@ -80,6 +90,9 @@ type Peer struct {
 	reportedBy uint64           // its boot
 	roundTrips [2]time.Duration // this spell's shortest, and the last one's
 }
+
+// Boot returns the one that made the report.
+func (p *Peer) Boot() uint64 { return p.reportedBy }
 
 // RoundTrip returns the time that a packet takes to the peer and back.
 func (p *Peer) RoundTrip() time.Duration {
@@ -150,6 +163,15 @@ func (r *Roster) Name(member int) string {
 	}
 	return r.file.Voter(member).Name
 }
+
+// Member returns one that has reported.
+func (r *Roster) Member(member int) cluster.Replica { return r.file.Voter(member) }
+
+// Self returns this replica's number.
+func (r *Roster) Self() int { return r.self }
+
+// Boot returns the one by which the others know this replica.
+func (r *Roster) Boot() uint64 { return r.boot }
 
 // Own returns the last report that this voter sent.
 func (r *Roster) Own() *Report { return &r.own }
@@ -478,8 +500,11 @@ func (r *Roster) Follow(h consensus.History) {
 }
 
 // forgetProgress is for a voter of another history. Its indexes are not ours, so
-// there is no catching up with it, and no copying its snapshot.
+// there is no catching up with it, no copying its snapshot, and no telling whether a chosen state would contradict it.
 func (p *Peer) forgetProgress() {
 	p.Report.Index, p.Report.Released, p.Report.Offered, p.Report.Snapshot = 0, 0, 0, 0
+	if p.Report.Choice != nil && !p.Report.Chosen {
+		p.Report.Choice = &Choice{}
+	}
 	p.Base, p.Checkpoints = 0, [2]machine.Checkpoint{}
 }

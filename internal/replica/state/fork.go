@@ -38,10 +38,6 @@ type Forks struct {
 
 	stalledAt uint64 // the released batch, while others dispute what follows
 	stalled   int    // ticks
-
-	// An operator has chosen this replica's results, where no majority agrees.
-	chosen     bool
-	chosenFrom uint64 // the batch that the snapshot for the others must reach
 }
 
 // Seen counts this boot's own forks.
@@ -49,9 +45,6 @@ func (f *Forks) Seen() uint64 { return f.seen }
 
 // Alarm tells of the last one, for some minutes after it was repaired.
 func (f *Forks) Alarm() string { return f.alarm }
-
-// Chosen reports whether an operator chose this replica's results, and the others have yet to follow.
-func (f *Forks) Chosen() bool { return f.chosen }
 
 // Stalled reports whether disputes have long kept anything from being released.
 func (f *Forks) Stalled() bool { return f.stalled > stalledTicks }
@@ -61,7 +54,7 @@ func (f *Forks) Stranded() bool { return f.pastFork != 0 }
 
 // Split reports whether a fork keeps this replica from going on by itself.
 func (f *Forks) Split() bool {
-	return f.Stranded() || f.Stalled() || f.keeper.phase == Halted && f.strikes >= mostStrikes
+	return f.Stranded() || f.Stalled() || f.keeper.Choice.Abstains() || f.keeper.phase == Halted && f.strikes >= mostStrikes
 }
 
 // CanResolve says why this voter's results may not be made the cluster's, if they may not.
@@ -86,25 +79,9 @@ func (f *Forks) CanResolve(logWorks bool) error {
 	return nil
 }
 
-// Resolve makes this voter's results the cluster's, where no majority agrees. It writes a snapshot that the others then copy.
-func (f *Forks) Resolve() {
-	f.cfg.Loop.Log.Warn("an operator chose this replica's results")
-	if k := f.keeper; k.phase == Halted {
-		k.phase, k.halt = Empty, ""
-	}
-	f.pastFork, f.chosen, f.chosenFrom = 0, true, f.cfg.Log.Commit()
-}
-
-// owesSnapshot reports whether this replica was chosen, has yet to write the
-// snapshot for the others, and could do so at the given batch. An earlier one
-// may not have met the seal that would prove it wrong.
-func (f *Forks) owesSnapshot(index uint64) bool {
-	return f.chosen && f.keeper.Snapshots.onDisk.Index < f.chosenFrom && index >= f.chosenFrom
-}
-
 // CheckDisputes gives in to a majority that contradicts us.
 func (f *Forks) CheckDisputes() {
-	if !f.keeper.Live() || f.chosen {
+	if !f.keeper.Live() || f.keeper.Choice.Chosen() {
 		return
 	}
 	if voters, index := f.cfg.Applier.Tally().Dispute(); voters >= f.cfg.Applier.Tally().Majority() {
@@ -125,7 +102,6 @@ func (f *Forks) Confirm(b *apply.Batch) (index uint64, ok bool) {
 
 // Contradicted gives in to a seal.
 func (f *Forks) Contradicted(index uint64) {
-	f.chosen = false
 	f.strike(f.note(index, f.Inquest.newEvidence("a majority had got other results")))
 }
 
@@ -134,7 +110,6 @@ func (f *Forks) Contradicted(index uint64) {
 func (f *Forks) unreadable(index uint64, halt *machine.Halt) {
 	e := f.Inquest.newEvidence(fmt.Sprintf("at index %d, %v", halt.Index, halt.Cause))
 	e.ExecutedThrough = halt.Index - 1
-	f.chosen = false
 	f.strike(f.note(index, e))
 }
 
@@ -144,15 +119,10 @@ func (f *Forks) Tick(serving bool) {
 		f.strikes, f.alarm = 0, ""
 	}
 	f.Inquest.pursue()
-	switch s := f.keeper.Snapshots; {
-	case !f.keeper.Live():
-		f.stalled = 0
-	case f.chosen:
-		f.chosen = f.cfg.Applier.Base().Index < f.chosenFrom
-		pending := s.copying || s.held != nil && f.owesSnapshot(s.held.Index)
-		s.due = s.due || f.owesSnapshot(f.cfg.Applier.Head().Index) && !pending
-	default:
+	if f.keeper.Choice.tick(serving); f.keeper.Live() && !f.keeper.Choice.Chosen() {
 		f.watchStall()
+	} else {
+		f.stalled = 0
 	}
 }
 
@@ -204,6 +174,7 @@ func (f *Forks) raiseAlarm(what string) string {
 }
 
 func (f *Forks) strike(what string) {
+	f.keeper.Choice.withdraw(what)
 	if f.strikes++; f.strikes < mostStrikes {
 		f.keeper.abandon(Empty)
 		return

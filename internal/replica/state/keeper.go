@@ -37,7 +37,7 @@ const (
 	Halted                // it will execute no more, but goes on saving the log and voting
 )
 
-// Disk holds at most one snapshot.
+// Disk holds at most one snapshot, and beside it at most one state that an operator has chosen.
 type Disk interface {
 	// Snapshot returns zero if there is none.
 	Snapshot() consensus.SnapshotMeta
@@ -50,6 +50,14 @@ type Disk interface {
 	DiscardSnapshot() error
 	// SnapshotOwed reports whether the last snapshot was put off, and there is now room for one.
 	SnapshotOwed() bool
+
+	// Chosen returns zero if there is none. Writing or fetching one replaces the last.
+	Chosen() consensus.SnapshotMeta
+	WriteChosen(consensus.SnapshotMeta, io.WriterTo) error
+	FetchChosen(from cluster.Replica, order uint64) error
+	// AdoptChosen makes it the snapshot, atomically.
+	AdoptChosen() error
+	DiscardChosen() error
 
 	// SaveEvidence keeps the record of a fork, and says where.
 	SaveEvidence(Evidence) (path string, err error)
@@ -74,6 +82,8 @@ type Others interface {
 	Source(needed uint64, failures int) (from cluster.Replica, snapshot uint64)
 	// Consult asks a replica that has released the given command.
 	Consult(released uint64, q Inquiry)
+	// Majority reports whether some members include a majority of every set of voters that may be in force.
+	Majority(consensus.Set) bool
 }
 
 // Sizes are the amounts that follow from the machine's size, or that a simulation scales down.
@@ -123,6 +133,7 @@ type Keeper struct {
 
 	Snapshots *Snapshots
 	Forks     *Forks
+	Choice    *Choice
 	Trimmer   *Trimmer
 }
 
@@ -131,6 +142,7 @@ func NewKeeper(cfg Config) *Keeper {
 	k := &Keeper{cfg: cfg}
 	k.Snapshots = &Snapshots{cfg: &k.cfg, keeper: k}
 	k.Forks = &Forks{cfg: &k.cfg, keeper: k, Inquest: Inquest{cfg: &k.cfg, keeper: k}}
+	k.Choice = &Choice{cfg: &k.cfg, keeper: k}
 	k.Trimmer = &Trimmer{cfg: &k.cfg, keeper: k}
 	k.Snapshots.note()
 	return k
@@ -165,6 +177,7 @@ func (k *Keeper) Withholds() bool {
 // Halt ends execution for good.
 func (k *Keeper) Halt(reason string) {
 	k.halt = reason
+	k.Choice.withdraw("it has halted")
 	k.cfg.Loop.Log.Error("halted", "reason", reason)
 	k.abandon(Halted)
 }
@@ -211,6 +224,9 @@ func (k *Keeper) Obtain() {
 	}
 	if !k.Live() {
 		k.cfg.Applier.Free()
+	}
+	if k.Choice.advance(); k.Snapshots.copying {
+		return
 	}
 	needed := k.cfg.Others.SnapshotWanted()
 	if k.phase == Empty {

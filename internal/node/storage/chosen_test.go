@@ -1,0 +1,52 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestAChosenStateIsNoSnapshotUntilItIsAdopted(t *testing.T) {
+	source, fs := openTiny(t, vfs.NewMem()), vfs.NewCrashableMem()
+	defer source.Close()
+	meta, data := state(9, 1000)
+	meta.Order = 7
+	check(t, source.WriteChosen(t.Context(), meta, bytes.NewReader(data)))
+	d := openTiny(t, fs)
+	old, oldData := writeState(t, d, 5, 100)
+	fetch := func(order uint64) error {
+		near, far := net.Pipe()
+		served := make(chan error)
+		go func() { served <- source.ServeChosen(far) }()
+		defer func() { near.Close(); <-served }()
+		return d.FetchChosen(t.Context(), near, order)
+	}
+	cutPower := func() {
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		check(t, d.Close())
+		d = openTiny(t, fs)
+	}
+	if err := fetch(8); !errors.Is(err, ErrNoSnapshot) || d.Chosen() != (Snapshot{}) {
+		t.Fatalf("took the state of another order: %v", err)
+	}
+
+	check(t, fetch(7))
+	check(t, d.DiscardChosen(t.Context()))
+	check(t, fetch(7))
+	cutPower()
+	if mustBeLatest(t, d, old, oldData); d.Chosen() != source.Chosen() {
+		t.Fatalf("holds %+v", d.Chosen())
+	}
+
+	check(t, d.AdoptChosen(t.Context()))
+	for range 2 {
+		if mustBeLatest(t, d, source.Chosen(), data); d.Chosen() != (Snapshot{}) || len(files(t, fs, snapshotsDir)) != 1 {
+			t.Fatalf("kept %+v and %v", d.Chosen(), files(t, fs, snapshotsDir))
+		}
+		cutPower()
+	}
+	check(t, d.Close())
+}
