@@ -173,6 +173,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [After an override that lost archived writes, the exporter cannot fill in the kept ones](bug-kafka-cannot-catch-up-after-a-lossy-override.md)
 - [The exporter sent a result that a `resolve` had replaced](bug-kafka-sends-a-result-that-resolve-replaced.md)
 - [An archive's feed gave a replaced result under the new history's name](bug-archive-feed-names-a-replaced-result.md)
+- [An idle archiver's old seal passed for a new history's](bug-old-seal-passes-for-a-new-historys.md)
 - [A joint report takes the cover of one that it has overtaken](bug-joint-report-takes-an-overtaken-reports-cover.md)
 - [One service's report releases the earlier gateway's grant to several](bug-one-service-releases-a-joint-old-grant.md)
 - [A report of nothing leaves the other gateway's grant reserved](bug-idle-report-leaves-a-stale-grant.md)

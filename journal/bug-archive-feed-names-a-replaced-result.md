@@ -16,4 +16,4 @@ That replay begins at the last snapshot that follows from the stretch and preced
 Until the archiver has once caught up with the new history, `feed` is refused, and the exporter waits.
 
 **Attack.** An independent tester vouched between spells of steady load, with the archiver left running. `feed --archive` gave every write under the new name, also beside `--keep 8s` where the archive reached back, and without that flag the exporter delivered all 6,124. The two `across-an-override` scripts passed eight times each, six of them under random pauses.
-No wrong result got out. One lead comes from reading, and the tries to bring it about failed: an idle archiver keeps the old history's seal in its empty draft. If it then saves that draft in the new history before it has caught up, the old seal passes for the new history's.
+No wrong result got out. One lead comes from reading, and the tries to bring it about failed: an idle archiver keeps the old history's seal in its empty draft. If it then saves that draft in the new history before it has caught up, the old seal passes for the new history's. [That is fixed](bug-old-seal-passes-for-a-new-historys.md).

@@ -215,8 +215,8 @@ func (a *Archive) ConfirmLater(ctx context.Context, after uint64, history string
 		if err == nil {
 			_, err = state.run(next, node.End, nil)
 		}
-		// A batch's own seal may be an earlier history's.
-		if err != nil || next.History == history && next.Seal.Index != 0 {
+		// A batch's own seal may be an earlier history's. So may one before the segment's end, if release 1.1.0 wrote that.
+		if err != nil || next.History == history && next.Seal.Index != 0 && next.Seal.Index == next.end().Index {
 			return err == nil, err
 		}
 	}

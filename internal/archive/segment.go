@@ -83,6 +83,13 @@ func (s *segment) next() *segment {
 	}}
 }
 
+// enter names a draft's history. A seal from another says nothing of this one's results, which a resolve may have changed.
+func (s *segment) enter(history string) {
+	if s.History != history {
+		s.History, s.Seal = history, wire.Seal{}
+	}
+}
+
 func (s *segment) encode() []byte {
 	data, _ := json.Marshal(s.header) // plain data cannot fail
 	data = append(data, '\n')

@@ -231,7 +231,8 @@ func (s *shipper) read(ctx context.Context) error {
 	case log.Base > d.end().Index:
 		return s.skip(from, log)
 	}
-	s.patience, s.missed, d.History = 0, time.Time{}, log.History
+	s.patience, s.missed = 0, time.Time{}
+	d.enter(log.History)
 	for _, b := range log.Batches {
 		if err := s.parsed.Parse(b.Data); err != nil {
 			return refusal{fmt.Errorf("%w: archive with the rulebook that the replicas run", err)}
@@ -293,7 +294,8 @@ func (s *shipper) skip(from string, log client.ReleasedLog) error {
 			return err
 		}
 	}
-	d.After, d.AfterIndex, d.Index, d.History = consensus.Position(log.Snapshot), log.SnapshotIndex, log.SnapshotIndex, log.History
+	d.After, d.AfterIndex, d.Index = consensus.Position(log.Snapshot), log.SnapshotIndex, log.SnapshotIndex
+	d.enter(log.History)
 	d.Mark = markAt(log, d.After)
 	return nil
 }

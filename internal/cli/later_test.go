@@ -125,3 +125,16 @@ func TestALaterHistoryNamesOnlyResultsThatItHasSealed(t *testing.T) {
 		undo()
 	}
 }
+
+// Release 1.1.0 keeps the seal that it had while idle, and saves it before the new history's first batches.
+func TestASealFromBeforeASegmentsEndConfirmsNoLaterHistory(t *testing.T) {
+	place, index := archiveAWrite(t)
+	goOnInto(t, place, func(s *wire.Seal) { s.Index = 1 })
+	opened, err := openArchive(t.Context(), place)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if confirmed, err := opened.ConfirmLater(t.Context(), index-1, "new"); confirmed {
+		t.Errorf("the results were confirmed: %v", err)
+	}
+}
