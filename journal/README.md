@@ -207,6 +207,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A raise passed over an archiver that the voters had only heard of](bug-raise-ignores-an-archive-known-by-hearsay.md)
 - [An idle archiver chained on to a segment that had been replaced](bug-second-archiver-breaks-the-chain-after-a-rewrite.md)
 - [A running archiver stopped at a damaged last segment](bug-damaged-last-segment-stops-a-running-archiver.md)
+- [A running archiver was silent about a damaged last segment](bug-archiver-is-silent-about-a-damaged-last-segment.md)
 - [A salvaged feed began after the archive had ended](bug-salvage-feed-leaves-a-hole-after-the-archive.md)
 - [`salvage` dropped answered writes that its archive held](bug-salvage-ignores-a-longer-archive.md)
 - [`salvage` left out places that held more](bug-salvage-hides-places-that-hold-more.md)

@@ -12,4 +12,4 @@
 
 **Attack.** The finder's script passes on real processes, as does that of the replaced segment.
 Another flipped, emptied, shortened, deleted and overwrote the last segment under a real archiver. It went on each time, the newest state could be exported rightly once a later snapshot was saved, and `verify` named each spoilt segment.
-But a running archiver raised no alarm for the first three, although it had read them, and no restore can pass such a segment until the next snapshot.
+But a running archiver raised no alarm for the first three, although it had read them, and no restore can pass such a segment until the next snapshot. [That is fixed](bug-archiver-is-silent-about-a-damaged-last-segment.md).

@@ -52,7 +52,8 @@ type archiver struct {
 	archive  *Archive // nil until it has been claimed
 	saved    progress
 	troubles [2]error // of the shipper, and of the keeper
-	flaw     string   // the latest that the keeper has met. It stays an alarm until a restart
+	flaw     string   // the latest that either has met. It stays an alarm until a restart
+	spoilt   uint64   // the last segment in which the shipper has met one, or 0
 	caughtUp bool
 	// A snapshot and the log after it are known to lead to reached. They must lead to
 	// the segment owed, which is that with which the shipper caught up, or a later one that follows a gap.

@@ -307,10 +307,13 @@ func (s *shipper) save(ctx context.Context) error {
 	archive, _ := s.head()
 	err := archive.stillThere(ctx)
 	if err == nil && s.tail.sum != "" && time.Since(s.tailAt) >= staleAfter {
-		// One that cannot be read is still followed, since a later snapshot leads past it.
-		if there, err := archive.segment(ctx, s.tail.Number); isMissing(err) || err == nil && there.sum != s.tail.sum {
+		switch there, err := archive.segment(ctx, s.tail.Number); {
+		case isMissing(err) || err == nil && there.sum != s.tail.sum:
 			s.tail = nil
 			return nil
+		case isFlaw(err): // It is still followed, since a later snapshot leads past it.
+			s.Log.Error("the archive has a flaw, and will go on from a new snapshot", "flaw", err)
+			s.update(func() { s.spoilt, s.flaw = s.tail.Number, lasting(err) })
 		}
 	}
 	if err == nil {
