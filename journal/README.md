@@ -179,6 +179,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A report of nothing leaves the other gateway's grant reserved](bug-idle-report-leaves-a-stale-grant.md)
 - [A founder that missed a removal renames the history](bug-removed-voter-makes-a-founder-rename.md)
 - [An exporter that was behind at a restore skipped confirmed writes](bug-kafka-skips-its-backlog-after-a-restore.md)
+- [`rulebook kafka` took a failure of the store for another cluster's archive](bug-kafka-takes-a-store-error-for-another-cluster.md)
 - [After a topic gained partitions, consumers dropped unread charges](bug-kafka-added-partitions-drop-charges.md)
 - [`feed --archive --until now` ended wherever a stalled archive did](bug-archive-feed-ignores-until-now.md)
 - [`salvage` named too late an index for what may be lost](bug-salvage-understates-the-loss.md)

@@ -234,7 +234,7 @@ func (a *archivedFeed) keptBy(ctx context.Context, live *client.Client, q client
 }
 
 // parting is archive.Archive.Parting, by the first replica that answers. If none does, the exporter may try again.
-// It gives 0 if the replica refuses, as it does credentials without --read archive.
+// It gives 0 to credentials without --read archive.
 func (a *archivedFeed) parting(ctx context.Context, live *client.Client, history string) (index uint64, own string, err error) {
 	opened, err := openArchive(ctx, a.place)
 	if err != nil {
@@ -242,11 +242,14 @@ func (a *archivedFeed) parting(ctx context.Context, live *client.Client, history
 	}
 	for _, ask := range askEach(ctx, live) {
 		index, own, err = opened.Parting(ctx, history, ask)
-		if refusal, ok := errors.AsType[*client.Error](err); !ok || !refusal.Retryable {
+		refusal, refused := errors.AsType[*client.Error](err)
+		if err == nil || refused && refusal.Code == api.CodeForbidden {
 			return index, own, nil
+		} else if !refused || !refusal.Retryable {
+			break
 		}
 	}
-	return 0, "", err
+	return 0, "", fmt.Errorf("looking for where the archive parts from history %s: %w", history, err)
 }
 
 func (a *archivedFeed) confirmKept(ctx context.Context, live *client.Client, q client.FeedQuery, kept uint64) error {
