@@ -211,6 +211,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A running archiver was silent about a damaged last segment](bug-archiver-is-silent-about-a-damaged-last-segment.md)
 - [A salvaged feed began after the archive had ended](bug-salvage-feed-leaves-a-hole-after-the-archive.md)
 - [`salvage` dropped answered writes that its archive held](bug-salvage-ignores-a-longer-archive.md)
+- [`salvage` stopped at a damaged segment whose commands the survivor held](bug-salvage-stops-at-a-flaw-that-it-could-pass.md)
 - [`salvage` left out places that held more](bug-salvage-hides-places-that-hold-more.md)
 - [A damaged salvaged feed was believed](bug-damaged-salvaged-feed-is-believed.md)
 - [After an override had lost the first removal, commands kept the lost list of voters](bug-status-wait-misses-a-voter-after-a-lost-removal.md)

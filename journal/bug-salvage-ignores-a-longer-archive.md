@@ -9,7 +9,7 @@ The archive no longer needs a snapshot as old as the survivor's. Without `--arch
 
 **Test.** `TestSalvageRefusesToDropWhatTheArchiveHolds`, which fails without the fix. One of its archives begins after the survivor's log ends.
 
-**Cost.** An operator whose survivor is behind runs `restore` on the archive instead. A flaw after the archive's newest snapshot counts as its end, with a warning, since no restore can pass it either. A flaw before that snapshot is not looked for.
+**Cost.** An operator whose survivor is behind runs `restore` on the archive instead. A flaw after the archive's newest snapshot counts as its end, with a warning, since no restore can pass it either, unless [the survivor leads past it](bug-salvage-stops-at-a-flaw-that-it-could-pass.md). A flaw before that snapshot is not looked for.
 
 **Attack.** An independent tester tried it on real processes, and no salvage held less than a restore of the archive that it was given. Fourteen ran under load, on a voter or an observer, with the archive ahead, level or behind, and its archiver pruning or paused. Others had an unfinal tail that was or was not replaced, four cases of override, and damaged or missing segments. Each restore that a refusal advised succeeded.
 The tester found two gaps. With `--archive`, it named no other archive, and so dropped the answers in a second one without a word of it. And the refusal advised the restore even if another survivor held more than the archive: one that had lost its log, or that `--from` had passed over. S3, a migration and a `resolve` were not tried.
