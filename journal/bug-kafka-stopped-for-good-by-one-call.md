@@ -11,7 +11,6 @@
 **Test.** `kafka-large-write.txtar` failed without the fix. It now sends 20,001 services and not 24,001, since Lanterna's services have gained a field, and the longer list no longer fits in the rules' memory. Its line has 1,040,334 bytes, which is more than before. `TestAWriteOfAnySizeIsDelivered` checks what the record holds.
 The first reproduction now needs the shorter list, and passes with only that change.
 
-**Cost.** A consumer must fetch the omitted part from the feed. That falls short of delivering every write, so `TestAWriteOfAnySizeIsDeliveredWhole` is expected to fail.
-No one record can hold such a write under the brokers' usual limit, and parts of one would break every consumer that reads a record as a write.
+**Cost.** A consumer had to fetch the omitted part from the feed, until [it was sent in pieces](bug-kafka-shortens-a-large-write.md).
 
 **Attack.** An independent reviewer read the shortening of lines, and checked that the test's smaller call is still over the Kafka client's limit. Nothing was found but the lost bound on memory, which [the bug of overtaking](bug-kafka-later-writes-overtake-refused-ones.md) records.

@@ -1031,3 +1031,8 @@ At level 3, both now require a refusal while the migration is paused, and a sche
 The opening of a story is now a function of its own, for `TestResolves`. The planted bugs `no-repeat`, `no-new-snapshot` and `snapshot-before-the-seal` follow the code that has moved.
 `resolve-overtaken-is-copied.txt` is unchanged, but now passes without the rescuing snapshot. The new `rescue-after-wrong-replays.txt` and the planted bug `no-rescue` guard that instead.
 **Review:** none yet.
+
+## Kafka's tests of large writes allow for pieces
+
+`TestAWriteOfAnySizeIsDeliveredWhole` asked for the whole write in one record's value, which the brokers' limit rules out. It now joins [the pieces](bug-kafka-shortens-a-large-write.md), and compares every byte of three large writes, where it counted the keys of one.
+`TestAWriteOfAnySizeIsDelivered` first drops records whose key, value, `id` and `order` repeat the one before. Their helper reads the topic to its end, and not one record for each write.

@@ -59,7 +59,7 @@ Only these rows differ from [the table below](#the-verdicts-after-the-fixes-of-d
 | 57 | **Open,** now also by `TestEveryFailureOfASequenceCountsAgainstAProbation` |
 | 59 | **Open,** now at level 3 too: `TestAScheduleWaitsForNoVote`, `TestAScheduleWaitsForNoMigration` |
 | 71, 86 | **Newly open:** `resolve-overtaken-looks-final.txt`, `resolve-overtaken-is-served.txt`. The second also breaks 8 and 30, now at level 3 too |
-| 79 | **Open,** now also by `TestAWriteOfAnySizeIsDeliveredWhole` and `TestKeptResultsAreConfirmedOnceTheLogIsTrimmed` |
+| 79 | **Open,** now also by `TestAWriteOfAnySizeIsDeliveredWhole` ([since fixed](bug-kafka-shortens-a-large-write.md)) and `TestKeptResultsAreConfirmedOnceTheLogIsTrimmed` |
 | 82 | Held, for revocations too: Z22 |
 
 ## The check at 04cf7de

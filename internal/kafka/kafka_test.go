@@ -3,32 +3,36 @@ package kafka
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"iter"
 	"log/slog"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/schema"
 )
 
 // export runs an exporter for each part in turn, and returns what the topic then holds.
-func export(t *testing.T, parts ...client.FeedPart) (records []*kgo.Record) {
-	brokers, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(1, "charges"))
+func export(t *testing.T, parts ...client.FeedPart) []*kgo.Record { return exportTo(t, 1, parts...) }
+
+func exportTo(t *testing.T, partitions int32, parts ...client.FeedPart) (records []*kgo.Record) {
+	brokers, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(partitions, "charges"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer brokers.Close()
-	seeds, want := kgo.SeedBrokers(brokers.ListenAddrs()...), 0
+	seeds := kgo.SeedBrokers(brokers.ListenAddrs()...)
 	for _, part := range parts {
 		e := Exporter{
 			Options: []kgo.Opt{seeds}, Topic: "charges", Reset: true, Log: slog.New(slog.DiscardHandler), OnDelivered: func(*client.FeedPart, time.Duration) {},
@@ -39,14 +43,17 @@ func export(t *testing.T, parts ...client.FeedPart) (records []*kgo.Record) {
 		if err := e.Run(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		want += len(part.Writes)
 	}
 	consumer, err := kgo.NewClient(seeds, kgo.ConsumeTopics("charges"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer consumer.Close()
-	for len(records) < want {
+	ends, err := kadm.NewClient(consumer).ListEndOffsets(t.Context(), "charges")
+	must(t, err)
+	var want int64
+	ends.Each(func(end kadm.ListedOffset) { want += end.Offset })
+	for int64(len(records)) < want {
 		records = append(records, consumer.PollFetches(t.Context()).Records()...)
 	}
 	return records
@@ -82,6 +89,9 @@ func TestAWriteOfAnySizeIsDelivered(t *testing.T) {
 	longArgs.Args = feed.Value{Type: &schema.Type{Kind: schema.Struct}, Wire: bytes.Repeat([]byte{0xff}, 1<<20)}
 	manyKeys.Keys = slices.Repeat(manyKeys.Keys, 1<<18)
 	records := export(t, part("h", longArgs, manyKeys, write(3, 1)))
+	records = slices.CompactFunc(records, func(a, b *kgo.Record) bool { // A consumer that knows nothing of pieces sees only repeats.
+		return reflect.DeepEqual([]any{a.Key, a.Value, a.Headers[:2]}, []any{b.Key, b.Value, b.Headers[:2]})
+	})
 	for i, want := range []string{"1 [args]", "2 [args reply keys]", "3 []"} {
 		var w struct {
 			Index   uint64
@@ -95,15 +105,38 @@ func TestAWriteOfAnySizeIsDelivered(t *testing.T) {
 
 // Promise 79. The brokers take no record of over a megabyte, by default.
 func TestAWriteOfAnySizeIsDeliveredWhole(t *testing.T) {
-	if known.Bug(t, `the topic has 0 of its 262144 keys`) {
-		return
+	manyKeys, noKey, longValue := write(1, 1), write(2, 1), write(3, 1)
+	manyKeys.Keys = slices.Repeat(manyKeys.Keys, 1<<18)
+	noKey.Keys, noKey.Args = nil, noise(4<<20)
+	longValue.Args = noise(1 << 20)
+	for range 15_000 { // which leaves a value of nearly the greatest size
+		longValue.Keys = append(longValue.Keys, []byte(rand.Text()))
 	}
-	large := write(1, 1)
-	large.Keys = slices.Repeat(large.Keys, 1<<18)
-	var w struct{ Keys []string }
-	if err := json.Unmarshal(export(t, part("h", large))[0].Value, &w); err != nil || len(w.Keys) != len(large.Keys) {
-		t.Errorf("the topic has %d of its %d keys: %v", len(w.Keys), len(large.Keys), err)
+	writes := []feed.Write{manyKeys, noKey, longValue, write(4, 1)}
+	whole, partitions := map[string]string{}, map[string]int32{}
+	for _, r := range exportTo(t, 4, part("h", writes...)) {
+		id, piece := string(r.Headers[0].Value), r.Value
+		if len(r.Headers) == 4 {
+			piece = r.Headers[3].Value
+		}
+		if at, ok := partitions[id]; ok && at != r.Partition {
+			t.Errorf("write %s is in two partitions", id)
+		}
+		whole[id], partitions[id] = whole[id]+string(piece), r.Partition
 	}
+	for _, w := range writes {
+		if want, _ := w.AppendLine(nil, false); whole[fmt.Sprint("h:", w.Index)]+"\n" != string(want) {
+			t.Errorf("the topic has %d bytes of write %d, which has %d", len(whole[fmt.Sprint("h:", w.Index)]), w.Index, len(want)-1)
+		}
+	}
+}
+
+// noise is arguments that cannot be compressed.
+func noise(size int) feed.Value {
+	wire := make([]byte, size)
+	rand.Read(wire)
+	wire[0] = 0 // which makes them malformed, so that they are given in base64
+	return feed.Value{Type: &schema.Type{Kind: schema.Struct}, Wire: wire}
 }
 
 // Any caller can make lines of nearly a megabyte.
