@@ -9,6 +9,6 @@ The pieces of a write with no key get an empty one, which keeps them in one part
 
 **What we rejected.** A topic for the pieces, which the exporter may have no right to create, so that one call could stop it again. Relying on compression, which a caller can defeat.
 
-**Test.** `TestAWriteOfAnySizeIsDeliveredWhole` joins the pieces from four partitions, and fails without the fix. `TestAWriteOfAnySizeIsDelivered` checks that they are otherwise exact repeats.
+**Test.** `TestAWriteOfAnySizeIsDeliveredWhole` joins the pieces from four partitions, and fails without the fix. `TestAWriteOfAnySizeIsDelivered` checks that they are otherwise exact repeats. `kafka-large-write.txtar` finds the call that first showed it whole in the topic, on real processes.
 
 **Cost.** A consumer that wants the whole of such a write must join it. The short form now has at most 450,000 bytes, so a reply between that and 900,000 is only in the pieces. Such a write takes up to twice its size in the topic.

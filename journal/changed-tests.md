@@ -1036,3 +1036,4 @@ The opening of a story is now a function of its own, for `TestResolves`. The pla
 
 `TestAWriteOfAnySizeIsDeliveredWhole` asked for the whole write in one record's value, which the brokers' limit rules out. It now joins [the pieces](bug-kafka-shortens-a-large-write.md), and compares every byte of three large writes, where it counted the keys of one.
 `TestAWriteOfAnySizeIsDelivered` first drops records whose key, value, `id` and `order` repeat the one before. Their helper reads the topic to its end, and not one record for each write.
+`kafka-large-write.txtar` now also requires every line whole, and the command `delivered` joins pieces for it.

@@ -46,7 +46,7 @@ func broker(ts *testscript.TestScript, negated bool, args []string) {
 }
 
 // delivered ADDRESS TOPIC FILE waits until a topic holds every line of a file of the feed, and checks that it holds
-// nothing else. It drops repeats as docs/feed.md tells consumers to, so each partition must be in order of index.
+// nothing else. It joins pieces and drops repeats as docs/feed.md tells consumers to, so each partition must be in order of index.
 func delivered(ts *testscript.TestScript, _ bool, args []string) {
 	consumer, err := kgo.NewClient(kgo.SeedBrokers(args[0]), kgo.ConsumeTopics(args[1]))
 	ts.Check(err)
@@ -55,12 +55,23 @@ func delivered(ts *testscript.TestScript, _ bool, args []string) {
 	defer cancel()
 	want := slices.Collect(strings.Lines(ts.ReadFile(args[2])))
 	lines, highest, partitions, repeats := map[uint64]string{}, map[int32]uint64{}, map[string]int32{}, 0
+	pieces := map[int32][]byte{}
 	for len(lines) < len(want) {
 		fetched := consumer.PollFetches(ctx)
 		if ctx.Err() != nil {
 			ts.Fatalf("only %d of %d writes were delivered", len(lines), len(want))
 		}
 		for _, r := range fetched.Records() {
+			if len(r.Headers) == 4 {
+				n, of, _ := strings.Cut(string(r.Headers[2].Value), "/")
+				if n == "1" {
+					pieces[r.Partition] = nil
+				}
+				if pieces[r.Partition] = append(pieces[r.Partition], r.Headers[3].Value...); n != of {
+					continue
+				}
+				r.Value = pieces[r.Partition]
+			}
 			var w struct {
 				Index uint64
 				Keys  []string
