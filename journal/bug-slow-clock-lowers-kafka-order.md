@@ -17,10 +17,17 @@
 
 **Why the voters cannot mend it.** Of four voters, one clock is an hour behind the rest. If it is slow, their time should jump to the other three. If those are fast, it [must not](../docs/guarantees.md#four-of-the-seven-clocks-must-be-right). Nothing that they hold tells which, since they have lost the later writes.
 
-**What is left to try.** Neither was built.
+**What we tried next.** We built three more exporters, and ran each against a consumer that follows the document. Each mends the slow clock, and then wrongs that consumer, who is safe today. So none was kept.
 
-- The exporter could read the topic back after a reset, and raise only the writes that it lacks. A kept write that Kafka has deleted would then be charged twice, even by a consumer that follows the document.
-- The feed could give the era in which each write ran. That changes its protocol and the replicas' window, and does not cover a restore or rival overrides.
+3. One read the topic back from the time of its first write, and raised only the writes that it lacked, above their key's highest. It raised nothing anew where Kafka might have deleted records. It passed this bug's test, and all the others of its package.
+   But `order` then depends on what Kafka still held when an exporter looked. With records deleted between the starts of two exporters, one raised a write and the other did not, and the consumer took it twice. With them deleted before a restart, a later write came below a raised one, and was dropped.
+4. One put the era in which each write ran before its time. Eras do not always rise: a restore begins at 0 again, and a rival override may draw a lower one. In both cases new writes were dropped, though every clock was right.
+5. One put the era's rank there instead, in the order in which the topic had met the eras, and kept that list in the cursor. It passed all the cases above. It failed where a write came first with no era, as from a replica of 1.1.0, and then again with one: the consumer took it twice.
+
+For the last two, only the exporter was built, and the tests supplied the eras.
+
+**What is left to try.** The fifth, with every source giving each write's cluster and era, and an exporter that refuses one that does not. That changes the feed's protocol, the replicas' window and its saved file, the archive's replay and a salvage's feed.
+It can hold only from format level 3, and two exporters must agree on the list across the raise. None of that was built.
 
 **Test.** `TestOrderRisesAcrossAnOverrideWithASlowClock`, which is expected to fail.
 
