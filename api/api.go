@@ -7,6 +7,7 @@ package api
 
 import (
 	"crypto/sha256"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -68,6 +69,9 @@ func KeyID(key string) [16]byte {
 	sum := sha256.Sum256([]byte(key))
 	return [16]byte(sum[:])
 }
+
+// Padded reports whether a key has a space or a tab at either end. HTTP/1.1 drops those, so such a key would have two ids.
+func Padded(key string) bool { return strings.Trim(key, " \t") != key }
 
 // Plain returns the version as it appears in JSON.
 func (v *Version) Plain() protocol.Version {

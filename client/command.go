@@ -25,7 +25,8 @@ func NewID() (id ID) {
 }
 
 // KeyID returns the id that a key of your own stands for, such as an order's number.
-// It is the same id that the key has as an Idempotency-Key over HTTP. Replicas refuse that of an empty key.
+// It is the same id that the key has as an Idempotency-Key over HTTP, where a key cannot begin or end with white space.
+// Replicas refuse that of an empty key.
 func KeyID(key string) ID { return api.KeyID(key) }
 
 func (id ID) String() string { return hex.EncodeToString(id[:]) }

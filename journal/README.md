@@ -107,6 +107,11 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Every panic and fixed limit in the log's way](panics-and-limits.md)
 - [Checking the promises from outside](promise-check.md)
 - [What the fixes of 1.2.0 cost](what-the-fixes-cost.md)
+- [`kafka --after now` skipped the writes that were made while it waited for the brokers](bug-kafka-now-moves-while-it-waits.md)
+- [One replica's `gone` ended the exporter, although others had the writes](bug-gone-while-a-replica-is-away.md)
+- [A key with a space at its end ran twice](bug-padded-key-runs-twice.md)
+- [Below level 3, a repair that was run twice defeated its probation](bug-repeated-repair-defeats-rollback.md)
+- [A blank replica's level passed for the cluster's](bug-blank-replica-speaks-for-the-cluster.md)
 - [The command line made one name or key of two that were not UTF-8](bug-command-line-merges-names-and-keys.md)
 - [An archiver left a gap although most voters had kept the log for it](bug-archiver-makes-a-needless-gap.md)
 - [A restore to before a version activated that version](bug-before-version-activates-the-version.md)

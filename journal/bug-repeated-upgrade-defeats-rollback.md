@@ -13,4 +13,4 @@ Below level 3 the result must stay, so the client port refuses to activate a mod
 
 **Cost.** A result changes at level 3. Below it, an operator can no longer repeat an upgrade to get a new probation.
 
-**Attack.** An independent reviewer ran histories with a repeated upgrade and a failing probation, raised at different points, and found no fork, and no difference from release 1.1.0 at levels 1 and 2. By reading only: below level 3, a repair with the active module is still such a repeat.
+**Attack.** An independent reviewer ran histories with a repeated upgrade and a failing probation, raised at different points, and found no fork, and no difference from release 1.1.0 at levels 1 and 2. By reading only: below level 3, a repair with the active module was still such a repeat. That [is now fixed](bug-repeated-repair-defeats-rollback.md).

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -31,6 +32,9 @@ type givenKey string
 func (k *givenKey) UnmarshalText(text []byte) error {
 	if *k = givenKey(text); *k == "" {
 		return errors.New("it is empty: give one, or leave the flag out")
+	}
+	if api.Padded(string(text)) {
+		return errors.New("it begins or ends with white space, which HTTP would drop: leave that out")
 	}
 	return nil
 }

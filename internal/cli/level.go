@@ -40,7 +40,8 @@ func (*levelCommand) Help() string {
 
 type levelReport struct {
 	Level    int            `json:"level"`
-	Index    uint64         `json:"index,omitempty"` // of the raise
+	Unsure   bool           `json:"unsure,omitempty"` // no replica serves, so Level is only the highest that any knows of
+	Index    uint64         `json:"index,omitempty"`  // of the raise
 	Replicas []levelSupport `json:"replicas"`
 }
 
@@ -71,11 +72,12 @@ func (c *levelCommand) Run(ctx context.Context, out *output) error {
 		report.Replicas = append(report.Replicas, support)
 	}
 	report.Level = cmp.Or(served, report.Level) // the others may hold a raise that an override has lost
+	report.Unsure = served == 0
 	if c.Raise != 0 && int(c.Raise) != served {
 		if report.Index, err = c.raise(ctx, report.Level); err != nil {
 			return err
 		}
-		report.Level = int(c.Raise)
+		report.Level, report.Unsure = int(c.Raise), false
 		out.say("Raised at index %s.", count(report.Index))
 	}
 	return out.result(report, report.show)
@@ -97,7 +99,12 @@ func (c *levelCommand) raise(ctx context.Context, from int) (index uint64, err e
 }
 
 func (r levelReport) show(w io.Writer) {
-	fmt.Fprintf(w, "The cluster is at format level %d.\n\nREPLICA\tRELEASE\tSUPPORTS\n", r.Level)
+	if r.Unsure {
+		fmt.Fprintf(w, "No replica serves, so the cluster's format level is not known. The highest that those below know of is %d.\n", r.Level)
+	} else {
+		fmt.Fprintf(w, "The cluster is at format level %d.\n", r.Level)
+	}
+	fmt.Fprint(w, "\nREPLICA\tRELEASE\tSUPPORTS\n")
 	for _, s := range r.Replicas {
 		if s.Levels == nil {
 			fmt.Fprintf(w, "%s\t-\tunknown, since it does not answer\n", s.Name)

@@ -154,6 +154,9 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 // readKey gives a command the id, lifetime and deadline that its request's headers ask for.
 func readKey(command *api.Command, header func(name string) (value string, sent bool)) *api.Refusal {
 	if key, sent := header("idempotency-key"); sent {
+		if api.Padded(key) {
+			return refuse(api.CodeBadRequest, "the idempotency key begins or ends with white space, which HTTP/1.1 would drop; leave that out")
+		}
 		id := api.KeyID(key) // identify refuses that of an empty key
 		command.Id = id[:]
 	}

@@ -80,3 +80,17 @@ func TestAnEmptyKeyIsRefused(t *testing.T) {
 		web.want(t, `200 ..."reply":{"balance":0}`, "POST /v1/call/get", `{"account": "ann"}`)
 	}
 }
+
+// HTTP/1.1 drops white space at the ends of a header, and HTTP/2 does not.
+func TestAPaddedKeyRunsOnce(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, true, "a")
+	const add, pay = "POST /v1/call/add", `{"account": "ann", "amount": 1}`
+	address, caller := cluster.Replicas[0].Client, cluster.Credentials(t, "caller")
+	one, two := speaking(t, 1, address, caller.ClientTLS("")), speaking(t, 2, address, caller.ClientTLS(""))
+	one.want(t, `200 ..."reply":{"balance":1}`, add, pay, "Idempotency-Key", "k  ")
+	for _, key := range []string{"k  ", "\tk", " "} {
+		two.want(t, `400 {"code":"bad_request"...white space`, add, pay, "Idempotency-Key", key)
+	}
+	two.want(t, `200 ..."reply":{"balance":1}`, add, pay, "Idempotency-Key", "k")
+}

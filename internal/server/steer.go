@@ -56,12 +56,14 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 }
 
 // refuseRepeat keeps a cluster below level 3 from activating the rules that it has already.
+// After a rollback a repair may repeat them, since at those levels nothing else brings their conversion back.
 func (s *service) refuseRepeat(module protocol.Hash, replaces uint32, repair bool) *api.Refusal {
-	if c := s.backend.Catalog(); c != nil && c.Level < release.Mended && !repair && replaces > 1 && c.Repeats(replaces, module) {
-		return refuse(protocol.WrongLevel, "version %d has these rules already, and at format level %d a rollback from a second copy "+
-			"would only return to the first; nothing was changed. To give them a new number, raise the level to %d", replaces, c.Level, release.Mended)
+	c := s.backend.Catalog()
+	if c == nil || c.Level >= release.Mended || replaces <= 1 || !c.Repeats(replaces, module) || repair && c.Versions[replaces-1].Restores != 0 {
+		return nil
 	}
-	return nil
+	return refuse(protocol.WrongLevel, "version %d has these rules already, and at format level %d a rollback from a second copy "+
+		"would only return to the first; nothing was changed. To give them a new number, raise the level to %d", replaces, c.Level, release.Mended)
 }
 
 func (s *service) Rollback(ctx context.Context, r *api.RollbackRequest) (*api.Activated, error) {
