@@ -278,7 +278,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [After four clocks had jumped ahead, `archive --keep` removed what it must keep](bug-keep-follows-wrong-clocks.md)
 - [A keyed call that waited in a frozen replica's socket ran a second time](bug-keyed-call-runs-twice-after-a-freeze.md)
 - [A key that is no present voter's could halt or lead a replica that did not serve](bug-keys-that-no-list-ends.md)
-- [A kilobyte that is reported in pieces may go unpaid](bug-kilobyte-in-pieces.md)
+- [A kilobyte that was reported in pieces could go unpaid](bug-kilobyte-in-pieces.md)
 - [Lanterna's modules could not replace those of release 1.1.0](bug-lanterna-cannot-replace-its-last-release.md)
 - [Below format level 3, a copy that was sent just before `kept_until` could run again](bug-last-minute-at-level-2.md)
 - [A snapshot of a lost history that landed after an override was shown and backed up as the new history's](bug-late-copy-of-a-lost-history.md)

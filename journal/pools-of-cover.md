@@ -11,9 +11,9 @@ Five fixes to the way in which a Diameter report finds its cover each caused ano
 
 **The search.** `TestShortHistoriesKeepTheirCover` makes sessions of up to 15 requests. Grants and reports name any overlapping sets of services, go through either release's gateway, and arrive in any order, while grants expire and the peak begins.
 The network knows which grant each second was used under, and the four points are checked after every request. CI runs 1,500 histories of each kind, and `-histories` sets how many. 200,000 passed, and before this change each kind failed within 20. Since rule 8, about one in 9,000 histories of an upgrade meets [an open bug](bug-joined-session-bills-on-another-groups-terms.md).
-It counts seconds, so it does not see [the kilobyte in pieces](bug-kilobyte-in-pieces.md). It also leaves out [two things that the earlier gateway hides](bug-mixed-gateways-bill-a-bundle-in-money.md), and checks point 3 only for entries that are filed under their true group.
+It counts seconds, and [another search](bug-kilobyte-in-pieces.md) counts octets. It leaves out [two things that the earlier gateway hides](bug-mixed-gateways-bill-a-bundle-in-money.md), and checks point 3 only for entries that are filed under their true group.
 
-**The mechanism** is the nine rules at the head of `tariff/cover.go`.
+**The mechanism** is the ten rules at the head of `tariff/cover.go`.
 
 | Before | Now |
 |---|---|

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/sdk/sdktest"
 )
 
@@ -130,9 +129,6 @@ func TestTheMostEntriesFitInACommandsFuel(t *testing.T) {
 
 // The account has money for two kilobytes. One goes to services 1 and 2 together, and between their reports another group uses what the first has paid for.
 func TestAKilobyteThatIsReportedInPiecesStaysCovered(t *testing.T) {
-	if known.Bug(t, "10 is unpaid") {
-		return
-	}
 	book := withAda(t, "v1", 20)
 	entry := func(group uint32, part uint64, used, want int64) tariff.ServiceUse {
 		return tariff.ServiceUse{Group: group, Part: part, Service: "data", Used: used, Want: want}

@@ -31,6 +31,11 @@ import (
 //
 //  9. A single service that can have meant just one grant beside its own borrows from that first.
 //     With two, or if its own has lent, its cover may have moved to any grant, and rule 2 stands.
+//
+// A session pays for a kilobyte at its first octet, and any of its entries may use the rest. So who pays does not tell whose cover is used.
+//
+//  10. Reports and loans count cover in octets. A reservation gives up a kilobyte at its first octet, and keeps the rest as its spare.
+//     A kilobyte that is given up and not paid for is saved, for as long as the session's own spare falls short of its reservations'.
 
 // coverWidth is how many reservations of one session a set can hold. Only in the upgrade from release 1.1.0 does one have over sessionHolds.
 const coverWidth = 64
@@ -56,12 +61,14 @@ type cover struct {
 	indexes   []int          // of each in the account's list
 	names     *names         // nil if there are no reservations
 	ofService [services]set
-	early     set // those that were not granted to a later request, which this one may have overtaken
-	ended     set // by requests with lower numbers, as far as that is known: they are kept for those that were overtaken
-	lent      set // before this request
-	doubted   set // at least one of each pool that is in doubt
-	spent     set // some of those that have no units left
-	bundled   set // those that outlast this request, and have bundled units
+	early     set         // those that were not granted to a later request, which this one may have overtaken
+	ended     set         // by requests with lower numbers, as far as that is known: they are kept for those that were overtaken
+	lent      set         // before this request
+	doubted   set         // at least one of each pool that is in doubt
+	spent     set         // some of those that have no units left
+	bundled   set         // those that outlast this request, and have bundled units
+	keepers   set         // those that keep kilobytes for the session
+	saved     Reservation // the kilobytes that were drawn and are not yet paid for
 	joined    bool
 	free      [services]int64 // the bundled units that nobody holds, and no entry has taken
 	aside     aside           // the bundled units that the whole account held before this request
@@ -83,6 +90,20 @@ func (t *table) find(key uint32) set {
 
 // names finds reservations by their group, and by the halves of their part.
 type names struct{ group, low, high table }
+
+// find starts each entry's candidates as the reservations of its group, and its own as those with its name.
+// It is a loop of its own, to save fuel.
+func (n *names) find(demands []demand) {
+	group, low, high := &n.group, &n.low, &n.high
+	for i := range demands {
+		d := &demands[i]
+		g, p := uint64(d.Group), d.Part
+		ofGroup := group[g&255][0] & group[g>>8&255][1] & group[g>>16&255][2] & group[g>>24&255][3]
+		named := ofGroup & low[p&255][0] & low[p>>8&255][1] & low[p>>16&255][2] & low[p>>24&255][3]
+		named &= high[p>>32&255][0] & high[p>>40&255][1] & high[p>>48&255][2] & high[p>>56][3]
+		d.candidates, d.own = ofGroup, named
+	}
+}
 
 // index fills c for a request with this number, which may be higher than all that have run.
 func (c *cover) index(reservations []Reservation, s *Session, number uint32, latest bool) {
@@ -107,6 +128,9 @@ func (c *cover) index(reservations []Reservation, s *Session, number uint32, lat
 			if c.lent |= bit; r.Margin > 0 {
 				c.doubted |= bit
 			}
+		}
+		if r.Spare < 0 {
+			c.keepers |= bit
 		}
 		bit <<= 1
 	}
@@ -139,7 +163,9 @@ func (c *cover) collect(reservations []Reservation, session uint64) {
 	indexes := sdk.Slice[int](coverWidth)[:coverWidth]
 	for i := range reservations {
 		r := &reservations[i]
-		c.aside.bundled[r.Service%services] += r.Bundled
+		if r.Bundled > 0 {
+			c.aside.bundled[r.Service%services] += r.Bundled
+		}
 		if r.ID == session && r.Session {
 			all[n], indexes[n] = r, i
 			n++
@@ -182,13 +208,13 @@ func (r *Reservation) madeBy(time uint32) bool { return r.Expires <= int64(time)
 func (c *cover) match(demands []demand, formers []uint32, fromEarlierGateway bool) {
 	var ended set
 	n, early, lent := c.names, c.early, c.lent
+	n.find(demands)
 	singles := n.high.find(oneService)
 	singlesOfNoGroup := singles & n.group.find(0)
 	for i := range demands {
 		d := &demands[i]
 		group, part := d.Group, d.Part
-		ofGroup := n.group.find(group)
-		named := ofGroup & n.low.find(uint32(part)) & n.high.find(uint32(part>>32))
+		ofGroup, named := d.candidates, d.own
 		ended |= named & early
 		pool := c.pool(ofGroup, d.service)
 		own := pool & named & early
@@ -233,29 +259,29 @@ func (a *account) findFree(c *cover, bundles bool) {
 // It makes no calls, to save fuel.
 func (a *account) drawOwn(c *cover, demands []demand) {
 	var spent set
+	all := (*[coverWidth]*Reservation)(c.all[:coverWidth])
 	for i := range demands {
 		d := &demands[i]
 		u := &d.usage
-		for d.own&^spent != 0 && u.uncovered > 0 {
+		for d.own&^spent != 0 && d.lacking > 0 {
 			newest := last(d.own &^ spent)
-			r := c.all[newest]
-			lent := r.Lent
-			u.drawBundled(r)
-			if bought := min(u.uncovered, r.Bought); bought > 0 {
-				u.rate = blend(u.bought, u.rate, bought, r.Rate)
-				u.drawBought(r, bought, a.hold(r.Rate, bought))
+			r := all[newest]
+			taken, units := r.claim(d.lacking, d.size)
+			if units = u.drawBundled(r, units); units > 0 {
+				u.rate = blend(u.bought, u.rate, units, r.Rate)
+				u.drawBought(r, units, a.hold(r.Rate, units))
 			}
 			if !d.mayBorrow {
-				r.Lent = lent // rule 6
+				r.Lent -= taken // rule 6
 			}
-			if u.uncovered > 0 {
+			if d.lacking -= taken; d.lacking > 0 {
 				spent |= 1 << newest
 			}
 		}
-		if !d.mayBorrow || u.uncovered == 0 {
+		if !d.mayBorrow || d.lacking == 0 {
 			continue
 		}
-		if d.hasOwn && !u.takeFree(&c.free[d.service%services]) {
+		if d.hasOwn && !d.takeFree(&c.free[d.service%services]) {
 			continue
 		}
 		if d.hasOwn || d.candidates&^c.early != 0 { // what it takes from a later grant may also have had no grant
@@ -268,56 +294,135 @@ func (a *account) drawOwn(c *cover, demands []demand) {
 // borrow draws what each entry still lacks on the other reservations of its pool: the one that it meant, then the near ones, and oldest first.
 // It makes no calls, to save fuel.
 func (a *account) borrow(c *cover, demands []demand) {
-	all, spent := c.all[:coverWidth], c.spent // at its full width, it needs no bounds checks
+	all, unspent := (*[coverWidth]*Reservation)(c.all[:coverWidth]), ^c.spent // at its full width, it needs no bounds checks
 	for i := range demands {
 		d := &demands[i]
 		if !d.mayBorrow {
 			continue
 		}
 		u := &d.usage
-		for from := d.near; u.uncovered > 0; {
-			if from&^spent == 0 {
-				if from == d.candidates {
+		for d.lacking > 0 {
+			lenders := d.near & unspent
+			if lenders == 0 {
+				if d.near == d.candidates || !d.takeFree(&c.free[d.service%services]) { // rule 8
 					break
 				}
-				if from = d.candidates; !u.takeFree(&c.free[d.service%services]) { // rule 8
-					break
-				}
-				if c.doubted |= from; from&^spent == 0 {
+				d.near = d.candidates
+				c.doubted |= d.candidates
+				if lenders = d.candidates & unspent; lenders == 0 {
 					break
 				}
 			}
-			lenders := from &^ spent
-			if d.meant&^spent != 0 {
+			if d.meant&unspent != 0 {
 				lenders = d.meant
 			}
 			r := all[first(lenders)]
-			u.drawBundled(r)
-			if bought := min(u.uncovered, r.Bought); bought > 0 {
-				u.rate = blend(u.bought, u.rate, bought, r.Rate)
-				u.drawBought(r, bought, a.hold(r.Rate, bought))
+			taken, units := r.claim(d.lacking, d.size)
+			if units = u.drawBundled(r, units); units > 0 {
+				u.rate = blend(u.bought, u.rate, units, r.Rate)
+				u.drawBought(r, units, a.hold(r.Rate, units))
 			}
-			if u.uncovered == 0 {
+			if d.lacking -= taken; d.lacking == 0 {
 				break
 			}
-			spent |= lenders & -lenders
+			unspent &^= lenders & -lenders
 		}
 	}
 }
 
-// takeFree covers a usage with the free bundled units of rule 7, and reports whether it still lacks any.
-func (u *usage) takeFree(free *int64) (lacks bool) {
-	units := min(u.uncovered, *free)
-	*free -= units
-	u.bundled += units
-	u.uncovered -= units
-	return u.uncovered > 0
+// takeFree covers an entry with the free bundled units of rule 7, and reports whether it still lacks any.
+func (d *demand) takeFree(free *int64) (lacks bool) {
+	if *free > 0 {
+		units := min(divide(d.lacking+d.size-1, d.size), *free)
+		*free -= units
+		d.usage.bundled += units
+		d.lacking = max(0, d.lacking-units*d.size)
+	}
+	return d.lacking > 0
+}
+
+// save takes from each entry the cover that it drew beyond the units that it pays for, bought units first.
+// It makes no calls, to save fuel.
+func (a *account) save(saved *Reservation, demands []demand) {
+	bought, worth := saved.Bought, saved.Bought*saved.Rate
+	for i := range demands {
+		u := &demands[i].usage
+		over := u.bundled + u.bought - u.uncovered
+		if u.uncovered = max(0, -over); over <= 0 {
+			continue
+		}
+		if over > u.bought {
+			saved.Bundled += over - u.bought
+			u.bundled -= over - u.bought
+			over = u.bought
+		}
+		left := u.bought - over
+		money := max(0, u.ceiling-a.hold(u.rate, left))
+		bought, worth = bought+over, worth+over*u.rate
+		u.bought, u.ceiling = left, u.ceiling-money
+		saved.Held += money
+	}
+	saved.Bought, saved.Rate = bought, divide(worth, max(1, bought))
+}
+
+// drawSaved draws on the saved kilobytes for the entries that pay for more than they drew, but not for what had no cover.
+// It makes no calls, to save fuel.
+func (a *account) drawSaved(saved *Reservation, demands []demand) {
+	for i := range demands {
+		d := &demands[i]
+		u := &d.usage
+		if u.uncovered == 0 {
+			continue
+		}
+		units := min(u.uncovered-d.whole(d.lacking), saved.units())
+		if units <= 0 {
+			continue
+		}
+		u.uncovered -= units
+		if units = u.drawBundled(saved, units); units > 0 {
+			u.rate = blend(u.bought, u.rate, units, saved.Rate)
+			u.drawBought(saved, units, a.hold(saved.Rate, units))
+		}
+	}
+}
+
+// gather saves the kilobytes that some reservations have beyond the octets that they cover.
+func (a *account) gather(c *cover, some set) {
+	for ; some != 0; some &= some - 1 {
+		if r := c.all[first(some)]; r.Spare < 0 {
+			r.Spare += octetsPerKilobyte * a.move(divide(octetsPerKilobyte-1-r.Spare, octetsPerKilobyte), r, &c.saved)
+		}
+	}
+}
+
+// keepSaved keeps as many saved kilobytes as the awaited reservations' spare octets need beside the session's.
+// The newest of those holds them, since it lasts longest.
+func (a *account) keepSaved(c *cover, awaited set, s *Session) {
+	var keeper *Reservation
+	owed := -s.Spare
+	for ; awaited != 0; awaited &= awaited - 1 {
+		if r := c.all[first(awaited)]; r.Spare > 0 {
+			keeper, owed = r, owed+r.Spare
+		}
+	}
+	if owed > 0 {
+		keeper.Spare -= octetsPerKilobyte * a.move(divide(owed+octetsPerKilobyte-1, octetsPerKilobyte), &c.saved, keeper)
+	}
+}
+
+// move gives one reservation up to so many units of another's, and returns how many.
+func (a *account) move(units int64, from, to *Reservation) int64 {
+	var u usage
+	units -= a.draw(&u, from, units)
+	to.Bundled += u.bundled
+	to.addBought(u.bought, u.rate, u.ceiling)
+	return units
 }
 
 // releaseEnded removes a session's ended reservations, but for those on which a missing request may
 // still report. It also removes those that can claim nothing, and returns how many the session then holds.
 func (a *account) releaseEnded(t *Tariff, zone string, c *cover, s *Session) (holds int) {
-	var awaited, lenders set
+	var awaited, lenders, keepers set
 	missing := s.lastMissing()
 	for i, r := range c.all {
 		if r.Ended = r.Ended || s.Closed; !r.Ended || r.Number < missing {
@@ -333,9 +438,11 @@ func (a *account) releaseEnded(t *Tariff, zone string, c *cover, s *Session) (ho
 		if pool&c.doubted != 0 && rates[lender.Service] == 0 {
 			rates[lender.Service] = t.rateOf(lender.Service, zone, a.now)
 		}
-		a.repay(c, pool, lenders&pool, pool&^awaited, rates[lender.Service])
+		keepers |= a.repay(c, pool, lenders&pool, pool&^awaited, rates[lender.Service])
 		lenders &^= pool
 	}
+	a.gather(c, keepers)
+	a.keepSaved(c, awaited&c.ofService[data], s)
 	return a.keepOnly(c, awaited)
 }
 
@@ -344,7 +451,7 @@ func (a *account) releaseEnded(t *Tariff, zone string, c *cover, s *Session) (ho
 func (a *account) keepOnly(c *cover, awaited set) (holds int) {
 	all, gone, unmoved := a.Reservations, 0, 0
 	for place, i := range c.indexes {
-		if r := &all[i]; awaited>>place&1 == 0 || r.units()+r.Lent+r.Held == 0 {
+		if r := &all[i]; awaited>>place&1 == 0 || r.units()|r.Lent|r.Held|r.Spare == 0 {
 			copy(all[unmoved-gone:], all[unmoved:i])
 			gone, unmoved = gone+1, i+1
 		} else if c.all[place] = &all[i-gone]; r.Bundled > 0 {
@@ -360,33 +467,50 @@ func (r *Reservation) units() int64 { return r.Bundled + r.Bought }
 
 // repay gives a pool's lenders what is left of its reservations that are over, both newest first.
 // It forgives what the rest of the pool could never repay or, if the pool is in doubt, sets margins at no less than the present rate.
-func (a *account) repay(c *cover, pool, lenders, over set, rate int64) {
-	var total int64
+// It returns the lenders that got more kilobytes than their octets need.
+func (a *account) repay(c *cover, pool, lenders, over set, rate int64) (keepers set) {
+	all := (*[coverWidth]*Reservation)(c.all[:coverWidth])
+	total, size := int64(0), int64(1)
+	if pool&c.ofService[data] != 0 {
+		size = octetsPerKilobyte
+	}
 	inDoubt := pool&c.doubted != 0
 	for ; pool != 0 && !inDoubt; pool &= pool - 1 {
-		total += c.all[first(pool)].units()
+		r := all[first(pool)]
+		total += r.units()*size + r.Spare
 	}
 	for lenders != 0 {
 		newest := last(lenders)
 		lenders &^= 1 << newest
-		r := c.all[newest]
-		debt := usage{uncovered: r.Lent}
+		r := all[newest]
 		if !inDoubt {
-			debt.uncovered = min(r.Lent, total-r.units())
+			r.Lent = min(r.Lent, total-r.units()*size-r.Spare)
 		}
-		for over != 0 && debt.uncovered > 0 {
-			from := bits.Len64(over) - 1
-			if a.draw(&debt, c.all[from]); debt.uncovered > 0 {
-				over &^= 1 << from
+		if over != 0 && r.Lent > 0 {
+			var debt usage
+			for over != 0 && r.Lent > 0 {
+				from := all[last(over)]
+				taken, units := from.claim(r.Lent, size)
+				r.Spare += taken - units*size
+				if units = debt.drawBundled(from, units); units > 0 {
+					debt.rate = blend(debt.bought, debt.rate, units, from.Rate)
+					debt.drawBought(from, units, a.hold(from.Rate, units))
+				}
+				if r.Lent -= taken; r.Lent > 0 {
+					over &^= 1 << last(over)
+				}
+			}
+			r.Bundled += debt.bundled
+			r.addBought(debt.bought, debt.rate, debt.ceiling)
+			if r.Spare < 0 {
+				keepers |= 1 << newest
 			}
 		}
-		r.Lent = debt.uncovered
-		r.Bundled += debt.bundled
-		r.addBought(debt.bought, debt.rate, debt.ceiling)
 		if inDoubt {
-			r.Margin = min(a.hold(max(rate, r.Rate), r.Lent), maxMargin*a.micro)
+			r.Margin = min(a.hold(max(rate, r.Rate), divide(r.Lent+size-1, size)), maxMargin*a.micro)
 		}
 	}
+	return keepers
 }
 
 // exchange covers each entry with its service's unreserved units. For the bought units that are left, it takes bundled ones from

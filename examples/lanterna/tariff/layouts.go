@@ -75,8 +75,9 @@ type Reservation struct {
 	Part    uint64
 	Number  uint32 // of the request that it was granted to
 	Ended   bool   // it is kept only for a report that may have been overtaken
-	Lent    int64  // the units that it gave to reports which may have meant another grant, and has not got back
+	Lent    int64  // the units that it gave to reports which may have meant another grant, and has not got back. For data, in octets
 	Margin  int64  // money beside Held that nobody is granted, in case what it lent went to a service that had overshot its grant
+	Spare   int64  // the octets that it covers beside its kilobytes. It is negative while it keeps some of those for its whole session
 }
 
 func (r *layout1) account() account { return account{layout1: r, micro: 1} }
