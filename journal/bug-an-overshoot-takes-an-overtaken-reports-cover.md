@@ -18,8 +18,7 @@
 
 **Cost.** Some fuel in an overtaken request, for each ended grant of its session.
 
-**What it leaves.** A reservation does not record which request ended it. So if that request was granted nothing, an overtaken report of usage with no grant at all still draws on it.
-That is still open, and older than this fix: on real processes 1,000 s were granted where 950 were free, and 50 s of a grant went unpaid (`TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover`).
+**What it left.** A reservation did not record which request ended it. That is [mended below](#if-the-request-that-ended-it-was-granted-nothing).
 
 **Attack.** An independent tester saw both tests' cases pass on real processes, and showed two faults of the second fix's rules there.
 If request 2 is granted before request 1, it has not ended request 1's grant, but an overtaken report passes over that grant all the same. So 100 s that were granted at home, and reported from the zone `world`, cost 1,095,000 and not 150,000 as before.
@@ -37,3 +36,15 @@ And an overtaken request of 204 entries, on a full pooled account whose session 
 
 **Attack.** Another independent tester saw the test's case pass on real processes, and showed its mirror image there, under v2. Request 2 is granted 100 s at home, and then request 1 is granted 100 s in the zone `world`. The network keeps to the first of those grants, and request 3 reports 100 s from the world.
 They cost 1,200,000 and not 133,334, since a report draws on the newest grant first. If request 3 comes in order, that was so before this fix. If it is overtaken, this fix caused it. The rules cannot tell which of two crossed grants was used. Drawing on the cheaper first [failed](bug-gy-late-grant-prices-the-current-one.md).
+
+## If the request that ended it was granted nothing
+
+**How it showed.** An overtaken report of usage with no grant at all still drew on an ended grant whose own report was later still. On real processes 1,000 s were granted where 950 were free, and 50 s of a grant went unpaid.
+
+**Cause.** The two fixes above inferred who had ended a grant from a later grant of its name, and here there is none.
+
+**Fix.** A reservation records the lowest number of a request that ended it, and every higher number passes over it. The search for later grants has gone.
+
+**Test.** `TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover` failed without the fix.
+
+**Cost.** A reservation has one more field.

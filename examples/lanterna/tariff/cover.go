@@ -62,7 +62,7 @@ type cover struct {
 	names     *names         // nil if there are no reservations
 	ofService [services]set
 	early     set         // those that were not granted to a later request, which this one may have overtaken
-	ended     set         // by requests with lower numbers, as far as that is known: they are kept for those that were overtaken
+	ended     set         // by requests with lower numbers: they are kept for those that were overtaken
 	lent      set         // before this request
 	doubted   set         // at least one of each pool that is in doubt
 	spent     set         // some of those that have no units left
@@ -121,7 +121,7 @@ func (c *cover) index(reservations []Reservation, s *Session, number uint32, lat
 		if r.Number <= number {
 			c.early |= bit
 		}
-		if r.Ended {
+		if r.Ended && (latest || r.EndedBy < number) {
 			c.ended |= bit
 		}
 		if r.Lent > 0 {
@@ -134,27 +134,6 @@ func (c *cover) index(reservations []Reservation, s *Session, number uint32, lat
 		}
 		bit <<= 1
 	}
-	if !latest {
-		c.ended = c.replaced(c.ended & c.early)
-	}
-}
-
-// replaced returns those of some reservations whose name has a newer early grant with a higher number. The request for that grant ended them.
-func (c *cover) replaced(some set) (replaced set) {
-	for n := c.names; some != 0; {
-		r := c.all[first(some)]
-		named := c.early & n.group.find(r.Group) & n.low.find(uint32(r.Part)) & n.high.find(uint32(r.Part>>32))
-		var highest uint32
-		for s := named; s != 0; s &^= 1 << last(s) {
-			if number := c.all[last(s)].Number; number < highest {
-				replaced |= some & (1 << last(s))
-			} else {
-				highest = number
-			}
-		}
-		some &^= named
-	}
-	return replaced
 }
 
 // collect finds a session's reservations.
@@ -205,7 +184,7 @@ func (a *account) mustJoin(c *cover, demands []demand) bool {
 func (r *Reservation) madeBy(time uint32) bool { return r.Expires <= int64(time)+reservationLasts }
 
 // match finds each entry's reservations, and ends those that it names. It makes no calls, which would double its fuel.
-func (c *cover) match(demands []demand, formers []uint32, fromEarlierGateway bool) {
+func (c *cover) match(demands []demand, formers []uint32, number uint32, fromEarlierGateway bool) {
 	var ended set
 	n, early, lent := c.names, c.early, c.lent
 	n.find(demands)
@@ -242,7 +221,14 @@ func (c *cover) match(demands []demand, formers []uint32, fromEarlierGateway boo
 		}
 	}
 	for ; ended != 0; ended &= ended - 1 {
-		c.all[first(ended)].Ended = true
+		c.all[first(ended)].end(number)
+	}
+}
+
+// end notes that no request after this number can report on a reservation.
+func (r *Reservation) end(number uint32) {
+	if !r.Ended || number < r.EndedBy {
+		r.Ended, r.EndedBy = true, number
 	}
 }
 
@@ -425,7 +411,10 @@ func (a *account) releaseEnded(t *Tariff, zone string, c *cover, s *Session) (ho
 	var awaited, lenders, keepers set
 	missing := s.lastMissing()
 	for i, r := range c.all {
-		if r.Ended = r.Ended || s.Closed; !r.Ended || r.Number < missing {
+		if s.Closed {
+			r.end(s.Latest)
+		}
+		if !r.Ended || r.Number < missing {
 			if awaited |= 1 << i; r.Lent > 0 {
 				lenders |= 1 << i
 			}

@@ -201,9 +201,6 @@ func TestALateOvershootLeavesAnOvertakenReportItsCover(t *testing.T) {
 
 // As above, but request 2 is granted nothing, so request 3 has no grant at all.
 func TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover(t *testing.T) {
-	if known.Bug(t, "75000 is unpaid") {
-		return
-	}
 	book := withAda(t, "v1", 100*1500)
 	ask(book, "initial", 7, 0, seconds(0, 100)).OK(nil)
 	ask(book, "update", 7, 2, seconds(0, 0)).OK(nil)

@@ -78,6 +78,7 @@ type Reservation struct {
 	Lent    int64  // the units that it gave to reports which may have meant another grant, and has not got back. For data, in octets
 	Margin  int64  // money beside Held that nobody is granted, in case what it lent went to a service that had overshot its grant
 	Spare   int64  // the octets that it covers beside its kilobytes. It is negative while it keeps some of those for its whole session
+	EndedBy uint32 // the lowest number of a request that ended it
 }
 
 func (r *layout1) account() account { return account{layout1: r, micro: 1} }
