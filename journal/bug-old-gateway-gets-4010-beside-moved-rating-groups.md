@@ -14,5 +14,10 @@ On real processes, a plain call of that account through the earlier gateway then
 **Attack.** An independent tester saw the finder's call get 2001 on real processes, but showed a cost for an account that asks for over 32 reservations. The extra room ends with the last grant that has a part.
 An account then held 47 through the earlier gateway, and 15 of a running session's 16 services got 4010 when they renewed. Without the fix, the newest session was refused instead, and those services went on.
 
-**Still open.** `TestRunningServicesOutlastTheExtraRoom` shows that. Undoing the fix would be worse, since the old bug refused accounts that kept within 32.
-A request could be let renew as many reservations as it releases. That was not tried: an account could then stay over its limit long after the upgrade.
+## When the extra room ends
+
+**Fix.** A request may make as many reservations as it has released, up to 32, while the account holds fewer than 256. So running services go on, and new ones are refused until the account is back within its limit.
+
+**Test.** `TestRunningServicesOutlastTheExtraRoom` failed without the fix.
+
+**Cost.** An account may stay over its limit after the upgrade, for as long as those services run. What it holds does not grow meanwhile.

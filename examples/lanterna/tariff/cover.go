@@ -37,7 +37,7 @@ import (
 //  10. Reports and loans count cover in octets. A reservation gives up a kilobyte at its first octet, and keeps the rest as its spare.
 //     A kilobyte that is given up and not paid for is saved, for as long as the session's own spare falls short of its reservations'.
 
-// coverWidth is how many reservations of one session a set can hold. Only in the upgrade from release 1.1.0 does one have over sessionHolds.
+// coverWidth is how many reservations of one session a set can hold. Only the upgrade from release 1.1.0 gives one over sessionHolds.
 const coverWidth = 64
 
 // maxMargin, in millionths, keeps the sum of an account's margins from overflowing.

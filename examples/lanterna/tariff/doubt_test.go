@@ -151,9 +151,6 @@ func TestTheEarlierGatewayHasRoomBesideRatingGroupsThatHaveMoved(t *testing.T) {
 
 // The account asks for 47 reservations through the earlier gateway, and has room for them only while the call with a part lasts.
 func TestRunningServicesOutlastTheExtraRoom(t *testing.T) {
-	if known.Bug(t, "15 of 16 running services were refused") {
-		return
-	}
 	n := withSeconds(t, 6000)
 	earlier := func(kind string, session uint64, number, services uint32) (reply tariff.Credit) {
 		r := n.request(kind, session, number)
