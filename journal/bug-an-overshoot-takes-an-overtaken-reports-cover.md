@@ -45,6 +45,6 @@ They cost 1,200,000 and not 133,334, since a report draws on the newest grant fi
 
 **Fix.** A reservation records the lowest number of a request that ended it, and every higher number passes over it. The search for later grants has gone.
 
-**Test.** `TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover` failed without the fix.
+**Test.** `TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover` failed without the fix, and a real replica now grants 950 s. In 20,000 short histories of each kind, the same four fail as before, all by [the open bug of joined sessions](bug-joined-session-bills-on-another-groups-terms.md).
 
-**Cost.** A reservation has one more field.
+**Cost.** A reservation has one more field. The search for the costliest request fell from 875,000 fuel to 865,000.

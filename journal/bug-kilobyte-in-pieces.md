@@ -12,8 +12,10 @@ A kilobyte that is given up but not paid for is saved, with its terms, for the e
 **What failed.** At first we never forgave a loan's last kilobyte, and had the account refill it. That left one failure in about 46,000 histories, since the saved kilobyte could lie in another group.
 The first form of the present fix took too much fuel: a search for the costliest request reached 981,000. Its loops now keep less in memory.
 
-**Test.** `TestAKilobyteThatIsReportedInPiecesStaysCovered`, and `TestShortHistoriesInOctetsKeepTheirCover`, in which 15 of 4,500 histories failed without the fix.
+**Test.** `TestAKilobyteThatIsReportedInPiecesStaysCovered`, and `TestShortHistoriesInOctetsKeepTheirCover`, in which 15 of 4,500 histories failed without the fix. With it 60,000 passed, and the first case passed on a real replica.
 The rules from before and after also ran the same random requests, with overshoots, zones and both releases' gateways. Replies and accounts were equal, but for the unit of `lent`, in 112,000 that reported whole kilobytes. They were also in 112,000 of plain rating groups that reported any octets in order, through the later gateway.
 
 **Cost.** A reservation has one more field, and for data its `lent` is in octets. A grant with only some octets left keeps its place until it ends or expires.
 One search for the costliest request reached 862,000 fuel before, and 875,000 after. It is weaker than [the one that reached 910,000](bug-longest-overtaken-request-runs-out-of-fuel.md), which was not repeated.
+
+By reading, a stray report still starts with no spare octets, since its session is forgotten. It may pay for one kilobyte again, with no cover. That was so before, and was not run.

@@ -18,6 +18,6 @@ An account then held 47 through the earlier gateway, and 15 of a running session
 
 **Fix.** A request may make as many reservations as it has released, up to 32, while the account holds fewer than 256. So running services go on, and new ones are refused until the account is back within its limit.
 
-**Test.** `TestRunningServicesOutlastTheExtraRoom` failed without the fix.
+**Test.** `TestRunningServicesOutlastTheExtraRoom` failed without the fix, and its case passed on a real replica.
 
 **Cost.** An account may stay over its limit after the upgrade, for as long as those services run. What it holds does not grow meanwhile.

@@ -1009,3 +1009,8 @@ It has moved to `cmd/rulebook/pacing`, which CI runs with the drills, after the 
 
 It spoils them just after an activation, and the fault waits for their next write. Observers that were still compiling skipped ahead to a snapshot, and so dropped the fault: see Z3 in [the check of the promises](promise-check.md).
 It now waits until they have reached the active version, and fails if they do not. The alarm is required as before.
+
+## Three tests of Lanterna's tariff are no longer expected to fail
+
+`TestAKilobyteThatIsReportedInPiecesStaysCovered`, `TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover` and `TestRunningServicesOutlastTheExtraRoom` lost their marks as their bugs were fixed. Nothing else in them changed.
+**Review:** not yet.
