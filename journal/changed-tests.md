@@ -1014,3 +1014,17 @@ It now waits until they have reached the active version, and fails if they do no
 
 `TestAKilobyteThatIsReportedInPiecesStaysCovered`, `TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover` and `TestRunningServicesOutlastTheExtraRoom` lost their marks as their bugs were fixed. Nothing else in them changed.
 **Review:** not yet.
+
+## Lanterna's model: cover by the octet, and `ended_by`
+
+An independent tester changed `examples/lanterna/model` from RULES.md alone, without reading the tariff. No test's limits, workload or seed changed.
+
+- A reservation has `spare`, and its cover and loans go by the octet. Draws are rounded through the command's savings.
+- A reservation has `ended_by`, which decides whether it is *past*.
+- A request has room to replace the reservations that it removed.
+
+`TestAnOvertakenRequestLeavesALaterGrantCovered` and `TestAnEndedGrantIsLeftToTheOvertakenReport` compare whole reservations, so they now also expect an `ended_by`. Their other values are the same.
+
+The model and the rules agreed at the first run. They also agreed on nine other seeds, with added sessions of small data reports that cross, and of accounts over their limit: a million commands, in a run that is not kept.
+The history of `TestCreditControlAgreesWithTheModel` caught eight of nine faults that were planted in the model's new steps. It never needs the new room, which only the added sessions compared.
+The new `TestARequestMayReplaceWhatItRemovedBeyondTheLimit` holds the model to that rule.

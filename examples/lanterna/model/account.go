@@ -82,8 +82,18 @@ func (a *account) reserve(r reservation, t terms, n, now int64) (granted int64) 
 	return granted
 }
 
-// units is how many a reservation still covers.
+// units is how many whole ones a reservation still has.
 func (r *reservation) units() int64 { return r.Bundled + r.Bought }
+
+// cover is how much usage a reservation still covers, in octets if it is of data.
+func (r *reservation) cover() int64 { return r.units()*size(r.Service) + r.Spare }
+
+// end marks a reservation as reported on by the request of this number.
+func (r *reservation) end(number uint32) {
+	if !r.Ended || number < r.EndedBy {
+		r.Ended, r.EndedBy = true, number
+	}
+}
 
 // give adds m bought units at a price, with the money that is set aside for them.
 func (r *reservation) give(m, price, money int64) {
@@ -93,41 +103,58 @@ func (r *reservation) give(m, price, money int64) {
 	}
 }
 
-// A draw is a report on its way through reservations.
-type draw struct {
-	rest    int64 // the units that no reservation's bundles covered
-	left    int64 // those of them that have no cover at all
-	ceiling int64 // the most that the others may cost
-	price   int64 // the mean price of those others
+// receive adds all that a draw has taken.
+func (r *reservation) receive(d draw) {
+	r.Bundled += d.bundled
+	r.give(d.bought, d.price, d.ceiling)
 }
 
-func newDraw(n int64) draw { return draw{rest: n, left: n} }
+// moveTo moves up to n units to another reservation, and returns how many.
+func (r *reservation) moveTo(to *reservation, n int64) (moved int64) {
+	var d draw
+	moved = d.take(r, n)
+	to.receive(d)
+	return moved
+}
 
-// bought is how many of the units money has covered.
-func (d *draw) bought() int64 { return d.rest - d.left }
+// A draw is the cover that a report has taken.
+type draw struct {
+	bundled, bought int64
+	price           int64 // the mean price of the bought units
+	ceiling         int64 // the most that they may cost
+}
 
-// move continues a draw with a reservation, and returns how many bundled units it gave. It uses none.
-func (d *draw) move(r *reservation) (k int64) {
-	k = min(d.left, r.Bundled)
-	r.Bundled, d.left, d.rest = r.Bundled-k, d.left-k, d.rest-k
+func (d *draw) units() int64 { return d.bundled + d.bought }
 
-	m := min(d.left, r.Bought)
+// take moves up to n units from a reservation into the draw, and returns how many.
+func (d *draw) take(r *reservation, n int64) (taken int64) {
+	k := min(n, r.Bundled)
+	r.Bundled, d.bundled = r.Bundled-k, d.bundled+k
+
+	m := min(n-k, r.Bought)
 	c := min(r.Held, up(m*r.Rate)*micro)
 	if m > 0 {
-		d.price = (d.bought()*d.price + m*r.Rate) / (d.bought() + m)
+		d.price = (d.bought*d.price + m*r.Rate) / (d.bought + m)
 	}
-	r.Bought, d.left, r.Held, d.ceiling = r.Bought-m, d.left-m, r.Held-c, d.ceiling+c
-	r.Lent += k + m
-	return k
+	r.Bought, d.bought = r.Bought-m, d.bought+m
+	r.Held, d.ceiling = r.Held-c, d.ceiling+c
+	return k + m
 }
 
-// drawOn continues a draw with the reservation at place i, and uses the bundled units that it gives.
-func (a *account) drawOn(i int, d *draw) {
-	a.reservations = slices.Clone(a.reservations)
-	r := &a.reservations[i]
-	k := d.move(r)
-	a.used[r.Service-1] += k
-	a.take(r.Service, k)
+// claim takes up to x of a reservation's cover. It returns how much that gave, and the whole units that went with it.
+func (d *draw) claim(r *reservation, x int64) (gave, n int64) {
+	gave = min(x, r.cover())
+	n = whole(r.Service, max(0, gave-r.Spare))
+	r.Spare += n*size(r.Service) - gave
+	r.Lent += gave
+	d.take(r, n)
+	return gave, n
+}
+
+// count uses the bundled units of a draw.
+func (a *account) count(service uint8, d draw) {
+	a.used[service-1] += d.bundled
+	a.take(service, d.bundled)
 }
 
 // find returns the places of the reservations that match, oldest first.
@@ -231,9 +258,9 @@ func (a *account) prepay(t terms, units int64) bool {
 	return true
 }
 
-// settle pays for units that were already used, as far as the balance goes.
-func (a *account) settle(t terms, d draw) {
-	owed := min(a.use(t, d.rest), d.ceiling+t.cost(d.left))
+// settle pays for a draw's bought units and for those left with no cover, as far as the balance goes.
+func (a *account) settle(t terms, d draw, left int64) {
+	owed := min(a.use(t, left+d.bought), d.ceiling+t.cost(left))
 	paid := min(owed, a.balance)
 	a.pay(paid)
 	a.overrun = min(a.overrun+up(owed-paid)*micro, maxOverrun)

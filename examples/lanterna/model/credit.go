@@ -11,7 +11,8 @@ const (
 	maxOfOneSession = 32 // reservations
 	grantLife       = 150
 	maxInUpgrade    = 64  // reservations of an account that is not pooled, or of one session of a pooled one
-	maxMadeAtOnce   = 32  // reservations that one command makes for a pooled account in an upgrade
+	maxMadeAtOnce   = 32  // reservations that one command makes for a pooled account in an upgrade, or in place of others
+	maxInReplacing  = 256 // reservations of an account, when a command only replaces those that it removed
 	leastKept       = 300 // seconds for which the gateway has every receipt kept
 	mostFast        = 120 // seconds by which the network's clock may be ahead
 )
@@ -190,7 +191,7 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 	}
 
 	p := c.newReport(a, &s, args, entries, newest)
-	p.run()
+	removed := p.run()
 	before := len(a.reservations)
 	parted := slices.ContainsFunc(a.reservations, func(r reservation) bool { return r.Part != 0 })
 	upgrading := c.now < int64(a.joined)+reservationLife || (args.Kept > 0 || parted) && c.now < int64(a.earlier)+reservationLife
@@ -201,7 +202,7 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 		case stray:
 			grants[i].Refusal = "unknown_session"
 		case s.Closed:
-		case !a.mayReserve(s, upgrading, len(a.reservations)-before):
+		case !a.mayReserve(s, upgrading, len(a.reservations)-before, removed):
 			grants[i].Refusal = "too_many_reservations"
 		default:
 			grants[i] = c.grant(a, s, args.Number, e)
@@ -217,12 +218,13 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 	return grants, ""
 }
 
-// mayReserve reports whether there is room for one more reservation of a session, after those that this command has made.
-func (a *account) mayReserve(s Session, upgrading bool, made int) bool {
+// mayReserve reports whether there is room for one more reservation of a session, after those that this command has made and removed.
+func (a *account) mayReserve(s Session, upgrading bool, made, removed int) bool {
 	ofAccount, ofSession := len(a.reservations), len(a.find(s.owns))
 	switch {
 	case !upgrading:
-		return ofAccount < a.creditLimit() && ofSession < maxOfOneSession
+		replaces := ofAccount < maxInReplacing && made < min(maxMadeAtOnce, removed)
+		return ofAccount < a.creditLimit() && ofSession < maxOfOneSession || replaces
 	case a.pooled:
 		return ofAccount < a.creditLimit() && ofSession < maxInUpgrade && made < maxMadeAtOnce
 	}

@@ -143,7 +143,7 @@ func TestAnOvertakenRequestLeavesALaterGrantCovered(t *testing.T) {
 	s.same(s.account("a").Reservations, []Reservation{lender, cover(1, 1, 2)})
 	s.do(cc("update", 1, 5, texts(0, 1)))
 	ended := cover(1, 1, 2)
-	ended.Ended = true // and kept, since 2 or 3 may still report on it
+	ended.Ended, ended.EndedBy = true, 5 // and kept, since 2 or 3 may still report on it
 	s.same(s.account("a").Reservations, []Reservation{ended, cover(1, 5, 1)})
 	s.do(cc("termination", 1, 2))
 	s.same(s.account("a").Reservations, []Reservation{ended})
@@ -396,7 +396,7 @@ func TestAnEndedGrantIsLeftToTheOvertakenReport(t *testing.T) {
 	}
 	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0, texts(0, 2)), cc("update", 1, 2, texts(1, 0)))
 	ended := cover(1, 0, 1) // it has lent nothing
-	ended.Ended = true
+	ended.Ended, ended.EndedBy = true, 2
 	s.same(s.account("a").Reservations, []Reservation{ended})
 	s.ok(abroad(3), granted(250_000, 710_000, Grant{}))
 	s.ok(abroad(1), granted(40_000, 670_000, Grant{}))
@@ -434,6 +434,22 @@ func TestAnUpgradeHasRoomFor64Reservations(t *testing.T) {
 		s.now += wait
 		s.do(dated(s.now, cc("update", 1, 1, slices.Repeat([]ServiceUse{texts(0, 1)}, 65)...)))
 		s.same(len(s.account("a").Reservations), room)
+	}
+}
+
+func TestARequestMayReplaceWhatItRemovedBeyondTheLimit(t *testing.T) {
+	for removed, want := range map[int]int{0: 64, 3: 64, 32: 64, 33: 63} {
+		s := newStory(t)
+		s.do(&TopupArgs{"a", 1e7}, cc("initial", 1, 0))
+		s.now += 299
+		parts := make([]ServiceUse, 64)
+		for i := range parts {
+			parts[i] = part(uint64(i), 0, 1)
+		}
+		s.do(dated(s.now, cc("update", 1, 1, parts...)))
+		s.now++ // the room of the upgrade ends
+		s.do(dated(s.now, cc("update", 1, 2, append(parts[:removed], part(99, 0, 1))...)))
+		s.same(len(s.account("a").Reservations), want)
 	}
 }
 

@@ -204,8 +204,10 @@ type Reservation struct {
 	Part    uint64 `json:"part"`
 	Number  uint32 `json:"number"`
 	Ended   bool   `json:"ended"`
-	Lent    int64  `json:"lent"`   // units given to reports that may have meant another grant, and not got back
-	Margin  int64  `json:"margin"` // money set aside in case those units went to a service that had overshot
+	Lent    int64  `json:"lent"`     // units (octets of data) given to reports that may have meant another grant, and not got back
+	Margin  int64  `json:"margin"`   // money set aside in case those units went to a service that had overshot
+	Spare   int64  `json:"spare"`    // octets that it covers beside its kilobytes; it may be negative
+	EndedBy uint32 `json:"ended_by"` // the lowest number of a request that ended it
 }
 
 // Event is what an account remembers of one event of credit control.

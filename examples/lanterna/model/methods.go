@@ -98,12 +98,14 @@ func (c *command) usage(args *UsageArgs) Answer {
 		return decline("bad_units")
 	}
 	own := func(r reservation) bool { return !r.Session && r.ID == args.ID }
-	d := newDraw(args.Used)
+	var d draw
 	if i := slices.IndexFunc(a.reservations, own); i >= 0 && a.reservations[i].Service == t.service {
-		a.drawOn(i, &d)
+		r := a.reservations[i] // a copy will do, since it is removed next
+		d.take(&r, args.Used)
 	}
 	a.release(own)
-	a.settle(t, d)
+	a.count(t.service, d)
+	a.settle(t, d, args.Used-d.units())
 
 	var granted int64
 	if args.Want > 0 {

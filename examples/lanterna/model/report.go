@@ -11,10 +11,19 @@ type report struct {
 	entries   []entry
 	joined    bool
 	newest    bool
-	draws     []draw // one for each entry
+	bills     []bill      // one for each entry
+	savings   reservation // whole kilobytes that were drawn, and that no entry must pay for
 	inDoubt   map[pool]bool
 	prices    [data + 1]int64 // of this moment in the command's zone, by service
 	allowance [data + 1]int64 // the free units that entries may use before they borrow, by service
+}
+
+// A bill is one entry's draw, and what it has yet to find cover for.
+type bill struct {
+	draw
+	lack  int64 // the usage that nothing has covered, in octets if it is data
+	count int64 // the units that the entry must pay for
+	left  int64 // those of them that the draw does not have, once it is rounded
 }
 
 // A pool names the reservations of a session that cover each other.
@@ -39,7 +48,7 @@ func (c *command) newReport(a *account, s *Session, args *CreditControlArgs, ent
 	}
 	p := &report{
 		account: a, session: s, number: args.Number, kept: args.Kept, entries: entries, joined: joined, newest: newest,
-		draws: make([]draw, len(entries)), inDoubt: map[pool]bool{},
+		bills: make([]bill, len(entries)), savings: reservation{Service: data}, inDoubt: map[pool]bool{},
 	}
 	for service := voice; service <= data; service++ {
 		t, _ := termsOf(c.version, c.now, serviceNames[service], args.Zone) // the zone has been checked
@@ -53,23 +62,26 @@ func (c *command) newReport(a *account, s *Session, args *CreditControlArgs, ent
 	return p
 }
 
-func (p *report) run() {
+// run does steps 4 to 6, and returns how many reservations it removed.
+func (p *report) run() (removed int) {
 	p.reservations = slices.Clone(p.reservations) // the steps change this copy in place
 	borrows, meant := make([]bool, len(p.entries)), make([][]int, len(p.entries))
 	for i, e := range p.entries {
 		borrows[i], meant[i] = p.mayBorrow(e), p.meant(e)
 	}
+	p.gather(p.find(p.session.owns))
 	for i, e := range p.entries {
-		p.drawOwn(e, &p.draws[i], borrows[i])
+		p.drawOwn(e, &p.bills[i], borrows[i])
 		if borrows[i] {
-			p.overshoot(e, &p.draws[i])
+			p.overshoot(e, &p.bills[i])
 		}
 	}
 	for i, e := range p.entries {
 		if borrows[i] {
-			p.borrow(e, &p.draws[i], meant[i])
+			p.borrow(e, &p.bills[i], meant[i])
 		}
 	}
+	p.round()
 	p.end()
 	repaid := map[pool]bool{}
 	for _, i := range p.find(p.session.owns) {
@@ -78,11 +90,15 @@ func (p *report) run() {
 			p.repay(id)
 		}
 	}
+	p.backSpares()
+	before := len(p.reservations)
 	p.removeSpent()
 	for i, e := range p.entries {
-		p.exchange(e, &p.draws[i])
-		p.settle(e.terms, p.draws[i])
+		b := &p.bills[i]
+		p.exchange(e, b)
+		p.settle(e.terms, b.draw, b.left)
 	}
+	return before - len(p.reservations)
 }
 
 func (p *report) poolOf(group uint32, service uint8) pool {
@@ -112,25 +128,38 @@ func (p *report) own(e entry) []int {
 // past reports whether the reservation at a place has ended, and the request cannot have been reporting on it. It is asked before step 5.
 func (p *report) past(i int) bool {
 	r := p.reservations[i]
-	return r.Ended && (p.newest || slices.ContainsFunc(p.reservations[i+1:], func(later reservation) bool {
-		return p.session.owns(later) && p.early(later) && later.Group == r.Group && later.Part == r.Part && later.Number > r.Number
-	}))
+	return r.Ended && (p.newest || r.EndedBy < p.number)
 }
 
-func (p *report) drawOwn(e entry, d *draw, mayBorrow bool) {
-	n := e.used
-	if e.service == data {
-		n = p.session.kilobytes(e.used)
+// gather moves to the savings the whole kilobytes that the reservations at these places have beyond their cover.
+func (p *report) gather(places []int) {
+	for _, i := range places {
+		if r := &p.reservations[i]; r.Spare < 0 {
+			moved := r.moveTo(&p.savings, whole(data, -r.Spare))
+			r.Spare += moved * size(data)
+		}
 	}
-	*d = newDraw(n)
+}
+
+// drawOn claims what an entry lacks from the reservation at a place.
+func (p *report) drawOn(i int, b *bill) {
+	gave, _ := b.claim(&p.reservations[i], b.lack)
+	b.lack -= gave
+}
+
+func (p *report) drawOwn(e entry, b *bill, mayBorrow bool) {
+	b.lack, b.count = e.used, e.used
+	if e.service == data {
+		b.count = p.session.kilobytes(e.used)
+	}
 	for _, i := range slices.Backward(p.own(e)) {
-		before := p.reservations[i]
 		if p.past(i) {
 			continue
 		}
-		p.drawOn(i, d)
+		lent := p.reservations[i].Lent
+		p.drawOn(i, b)
 		if !mayBorrow {
-			p.reservations[i].Lent = before.Lent
+			p.reservations[i].Lent = lent
 		}
 	}
 }
@@ -200,44 +229,73 @@ func (p *report) near(e entry) []int {
 	})
 }
 
-// spendAllowance covers as much of what is left of a draw as the allowance can.
-func (p *report) spendAllowance(e entry, d *draw) {
-	k := min(d.left, p.allowance[e.service])
+// spendAllowance covers as much of what an entry lacks as the allowance can.
+func (p *report) spendAllowance(e entry, b *bill) {
+	k := min(whole(e.service, b.lack), p.allowance[e.service])
 	p.allowance[e.service] -= k
-	d.left, d.rest = d.left-k, d.rest-k
-	p.used[e.service-1] += k
-	p.take(e.service, k)
+	b.bundled += k
+	b.lack = max(0, b.lack-k*size(e.service))
 }
 
 // overshoot spends the allowance on what an entry's own did not cover, and puts its pool in doubt if that is too little.
-func (p *report) overshoot(e entry, d *draw) {
+func (p *report) overshoot(e entry, b *bill) {
 	hasOwn := len(p.own(e)) > 0
 	if hasOwn {
-		p.spendAllowance(e, d)
+		p.spendAllowance(e, b)
 	}
 	id := p.poolOf(e.group, e.service)
 	hasLater := slices.ContainsFunc(p.members(id), func(i int) bool { return !p.early(p.reservations[i]) })
-	if d.left > 0 && (hasOwn || hasLater) {
+	if b.lack > 0 && (hasOwn || hasLater) {
 		p.inDoubt[id] = true
 	}
 }
 
 // borrow continues an entry's draw on the grant that it meant, and then on what is near it.
 // If its pool has more, it goes on to the allowance, and then the whole pool.
-func (p *report) borrow(e entry, d *draw, meant []int) {
+func (p *report) borrow(e entry, b *bill, meant []int) {
 	id := p.poolOf(e.group, e.service)
 	near, members := p.near(e), p.members(id)
 	for _, i := range slices.Concat(meant, near) {
-		p.drawOn(i, d)
+		p.drawOn(i, b)
 	}
 	if len(near) == len(members) {
 		return
 	}
-	if p.spendAllowance(e, d); d.left > 0 {
+	if p.spendAllowance(e, b); b.lack > 0 {
 		p.inDoubt[id] = true
 		for _, i := range members {
-			p.drawOn(i, d)
+			p.drawOn(i, b)
 		}
+	}
+}
+
+// round moves to the savings the units that draws have beyond their counts, makes up from there
+// those that have cover but too few units, and counts every draw.
+func (p *report) round() {
+	s := &p.savings
+	worth := s.Bought * s.Rate
+	for i := range p.bills {
+		b := &p.bills[i]
+		over := b.units() - b.count
+		b.left = max(0, -over)
+		if over <= 0 {
+			continue
+		}
+		m := min(over, b.bought)
+		b.bought, s.Bought = b.bought-m, s.Bought+m
+		b.bundled, s.Bundled = b.bundled-(over-m), s.Bundled+(over-m)
+		worth += m * b.price
+		c := max(0, b.ceiling-up(b.bought*b.price)*micro)
+		b.ceiling, s.Held = b.ceiling-c, s.Held+c
+	}
+	s.Rate = worth / max(1, s.Bought)
+	for i, e := range p.entries {
+		b := &p.bills[i]
+		taken := b.take(s, max(0, b.left-whole(e.service, b.lack)))
+		b.left -= taken
+	}
+	for i, e := range p.entries {
+		p.count(e.service, p.bills[i].draw)
 	}
 }
 
@@ -245,8 +303,11 @@ func (p *report) borrow(e entry, d *draw, meant []int) {
 func (p *report) end() {
 	for _, i := range p.find(p.session.owns) {
 		r := &p.reservations[i]
-		if p.session.Closed || slices.ContainsFunc(p.entries, func(e entry) bool { return p.names(e, *r) }) {
-			r.Ended = true
+		if slices.ContainsFunc(p.entries, func(e entry) bool { return p.names(e, *r) }) {
+			r.end(p.number)
+		}
+		if p.session.Closed {
+			r.end(p.session.Latest)
 		}
 	}
 }
@@ -258,7 +319,7 @@ func (p *report) repay(id pool) {
 	members := p.members(id)
 	var total int64
 	for _, i := range members {
-		total += p.reservations[i].units()
+		total += p.reservations[i].cover()
 	}
 	for _, i := range slices.Backward(members) {
 		r := &p.reservations[i]
@@ -266,18 +327,39 @@ func (p *report) repay(id pool) {
 			continue
 		}
 		if !p.inDoubt[id] {
-			r.Lent = min(r.Lent, total-r.units())
+			r.Lent = min(r.Lent, total-r.cover())
 		}
-		d := newDraw(r.Lent)
+		var d draw
 		for _, j := range slices.Backward(members) {
 			if p.over(p.reservations[j]) {
-				r.Bundled += d.move(&p.reservations[j])
+				gave, n := d.claim(&p.reservations[j], r.Lent)
+				r.Lent -= gave
+				r.Spare += gave - n*size(r.Service)
 			}
 		}
-		r.give(d.bought(), d.price, d.ceiling)
-		r.Lent = d.left
+		r.receive(d)
 		if p.inDoubt[id] {
-			r.Margin = min(up(r.Lent*max(r.Rate, p.prices[r.Service]))*micro, maxMargin)
+			r.Margin = min(up(whole(r.Service, r.Lent)*max(r.Rate, p.prices[r.Service]))*micro, maxMargin)
+		}
+	}
+}
+
+// backSpares puts kilobytes of the savings behind the spare octets of the awaited reservations, as far as the session has not paid for those.
+func (p *report) backSpares() {
+	awaited := p.find(func(r reservation) bool { return p.session.owns(r) && !p.over(r) })
+	p.gather(awaited)
+	short := -p.session.Spare
+	for _, i := range awaited {
+		short += p.reservations[i].Spare
+	}
+	if short <= 0 {
+		return
+	}
+	for _, i := range slices.Backward(awaited) {
+		if r := &p.reservations[i]; r.Spare > 0 {
+			moved := p.savings.moveTo(r, whole(data, short))
+			r.Spare -= moved * size(data)
+			return
 		}
 	}
 }
@@ -285,22 +367,23 @@ func (p *report) repay(id pool) {
 // removeSpent removes the session's reservations that are over, or neither hold nor are owed anything.
 func (p *report) removeSpent() {
 	p.release(func(r reservation) bool {
-		return p.session.owns(r) && (p.over(r) || r.units() == 0 && r.Held == 0 && r.Lent == 0)
+		return p.session.owns(r) && (p.over(r) || r.units() == 0 && r.Held == 0 && r.Lent == 0 && r.Spare == 0)
 	})
 }
 
 // exchange frees bundled units of an entry's pool, and leaves their reservations the draw's money in their place.
-func (p *report) exchange(e entry, d *draw) {
+func (p *report) exchange(e entry, b *bill) {
 	if !e.bundles || p.unreserved(e.service) < 0 {
 		return
 	}
-	x := min(d.rest-min(d.rest, p.free(e.terms)), d.bought())
-	q := min(d.price, e.rate)
+	rest := b.left + b.bought
+	x := min(rest-min(rest, p.free(e.terms)), b.bought)
+	q := min(b.price, e.rate)
 	for _, i := range p.members(p.poolOf(e.group, e.service)) {
 		r := &p.reservations[i]
 		k := min(x, r.Bundled)
-		c := min(d.ceiling, up(k*q)*micro)
-		x, r.Bundled, d.ceiling = x-k, r.Bundled-k, d.ceiling-c
+		c := min(b.ceiling, up(k*q)*micro)
+		x, r.Bundled, b.ceiling = x-k, r.Bundled-k, b.ceiling-c
 		r.give(k, q, c)
 	}
 }
