@@ -1037,3 +1037,22 @@ The opening of a story is now a function of its own, for `TestResolves`. The pla
 `TestAWriteOfAnySizeIsDeliveredWhole` asked for the whole write in one record's value, which the brokers' limit rules out. It now joins [the pieces](bug-kafka-shortens-a-large-write.md), and compares every byte of three large writes, where it counted the keys of one.
 `TestAWriteOfAnySizeIsDelivered` first drops records whose key, value, `id` and `order` repeat the one before. Their helper reads the topic to its end, and not one record for each write.
 `kafka-large-write.txtar` now also requires every line whole, and the command `delivered` joins pieces for it.
+
+## Three tests of Lanterna's tariff are no longer expected to fail
+
+`TestAKilobyteThatIsReportedInPiecesStaysCovered`, `TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover` and `TestRunningServicesOutlastTheExtraRoom` lost their marks as their bugs were fixed. Nothing else in them changed.
+**Review:** not yet.
+
+## Lanterna's model: cover by the octet, and `ended_by`
+
+An independent tester changed `examples/lanterna/model` from RULES.md alone, without reading the tariff. No test's limits, workload or seed changed.
+
+- A reservation has `spare`, and its cover and loans go by the octet. Draws are rounded through the command's savings.
+- A reservation has `ended_by`, which decides whether it is *past*.
+- A request has room to replace the reservations that it removed.
+
+`TestAnOvertakenRequestLeavesALaterGrantCovered` and `TestAnEndedGrantIsLeftToTheOvertakenReport` compare whole reservations, so they now also expect an `ended_by`. Their other values are the same.
+
+The model and the rules agreed at the first run. They also agreed on nine other seeds, with added sessions of small data reports that cross, and of accounts over their limit: a million commands, in a run that is not kept.
+The history of `TestCreditControlAgreesWithTheModel` caught eight of nine faults that were planted in the model's new steps. It never needs the new room, which only the added sessions compared.
+The new `TestARequestMayReplaceWhatItRemovedBeyondTheLimit` holds the model to that rule.

@@ -151,9 +151,6 @@ func TestTheEarlierGatewayHasRoomBesideRatingGroupsThatHaveMoved(t *testing.T) {
 
 // The account asks for 47 reservations through the earlier gateway, and has room for them only while the call with a part lasts.
 func TestRunningServicesOutlastTheExtraRoom(t *testing.T) {
-	if known.Bug(t, "15 of 16 running services were refused") {
-		return
-	}
 	n := withSeconds(t, 6000)
 	earlier := func(kind string, session uint64, number, services uint32) (reply tariff.Credit) {
 		r := n.request(kind, session, number)
@@ -201,9 +198,6 @@ func TestALateOvershootLeavesAnOvertakenReportItsCover(t *testing.T) {
 
 // As above, but request 2 is granted nothing, so request 3 has no grant at all.
 func TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover(t *testing.T) {
-	if known.Bug(t, "75000 is unpaid") {
-		return
-	}
 	book := withAda(t, "v1", 100*1500)
 	ask(book, "initial", 7, 0, seconds(0, 100)).OK(nil)
 	ask(book, "update", 7, 2, seconds(0, 0)).OK(nil)
