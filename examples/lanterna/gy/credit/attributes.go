@@ -109,19 +109,21 @@ func sum(a, b uint64) uint64 {
 }
 
 // readUnits adds up every group of an attribute. Some gateways count octets in each direction, and give no total.
+// Others give both, perhaps in separate groups, and those are the same octets.
 func readUnits(avps diameter.AVPs, a diameter.Attribute) (u Units) {
+	var directed uint64
 	for v := range avps.All(a) {
 		group := diameter.Members(v)
 		for unit, counter := range counters {
-			n, named := group.Number(counter), group.Has(counter)
-			if Unit(unit) == Octets && (group.Has(inputOctets) || group.Has(outputOctets)) {
-				n, named = max(n, sum(group.Number(inputOctets), group.Number(outputOctets))), true
-			}
-			if named {
-				u.add(n, Unit(unit))
+			if group.Has(counter) {
+				u.add(group.Number(counter), Unit(unit))
 			}
 		}
+		if group.Has(inputOctets) || group.Has(outputOctets) {
+			directed, u.named[Octets] = sum(directed, sum(group.Number(inputOctets), group.Number(outputOctets))), true
+		}
 	}
+	u.amounts[Octets] = max(u.amounts[Octets], int64(directed))
 	return u
 }
 

@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/fiorix/go-diameter/v4/diam"
@@ -80,7 +81,7 @@ func ReadRequest(m *diam.Message) (Request, *Answer) {
 		Number:       uint32(avps.Number(requestNumber)),
 		Subscriber:   phoneNumber(avps),
 		Context:      avps.Text(serviceContext),
-		Network:      avps.Group(serviceInformation).Group(psInformation).Text(servingNetwork),
+		Network:      cmp.Or(avps.Group(serviceInformation).Group(psInformation).Text(servingNetwork), avps.Text(servingNetwork)),
 		Made:         unixTime(uint32(avps.Number(eventTimestamp))),
 		WantsReceipt: avps.Number(receiptWanted) != 0,
 		Long:         m.Header.MessageLength > maxKept,
@@ -93,6 +94,8 @@ func ReadRequest(m *diam.Message) (Request, *Answer) {
 	}
 	if len(r.Services) == 0 && (avps.Has(requestedUnits) || avps.Has(usedUnits) || r.Kind == Event) {
 		r.Services = []Service{readService(avps, Label{Bare: true})}
+	} else if used := readUnits(avps, usedUnits); r.Kind != Event && used.amounts != (Units{}).amounts {
+		r.Services = append(r.Services, Service{Label: Label{Bare: true}, Used: used})
 	}
 	return r, r.refusal(m, besideServices)
 }

@@ -94,6 +94,19 @@ var (
 			uses:   uses{{Group: 1, Service: "data", Want: 1e6}, {Part: 1<<32 + 2, Service: "voice", Used: 11}, {Group: 3, Service: "data", Want: 1e12}},
 			former: []uint32{0, 2, 0},
 		},
+		"a total, and the same octets by direction": {
+			wire: request(credit.Update, "32251@3gpp.org", ada, entry(
+				group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 780)), group(avp.UsedServiceUnit, u64(avp.CCInputOctets, 700), u64(avp.CCOutputOctets, 80)),
+			)),
+			uses: uses{{Service: "data", Used: 780}},
+		},
+		"usage beside a group": {
+			wire: request(credit.Update, "32251@3gpp.org", ada, group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 5)), entry(u32(avp.RatingGroup, 1))),
+			uses: uses{{Group: 1, Service: "data"}, {Service: "data", Used: 5}},
+		},
+		"a network in the request itself": {
+			wire: request(credit.Event, "32274@3gpp.org", ada, of3GPP(text(avp.TGPPSGSNMCCMNC, "310260"))), zone: "world", uses: uses{{Service: "sms", Want: 1}},
+		},
 		"octets that would wrap round": {
 			wire: request(credit.Termination, "", ada, group(avp.UsedServiceUnit, u64(avp.CCInputOctets, 1<<63), u64(avp.CCOutputOctets, 1<<63))),
 			uses: uses{{Service: "data", Used: math.MaxInt64}},
