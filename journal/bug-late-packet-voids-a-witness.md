@@ -1,6 +1,6 @@
 # A late packet from a dead boot makes a good witness count for nothing
 
-**Open.** It costs service, and no answer.
+It cost service, and no answer.
 
 **How it showed.** The simulator found it, with seed 4025218 of `TestOutages` at 6b34a58. Of five voters, r2 and the leader r4 were lost for good, and r1 and r3 restarted with their disks and witnesses. The three never elected a leader.
 
@@ -10,7 +10,11 @@ So r3 counted as unproven, and two proven voters of five are no quorum. The clus
 
 The window closes once the voter learns that the roll is committed. It is narrower still outside the simulator: the transport delivers frames only from a peer's newest connection, so the dead boot's connection would have to be taken up after its successor's. We have not seen that happen.
 
-**Why it stays.** We tried no fix. The leader cannot tell this packet from that of a boot which has just run elsewhere, and rule 11 must doubt that one.
-It could doubt only boots that have answered a fresh challenge. That changes the rules of trust, so the Spin model must show it safe first.
+**Fix.** The leader cannot tell this packet from that of a boot which has just run elsewhere, and rule 11 must doubt that one. So it asks. Its heartbeats to a boot that is not proven carry a number, which changes whenever it hears another boot of that voter, and the Raft library echoes it.
+A roll neither names nor doubts such a boot until it has echoed the present number in the leader's term, or has helped to elect that leader. A boot that had ended before its packet arrived never does. An era's first roll still doubts without asking, since it must doubt the boots that were vouched for.
 
-**Test.** `late-packet-voids-a-witness.txt` is expected to fail. The same story passes if the packet is never delivered. The seed still fails.
+The Spin model needed no new step. It already lets a roll name any subset of the running boots, and doubts just those, so a leader that waits does nothing that was not searched. It never named a dead boot, which is why it could not show this bug. Its text now says so.
+
+**Cost.** A rebooted voter is proven up to one heartbeat and a round trip later, about 30 ms. A heartbeat to such a voter and its answer use a field that was empty. Release 1.1.0 echoes it too, and has the bug while it leads.
+
+**Test.** `late-packet-voids-a-witness.txt` failed before, passes unchanged, and catches the planted bug `no-challenge`. `TestARollNamesNoBootThatItDoesNotDoubt` checks that a stale echo counts for nothing, and that no boot is named undoubted.

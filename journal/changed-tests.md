@@ -1056,3 +1056,10 @@ An independent tester changed `examples/lanterna/model` from RULES.md alone, wit
 The model and the rules agreed at the first run. They also agreed on nine other seeds, with added sessions of small data reports that cross, and of accounts over their limit: a million commands, in a run that is not kept.
 The history of `TestCreditControlAgreesWithTheModel` caught eight of nine faults that were planted in the model's new steps. It never needs the new room, which only the added sessions compared.
 The new `TestARequestMayReplaceWhatItRemovedBeyondTheLimit` holds the model to that rule.
+
+## A leader challenges a boot before it doubts it
+
+The scripted voter in `TestALatePacketFromAnEarlierBootCostsOneMoreRoll` now echoes a heartbeat after the late packet, as the library does. Its check is the same.
+`late-packet-voids-a-witness.txt` has lost its mark as an open bug.
+The open bug's `TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters` passed by chance with the new timing, since a last packet of the crashed voter reached the empty disk. It now lets such packets end first, and fails as before.
+**Review:** none yet.

@@ -47,7 +47,7 @@ later, a replica that miscomputed it could be chosen.
 Some 7,000 seeds had passed, and then the long run found the last two bugs above. Both cost service, and neither an answer.
 With them mended, **seeds 100,000 to 200,799 passed at b96d6a3:** 14.8 million answers, 1.4 million crashes and 240,000 disks rolled back, in five minutes on 72 cores.
 
-At 6b34a58, 28,000 new seeds from 4000000 ran over six searches, and two failed, of which seed 4025218 of `TestOutages` found [a new bug, which is open](bug-late-packet-voids-a-witness.md).
+At 6b34a58, 28,000 new seeds from 4000000 ran over six searches, and two failed, of which seed 4025218 of `TestOutages` found [a new bug, since fixed](bug-late-packet-voids-a-witness.md).
 In the other, seed 4014131 of `TestChangesOfVoters`, a learner that was cut off is removed at level 2 while the cluster shrinks to one voter, which is the open bug of `removed-voter-outlives-its-witnesses-at-level-2.txt`.
 At dc91995, 14,400 more from 5000000 had two failures, 5009019 and 5009378 of that same search. By their logs, each is a member that was removed at level 2 and runs on.
 

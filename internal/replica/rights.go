@@ -46,7 +46,7 @@ func (r *voting) fromFollower(m *raftpb.Message, entitled bool) *raftpb.Message 
 	answersLeader := kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp
 	switch {
 	case answersLeader && term == own && m.GetIndex() <= r.raft.Last():
-		return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Index: m.Index, LogTerm: m.LogTerm, Reject: m.Reject, RejectHint: m.RejectHint}
+		return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Index: m.Index, LogTerm: m.LogTerm, Reject: m.Reject, RejectHint: m.RejectHint, Context: m.Context}
 	case answersLeader && term > own && r.raft.MayYieldToALearner() && consensus.EraOf(term) == consensus.EraOf(own):
 		// It cannot follow until the leader's term has caught up, so each such answer is worth one election.
 		return &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: m.From, To: m.To, Term: new(own + 1)}

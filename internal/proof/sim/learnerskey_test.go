@@ -298,7 +298,8 @@ func TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters(t *testing.T) {
 	withThreeVoters(t, signed("remove r3 via r1", "settled 2", "admit via r1", `until r4 say "serving"`), func(s *story) {
 		r1 := s.machines[1]
 		r1.told = r1.boot.replica.File.Voters() // as `rulebook credentials` writes it
-		s.do("crash r2 r4")
+		s.do("crash r1 r2 r4")
+		s.do("wait 100ms") // or a packet from r2 that is still on its way may warn r1
 		s.do("wipe r1")
 		s.mustNotFollow(t, r1, 4)
 	})

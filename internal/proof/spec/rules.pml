@@ -426,7 +426,8 @@ inline replicate(who, reign, upTo) {
 }
 
 /*
- * A leader appends an entry. It is a roll for those of the given boots that are not proven. It may
+ * A leader appends an entry. It is a roll for those of the given boots that are not proven. Those may be any, so
+ * a leader is free to wait until a boot has answered a challenge (rule 11), if it neither names nor doubts it meanwhile. It may
  * also excuse a subject, or readmit one that is excused, and it may add or remove one voter.
  */
 #define Tip(leader) tip[v[leader].disk.term]

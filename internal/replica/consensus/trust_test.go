@@ -57,6 +57,12 @@ func newLeader(t *testing.T) *leader {
 	return l
 }
 
+// answer echoes a heartbeat, as the library does.
+func (l *leader) answer(from int) {
+	heartbeat := l.challenge(&raftpb.Message{To: new(uint64(from))})
+	l.hear(from, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), Context: heartbeat.GetContext()})
+}
+
 func (l *leader) hear(from int, m *raftpb.Message) {
 	m.From, m.Term = new(uint64(from)), new(uint64(2))
 	l.Receive(Packet{From: from, FromBoot: uint64(from), To: 1, ToBoot: 1, Standing: Unproven, Raft: m})
@@ -111,10 +117,28 @@ func TestALatePacketFromAnEarlierBootCostsOneMoreRoll(t *testing.T) {
 		Type: raftpb.MsgAppResp.Enum(), From: new(uint64(2)), Term: new(uint64(2)), Index: new(uint64(1)),
 	}})
 	l.hear(2, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum()})
+	l.answer(2)
 	l.Tick()
 	l.Tick()
 	if l.Last() != roll+1 {
 		t.Errorf("the log grew by %d entries", l.Last()-roll)
+	}
+}
+
+// A roll that named it undoubted would prove it, and leave its voter's witness on another machine in force.
+func TestARollNamesNoBootThatItDoesNotDoubt(t *testing.T) {
+	l := newLeader(t)
+	stale := l.challenge(&raftpb.Message{To: new(uint64(2))}).GetContext()
+	l.Receive(Packet{From: 2, FromBoot: 99, To: 1, ToBoot: 1, Standing: Unproven})
+	l.hear(2, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), Context: stale})
+	l.Tick()
+	if roll := l.rolls.latest(); roll.seat(3).Boot != 3 || roll.seat(2).Boot != 0 || roll.seat(2).Doubted == roll.Position {
+		t.Errorf("after an answer from before another boot was heard, the roll is %+v", roll)
+	}
+	l.answer(2)
+	l.Tick()
+	if roll := l.rolls.latest(); roll.seat(2).Boot != 2 || roll.seat(2).Doubted != roll.Position {
+		t.Errorf("after a fresh answer, the roll is %+v", roll)
 	}
 }
 
