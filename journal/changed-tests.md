@@ -1062,4 +1062,5 @@ The new `TestARequestMayReplaceWhatItRemovedBeyondTheLimit` holds the model to t
 The scripted voter in `TestALatePacketFromAnEarlierBootCostsOneMoreRoll` now echoes a heartbeat after the late packet, as the library does. Its check is the same.
 `late-packet-voids-a-witness.txt` has lost its mark as an open bug.
 The open bug's `TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters` passed by chance with the new timing, since a last packet of the crashed voter reached the empty disk. It now lets such packets end first, and fails as before.
+The planted bugs `vain-era-spreads` and `vouch-ignored-by-no-quorum` follow a condition that now has a name.
 **Review:** none yet.

@@ -12,7 +12,7 @@ package consensus
 //  4. A proven majority ignores a voter of another history whose era is higher. That
 //     voter parts, since a later override has left its history behind. If it has known no leader
 //     of that era, it forgets the era instead, and begins a new boot as if on an old disk.
-//     While it has a leader, it also ignores a vouched voter of its own history, whose override has come to nothing.
+//     While it has a leader, or has just had one, it also ignores a vouched voter of its own history, whose override has come to nothing.
 //     A proven voter that drew an era for a vouch passes for vouched there, until the era has a batch.
 //     A founder forgets such an era only if it hears that no voter has it. Otherwise it has the majority take it.
 //     A majority never takes an era from a learner.
@@ -212,7 +212,7 @@ func (n *Node) admits(p Packet) bool {
 	switch {
 	case n.parted != nil:
 		return false
-	case p.History.Began == n.history.Began && (n.leader == 0 || !p.Standing.onOperatorsWord()):
+	case p.History.Began == n.history.Began && (n.longVacant() || !p.Standing.onOperatorsWord()):
 		return true
 	case EraOf(term) > era && n.provenMajorityIn(era):
 		return false
@@ -235,6 +235,11 @@ func (n *Node) admits(p Packet) bool {
 	n.dropEnd()
 	n.save(Write{History: new(n.history)})
 	return true
+}
+
+// longVacant reports whether this voter has been without a leader for longer than a hand-over or an election takes.
+func (n *Node) longVacant() bool {
+	return n.leader == 0 && (n.ledAt == 0 || n.ticks-n.ledAt > leaseTicks+n.slack+n.saving)
 }
 
 // Shuns is rule 5. It reports whether this voter ignores another's part in elections.
