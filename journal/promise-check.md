@@ -1,8 +1,46 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
+
+## The check at 1981128
+
+**63 promises held, 25 are broken, and one was not checked (20).** These runs found no new bug, and broke only promise 25, in two known ways.
+The other 22 of [the previous check](#the-check-after-the-last-fixes) are still broken by the README's known issues. Other testers broke 50 at this commit, with a key that ends in a space, and 58, with a repair that was run twice at level 2. Their later finds are not counted.
+
+Of 141 episodes, 133 ended in a checked history, with 2,496,115 commands. These did not: bare, bucket, crush, leap, skew, stopwatch, sweep, treacle. Nor did `-changes`, `-upgrades` or a model of Lanterna run.
+So of the 63, promises 24, 29, 32, 39, 41, 65, 83 and the wrong clocks of 52 and 89 only keep their earlier verdicts.
+Two or three runs shared seven cores, at 300 commands a second on 2,000 accounts, with `GOGC=100`. After the first eight minutes all ran at niceness 10, so that compiling did not starve. None was repeated after a failure.
+
+| Commit | Seed | Episodes | Commands | Result |
+|---|--:|---|--:|---|
+| 1981128 | 10000 | batch, crash, encore, haste, lifetime, noreturn, phantom, relays, schedule, standby, tumult | 336,984 | Passed |
+| 1981128 | 10001 | archive, dawdle, feeder, ghosts, interleave, limp, plant, sickdisk, siege, thirds, twins |  | Stopped in plant, to free memory. No violation until then, and no history checked |
+| 1981128 | 10002 | fright, handover, hoard, mildew, namesake, neighbours, oldobserver, overload, quotas, stammer, stuck | 542,491 | Passed |
+| 1981128 | 10012 | bulk, collide, duel, laggard, late, outcast, overdue, restarts, spy, vanish, void | 136,804 | Passed |
+| 1981128 | 10017 | ambiguity, echo, figurehead, folders, garble, heartbeat, interleave, linchpin, plant, vouch | 124,309 | Passed |
+| e33c61e | 10021 | canopy | 37,622 | Passed |
+| e33c61e | 10023 | reboot, relapse | 40,931 | **Failed** `majority` in each, and nothing else. Both are known issues |
+| 1981128 | 10030 | diameter, kafka, perjury, resolve, revoke, salvage | 84,863 | Passed |
+| 1981128 | 10031 | amnesia, bitflip, blackout, misuse, partition, pause | 50,571 | Passed |
+| 1981128 | 10032 | diverge, excusal, probation, quorum, rollback, rolling | 46,563 | Passed |
+| 1981128 | 10033 | detour, hostile, margin, migration, oldhost, premature | 89,698 | Passed |
+| 1981128 | 10034 | backup, bloat, bootstrap, grants, rehearse, rotate | 39,620 | Passed |
+| 1981128 | 10035 | behind, damage, probes, retire, rewind, stepback | 38,640 | Passed |
+| 1981128 | 10036 | gamble, launder, multiplex, thirds, usurp, wreck | 119,805 | Passed |
+| 1981128 | 10037 | quarrel, rot, sickdisk, snapshot, tangle, upgrade | 35,574 | Passed |
+| 1981128 | 10038 | ghosts, oldmajority, race, relay, staging, strangers | 26,827 | Passed |
+| 1981128 | 10039 | bystanders, deluded, orphans, parents, shed, stranded | 81,592 | Passed |
+| 1981128 | 10040 | cancel, crowd, downgrade, flap, lapse, queue | 76,141 | Passed |
+| 1981128 | 10041 | abandon, feeder, idle, limp, mend, unsweep | 119,991 | Passed |
+| 1981128 | 10042 | cramped, mixup, retreat, snatch, survivors, unwind | 193,695 | Passed |
+| 1981128 | 10043 | archive, dawdle, eavesdrop, siege, taint, triangle | 126,943 | Passed |
+| 1981128 | 10044 | sidedoor, squall, twins | 146,451 | Passed |
+| 1981128 | 10100, 10101 | A second checker, on the release build | 60,766 | Passed |
+
+The second checker is not in the repository. Fourteen HTTP callers used seven voters, each with its own network and `/dev/shm`, through 14 changes of version and 20 faults: kills, lost witnesses, stops, pauses, cuts and empty disks.
+It replayed the feed and the reads through its own model of the audit's rules. In each record it caught seven planted violations: a lost write, a double one, a stale read, a wrong version, a wrong balance, an answer from a minority, and a refused write that ran.
 
 ## The check after the last fixes
 
