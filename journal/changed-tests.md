@@ -1064,3 +1064,8 @@ The scripted voter in `TestALatePacketFromAnEarlierBootCostsOneMoreRoll` now ech
 The open bug's `TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters` passed by chance with the new timing, since a last packet of the crashed voter reached the empty disk. It now lets such packets end first, and fails as before.
 The planted bugs `vain-era-spreads` and `vouch-ignored-by-no-quorum` follow a condition that now has a name.
 **Review:** none yet.
+
+## Four of the simulator's searches need `-tags long`
+
+On two cores the package exceeded Go's ten minutes. `TestOutages`, `TestChangesOfVoters`, `TestSignedChangesOfVoters` and `TestResolves` took half of its time, and have moved behind the tag, with the same seeds and checks.
+CI runs them with the other long tests, and the planted bugs are built with the tag. Their first 16 seeds no longer run under the race detector, where `TestSeeds` and the stories still do.

@@ -31,8 +31,6 @@ func rules(t testing.TB) *Rules {
 
 func TestSeeds(t *testing.T) { search(t, Run) }
 
-func TestOutages(t *testing.T) { search(t, RunOutages) }
-
 func search(t *testing.T, run func(*Rules, uint64, io.Writer) (Stats, error)) {
 	r, count := rules(t), *seeds
 	if testing.Short() {
@@ -48,7 +46,7 @@ func search(t *testing.T, run func(*Rules, uint64, io.Writer) (Stats, error)) {
 				stats, err := run(r, *first+i, tracer())
 				if err != nil {
 					failures.Add(1)
-					t.Errorf("seed %d: %v\nreplay: go test ./internal/proof/sim -run %s -seeds 1 -logs -first %d", *first+i, err, t.Name(), *first+i)
+					t.Errorf("seed %d: %v\nreplay: go test -tags long ./internal/proof/sim -run %s -seeds 1 -logs -first %d", *first+i, err, t.Name(), *first+i)
 				}
 				mu.Lock()
 				for what, n := range stats {

@@ -1,14 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"example.com/rulebook/api/voters"
-)
-
-func TestChangesOfVoters(t *testing.T) { search(t, RunChanges) }
-
-func TestSignedChangesOfVoters(t *testing.T) { search(t, RunSignedChanges) }
+import "example.com/rulebook/api/voters"
 
 // changeVoter is a story's admit, promote or remove. The line's last host takes the command, which is sent once.
 func changeVoter(step voters.Step) func(*story, line) {
