@@ -168,6 +168,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A halted observer served revoked operators, monitors and observers](bug-halted-observer-serves-revoked-names.md)
 - [A replica that reached nobody answered revoked archivers and observers](bug-revoked-archivers-and-observers-are-answered.md)
 - [An observer that had been paused gave a revoked caller the feed for another ten seconds](bug-paused-observer-renews-its-lease.md)
+- [A replica that had been frozen gave a revoked caller records as it thawed](bug-thawed-replica-gives-records-to-revoked.md)
 - [A replica kept a revocation that an override had lost](bug-rejoin-keeps-a-lost-revocation.md)
 - [The commands took a withheld status for a true one](bug-brief-status-reads-as-level-0.md)
 - [A replica that restarted often never trimmed its log](bug-restarts-keep-the-log-for-ever.md)

@@ -125,7 +125,7 @@ func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
 	name := c.member.Name
 	switch {
 	case s.revocations.Has(name):
-		return refuse(protocol.Revoked, "the credentials of %s are revoked: ask an operator for new ones, under another name", name)
+		return revoked(name)
 	case c.member.Role == cluster.Voter && s.book.File().Removed(name):
 		return refuse(protocol.Revoked, "voter %s was removed, and its credentials with it", name)
 	case n == needOperator && c.member.Role != cluster.Operator:

@@ -18,10 +18,11 @@ func (s *service) ReadReleased(ctx context.Context, request *api.ReleasedRequest
 	if s.recovery == nil {
 		return nil, notOffered("its log")
 	}
+	log, err := s.recovery.ReadReleased(consensus.Position{Term: request.After.GetTerm(), Index: request.After.GetIndex()})
 	if refusal := cmp.Or(s.stillOperator(connOf(ctx)), s.mayHaveRecords(connOf(ctx))); refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	return releasedLog(s.recovery.ReadReleased(consensus.Position{Term: request.After.GetTerm(), Index: request.After.GetIndex()}))
+	return releasedLog(log, err)
 }
 
 func (s *service) ReportArchive(ctx context.Context, r *api.ArchiveReport) (*api.ReleasedLog, error) {

@@ -69,14 +69,10 @@ type impatient struct {
 
 func (i impatient) Send(m feed.Mark) error {
 	defer time.AfterFunc(readWithin, func() { i.to.raw.Close() }).Stop()
-	if err := i.Sink.Send(m); err != nil {
-		return err
-	}
-	// Only now, since the mark that goes with a refusal says that this part was sent.
 	if refusal := i.from.mayHaveRecords(i.to); refusal != nil {
 		return refusal
 	}
-	return nil
+	return i.Sink.Send(m)
 }
 
 func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) {
@@ -99,7 +95,9 @@ func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) {
 	sink.control.SetWriteDeadline(time.Time{}) // HTTP/2 has none to lift.
 	err := s.follow(r.Context(), from, reader, sink)
 	sink.control.SetWriteDeadline(time.Now().Add(readWithin))
-	if refusal, ok := errors.AsType[*api.Refusal](err); ok {
+	if refusal, ok := errors.AsType[*api.Refusal](err); ok && len(sink.text) > 0 { // those writes were withheld
+		w.Write(lastLine(sink.sent, refusal))
+	} else if ok {
 		w.Write(lastLine(reader.Mark(), refusal))
 	} else if err != nil {
 		w.Write(lastLine(sink.sent, refuse(api.CodeCannot, "%v", err)))

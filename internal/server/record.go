@@ -56,5 +56,8 @@ func (s *Server) getRecord(r *http.Request) (any, *api.Refusal) {
 	}
 	writes, after := s.readers.Latest(ctx, key, stored.Index, recentWrites)
 	found.Writes, found.WritesAfter = append([]json.RawMessage{}, writes...), after
+	if refusal := s.mayHaveRecords(connOfRequest(r)); refusal != nil {
+		return nil, refusal
+	}
 	return found, nil
 }

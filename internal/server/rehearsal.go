@@ -164,7 +164,11 @@ func (s *Server) getRehearsal(r *http.Request) (any, *api.Refusal) {
 	if own := s.backend.Status(); !s.surveyor.Refresh(r.Context(), &own, &s.plans) {
 		return nil, &api.Refusal{Code: api.CodeNoMajority, Message: "too few voters answer, so this replica cannot tell which rehearsal was the latest", Retryable: true}
 	}
-	return s.plans.Held(), nil
+	held := s.plans.Held()
+	if refusal := s.mayHaveRecords(connOfRequest(r)); refusal != nil {
+		return nil, refusal
+	}
+	return held, nil
 }
 
 // getHeldPlan gives another replica this one's plan, if that is later than a time in nanoseconds.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/stall"
@@ -24,19 +25,33 @@ const (
 
 // mayHaveRecords refuses a connection any record if its name may have been revoked unheard.
 // Operators are exempt, since they must be able to salvage what a cluster without a majority holds.
+// Ask after reading the records and before sending them, since the process may stand still at any point.
 func (s *Server) mayHaveRecords(c *conn) *api.Refusal {
+	if s.revocations.Has(c.member.Name) { // its connections are closed only a moment later
+		return revoked(c.member.Name)
+	}
 	if c.member.Role == cluster.Operator || time.Since(s.began) < time.Duration(s.leaseEnds.Load()) {
 		return nil
 	}
 	own := s.backend.Status()
 	if own.State == status.Serving {
-		if !s.outOfTouch(&own) {
+		if s.current(&own) {
 			return nil
 		}
 		own.State, own.Reason = status.Joining, stoodStill
 	}
 	message := fmt.Sprintf("%s. It cannot tell whether %s has been revoked, so it gives out no records, and shows its status only to operators and monitors", own.Reason, c.member.Name)
 	return &api.Refusal{Code: string(own.State), Message: message, Retryable: true}
+}
+
+func revoked(name string) *api.Refusal {
+	return refuse(protocol.Revoked, "the credentials of %s are revoked: ask an operator for new ones, under another name", name)
+}
+
+// current reports whether a replica that says it serves can be believed to know of revocations.
+// After a stall, a voter hears the majority before it has executed what it missed, or has found that it is behind.
+func (s *Server) current(own *status.Status) bool {
+	return !s.justWoke() && !s.outOfTouch(own)
 }
 
 // mayHaveStatus also exempts monitors, which must be able to say why a cluster has stopped. An observer has their grant, but is none.
