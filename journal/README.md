@@ -357,6 +357,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [`resolve` contradicted what a learner or an observer had released](bug-resolve-contradicts-an-observer.md)
 - [`resolve` contradicted an answer that had been given](bug-resolve-forgets-an-answer.md)
 - [The status advised `resolve` for a moment before it could be used](bug-status-advises-resolve-too-soon.md)
+- [After two voters of three had miscomputed, the sound one waited for a snapshot](bug-sound-voter-waits-for-a-snapshot.md)
 - [The snapshot of a `resolve` that was overtaken passed as attested](bug-resolve-overtaken-keeps-its-snapshot.md)
 - [A restart erased the only record of answered commands that an override lost](bug-restart-forgets-the-dropped-commands.md)
 - [On slow cores, the drill's test of a restore hung](bug-restore-drill-hangs-on-slow-cores.md)

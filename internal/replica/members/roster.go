@@ -383,6 +383,16 @@ func (r *Roster) SplitBefore(index uint64) bool {
 	return false
 }
 
+// AnyReleased reports whether another voter within reach has released the given batch.
+func (r *Roster) AnyReleased(index uint64) bool {
+	for _, p := range r.InReach() {
+		if p.Report.Released >= index {
+			return true
+		}
+	}
+	return false
+}
+
 // AnyServing reports whether another voter within reach serves.
 func (r *Roster) AnyServing() bool {
 	for _, p := range r.InReach() {

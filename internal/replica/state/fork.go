@@ -79,12 +79,14 @@ func (f *Forks) CanResolve(logWorks bool) error {
 	return nil
 }
 
-// CheckDisputes gives in to a majority that contradicts us.
+// CheckDisputes gives in to a majority that contradicts us. Those voters may contradict each other too.
+// So after a replay it gives in only once one has released its results, and until then goes on attesting its own.
 func (f *Forks) CheckDisputes() {
 	if !f.keeper.Live() || f.keeper.Choice.Chosen() {
 		return
 	}
-	if voters, index := f.cfg.Applier.Tally().Dispute(); voters >= f.cfg.Applier.Tally().Majority() {
+	voters, index := f.cfg.Applier.Tally().Dispute()
+	if voters >= f.cfg.Applier.Tally().Majority() && (f.cfg.Applier.Base().Index >= f.forkAt || f.cfg.Roster.AnyReleased(index)) {
 		f.strike(f.note(index, f.Inquest.newEvidence(fmt.Sprintf("%d voters got other results", voters))))
 	}
 }
