@@ -21,3 +21,11 @@ Answers in the state would outlast a snapshot, but each file would then hold meg
 
 **Test.** `TestAFileGetsEveryAnswerThoughItsConnectionBreaks` failed before the fix, and so did the script `batch-answers`, at its repeat. `TestOnlyACopyFromItsSenderGetsASequencesAnswer`, `TestAnAnswerThatWasUndoneIsNotRecalled` and `TestRecalledAnswersStayWithinTheirRoom` hold the rest.
 On three real replicas, a file of 2,000,000 calls went through six kills and three freezes of replicas and two kills of the command, and got every answer once and in order. A like run without the fix lost 1,427.
+
+**Attack.** An independent tester ran files of 20,000 to 600,000 calls on three real replicas, and checked each answer's balance against its line.
+Every answer came once and in order after SIGKILL, SIGINT and SIGTERM of the command, after it was killed together with a replica, after all replicas were killed, across three upgrades between its runs, and through rolls from 1.1.0 and back. Another name with the same file got only its own answers.
+The `call --batch` of 1.1.0 got no wrong answer from new replicas. Of two runs of one file at once, the one that fell far behind lost answers, and said so. Large replies and observers were not tried.
+
+One bug was found. A full disk left part of a line in `--answers`. The repeat could not read that line, so it asked for no answers, and appended to the fragment: 4,101 were missing, unreported. A last line of over 1 MiB also kept it from asking.
+A repeat now cuts off the fragment, and reads a last line of any length. The script `batch-torn` failed without that, and the first case now lacks none.
+The documents also left out that a run with `--addr` asks only those replicas.
