@@ -13,3 +13,6 @@ We did not answer such a call as declined, since its empty reply would read as r
 The `call --batch` of 1.1.0 does not know the refusal, so by reading it stops at such a line, goes on when repeated, and counts it as failed.
 
 **Test.** `TestEveryFailureOfASequenceCountsAgainstAProbation` and the script `batch-skips` failed before the fix. `TestBulkyArgumentsHoldUpNoSequence` and the script `caller-undoes-upgrade` still hold the file and the upgrade.
+
+**Attack.** An independent tester ran files with bulky lines on three real replicas, and found no bug. The counts outlasted a snapshot and a restart of each replica, and a cluster was restored from an archive that held such a line. The feed showed no skipped call.
+The `call --batch` of 1.1.0 did as described above, and every other line ran once. No probation was running in these runs.

@@ -17,6 +17,11 @@
 **Test.** `TestAScheduleWaitsForNoVote`, `TestAScheduleWaitsForNoMigration`, `TestAScheduleHoldsCallsUntilANewVoterHasVoted` and the script `dry-run-paused` failed before the fix.
 On three real replicas in the state below, calls were refused from the schedule's time for 30 s, and then ran the old version.
 
+**Attack.** An independent tester held calls on three real replicas, in the state below and during a file of 150,000 calls, and found no bug. The hold was ended by the third voter's return, by `rulebook cancel`, and by killing the two and starting all three. Each call ran once, and no replica forked.
+A resend got its receipt, HTTP gave 503 with `Retry-After`, and a rehearsal passed. The Diameter gateway answered 3004, and charged that request once when it came again. The feed had every write, and the archive could be restored.
+Neither the Go client nor that of 1.1.0 tries such a call again by itself, so `call --batch` stops at a hold, and must be repeated. A hold after a change of voters was only read, not run.
+The audit no longer excuses a schedule that waits for a migration at level 3.
+
 ## What no rule can avoid
 
 Take three voters. The first is ready, the second has since become unable to run the module, and the third is down. The first two are a majority, so the cluster must serve.

@@ -10,3 +10,5 @@ It must be the loop's end, and not the start of the stop: a loop that saw that e
 **Cost.** None that we know of. The same two stops now take 0.8 and 0.4 s. Each queued module is still screened, which compiles nothing.
 
 **Test.** `TestAStopWaitsForNoCompilation` failed without the fix.
+
+**Attack.** An independent tester sent 36 SIGTERMs to three real replicas, half of them within a second of a start, beside calls and a run of upgrades, some scheduled. Each exited cleanly within 0.7 s. No replica halted, the balance was exact, and nothing was found.

@@ -1013,17 +1013,25 @@ It now waits until they have reached the active version, and fails if they do no
 ## `TestAFileGetsEveryAnswerThoughItsConnectionBreaks` is no longer expected to fail
 
 Only its mark was removed, since [the bug](bug-batch-loses-answers-at-a-failure.md) is fixed.
+**Review:** as strict. Its body is the same.
 
 ## A bulky call of a sequence is skipped
 
 `TestBulkyArgumentsHoldUpNoSequence` required that call to be answered as failed, which was [the bug](bug-bulky-failures-outlast-a-probation.md). It now requires the refusal `skipped`, and also checks the position after a snapshot. Its other checks are the same.
 `TestEveryFailureOfASequenceCountsAgainstAProbation` lost only its mark. The scenarios print a position's new count only if it is not zero, so their files are unchanged.
+**Review:** as strict. `TestEveryFailureOfASequenceCountsAgainstAProbation` now ends at its first call, and would take any outcome but a failure. `TestBulkyArgumentsHoldUpNoSequence` pins that outcome and the tally. The scenarios still show any count but zero.
 
 ## A new layout is not scheduled behind a migration
 
 The end of `dry-run-paused.txtar` and the audit's `queue` required such a schedule to be taken. `queue` then had it wait past its time, which was [the bug](bug-schedule-waits-past-its-time.md).
 At level 3, both now require a refusal while the migration is paused, and a schedule once it has ended. `queue` keeps its fault and its other checks.
 `TestAScheduleWaitsForNoVote` and `TestAScheduleWaitsForNoMigration` lost only their marks.
+**Review:** the old tests required the bug, and the new ones are as strict at level 3, where `queue` passed. The two unmarked tests take any refusal, but `TestAScheduleHoldsCallsUntilANewVoterHasVoted` and `queue` pin the codes.
+The script had the only check that a dry run says that it would wait, so the new `dry-run-waits` keeps that, at level 2. With `-cluster`, `queue` now needs `-level` to be told of a cluster below level 3.
+
+## The audit excuses no wait for a migration at level 3
+
+`heldUntil` let calls run the old version after a schedule's time, until earlier migrations had ended. It now does so only at levels 1 and 2, which is only stricter. The episodes `schedule` and `queue` passed with it.
 
 ## A `resolve` keeps the chosen state beside the snapshot
 

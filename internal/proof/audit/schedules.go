@@ -88,6 +88,9 @@ func (a *audit) lapse() {
 	}
 }
 
+// schedulesWait reports whether a new layout may be scheduled during a migration, and then waits for its end.
+func schedulesWait() bool { return *level == 1 || *level == 2 }
+
 // queue schedules a new layout behind a paused migration. That might outlast its time, so it must be refused.
 // After a fault and the migration's end it must be taken, and rule every command from its time on.
 func (a *audit) queue() {
@@ -95,7 +98,7 @@ func (a *audit) queue() {
 	a.did("pause the sweep")
 	paused := a.operator.PauseSweep(context.Background()) == nil // unless it has already ended
 	m, version := a.next(1, "none"), a.active().Number
-	waits := *level == 1 || *level == 2 // there it is taken, and waits
+	waits := schedulesWait()
 	if code := m.code; waits {
 		time.Sleep(time.Until(a.plan(m, 2*time.Second)))
 	} else if paused {

@@ -158,9 +158,9 @@ func (a *audit) checkVersions() (versions []history.Version) {
 	return versions
 }
 
-// heldUntil returns the index at which the migrations ended that a version had to wait for.
+// heldUntil returns the index at which the migrations ended that a version had to wait for. From level 3 it may wait for none.
 func heldUntil(earlier []client.Version, v client.Version) (index uint64) {
-	if v.Layout == earlier[len(earlier)-1].Layout {
+	if !schedulesWait() || v.Layout == earlier[len(earlier)-1].Layout {
 		return 0
 	}
 	for _, e := range earlier {
