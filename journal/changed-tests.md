@@ -1072,3 +1072,8 @@ The scripted voter in `TestALatePacketFromAnEarlierBootCostsOneMoreRoll` now ech
 The open bug's `TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters` passed by chance with the new timing, since a last packet of the crashed voter reached the empty disk. It now lets such packets end first, and fails as before.
 The planted bugs `vain-era-spreads` and `vouch-ignored-by-no-quorum` follow a condition that now has a name.
 **Review:** none yet.
+
+## A script called before its replicas listened
+
+`resolve-overtaken.txtar` restarted two voters and called at once. On a busy machine it failed with "nothing listens there". It now first waits until both serve. Its checks are the same.
+**Review:** none yet.
