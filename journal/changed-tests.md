@@ -1077,3 +1077,9 @@ The planted bugs `vain-era-spreads` and `vouch-ignored-by-no-quorum` follow a co
 
 `resolve-overtaken.txtar` restarted two voters and called at once. On a busy machine it failed with "nothing listens there". It now first waits until both serve. Its checks are the same.
 **Review:** none yet.
+
+## A planted bug was caught only by accident
+
+`chosen-replays-wrongly.txt` failed under `forget-own-answers` only because `resolve` was refused for another reason. That ended with [a fix](bug-sound-voter-waits-for-a-snapshot.md) to when a voter gives in.
+The story has one more check: the voters that replay wrongly must find that out before any seal. Nothing was removed.
+**Review:** none yet.
