@@ -89,18 +89,11 @@ func (c *callCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := c.connectToCall(ctx)
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
 	command := client.Command{Method: c.Method, Args: arguments}
 	if c.Key != "" {
 		command.ID, command.Lifetime = client.KeyID(string(c.Key)), c.Lifetime
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
-	answer, err := cluster.Do(ctx, command)
+	answer, err := c.do(ctx, command)
 	switch {
 	case client.Unknown(err) && c.Key != "":
 		return fmt.Errorf("%w\nRepeat the call with the same --key and credentials to learn whether it ran. Under another name it could run twice", err)

@@ -106,12 +106,52 @@ func (t *target) reach(ctx context.Context) (*client.Client, client.Status, erro
 		return nil, client.Status{}, err
 	}
 	own, err := c.Status(ctx, "")
+	if absent := t.absence(config, err); absent != nil {
+		c.Close()
+		return nil, own, absent
+	}
+	return c, own, err
+}
+
+// do makes one call. Like connect, it fails at once if no replica is there. But it finds that out
+// beside the call, and not before it, since a keyed call's minute of grace counts from its start.
+func (t *target) do(ctx context.Context, command client.Command) (client.Answer, error) {
+	config, err := t.config()
+	if err != nil {
+		return client.Answer{}, err
+	}
+	c, err := client.New(config)
+	if err != nil {
+		return client.Answer{}, err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, t.Timeout)
+	defer cancel()
+	probed := make(chan error, 1)
+	go func() {
+		_, err := c.Status(ctx, "")
+		failure, _ := errors.AsType[*client.Error](err)
+		slow := failure != nil && (failure.Code == client.CodeSilent || failure.Code == client.CodeStalled)
+		if err = t.absence(config, err); err != nil && !slow && c.Now().IsZero() { // Once a replica has served, the call fails over by itself.
+			cancel()
+		}
+		probed <- err
+	}()
+	answer, err := c.Do(ctx, command)
+	if err != nil && !client.Unknown(err) && c.Now().IsZero() {
+		err = cmp.Or(<-probed, err)
+	}
+	return answer, err
+}
+
+// absence explains why no replica gave its status. It is nil if one did, or only said that these credentials may not read it.
+func (t *target) absence(config client.Config, err error) error {
 	refusal, _ := errors.AsType[*client.Error](err)
 	if err == nil || refusal != nil && refusal.Code == api.CodeForbidden {
-		return c, own, err
+		return nil
 	}
-	if c.Close(); refusal != nil && refusal.Code == protocol.Revoked {
-		return nil, own, err
+	if refusal != nil && refusal.Code == protocol.Revoked {
+		return err
 	}
 	hint := "Start a cluster with `rulebook dev`, or name one with --addr. One made by `rulebook init` also needs --credentials."
 	if config.Credentials != nil {
@@ -122,7 +162,7 @@ func (t *target) reach(ctx context.Context) (*client.Client, client.Status, erro
 	} else if t.besideDev() {
 		hint = "Resume the cluster in " + devFolder + " with `rulebook dev`, or name another with --addr or --credentials."
 	}
-	return nil, own, fmt.Errorf("no replica answers: %w\n%s", err, hint)
+	return fmt.Errorf("no replica answers: %w\n%s", err, hint)
 }
 
 // everyone returns a configuration that names all the voters. Unless a cluster file
