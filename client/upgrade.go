@@ -114,6 +114,7 @@ type upgrade struct {
 	options  UpgradeOptions
 	report   func(Progress)
 	attempts map[string]bool // the ids of the activations that it has sent
+	astray   bool            // a copy of one may yet take effect
 	Progress
 }
 
@@ -135,7 +136,9 @@ func (u *upgrade) run(ctx context.Context) error {
 		return err
 	}
 	for u.Version == 0 {
-		if err := u.approach(ctx); err != nil || u.Phase == Scheduled {
+		if err := u.approach(ctx); u.astray && err != nil {
+			return inDoubt(err)
+		} else if err != nil || u.Phase == Scheduled {
 			return err
 		}
 	}
@@ -166,9 +169,11 @@ func (u *upgrade) approach(ctx context.Context) error {
 	}
 	err = u.activate(ctx)
 	refusal, ok := errors.AsType[*Error](err)
-	if ok && slices.Contains(finalRefusals, refusal.Code) {
+	final := ok && slices.Contains(finalRefusals, refusal.Code)
+	if final {
 		refusal.Unknown = false
 	}
+	u.astray = u.astray || Unknown(err)
 	switch {
 	case !ok || refusal.Index == 0:
 		return err
@@ -184,6 +189,7 @@ func (u *upgrade) approach(ctx context.Context) error {
 	if refusal.Code == protocol.NotStaged { // It was evicted, so stage it again.
 		return nil
 	}
+	u.astray = u.astray && !final // No earlier attempt has taken effect, and now none can.
 	return refusal
 }
 
