@@ -250,6 +250,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [An ordinary caller could roll back sound rules, by the bulk of its arguments](bug-caller-undoes-an-upgrade.md)
 - [`rulebook call --key` ran twice if its replica stalled before the call began](bug-call-waits-for-a-status-first.md)
 - [`upgrade` said that the rules were not changed, and then a stray copy changed them](bug-upgrade-forgets-a-stray-copy.md)
+- [A look-up could show an old record while its replica rebuilt its state](bug-look-up-during-a-replay.md)
 - [A repeated change of voters waited for ever if its client talked to the learner itself](bug-change-waits-for-ever-at-the-learner.md)
 - [Keys that hash alike ended every replica, at every restart](bug-chosen-keys-crash-every-replica-for-good.md)
 - [After a clean stop, one flipped bit in the last write discarded the whole log](bug-clean-stop-costs-the-whole-log.md)

@@ -47,6 +47,9 @@ func peekAt(m *machine.Machine, peeks []*Peek) (all []peeked) {
 }
 
 func (a *Applier) showPeeked(b *Batch) {
+	if b.Command < a.shown.Command {
+		return // It is rebuilding its state, so the peeks wait for a later batch.
+	}
 	for _, p := range b.peeked {
 		if slices.Contains(a.peeks, p.Peek) {
 			a.Forget(p.Peek)
