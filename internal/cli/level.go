@@ -8,8 +8,10 @@ import (
 	"runtime"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/client"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/server"
 )
 
 type versionCommand struct{}
@@ -74,7 +76,7 @@ func (c *levelCommand) Run(ctx context.Context, out *output) error {
 	report.Level = cmp.Or(served, report.Level) // the others may hold a raise that an override has lost
 	report.Unsure = served == 0
 	if c.Raise != 0 && int(c.Raise) != served {
-		if report.Index, err = c.raise(ctx, report.Level); err != nil {
+		if report.Index, err = c.raise(ctx, report.Level, members); err != nil {
 			return err
 		}
 		report.Level, report.Unsure = int(c.Raise), false
@@ -83,8 +85,14 @@ func (c *levelCommand) Run(ctx context.Context, out *output) error {
 	return out.result(report, report.show)
 }
 
-func (c *levelCommand) raise(ctx context.Context, from int) (index uint64, err error) {
+func (c *levelCommand) raise(ctx context.Context, from int, members roster) (index uint64, err error) {
 	if int(c.Raise) > from {
+		for _, m := range members { // The voters check too, but know of no observer that nobody feeds.
+			if m.observer && m.Status != nil && m.Status.Levels.Highest < int(c.Raise) {
+				refusal := server.LacksLevel(m.Name, m.Status, int(c.Raise))
+				return 0, &client.Error{Code: refusal.Code, Message: refusal.Message}
+			}
+		}
 		question := fmt.Sprintf("Raise the format level from %d to %d? It cannot be lowered, and a binary that lacks it will no longer start.", from, c.Raise)
 		if err := c.confirm(ctx, question); err != nil {
 			return 0, err

@@ -11,6 +11,8 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/server"
 )
 
 type quotasCommand struct {
@@ -40,6 +42,9 @@ func (c *quotasCommand) Run(ctx context.Context, out *output) error {
 	defer cluster.Close()
 	var changed client.QuotasChanged
 	if change := (client.Quotas{Records: int64(c.Records), Receipts: int64(c.Receipts), LongReceipts: int64(c.LongReceipts)}); change != (client.Quotas{}) {
+		if err := c.checkObservers(ctx, change); err != nil {
+			return err
+		}
 		if changed, err = cluster.SetQuotas(ctx, change); err != nil {
 			return err
 		}
@@ -62,4 +67,21 @@ func (c *quotasCommand) Run(ctx context.Context, out *output) error {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%d%%\n", q.Name, humanize.IBytes(uint64(q.Used)), humanize.IBytes(uint64(q.Limit)), q.Percent())
 		}
 	})
+}
+
+// checkObservers adds to the voters' check of memory, which misses an observer that nobody feeds.
+func (c *quotasCommand) checkObservers(ctx context.Context, change client.Quotas) error {
+	config, members, err := c.survey(ctx)
+	if err == nil {
+		members, err = c.withObservers(ctx, config, members)
+	}
+	if err != nil {
+		return err
+	}
+	for _, m := range members.where(func(m member) bool { return m.observer && m.Status != nil }) {
+		if refusal := server.CheckMemoryOf(m.Status, members.lead().Status.Quotas, machine.Quotas(change)); refusal != nil {
+			return &client.Error{Code: refusal.Code, Message: refusal.Message}
+		}
+	}
+	return nil
 }

@@ -38,8 +38,7 @@ func checkSupport(level int, replicas []console.Member) *api.Refusal {
 		case r.Status == nil && r.Voter:
 			return refuse(protocol.WrongLevel, "voter %s does not answer, so it may not support format level %d. Nothing was changed: start it, and try again", r.Name, level)
 		case r.Status != nil && r.Status.Levels.Highest < level:
-			return refuse(protocol.WrongLevel, "replica %s runs rulebook %s, which supports only format %v. Nothing was changed: install a rulebook there that supports level %d",
-				r.Name, r.Status.Release, r.Status.Levels, level)
+			return LacksLevel(r.Name, r.Status, level)
 		case r.Status != nil:
 			// An archiver that does not say is of release 1.1.0, or earlier.
 			archives := slices.Concat(r.Status.Archives, r.Status.HeardArchives)
@@ -49,4 +48,10 @@ func checkSupport(level int, replicas []console.Member) *api.Refusal {
 		}
 	}
 	return nil
+}
+
+// LacksLevel is the refusal of a level that a replica does not support.
+func LacksLevel(name string, own *status.Status, level int) *api.Refusal {
+	return refuse(protocol.WrongLevel, "replica %s runs rulebook %s, which supports only format %v. Nothing was changed: install a rulebook there that supports level %d",
+		name, own.Release, own.Levels, level)
 }

@@ -57,6 +57,17 @@ func checkMemory(now, change machine.Quotas, replicas []console.Member) (uncheck
 	return unchecked, nil
 }
 
+// CheckMemoryOf is the check of a change of quotas for one replica, by its status.
+func CheckMemoryOf(own *status.Status, present []status.Quota, change machine.Quotas) *api.Refusal {
+	limits := map[string]int64{}
+	for _, q := range present {
+		limits[q.Name] = q.Limit
+	}
+	now := machine.Quotas{Records: limits[status.Records], Receipts: limits[status.Receipts], LongReceipts: limits[status.LongReceipts]}
+	_, refusal := checkMemory(now, change, []console.Member{{Name: own.Name, Status: own}})
+	return refusal
+}
+
 // memoryFor returns the bytes that a replica needs when all its quotas are full.
 // Records leave gaps as they are rewritten, and a sixth of a machine is for the Go heap.
 func memoryFor(q machine.Quotas) float64 {

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+// No voter knows of the observer: only the operator's file lists it.
+func TestAnObserverThatNobodyFeedsIsHeeded(t *testing.T) {
+	c := servertest.StartAt(t, 2, false, "a")
+	address := doctored{Backend: c.Replicas[0].Node, status: func(s *status.Status) {
+		s.Name, s.Levels.Highest, s.Memory = "o1", 2, 1<<20
+	}}.serve(t)
+	file, path := c.File, filepath.Join(t.TempDir(), cluster.FileName)
+	file.Observers = []cluster.Replica{{Name: "o1", Site: "a", Client: address, Peer: "127.0.0.1:1"}}
+	if err := file.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	flags := target{Credentials: path, Timeout: time.Minute}
+
+	raise := levelCommand{Raise: 3, consent: consent{Yes: true}, target: flags}
+	if err := raise.Run(t.Context(), new(output)); err == nil || !strings.Contains(err.Error(), "replica o1 runs") {
+		t.Errorf("the raise: %v", err)
+	}
+	lower := quotasCommand{Records: 1 << 20, Receipts: 1 << 20, LongReceipts: 1 << 20, target: flags}
+	if err := lower.Run(t.Context(), new(output)); err != nil {
+		t.Errorf("lower quotas: %v", err)
+	}
+	higher := quotasCommand{Records: 2 << 20, target: flags}
+	if err := higher.Run(t.Context(), new(output)); err == nil || !strings.Contains(err.Error(), "replica o1 has") {
+		t.Errorf("a higher quota: %v", err)
+	}
+}

@@ -1,0 +1,13 @@
+# `level --raise` and `quotas` passed over an observer that nobody fed
+
+**How it showed.** An observer of release 1.1.0 answered clients, but could not reach the voters. The raise listed it and went ahead, and it halted when the link healed. Quotas that were too large for such an observer were accepted too.
+
+**Who found it.** An independent tester.
+
+**Cause.** Only a voter checked, and it knows only of the observers that are being fed.
+
+**Fix.** Both commands first check every observer that answers them, which includes those in the operator's `cluster.json`. The Go client's `RaiseLevel` and `SetQuotas` have only the voter's check.
+
+**Test.** `TestAnObserverThatNobodyFeedsIsHeeded`, which fails for both without the fix. The tester's case is now refused, and the observer serves.
+
+**Cost.** A change of quotas first asks every replica, which takes some seconds if one is frozen.
