@@ -252,6 +252,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [`upgrade` said that the rules were not changed, and then a stray copy changed them](bug-upgrade-forgets-a-stray-copy.md)
 - [A look-up could show an old record while its replica rebuilt its state](bug-look-up-during-a-replay.md)
 - [`level --raise` and `quotas` passed over an observer that nobody fed](bug-raise-passes-an-unfed-observer.md)
+- [A change of voters waited for ever if the voter that it talked to could not reach the learner](bug-change-waits-at-a-voter-that-misses-the-learner.md)
 - [A repeated change of voters waited for ever if its client talked to the learner itself](bug-change-waits-for-ever-at-the-learner.md)
 - [Keys that hash alike ended every replica, at every restart](bug-chosen-keys-crash-every-replica-for-good.md)
 - [After a clean stop, one flipped bit in the last write discarded the whole log](bug-clean-stop-costs-the-whole-log.md)

@@ -25,7 +25,7 @@ func (s *supervisor) resize(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c := changer{out: s.out}
+	c := changer{config: config, out: s.out}
 	if c.cluster, err = client.New(config); err != nil {
 		return err
 	}
