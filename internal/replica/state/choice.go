@@ -21,7 +21,8 @@ const lapseTicks = int(5 * time.Second / consensus.TickInterval)
 //     A boot that has ceased to heed an order never heeds it again.
 //  2. Once all heed it, and none has released more meanwhile, the chosen voter saves its state beside its snapshot.
 //  3. A voter copies that state only while it heeds the order, and keeps it beside its own snapshot too.
-//  4. A voter that holds such a state attests nothing, in any boot, until it has a final state that reaches as far.
+//  4. A voter that holds such a state attests nothing, in any boot. It lets go of that once it has a final state that reaches as far.
+//     So holders that were too few cannot become a majority as voters are removed, since that takes the attestation of one.
 //  5. Once a majority holds it, no other results can find a majority. So it is final, and becomes their snapshot.
 //
 // Until then nothing loads it, shows it, or gives it to a reader. If the order lapses, those who do not hold the state
@@ -60,8 +61,11 @@ func (c *Choice) Heeds() bool { return c.heeds != 0 }
 // Abstains reports whether rule 1 or 4 keeps it from giving any.
 func (c *Choice) Abstains() bool { return c.Heeds() || c.bound() }
 
-func (c *Choice) bound() bool {
-	return c.held.Index != 0 && !(c.keeper.Live() && c.cfg.Applier.Base().Index >= c.held.Index)
+func (c *Choice) bound() bool { return c.held.Index != 0 }
+
+// outgrown reports whether this replica has released as much as the state that it holds.
+func (c *Choice) outgrown() bool {
+	return c.keeper.Live() && c.cfg.Applier.Base().Index >= c.held.Index
 }
 
 // Report returns its part of this replica's.
@@ -201,18 +205,25 @@ func (c *Choice) advance() {
 		}
 	case c.held.Index == 0:
 	case c.held.Index <= k.Snapshots.onDisk.Index:
-		if c.bound() && k.Live() {
+		if k.Live() && !c.outgrown() {
 			k.SkipAhead()
 		}
-		c.step("removing a chosen state that is no longer needed", disk.DiscardChosen, func() {})
+		c.discard()
 	case c.final():
 		c.adopting = true
 		c.step("making the chosen state its snapshot", disk.AdoptChosen, c.adopted)
-	case c.bound() && !c.Heeds():
+	case c.Heeds():
+	case c.outgrown():
+		c.discard()
+	default:
 		if _, offered := k.source(c.held.Index); offered != 0 {
 			k.fetch(c.held.Index)
 		}
 	}
+}
+
+func (c *Choice) discard() {
+	c.step("removing a chosen state that is no longer needed", c.cfg.Disk.DiscardChosen, func() {})
 }
 
 func (c *Choice) step(what string, f func() error, then func()) {
