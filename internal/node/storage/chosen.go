@@ -57,12 +57,20 @@ func (d *Disk) AdoptChosen(ctx context.Context) error {
 	})
 }
 
-// DiscardChosen removes it.
+// DiscardChosen removes it, durably.
 func (d *Disk) DiscardChosen(ctx context.Context) error {
 	return d.takeChosen(ctx, func(_ context.Context, im *image) error {
 		im.remove()
-		return nil
+		return d.chosen.dir.sync()
 	})
+}
+
+// tidyChosen removes a copy that broke off, which would otherwise stay until the next order. A failure costs only space.
+func (d *Disk) tidyChosen(ctx context.Context) {
+	if ctx, leave, err := d.chosen.enter(ctx); err == nil {
+		defer leave()
+		_ = d.chosen.makeRoom(ctx, "", false)
+	}
 }
 
 // takeChosen empties the shelf, of whose latest file dispose takes care.

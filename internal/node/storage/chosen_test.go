@@ -50,3 +50,23 @@ func TestAChosenStateIsNoSnapshotUntilItIsAdopted(t *testing.T) {
 	}
 	check(t, d.Close())
 }
+
+func TestASnapshotClearsAwayACopyOfAChosenStateThatBrokeOff(t *testing.T) {
+	fs := vfs.NewMem()
+	d := openTiny(t, fs)
+	defer d.Close()
+	meta, _ := state(9, 1000)
+	meta.Order = 7
+	near, far := net.Pipe()
+	go func() {
+		defer far.Close()
+		writeMessage(far, offer{Snapshot: &Snapshot{meta, 1000, "0123456789abcdef"}})
+	}()
+	const chosenDir = testDir + "/" + chosenName
+	if err := d.FetchChosen(t.Context(), near, 7); err == nil || len(files(t, fs, chosenDir)) != 1 {
+		t.Fatalf("the copy left %v: %v", files(t, fs, chosenDir), err)
+	}
+	if writeState(t, d, 5, 100); len(files(t, fs, chosenDir)) != 0 {
+		t.Fatalf("kept %v", files(t, fs, chosenDir))
+	}
+}

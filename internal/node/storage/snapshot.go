@@ -23,6 +23,7 @@ type Snapshot struct {
 // pace, and then removes the one before. It waits for any other write or fetch.
 // An error from state is returned as it is, wrapped. A failure harms nothing.
 func (d *Disk) WriteSnapshot(ctx context.Context, meta consensus.SnapshotMeta, state io.WriterTo) (Snapshot, error) {
+	d.tidyChosen(ctx)
 	return d.shelf.write(ctx, meta, state, &d.writePace)
 }
 
