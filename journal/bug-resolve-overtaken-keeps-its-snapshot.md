@@ -31,7 +31,7 @@ Keeping both is not enough. If a voter could attest the chosen state and fall ba
 
 1. The order names the boots in reach. They stop attesting, and report how far they have released.
 2. If none has got further, the chosen voter saves its state. Only those boots copy it, and only if they have been silent ever since.
-3. A voter that holds it stays silent, even after a restart, until it has a final state that reaches as far.
+3. A voter that holds it stays silent, even after a restart, until it has a final state that reaches as far, and has removed the chosen one.
 4. Once a majority holds it, nothing else can find a majority, and each renames it to be its snapshot.
 
 An order lapses after 5 s without those that it needs. Whoever does not hold the state is then free, and a new order replaces it.
@@ -50,3 +50,16 @@ And a holder that loses its copy, before the log has sealed an answer from it, m
 Five planted bugs each remove a rule, and a story catches each. `resolve-is-repeated.txt` shows the way on.
 `TestResolves` disturbs a `resolve` at random, with restarts, partitions, failing copies, mended hosts and further orders. The payment must get only one result, and the cluster must serve again once the operator has done what the statuses ask.
 In seed 5018754 two orders were given on either side of a partition, and the power then failed. The status asked for the rival disks to be set aside, as after any two such overrides. The test's operator did not yet know that step, and now does.
+
+**Attack** on that fix. An independent tester found two bugs in it, on real processes. Both are fixed.
+
+- *Removing voters made a lapsed choice final.* Two of five voters held the chosen state, and then all five agreed on other results. The two kept it until their next snapshot, and two removals made them a majority, so it became their snapshot.
+  When the third voter was lost and they restarted, the cluster stopped, and `salvage` failed. Without the removals it served.
+  A holder now removes the state as soon as it has released as far, and attests only after that. Holders become a majority only through a change that one of them attests, so that is enough.
+  The cost is that one whose disk cannot remove it abstains, with an alarm. `resolve-overtaken-and-voters-removed.txt` fails without the fix, and the real case now serves the right balance.
+- *A copy that broke off stayed in `data/chosen/`* until another order, and could be as large as the state. The voter's next snapshot now removes it (`TestASnapshotClearsAwayACopyOfAChosenStateThatBrokeOff`).
+
+With the first fix, 44 clusters of three, five or seven real voters were resolved, many with a learner or an observer, amid kills, pauses, mended hosts, slow or full disks, lost snapshots and further orders. Each gave the disputed record only one value, and all served again once the statuses were obeyed.
+A `resolve` also finished with syncs of 3 s, in 59 s where it had taken 33, and with six million records, whose copy took 20 s. A second order during that copy lapsed, and the first still finished.
+These worked too: a `vouch` for a holder and then a new order, an archive and its restore, and five voters of which two ran 1.1.0, with a backup, a restore and a roll back. `rejoin`, cut links and forged reports were not tried.
+By reading, the new fields and stream give an observer nothing. But a learner that is in reach and never heeds, or claims to have released more, makes every order lapse, even with `--accept-loss`. It must then be stopped or cut off.

@@ -8,3 +8,5 @@ So it said that the cluster had stopped, and then took that back for two seconds
 **Fix.** The count begins again with the replay. **Cost:** that alarm first shows two seconds later. The alarm for the fork itself comes as before.
 
 **Test.** `resolve-when-first-advised.txt` fails without the fix.
+
+**Attack.** An independent tester read the change, and saw the story fail without it. In 44 forks of three to seven real voters, the status came to advise `resolve`, so the new count did not put that off for good. Those runs repeated a refused `resolve`, so they do not show that none is refused.

@@ -1009,6 +1009,7 @@ It has moved to `cmd/rulebook/pacing`, which CI runs with the drills, after the 
 
 It spoils them just after an activation, and the fault waits for their next write. Observers that were still compiling skipped ahead to a snapshot, and so dropped the fault: see Z3 in [the check of the promises](promise-check.md).
 It now waits until they have reached the active version, and fails if they do not. The alarm is required as before.
+**Review:** as strict, by an independent reviewer who read it and did not run it. It adds only a wait that can fail, and the same victims, fault and limit follow. While it waits the sweep goes on, so the fault may come later in that, or after it.
 
 ## `TestAFileGetsEveryAnswerThoughItsConnectionBreaks` is no longer expected to fail
 
@@ -1038,7 +1039,7 @@ The script had the only check that a dry run says that it would wait, so the new
 `resolve-overtaken-looks-final.txt` and `resolve-overtaken-is-served.txt` have lost their marks as open bugs, and are otherwise the same. The simulator counts the writing of a chosen state as a `"snapshot"`, and checks it as one, so the stories that count those mean what they did.
 The opening of a story is now a function of its own, for `TestResolves`. The planted bugs `no-repeat`, `no-new-snapshot` and `snapshot-before-the-seal` follow the code that has moved.
 `resolve-overtaken-is-copied.txt` is unchanged, but now passes without the rescuing snapshot. The new `rescue-after-wrong-replays.txt` and the planted bug `no-rescue` guard that instead.
-**Review:** none yet.
+**Review:** as strict, by an independent reviewer. The two stories lost only a line each, and the opening is the same. The three planted bugs that moved and the six new ones were all caught. `no-rescue-while-others-serve.txt` still fails without its condition.
 
 ## Kafka's tests of large writes allow for pieces
 
