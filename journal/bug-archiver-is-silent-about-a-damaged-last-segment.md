@@ -11,3 +11,7 @@
 **Test.** `TestADamagedLastSegmentIsAnAlarmAndBringsASnapshot`, which fails without the fix.
 
 **Cost.** One more snapshot. The archiver reads that segment again only when it has the next to save, which in a quiet cluster may take five minutes. Damage to earlier segments is still for `verify` to find.
+
+**Attack.** An independent tester flipped, emptied and replaced the last segment under a real archiver. Each gave the alarm and a snapshot, from which the newest state was exported.
+But one that was told to stop just then abandoned that snapshot and exited with 0, leaving its last writes beyond the flaw. It now waits for the snapshot as it does after a gap, for up to ten seconds.
+`TestAnArchiverThatStopsWaitsForTheSnapshotBeyondADamagedSegment` fails without that.

@@ -56,7 +56,7 @@ type archiver struct {
 	spoilt   uint64   // the last segment in which the shipper has met one, or 0
 	caughtUp bool
 	// A snapshot and the log after it are known to lead to reached. They must lead to
-	// the segment owed, which is that with which the shipper caught up, or a later one that follows a gap.
+	// the segment owed, which is that with which the shipper caught up, or a later one that follows a gap or a spoilt one.
 	reached progress
 	owed    uint64
 	setOut  time.Time     // when the keeper last knew where the log ends, or zero while it waits there

@@ -313,7 +313,7 @@ func (s *shipper) save(ctx context.Context) error {
 			return nil
 		case isFlaw(err): // It is still followed, since a later snapshot leads past it.
 			s.Log.Error("the archive has a flaw, and will go on from a new snapshot", "flaw", err)
-			s.update(func() { s.spoilt, s.flaw = s.tail.Number, lasting(err) })
+			s.update(func() { s.spoilt, s.owed, s.flaw = s.tail.Number, s.draft.Number, lasting(err) })
 		}
 	}
 	if err == nil {
