@@ -9,3 +9,6 @@
 **Cost.** While a replica is dead, an exporter whose writes are really gone does not stop. It logs that error at every timeout, until the replica returns or is removed.
 
 **Test.** `TestGoneIsFinalOnlyIfEveryReplicaSaysSo` fails without the fix.
+
+**Attack.** An independent tester repeated the case with an `--archive` that began too late, and one that ended too early. The exporter stopped with the archive's error, though the paused voters had the writes.
+It now waits then too, and reads the archive again at each timeout. `kafka-waits-where-no-archive-helps.txtar` fails without that. An archive of another cluster or history still stops it, as the scripts in `lossy` require.

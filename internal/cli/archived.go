@@ -288,10 +288,10 @@ func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.
 				}
 			}
 			for {
-				var gone error
+				var gone *client.Error
 				for part, err := range live.Feed(ctx, q) {
 					if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == api.CodeGone {
-						gone = err
+						gone = refusal
 					} else if a.close(); !pass(part, err) {
 						return
 					}
@@ -303,6 +303,9 @@ func (a *archivedFeed) behind(live *client.Client) func(context.Context, client.
 				q.History = cmp.Or(q.History, present)
 				a.out.say("no replica has what follows index %s, so it comes from the archive", count(before))
 				for part, err := range a.keptBy(ctx, live, q) {
+					if _, refused := errors.AsType[*client.Error](err); err != nil && !refused && gone.Retryable && !errors.Is(err, errOtherSide) {
+						err = fmt.Errorf("%v, and %w", err, gone) // A replica that is away may have what the archive cannot give.
+					}
 					if !pass(part, err) {
 						return
 					}
