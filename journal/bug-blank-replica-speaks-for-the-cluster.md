@@ -9,3 +9,6 @@
 **Cost.** None: a change of voters needs a majority anyway.
 
 **Test.** `blank-voter-is-first.txtar` fails without the fix.
+
+**Attack.** With two of three voters killed, an independent tester ran `level`, `level --raise` and `voters remove`. None made a false statement or a change.
+A removal that was waiting when a second voter returned was refused, since that one did not serve yet.

@@ -10,3 +10,6 @@ A first run that is killed before the brokers come up has saved nothing, so its 
 **Cost.** One more short request at its start. If the replicas drop that index during the wait, it stops with `gone`.
 
 **Test.** `TestNowDoesNotMoveWhileTheBrokersAreAway` fails without the fix.
+
+**Attack.** An independent tester kept the broker away while all the replicas were paused, and then restarted in turn. Every write since the exporter first reached a replica arrived.
+With the broker paused, a later run still went by its cursor, and `--reset` began at its own start.

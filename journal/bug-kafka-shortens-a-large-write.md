@@ -12,3 +12,6 @@ The pieces of a write with no key get an empty one, which keeps them in one part
 **Test.** `TestAWriteOfAnySizeIsDeliveredWhole` joins the pieces from four partitions, and fails without the fix. `TestAWriteOfAnySizeIsDelivered` checks that they are otherwise exact repeats. `kafka-large-write.txtar` finds the call that first showed it whole in the topic, on real processes.
 
 **Cost.** A consumer that wants the whole of such a write must join it. The short form now has at most 450,000 bytes, so a reply between that and 900,000 is only in the pieces. Such a write takes up to twice its size in the topic.
+
+**Attack.** An independent tester sent 18 lines of 899,892 to 1,040,397 bytes, some with an empty key or none, among small ones, while the exporter was killed about once a second.
+A consumer written from the documents, over `kcat`, got every line of the feed exactly, and each write's records had one value and one partition. The broker was franz-go's, not Kafka's own.

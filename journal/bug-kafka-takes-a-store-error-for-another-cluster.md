@@ -9,3 +9,5 @@
 **Test.** `TestAFailureOfTheStoreIsNotTakenForAnotherCluster`, which fails without the fix.
 
 **Cost.** None. The exporter still stops, as it does for any failure of the store.
+
+**Attack.** An independent reviewer read the change, and found nothing. It was not tried on real processes.

@@ -10,3 +10,6 @@ The Go client's `KeyID` takes any bytes, as before. Its comment says that HTTP c
 **Cost.** A caller that pads its keys over HTTP/2 gets `bad_request`.
 
 **Test.** `TestAPaddedKeyRunsOnce` fails without the fix. `batch-credentials.txtar` has the command line.
+
+**Attack.** An independent tester sent spaces, tabs, a no-break space and doubled headers over both versions of HTTP, and padded keys by `rulebook call`. No key ran twice.
+By reading only: a caller whose padded key 1.1.0 took over HTTP/2, and who trims it for a resend as the refusal says, has made a new key.

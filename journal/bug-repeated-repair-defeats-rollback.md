@@ -9,3 +9,5 @@
 **Cost.** Below level 3, rules that were activated without `--repair` must be rolled back before they can be given as a repair.
 
 **Test.** `repeated-repair-at-level-2.txtar` fails without the fix.
+
+**Attack.** At level 2, an independent tester repeated a repair plainly, as a dry run and with `--at`. Each was refused. After a rollback one was taken, and its repeat was refused.

@@ -12,3 +12,8 @@ If the survivor holds the batch before it, or a snapshot within it, the replay g
 
 **Cost.** It reads the segments after the flaw, one at a time. It stops with the old warning at a flaw that the survivor does not cover, and where the archive goes into another history.
 If the survivor lacks the log from the flaw to its snapshot, the state is whole, but those writes are in no feed. It says so.
+
+**Attack.** An independent tester damaged or deleted each segment in turn, and some pairs, on real processes: about 90 salvages.
+The survivor had a stale unfinal tail, with and without a later snapshot, or had missed a migration, or was on either side of a `vouch`, or covered a real gap.
+Each that passed a flaw dropped the stale tail. Its state and feed matched the undamaged archive's, though for the gap only the indexes and counts could be checked. Each that stopped short warned or refused.
+It needs the very batch before the sound segment, so it stops, with the warning, even if the survivor lacks only a batch with no commands. Where it stops at another history, the warning blames the flaw. S3, a `resolve` and an archiver that prunes meanwhile were not tried.

@@ -1046,6 +1046,8 @@ The opening of a story is now a function of its own, for `TestResolves`. The pla
 `TestAWriteOfAnySizeIsDeliveredWhole` asked for the whole write in one record's value, which the brokers' limit rules out. It now joins [the pieces](bug-kafka-shortens-a-large-write.md), and compares every byte of three large writes, where it counted the keys of one.
 `TestAWriteOfAnySizeIsDelivered` first drops records whose key, value, `id` and `order` repeat the one before. Their helper reads the topic to its end, and not one record for each write.
 `kafka-large-write.txtar` now also requires every line whole, and the command `delivered` joins pieces for it.
+**Review:** an independent reviewer found each as strict. The first now compares more, and could not pass as it stood. The second drops only exact repeats, so it would miss a small write that was sent twice, which delivery at least once allows.
+`delivered` treats records without pieces as before. `batch-credentials.txtar` and `later_test.go` have only gained checks.
 
 ## Three tests of Lanterna's tariff are no longer expected to fail
 
