@@ -144,6 +144,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A loan bills a bundle in money](bug-a-loan-bills-a-bundle-in-money.md)
 - [A fast clock has a request charged twice across the upgrade from release 1.1.0](bug-fast-clock-charges-twice-across-upgrade.md)
 - [One undated event made a backlog free](bug-undated-event-makes-a-backlog-free.md)
+- [An undated event is forgotten at once after events from a fast clock](bug-undated-event-is-forgotten-at-once.md)
 - [An exporter that was behind at an override had to skip writes](bug-kafka-cannot-catch-up-across-an-override.md)
 - [`kafka --archive` delivered the writes of another cluster's archive](bug-kafka-delivers-another-historys-archive.md)
 - [`lost` listed a resend of a kept command, and left out a key that had run twice](bug-lost-list-is-wrong-for-keys.md)

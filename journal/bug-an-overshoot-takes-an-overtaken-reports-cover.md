@@ -48,3 +48,5 @@ They cost 1,200,000 and not 133,334, since a report draws on the newest grant fi
 **Test.** `TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover` failed without the fix, and a real replica now grants 950 s. In 20,000 short histories of each kind, the same four fail as before, all by [the open bug of joined sessions](bug-joined-session-bills-on-another-groups-terms.md).
 
 **Cost.** A reservation has one more field. The search for the costliest request fell from 875,000 fuel to 865,000.
+
+**Attack.** An independent tester found no fault. Through the gateway, a real replica granted just the 750 s that were free, and 800 s under the earlier rules. The [run of crossing requests](bug-kilobyte-in-pieces.md) also passed, and `ended_by` outlasted the rewrites of a full account.

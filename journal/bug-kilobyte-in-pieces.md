@@ -18,4 +18,15 @@ The rules from before and after also ran the same random requests, with overshoo
 **Cost.** A reservation has one more field, and for data its `lent` is in octets. A grant with only some octets left keeps its place until it ends or expires.
 One search for the costliest request reached 862,000 fuel before, and 875,000 after. It is weaker than [the one that reached 910,000](bug-longest-overtaken-request-runs-out-of-fuel.md), which was not repeated.
 
-By reading, a stray report still starts with no spare octets, since its session is forgotten. It may pay for one kilobyte again, with no cover. That was so before, and was not run.
+**Attack.** An independent tester saw the first case pass on a real replica, through the gateway, and fail there under the earlier rules.
+Then 130 nearly empty accounts sent 5,700 requests in odd octets, which crossed and changed zones, from release 1.1.0's v2 through `from110` to v5. Nothing went unpaid, and each session's octets were rounded once.
+That run made 1.1.0's grants at the highest price. An earlier one did not, and 4 of 80 accounts had an overrun just after that upgrade, as the known issue of those grants' prices predicts.
+A new search changed both the request and those before it, for about ten million tries, and met no trap. It reached **956,000 fuel** under v2, in a case that costs the earlier rules 780,000, and 926,000 under v5. Its records were of about 15 KB.
+That is no bound, and is above the 950,000 that the tests allow their own requests. The search did not start from reservations of release 1.1.0. Repeat it before these steps gain any more work.
+
+## A stray report
+
+**Open,** and older than this fix. A stray report starts with no spare octets, since its session is forgotten. So it may pay for one kilobyte again, with no cover.
+
+An independent tester showed that on real processes. Two services shared a kilobyte, one reported an octet, and the termination overtook the other's report of 999. Four more sessions then ended, each with a request missing.
+The 1,000 octets cost 190 millionths and not 95, and an account with only 95 had an overrun. With three such sessions they cost 95. `TestAStrayReportPaysForNoKilobyteAgain` shows it. A fix would change RULES.md, and none has been tried.

@@ -21,3 +21,7 @@ An account then held 47 through the earlier gateway, and 15 of a running session
 **Test.** `TestRunningServicesOutlastTheExtraRoom` failed without the fix, and its case passed on a real replica.
 
 **Cost.** An account may stay over its limit after the upgrade, for as long as those services run. What it holds does not grow meanwhile.
+
+**Attack.** An independent tester saw all 47 services of three sessions renew on real processes, where the earlier rules refused 15, and a new session was still refused.
+One case is **open.** A single session that was granted 47 services, and renewed them in one request after the extra room had ended, got 4010 for 15. A session of 32 went on. `TestASessionOfOver32ServicesOutlastsTheExtraRoom` shows it.
+The bound of 32 is in RULES.md, and no fix has been tried. A request that overtakes another releases nothing, so on that account its 16 services also got 4010, as RULES.md has it for any account at its limit.

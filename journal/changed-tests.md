@@ -1052,7 +1052,7 @@ The opening of a story is now a function of its own, for `TestResolves`. The pla
 ## Three tests of Lanterna's tariff are no longer expected to fail
 
 `TestAKilobyteThatIsReportedInPiecesStaysCovered`, `TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover` and `TestRunningServicesOutlastTheExtraRoom` lost their marks as their bugs were fixed. Nothing else in them changed.
-**Review:** not yet.
+**Review:** as strict, by another's reading: only the marks have gone. A case like each failed on a real replica under the earlier rules, and passed under these.
 
 ## Lanterna's model: cover by the octet, and `ended_by`
 
@@ -1067,6 +1067,7 @@ An independent tester changed `examples/lanterna/model` from RULES.md alone, wit
 The model and the rules agreed at the first run. They also agreed on nine other seeds, with added sessions of small data reports that cross, and of accounts over their limit: a million commands, in a run that is not kept.
 The history of `TestCreditControlAgreesWithTheModel` caught eight of nine faults that were planted in the model's new steps. It never needs the new room, which only the added sessions compared.
 The new `TestARequestMayReplaceWhatItRemovedBeyondTheLimit` holds the model to that rule.
+**Review:** as strict, by another's reading. The two values of `ended_by` are those of the requests that ended the grants. The model's changed steps were read against RULES.md, and say the same.
 
 ## A leader challenges a boot before it doubts it
 

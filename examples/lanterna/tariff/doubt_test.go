@@ -3,6 +3,7 @@ package tariff_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
 	"example.com/rulebook/internal/proof/known"
@@ -168,6 +169,27 @@ func TestRunningServicesOutlastTheExtraRoom(t *testing.T) {
 	granted := slices.DeleteFunc(earlier("update", 1, 1, 16).Grants, func(g tariff.Grant) bool { return g.Units == 0 })
 	if len(granted) != 16 {
 		t.Errorf("%d of 16 running services were refused", 16-len(granted))
+	}
+}
+
+// One session is granted 47 services while there is extra room, and renews them all in each request.
+func TestASessionOfOver32ServicesOutlastsTheExtraRoom(t *testing.T) {
+	if known.Bug(t, "15 of 47 running services were refused") {
+		return
+	}
+	n := withSeconds(t, 6000)
+	n.send(undated(n.request("initial", 1, 0))).OK(nil) // the last request of the earlier gateway
+	for number, kind := range []string{"initial", "update", "update"} {
+		r := n.request(kind, 2, uint32(number))
+		for service := range uint32(47) {
+			r.Services = append(r.Services, tariff.ServiceUse{Group: 1 + service, Service: "voice", Want: 60})
+		}
+		var reply tariff.Credit
+		n.send(r).OK(nil).Reply.Decode(&reply)
+		if refused := slices.DeleteFunc(reply.Grants, func(g tariff.Grant) bool { return g.Units > 0 }); len(refused) > 0 {
+			t.Fatalf("%d of 47 running services were refused", len(refused))
+		}
+		n.wait(150 * time.Second)
 	}
 }
 

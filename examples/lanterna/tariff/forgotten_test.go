@@ -1,0 +1,51 @@
+package tariff_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/internal/proof/known"
+)
+
+// The account has money for one kilobyte, which services 1 and 2 share. The termination overtakes the report
+// of service 2. Then four more sessions end with a request missing, so the account forgets the first.
+func TestAStrayReportPaysForNoKilobyteAgain(t *testing.T) {
+	if known.Bug(t, "10 is unpaid") {
+		return
+	}
+	n := &network{Book: withAda(t, "v1", 10), now: start}
+	entry := func(part uint64, used, want int64) tariff.ServiceUse {
+		return tariff.ServiceUse{Group: 1, Part: part, Service: "data", Used: used, Want: want}
+	}
+	n.send(n.request("initial", 7, 0, entry(12, 0, 1000))).OK(nil)
+	n.send(n.request("update", 7, 1, entry(single(1), 1, 0))).OK(nil)
+	n.send(n.request("termination", 7, 3)).OK(nil)
+	for session := range uint64(4) {
+		n.send(n.request("initial", session, 0)).OK(nil)
+		n.send(n.request("termination", session, 2)).OK(nil)
+	}
+	n.send(n.request("update", 7, 2, entry(single(2), 999, 0))).OK(nil)
+	requirePaid(t, n.Book)
+}
+
+// The event with no date is the last that the account runs, but the 16 before it came from a clock that is a minute fast.
+func TestAnUndatedEventIsKnownAfterEventsFromAFastClock(t *testing.T) {
+	if known.Bug(t, "charged 2 times") {
+		return
+	}
+	n := newNetwork(t)
+	for session := range uint64(16) {
+		early := n.request("event", 100+session, 0, octets(0, 1))
+		early.Made += 60
+		n.send(early).OK(nil)
+	}
+	n.undated = true
+	event := n.request("event", 1, 0, oneText)
+	n.send(event).OK(nil)
+	n.wait(5 * time.Minute) // its receipt has gone
+	n.send(event)
+	if charged := ada(n.Book).SMSUsed; charged != 1 {
+		t.Errorf("the event was charged %d times", charged)
+	}
+}
