@@ -144,6 +144,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A loan bills a bundle in money](bug-a-loan-bills-a-bundle-in-money.md)
 - [A fast clock has a request charged twice across the upgrade from release 1.1.0](bug-fast-clock-charges-twice-across-upgrade.md)
 - [One undated event made a backlog free](bug-undated-event-makes-a-backlog-free.md)
+- [An undated event is forgotten at once after events from a fast clock](bug-undated-event-is-forgotten-at-once.md)
 - [An exporter that was behind at an override had to skip writes](bug-kafka-cannot-catch-up-across-an-override.md)
 - [`kafka --archive` delivered the writes of another cluster's archive](bug-kafka-delivers-another-historys-archive.md)
 - [`lost` listed a resend of a kept command, and left out a key that had run twice](bug-lost-list-is-wrong-for-keys.md)
@@ -168,6 +169,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A halted observer served revoked operators, monitors and observers](bug-halted-observer-serves-revoked-names.md)
 - [A replica that reached nobody answered revoked archivers and observers](bug-revoked-archivers-and-observers-are-answered.md)
 - [An observer that had been paused gave a revoked caller the feed for another ten seconds](bug-paused-observer-renews-its-lease.md)
+- [A replica that had been frozen gave a revoked caller records as it thawed](bug-thawed-replica-gives-records-to-revoked.md)
 - [A replica kept a revocation that an override had lost](bug-rejoin-keeps-a-lost-revocation.md)
 - [The commands took a withheld status for a true one](bug-brief-status-reads-as-level-0.md)
 - [A replica that restarted often never trimmed its log](bug-restarts-keep-the-log-for-ever.md)
@@ -247,6 +249,11 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [`go test` could show a cached pass after a change to the SDK](bug-cached-pass-after-a-change.md)
 - [A caller could plant bytes that the next start took for damage, or replayed as the log](bug-caller-forges-log-records.md)
 - [An ordinary caller could roll back sound rules, by the bulk of its arguments](bug-caller-undoes-an-upgrade.md)
+- [`rulebook call --key` ran twice if its replica stalled before the call began](bug-call-waits-for-a-status-first.md)
+- [`upgrade` said that the rules were not changed, and then a stray copy changed them](bug-upgrade-forgets-a-stray-copy.md)
+- [A look-up could show an old record while its replica rebuilt its state](bug-look-up-during-a-replay.md)
+- [`level --raise` and `quotas` passed over an observer that nobody fed](bug-raise-passes-an-unfed-observer.md)
+- [A change of voters waited for ever if the voter that it talked to could not reach the learner](bug-change-waits-at-a-voter-that-misses-the-learner.md)
 - [A repeated change of voters waited for ever if its client talked to the learner itself](bug-change-waits-for-ever-at-the-learner.md)
 - [Keys that hash alike ended every replica, at every restart](bug-chosen-keys-crash-every-replica-for-good.md)
 - [After a clean stop, one flipped bit in the last write discarded the whole log](bug-clean-stop-costs-the-whole-log.md)
@@ -357,6 +364,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [`resolve` contradicted what a learner or an observer had released](bug-resolve-contradicts-an-observer.md)
 - [`resolve` contradicted an answer that had been given](bug-resolve-forgets-an-answer.md)
 - [The status advised `resolve` for a moment before it could be used](bug-status-advises-resolve-too-soon.md)
+- [After two voters of three had miscomputed, the sound one waited for a snapshot](bug-sound-voter-waits-for-a-snapshot.md)
 - [The snapshot of a `resolve` that was overtaken passed as attested](bug-resolve-overtaken-keeps-its-snapshot.md)
 - [A restart erased the only record of answered commands that an override lost](bug-restart-forgets-the-dropped-commands.md)
 - [On slow cores, the drill's test of a restore hung](bug-restore-drill-hangs-on-slow-cores.md)

@@ -1009,39 +1009,50 @@ It has moved to `cmd/rulebook/pacing`, which CI runs with the drills, after the 
 
 It spoils them just after an activation, and the fault waits for their next write. Observers that were still compiling skipped ahead to a snapshot, and so dropped the fault: see Z3 in [the check of the promises](promise-check.md).
 It now waits until they have reached the active version, and fails if they do not. The alarm is required as before.
+**Review:** as strict, by an independent reviewer who read it and did not run it. It adds only a wait that can fail, and the same victims, fault and limit follow. While it waits the sweep goes on, so the fault may come later in that, or after it.
 
 ## `TestAFileGetsEveryAnswerThoughItsConnectionBreaks` is no longer expected to fail
 
 Only its mark was removed, since [the bug](bug-batch-loses-answers-at-a-failure.md) is fixed.
+**Review:** as strict. Its body is the same.
 
 ## A bulky call of a sequence is skipped
 
 `TestBulkyArgumentsHoldUpNoSequence` required that call to be answered as failed, which was [the bug](bug-bulky-failures-outlast-a-probation.md). It now requires the refusal `skipped`, and also checks the position after a snapshot. Its other checks are the same.
 `TestEveryFailureOfASequenceCountsAgainstAProbation` lost only its mark. The scenarios print a position's new count only if it is not zero, so their files are unchanged.
+**Review:** as strict. `TestEveryFailureOfASequenceCountsAgainstAProbation` now ends at its first call, and would take any outcome but a failure. `TestBulkyArgumentsHoldUpNoSequence` pins that outcome and the tally. The scenarios still show any count but zero.
 
 ## A new layout is not scheduled behind a migration
 
 The end of `dry-run-paused.txtar` and the audit's `queue` required such a schedule to be taken. `queue` then had it wait past its time, which was [the bug](bug-schedule-waits-past-its-time.md).
 At level 3, both now require a refusal while the migration is paused, and a schedule once it has ended. `queue` keeps its fault and its other checks.
 `TestAScheduleWaitsForNoVote` and `TestAScheduleWaitsForNoMigration` lost only their marks.
+**Review:** the old tests required the bug, and the new ones are as strict at level 3, where `queue` passed. The two unmarked tests take any refusal, but `TestAScheduleHoldsCallsUntilANewVoterHasVoted` and `queue` pin the codes.
+The script had the only check that a dry run says that it would wait, so the new `dry-run-waits` keeps that, at level 2. With `-cluster`, `queue` now needs `-level` to be told of a cluster below level 3.
+
+## The audit excuses no wait for a migration at level 3
+
+`heldUntil` let calls run the old version after a schedule's time, until earlier migrations had ended. It now does so only at levels 1 and 2, which is only stricter. The episodes `schedule` and `queue` passed with it.
 
 ## A `resolve` keeps the chosen state beside the snapshot
 
 `resolve-overtaken-looks-final.txt` and `resolve-overtaken-is-served.txt` have lost their marks as open bugs, and are otherwise the same. The simulator counts the writing of a chosen state as a `"snapshot"`, and checks it as one, so the stories that count those mean what they did.
 The opening of a story is now a function of its own, for `TestResolves`. The planted bugs `no-repeat`, `no-new-snapshot` and `snapshot-before-the-seal` follow the code that has moved.
 `resolve-overtaken-is-copied.txt` is unchanged, but now passes without the rescuing snapshot. The new `rescue-after-wrong-replays.txt` and the planted bug `no-rescue` guard that instead.
-**Review:** none yet.
+**Review:** as strict, by an independent reviewer. The two stories lost only a line each, and the opening is the same. The three planted bugs that moved and the six new ones were all caught. `no-rescue-while-others-serve.txt` still fails without its condition.
 
 ## Kafka's tests of large writes allow for pieces
 
 `TestAWriteOfAnySizeIsDeliveredWhole` asked for the whole write in one record's value, which the brokers' limit rules out. It now joins [the pieces](bug-kafka-shortens-a-large-write.md), and compares every byte of three large writes, where it counted the keys of one.
 `TestAWriteOfAnySizeIsDelivered` first drops records whose key, value, `id` and `order` repeat the one before. Their helper reads the topic to its end, and not one record for each write.
 `kafka-large-write.txtar` now also requires every line whole, and the command `delivered` joins pieces for it.
+**Review:** an independent reviewer found each as strict. The first now compares more, and could not pass as it stood. The second drops only exact repeats, so it would miss a small write that was sent twice, which delivery at least once allows.
+`delivered` treats records without pieces as before. `batch-credentials.txtar` and `later_test.go` have only gained checks.
 
 ## Three tests of Lanterna's tariff are no longer expected to fail
 
 `TestAKilobyteThatIsReportedInPiecesStaysCovered`, `TestLateUsageWithNoGrantLeavesAnOvertakenReportItsCover` and `TestRunningServicesOutlastTheExtraRoom` lost their marks as their bugs were fixed. Nothing else in them changed.
-**Review:** not yet.
+**Review:** as strict, by another's reading: only the marks have gone. A case like each failed on a real replica under the earlier rules, and passed under these.
 
 ## Lanterna's model: cover by the octet, and `ended_by`
 
@@ -1056,6 +1067,7 @@ An independent tester changed `examples/lanterna/model` from RULES.md alone, wit
 The model and the rules agreed at the first run. They also agreed on nine other seeds, with added sessions of small data reports that cross, and of accounts over their limit: a million commands, in a run that is not kept.
 The history of `TestCreditControlAgreesWithTheModel` caught eight of nine faults that were planted in the model's new steps. It never needs the new room, which only the added sessions compared.
 The new `TestARequestMayReplaceWhatItRemovedBeyondTheLimit` holds the model to that rule.
+**Review:** as strict, by another's reading. The two values of `ended_by` are those of the requests that ended the grants. The model's changed steps were read against RULES.md, and say the same.
 
 ## A leader challenges a boot before it doubts it
 
@@ -1069,3 +1081,14 @@ The planted bugs `vain-era-spreads` and `vouch-ignored-by-no-quorum` follow a co
 
 On two cores the package exceeded Go's ten minutes. `TestOutages`, `TestChangesOfVoters`, `TestSignedChangesOfVoters` and `TestResolves` took half of its time, and have moved behind the tag, with the same seeds and checks.
 CI runs them with the other long tests, and the planted bugs are built with the tag. Their first 16 seeds no longer run under the race detector, where `TestSeeds` and the stories still do.
+
+## A script called before its replicas listened
+
+`resolve-overtaken.txtar` restarted two voters and called at once. On a busy machine it failed with "nothing listens there". It now first waits until both serve. Its checks are the same.
+**Review:** none yet.
+
+## A planted bug was caught only by accident
+
+`chosen-replays-wrongly.txt` failed under `forget-own-answers` only because `resolve` was refused for another reason. That ended with [a fix](bug-sound-voter-waits-for-a-snapshot.md) to when a voter gives in.
+The story has one more check: the voters that replay wrongly must find that out before any seal. Nothing was removed.
+**Review:** none yet.
