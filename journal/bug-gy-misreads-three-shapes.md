@@ -11,6 +11,10 @@
 The tester's cases now cost what their controls do.
 
 **Cost.** A gateway of release 1.1.0 makes another call of such a request. So a copy that goes through both releases gets 5012, and is not charged again.
-A network that gave only a total for one part of its usage, and only directions for another part of the same entry, would be charged for the larger alone. We know of none that does.
+A network that gave only a total for one part of its usage, and only directions for another part of the same entry, would be charged for the larger alone, unless Tariff-Change-Usage tells the parts apart. We know of none that does.
 
 **Test.** Three cases of `TestRequestsBecomeCalls` fail without the fix.
+
+**Attack.** An independent tester sent 21 shapes to a real gateway, and a copy of each to it and to one of 1.1.0. No copy was charged.
+The fix had made one shape worse. A megabyte whose first half was a total before a change of tariff, and whose second half was given by direction after it, cost 4,875. The sides of such a change are now added, and it costs 9,750 again. A new case of `TestRequestsBecomeCalls` failed without that.
+Usage beside the groups follows the rules for any entry. So seconds that stand there alone are charged as voice, even in a data session, and beside 204 rating groups it makes a 205th, so that the request gets 5012.

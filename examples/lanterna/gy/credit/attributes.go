@@ -41,6 +41,7 @@ var (
 	finalUnit        = diameter.Define(0, avp.FinalUnitIndication, diameter.Grouped)
 	finalUnitAction  = diameter.Define(0, avp.FinalUnitAction, diameter.Uint32)
 
+	tariffChange = diameter.Define(0, avp.TariffChangeUsage, diameter.Uint32)
 	inputOctets  = diameter.Define(0, avp.CCInputOctets, diameter.Uint64)
 	outputOctets = diameter.Define(0, avp.CCOutputOctets, diameter.Uint64)
 	counters     = [...]diameter.Attribute{
@@ -109,9 +110,10 @@ func sum(a, b uint64) uint64 {
 }
 
 // readUnits adds up every group of an attribute. Some gateways count octets in each direction, and give no total.
-// Others give both, perhaps in separate groups, and those are the same octets.
+// Others give both, perhaps in separate groups, and those are the same octets, unless they lie on different sides of a change of tariff.
 func readUnits(avps diameter.AVPs, a diameter.Attribute) (u Units) {
 	var directed uint64
+	var sides [3]struct{ total, directed uint64 } // before, after, and indeterminate
 	for v := range avps.All(a) {
 		group := diameter.Members(v)
 		for unit, counter := range counters {
@@ -119,11 +121,20 @@ func readUnits(avps diameter.AVPs, a diameter.Attribute) (u Units) {
 				u.add(group.Number(counter), Unit(unit))
 			}
 		}
+		both := sum(group.Number(inputOctets), group.Number(outputOctets))
 		if group.Has(inputOctets) || group.Has(outputOctets) {
-			directed, u.named[Octets] = sum(directed, sum(group.Number(inputOctets), group.Number(outputOctets))), true
+			directed, u.named[Octets] = sum(directed, both), true
+		}
+		if group.Has(tariffChange) {
+			side := &sides[min(group.Number(tariffChange), 2)]
+			side.total, side.directed = sum(side.total, group.Number(counters[Octets])), sum(side.directed, both)
 		}
 	}
-	u.amounts[Octets] = max(u.amounts[Octets], int64(directed))
+	var bySide uint64
+	for _, side := range sides {
+		bySide = sum(bySide, max(side.total, side.directed))
+	}
+	u.amounts[Octets] = max(u.amounts[Octets], int64(directed), int64(bySide))
 	return u
 }
 

@@ -100,6 +100,21 @@ var (
 			)),
 			uses: uses{{Service: "data", Used: 780}},
 		},
+		"a total before a change of tariff, and directions after it": {
+			wire: request(credit.Update, "32251@3gpp.org", ada, entry(
+				group(avp.UsedServiceUnit, u32(avp.TariffChangeUsage, 0), u64(avp.CCTotalOctets, 500)),
+				group(avp.UsedServiceUnit, u32(avp.TariffChangeUsage, 1), u64(avp.CCInputOctets, 200), u64(avp.CCOutputOctets, 80)),
+			)),
+			uses: uses{{Service: "data", Used: 780}},
+		},
+		"a total, and the same octets on each side of a change of tariff": {
+			wire: request(credit.Update, "32251@3gpp.org", ada, entry(
+				group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 780)),
+				group(avp.UsedServiceUnit, u32(avp.TariffChangeUsage, 0), u64(avp.CCInputOctets, 700)),
+				group(avp.UsedServiceUnit, u32(avp.TariffChangeUsage, 1), u64(avp.CCOutputOctets, 80)),
+			)),
+			uses: uses{{Service: "data", Used: 780}},
+		},
 		"usage beside a group": {
 			wire: request(credit.Update, "32251@3gpp.org", ada, group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 5)), entry(u32(avp.RatingGroup, 1))),
 			uses: uses{{Group: 1, Service: "data"}, {Service: "data", Used: 5}},
