@@ -29,3 +29,6 @@ The `call --batch` of 1.1.0 got no wrong answer from new replicas. Of two runs o
 One bug was found. A full disk left part of a line in `--answers`. The repeat could not read that line, so it asked for no answers, and appended to the fragment: 4,101 were missing, unreported. A last line of over 1 MiB also kept it from asking.
 A repeat now cuts off the fragment, and reads a last line of any length. The script `batch-torn` failed without that, and the first case now lacks none.
 The documents also left out that a run with `--addr` asks only those replicas.
+
+A second tester cut a real file of answers at 373 places, and filled a real disk five times during one file. Each repeat left every answer once and in order.
+A file that ended in zeros, as some file systems leave it after a loss of power, still got no answers back, and no word of that. The zeros were written by hand. They are now cut off too, and `batch-torn` failed without that.
