@@ -13,3 +13,7 @@ On real processes, the tester's case leaked in two of three thaws before the fix
 
 **Cost.** For three seconds after a stall that outlasts the lease, a voter gives callers no records, and only operators and monitors its status. Calls are not affected.
 Bytes that passed the check before a freeze may still arrive after it, as may those in a socket.
+
+**Attack.** An independent tester read the feed of three real voters and an observer over gRPC, HTTP/1.1 and HTTP/2, under load, and found no bug. Each replica in turn was frozen past its lease while one of its readers was revoked, and then the majority was taken away.
+In a second run, the lease ended while slow readers were in the middle of 150,000 writes. Every reader resumed from its last write or mark, and got each write once and in order. No revoked reader got a write that was made after its revocation.
+The look-up, the log and the plan were only read. So was the last part that gRPC sends to name new voters, which carries the withheld writes with their mark, or is withheld too.
