@@ -1033,6 +1033,7 @@ The script had the only check that a dry run says that it would wait, so the new
 ## The audit excuses no wait for a migration at level 3
 
 `heldUntil` let calls run the old version after a schedule's time, until earlier migrations had ended. It now does so only at levels 1 and 2, which is only stricter. The episodes `schedule` and `queue` passed with it.
+**Review:** stricter at level 3, and the same below it, by an independent reviewer who read it and did not run it. The default level is the highest, so a run against a lower cluster without `-level` can only fail more often.
 
 ## A `resolve` keeps the chosen state beside the snapshot
 
@@ -1075,15 +1076,19 @@ The scripted voter in `TestALatePacketFromAnEarlierBootCostsOneMoreRoll` now ech
 `late-packet-voids-a-witness.txt` has lost its mark as an open bug.
 The open bug's `TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters` passed by chance with the new timing, since a last packet of the crashed voter reached the empty disk. It now lets such packets end first, and fails as before.
 The planted bugs `vain-era-spreads` and `vouch-ignored-by-no-quorum` follow a condition that now has a name.
-**Review:** none yet.
+**Review:** as strict, by an independent reviewer. A real voter sends that echo, and the new `TestARollNamesNoBootThatItDoesNotDoubt` covers the time before it. The wait only takes a lucky warning from the open bug's test, which still fails in its known way. The two planted bugs remove the same conditions; they were read, and not run.
 
 ## A script called before its replicas listened
 
 `resolve-overtaken.txtar` restarted two voters and called at once. On a busy machine it failed with "nothing listens there". It now first waits until both serve. Its checks are the same.
-**Review:** none yet.
+**Review:** as strict, by an independent reviewer who read it. The wait can only fail, b1 stays down throughout it, and the same calls and checks follow.
 
 ## A planted bug was caught only by accident
 
 `chosen-replays-wrongly.txt` failed under `forget-own-answers` only because `resolve` was refused for another reason. That ended with [a fix](bug-sound-voter-waits-for-a-snapshot.md) to when a voter gives in.
 The story has one more check: the voters that replay wrongly must find that out before any seal. Nothing was removed.
 **Review:** none yet.
+
+## Two tests gained cases
+
+`batch-torn.txtar` has a file that ends in zeros, and `TestRequestsBecomeCalls` two reports across a change of tariff. Their other cases are the same.
