@@ -18,3 +18,7 @@ The Spin model needed no new step. It already lets a roll name any subset of the
 **Cost.** A rebooted voter is proven up to one heartbeat and a round trip later, about 30 ms. A heartbeat to such a voter and its answer use a field that was empty. Release 1.1.0 echoes it too, and has the bug while it leads.
 
 **Test.** `late-packet-voids-a-witness.txt` failed before, passes unchanged, and catches the planted bug `no-challenge`. `TestARollNamesNoBootThatItDoesNotDoubt` checks that a stale echo counts for nothing, and that no boot is named undoubted.
+
+**Attack.** An independent tester read the change against the rules and the model, and found no way for an old disk to count: no boot is named undoubted that was not before, and `safety.pml` does let a roll name any subset.
+Three and five real voters went through 73 rounds of reboots, power cuts, pauses, old and empty disks, and returns to an old witness, in 56 of them with each start drawn from this release and 1.1.0. No answer was undone, and none came from a majority that needed such a disk.
+In the simulator, 1,820 new seeds from 5100000 had one failure, 5100380 of `TestChangesOfVoters`. By its log, that is a member that was removed at level 2 and runs on. The late packet itself was not staged on real processes.

@@ -1077,6 +1077,10 @@ The scripted voter in `TestALatePacketFromAnEarlierBootCostsOneMoreRoll` now ech
 The open bug's `TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters` passed by chance with the new timing, since a last packet of the crashed voter reached the empty disk. It now lets such packets end first, and fails as before.
 The planted bugs `vain-era-spreads` and `vouch-ignored-by-no-quorum` follow a condition that now has a name.
 **Review:** as strict, by an independent reviewer. A real voter sends that echo, and the new `TestARollNamesNoBootThatItDoesNotDoubt` covers the time before it. The wait only takes a lucky warning from the open bug's test, which still fails in its known way. The two planted bugs remove the same conditions; they were read, and not run.
+An independent tester agrees. The first test still fails without the check for a displaced acknowledgement, and the learner's test no longer depends on chance.
+Those two planted bugs, and `no-repeat`, which was made to compile again, are the same bugs, and are caught.
+
+The tester moved `vain-era-spreads-in-a-hand-over` to the new `founder-returns-in-a-vacancy.txt`, which catches it in 20 tellings of 20, where the old story did in 9. The old story stays. Nobody else has reviewed that move.
 
 ## A script called before its replicas listened
 
