@@ -267,6 +267,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A voter that lagged answered calls while it was cut off from every other voter](bug-cut-off-voter-answers.md)
 - [In two ways, a Diameter request with an Event-Timestamp was charged twice](bug-dated-request-is-charged-twice.md)
 - [A stream's command with a deadline and no lifetime ran again, if a timely copy had a later deadline](bug-deadline-alone-gets-no-grace.md)
+- [A leader that cannot hear may delay the election of the next](bug-deaf-leader-delays-its-successor.md)
 - [`upgrade --dry-run` passed upgrades that were then refused](bug-dry-run-passes-a-refused-upgrade.md)
 - [A voter whose process had ended was never excused, if the leader had started since](bug-evidence-lost-in-a-restart.md)
 - [After a power cut, an excused voter that showed itself for a moment stopped the cluster](bug-excused-voter-shows-up-after-a-power-cut.md)
