@@ -13,3 +13,6 @@
 **Test.** `TestACallDoesNotWaitForAStatus`, which fails without the fix. With the fix, the case above credited the top-up once.
 
 **Cost.** A call that finds no replica serving within a minute does not run, whatever `--timeout` says. That was so already once a status had come.
+
+**Attack.** An independent tester found no bug. Over a thousand calls, half of them keyed, went to three real replicas through twelve kills of one, two or all. Each that was answered had run, and none that failed without `unknown` had.
+The command also behaved with no replica, a minority, a frozen replica that thawed, a revoked name, and a name that may not read the status. The stall of 75 s was not repeated.

@@ -11,3 +11,5 @@
 **Test.** `TestAPromotionNeedsOnlyTheLeaderToReachTheLearner`, which fails without the fix. The tester's script, which depends on the client's choice, passed nine runs of nine.
 
 **Cost.** One more status for each poll. The command still waits if it cannot reach the leader either.
+
+**Attack.** A second tester read the fix and ran the first one's script six times on real replicas, and found no bug. A learner that the leader itself cannot reach was not tried.

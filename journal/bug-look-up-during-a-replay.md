@@ -11,3 +11,5 @@
 **Test.** `TestAPeekShowsNothingOlderThanWasShown`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester read the fix, and found no fault. On three real replicas, through freezes and upgrades, about 1,400 look-ups were each no older than the write before them. No replica forked in those runs, so they show only that ordinary look-ups are unharmed.

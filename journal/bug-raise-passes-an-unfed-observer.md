@@ -11,3 +11,6 @@
 **Test.** `TestAnObserverThatNobodyFeedsIsHeeded`, which fails for both without the fix. The tester's case is now refused, and the observer serves.
 
 **Cost.** A change of quotas first asks every replica, which takes some seconds if one is frozen.
+
+**Attack.** An independent tester cut a real observer of 1.1.0 off from three voters. The raise was refused, but went ahead with `--addr`, which hid the observers that the operator's file lists. Both commands now ask those whatever `--addr` says. The test's two new checks failed without that, and the real case is now refused.
+Quotas could still be changed with the observer dead, and in 8 s with it and a voter frozen.

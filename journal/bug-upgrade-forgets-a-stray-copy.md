@@ -12,3 +12,5 @@ Rollback, steering, quotas and levels send one request, whose doubt lasts to its
 **Test.** `TestAnUpgradeRemembersThatACopyIsAstray` and `TestNoRefusalHidesAnActivationInDoubt`, which both fail without the fix.
 
 **Cost.** The doubt is still reported after the stray copy's deadline.
+
+**Attack.** An independent tester froze two of three real replicas early in each of 66 upgrades, and interrupted the command. Ten changed the rules, and each said so. None of the runs left an activation in doubt, so the new path was only read, and no fault was found in it.

@@ -1093,6 +1093,6 @@ The tester moved `vain-era-spreads-in-a-hand-over` to the new `founder-returns-i
 The story has one more check: the voters that replay wrongly must find that out before any seal. Nothing was removed.
 **Review:** none yet.
 
-## Two tests gained cases
+## Three tests gained cases
 
-`batch-torn.txtar` has a file that ends in zeros, and `TestRequestsBecomeCalls` two reports across a change of tariff. Their other cases are the same.
+`batch-torn.txtar` has a file that ends in zeros, and `TestRequestsBecomeCalls` two reports across a change of tariff. `TestAnObserverThatNobodyFeedsIsHeeded` ends with two checks under `--addr`. Their other cases are the same.

@@ -58,7 +58,7 @@ func (c *levelCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	if members, err = c.withObservers(ctx, config, members); err != nil {
+	if members, err = c.withAllObservers(ctx, config, members); err != nil {
 		return err
 	}
 	var report levelReport

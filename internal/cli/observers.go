@@ -40,6 +40,15 @@ func (t *target) withObservers(ctx context.Context, config client.Config, member
 	return members, err
 }
 
+// withAllObservers is withObservers for a check that --addr must not narrow.
+func (t *target) withAllObservers(ctx context.Context, config client.Config, members roster) (roster, error) {
+	whole := *t
+	if t.Credentials != "" {
+		whole.Addr = nil
+	}
+	return whole.withObservers(ctx, config, members)
+}
+
 // withFollowers adds the learners, and then the observers.
 func (t *target) withFollowers(ctx context.Context, config client.Config, members roster) (roster, error) {
 	for _, v := range members.latestVoters().Members {

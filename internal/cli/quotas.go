@@ -73,7 +73,7 @@ func (c *quotasCommand) Run(ctx context.Context, out *output) error {
 func (c *quotasCommand) checkObservers(ctx context.Context, change client.Quotas) error {
 	config, members, err := c.survey(ctx)
 	if err == nil {
-		members, err = c.withObservers(ctx, config, members)
+		members, err = c.withAllObservers(ctx, config, members)
 	}
 	if err != nil {
 		return err

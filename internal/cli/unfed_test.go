@@ -36,4 +36,12 @@ func TestAnObserverThatNobodyFeedsIsHeeded(t *testing.T) {
 	if err := higher.Run(t.Context(), new(output)); err == nil || !strings.Contains(err.Error(), "replica o1 has") {
 		t.Errorf("a higher quota: %v", err)
 	}
+
+	raise.Addr, higher.Addr = []string{c.Replicas[0].Client}, []string{c.Replicas[0].Client}
+	if err := raise.Run(t.Context(), new(output)); err == nil || !strings.Contains(err.Error(), "replica o1 runs") {
+		t.Errorf("the raise, with --addr: %v", err)
+	}
+	if err := higher.Run(t.Context(), new(output)); err == nil || !strings.Contains(err.Error(), "replica o1 has") {
+		t.Errorf("a higher quota, with --addr: %v", err)
+	}
 }
