@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 
 	"example.com/rulebook/internal/replica/consensus"
 )
@@ -60,7 +61,10 @@ func (d *Disk) AdoptChosen(ctx context.Context) error {
 // DiscardChosen removes it, durably.
 func (d *Disk) DiscardChosen(ctx context.Context) error {
 	return d.takeChosen(ctx, func(_ context.Context, im *image) error {
-		im.remove()
+		im.remove() // which tries once, and only logs a failure
+		if err := d.chosen.dir.fs.Remove(d.chosen.dir.file(im.name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 		return d.chosen.dir.sync()
 	})
 }

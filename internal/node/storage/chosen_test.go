@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func TestAChosenStateIsNoSnapshotUntilItIsAdopted(t *testing.T) {
@@ -68,5 +71,30 @@ func TestASnapshotClearsAwayACopyOfAChosenStateThatBrokeOff(t *testing.T) {
 	}
 	if writeState(t, d, 5, 100); len(files(t, fs, chosenDir)) != 0 {
 		t.Fatalf("kept %v", files(t, fs, chosenDir))
+	}
+}
+
+// Its holder attests again once it is gone, so it must not come back at the next start.
+func TestAChosenStateThatCannotBeRemovedIsStillHeld(t *testing.T) {
+	fs := vfs.NewMem()
+	var readOnly atomic.Bool
+	d := openTiny(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && strings.Contains(op.Path, chosenName) && readOnly.Load() {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})))
+	defer d.Close()
+	meta, data := state(9, 1000)
+	meta.Order = 7
+	check(t, d.WriteChosen(t.Context(), meta, bytes.NewReader(data)))
+	readOnly.Store(true)
+	if err := d.DiscardChosen(t.Context()); err == nil || d.Chosen() == (Snapshot{}) {
+		t.Fatalf("holds %+v, although its file is there: %v", d.Chosen(), err)
+	}
+	readOnly.Store(false)
+	check(t, d.DiscardChosen(t.Context()))
+	if left := files(t, fs, testDir+"/"+chosenName); len(left) != 0 || d.Chosen() != (Snapshot{}) {
+		t.Fatalf("kept %+v and %v", d.Chosen(), left)
 	}
 }
