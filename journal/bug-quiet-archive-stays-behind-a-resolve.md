@@ -1,0 +1,12 @@
+# After a `resolve`, a quiet cluster's archive could not be restored for minutes
+
+**How it showed.** An independent tester resolved a fork of three real voters for results that a replay does not give, and made one more write. The archive had an alarm, and gave neither command for five minutes.
+
+**Cause.** The archiver goes on from a snapshot beyond the segment that it cannot replay. It waited for a later segment, which a quiet cluster gets from a ping after five minutes, and then for a replica's turn to write a snapshot.
+It did the same after a damaged segment. The tests had traffic, and frequent snapshots.
+
+**Fix.** After either, it pings at once if there is no later segment. If no replica has a snapshot that is new enough, it asks one for a backup.
+
+**Test.** `TestAQuietArchiveGetsPastResultsThatDiffer` fails without the fix. On real processes both commands could then be exported within seconds.
+
+**Cost.** A ping, and one more snapshot at one replica, at most once in each `--snapshot-every`. After a second flaw within that time, or if that backup fails, it waits as before.
