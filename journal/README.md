@@ -363,6 +363,8 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A report on one service did not draw on a grant that was made to several](bug-report-on-part-of-a-grant-is-uncovered.md)
 - [`resolve` contradicted what a learner or an observer had released](bug-resolve-contradicts-an-observer.md)
 - [`resolve` contradicted an answer that had been given](bug-resolve-forgets-an-answer.md)
+- [A learner could make every `resolve` lapse](bug-learner-holds-up-every-resolve.md)
+- [After a `resolve`, a quiet cluster's archive could not be restored for minutes](bug-quiet-archive-stays-behind-a-resolve.md)
 - [The status advised `resolve` for a moment before it could be used](bug-status-advises-resolve-too-soon.md)
 - [After two voters of three had miscomputed, the sound one waited for a snapshot](bug-sound-voter-waits-for-a-snapshot.md)
 - [The snapshot of a `resolve` that was overtaken passed as attested](bug-resolve-overtaken-keeps-its-snapshot.md)

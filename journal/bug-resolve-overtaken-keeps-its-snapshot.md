@@ -62,4 +62,9 @@ In seed 5018754 two orders were given on either side of a partition, and the pow
 With the first fix, 44 clusters of three, five or seven real voters were resolved, many with a learner or an observer, amid kills, pauses, mended hosts, slow or full disks, lost snapshots and further orders. Each gave the disputed record only one value, and all served again once the statuses were obeyed.
 A `resolve` also finished with syncs of 3 s, in 59 s where it had taken 33, and with six million records, whose copy took 20 s. A second order during that copy lapsed, and the first still finished.
 These worked too: a `vouch` for a holder and then a new order, an archive and its restore, and five voters of which two ran 1.1.0, with a backup, a restore and a roll back. `rejoin`, cut links and forged reports were not tried.
-By reading, the new fields and stream give an observer nothing. But a learner that is in reach and never heeds, or claims to have released more, makes every order lapse, even with `--accept-loss`. It must then be stopped or cut off.
+By reading, the new fields and stream give an observer nothing. But [a learner could make every order lapse](bug-learner-holds-up-every-resolve.md).
+
+**Attack** on those two fixes. Another independent tester repeated the removals on five real voters, and the right balance stood.
+But a failure to remove the file was only logged. With `data/chosen/` mounted read-only, both holders attested and served with the file still there, so a restart would have made them holders again.
+No wrong answer came of it in two runs. The removal now fails, and is tried again, and the holder abstains meanwhile (`TestAChosenStateThatCannotBeRemovedIsStillHeld`, which fails without that).
+The removal of a copy that broke off was only read.

@@ -12,3 +12,6 @@ On real processes, with the sound voter's syncs slowed to 3 s, it was left waiti
 **Cost.** A host that really goes wrong twice gives in one report later. It answers nobody meanwhile. If both of the others go wrong in their replays too, no majority agrees, and the cluster waits for `resolve`.
 
 **Not done.** A serving voter could write a snapshot for one that waits. That would hide the cause, and `no-rescue-while-others-serve.txt` forbids it.
+
+**Attack.** An independent tester gave real voters rules that go wrong at every replay, while a sound voter's syncs took 2 s: one of three, two of five, and two of three, of which one was then mended.
+Nothing was answered while no majority agreed, and in each case all the voters then served the right balance. Each case ran once. Cut links were not tried.

@@ -376,3 +376,27 @@ func TestALearnersKeyCannotLeadANewDiskThatLosesTouch(t *testing.T) {
 		}
 	})
 }
+
+func TestALearnersKeyCannotHoldUpAResolveThatAcceptsLoss(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, withALearner, func(s *story) {
+		for _, s.place = range []string{
+			"upgrade 2", "wait 100ms", "snapshot all", "miscompute r1 as 4", "miscompute r2 as 1", "send via r3",
+			`until r1 r2 r3 say "no majority gets the same results"`, "wait 5s",
+		} {
+			s.do(s.place)
+		}
+		var more uint64
+		s.censor = func(p *replica.Packet) bool {
+			if p.From == 4 && p.Note != nil && p.Note.Report != nil {
+				forged := *p.Note.Report
+				more += 1000
+				forged.Released += more
+				p.Note = &replica.Note{Report: &forged}
+			}
+			return s.passes(p)
+		}
+		s.do("resolve r1 accepting")
+		s.do(`until r1 r2 r3 say within 20s "serving"`)
+	})
+}

@@ -45,7 +45,7 @@ type Choice struct {
 
 // order is what only the chosen voter knows.
 type order struct {
-	named    consensus.Set // this voter too
+	named    consensus.Set // those that it waits for, and this voter
 	boots    []uint64      // of the others
 	released uint64        // the furthest batch that any was known to have released
 	cleared  bool          // by rule 2
@@ -80,8 +80,9 @@ func (c *Choice) Report() *members.Choice {
 	return r
 }
 
-// Give takes the order, under a number that no other has.
-func (c *Choice) Give(number uint64) error {
+// Give takes the order, under a number that no other has. A learner can only have answered, and decides nothing.
+// So with acceptLoss it is asked to heed the order, but is neither awaited nor believed.
+func (c *Choice) Give(number uint64, acceptLoss bool) error {
 	roster := c.cfg.Roster
 	if !roster.VotesHere() {
 		return fmt.Errorf("replica %s is a learner, and has no say: name a voter", c.cfg.Name)
@@ -91,8 +92,15 @@ func (c *Choice) Give(number uint64) error {
 		if p.Report == nil {
 			continue
 		}
-		if o.released = max(o.released, p.Report.Released, p.Report.Offered); roster.Reachable(member) && p.Report.Choice != nil {
-			o.boots, o.named = append(o.boots, p.Boot()), o.named.With(member)
+		asked := roster.Reachable(member) && p.Report.Choice != nil
+		if asked {
+			o.boots = append(o.boots, p.Boot())
+		}
+		if acceptLoss && !roster.Votes(member) {
+			continue
+		}
+		if o.released = max(o.released, p.Report.Released, p.Report.Offered); asked {
+			o.named = o.named.With(member)
 		}
 	}
 	if !c.cfg.Others.Majority(o.named) {
@@ -153,7 +161,7 @@ func (c *Choice) pursue() {
 	o, s, roster := c.order, c.keeper.Snapshots, c.cfg.Roster
 	following, furthest := consensus.Set(0).With(roster.Self()), uint64(0)
 	for member, p := range roster.Following() {
-		if r := p.Report; r.Choice != nil && (r.Choice.Heeds == c.heeds || r.Choice.Holds == c.heeds) {
+		if r := p.Report; o.named.Has(member) && r.Choice != nil && (r.Choice.Heeds == c.heeds || r.Choice.Holds == c.heeds) {
 			following, furthest = following.With(member), max(furthest, r.Released, r.Offered, r.Snapshot)
 		}
 	}
