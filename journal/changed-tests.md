@@ -1091,7 +1091,7 @@ The tester moved `vain-era-spreads-in-a-hand-over` to the new `founder-returns-i
 
 `chosen-replays-wrongly.txt` failed under `forget-own-answers` only because `resolve` was refused for another reason. That ended with [a fix](bug-sound-voter-waits-for-a-snapshot.md) to when a voter gives in.
 The story has one more check: the voters that replay wrongly must find that out before any seal. Nothing was removed.
-**Review:** none yet.
+**Review:** stricter, by an independent reviewer's reading: one check was added, which takes no time, so the rest of the story is the same. The reviewer's run of the planted bug was cut short.
 
 ## Three tests gained cases
 
