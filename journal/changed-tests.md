@@ -1096,8 +1096,8 @@ CI runs them with the other long tests, and the planted bugs are built with the 
 
 `chosen-replays-wrongly.txt` failed under `forget-own-answers` only because `resolve` was refused for another reason. That ended with [a fix](bug-sound-voter-waits-for-a-snapshot.md) to when a voter gives in.
 The story has one more check: the voters that replay wrongly must find that out before any seal. Nothing was removed.
-**Review:** none yet.
+**Review:** stricter, by an independent reviewer's reading: one check was added, which takes no time, so the rest of the story is the same. The reviewer's run of the planted bug was cut short.
 
-## Two tests gained cases
+## Three tests gained cases
 
-`batch-torn.txtar` has a file that ends in zeros, and `TestRequestsBecomeCalls` two reports across a change of tariff. Their other cases are the same.
+`batch-torn.txtar` has a file that ends in zeros, and `TestRequestsBecomeCalls` two reports across a change of tariff. `TestAnObserverThatNobodyFeedsIsHeeded` ends with two checks under `--addr`. Their other cases are the same.
