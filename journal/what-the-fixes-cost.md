@@ -114,3 +114,24 @@ These came after fb73570, so only the third measurement includes them. Their ent
 ## Other costs
 
 Other costs are in each bug's entry, and those that an operator meets are in [the changelog](../CHANGELOG.md). The largest is in availability: after a machine dies in silence, a power cut waits for it until it is removed.
+
+## The fixes after 1981128
+
+We compared commit 1981128, not 1.1.0, with bcbee53e, in turn on one machine of 32 cores. Each run was `demo.json`, and then `call --batch --answers` against three replicas of `rulebook dev`,
+since they now [remember a sequence's latest answers](bug-batch-loses-answers-at-a-failure.md). The file opened 100,000 accounts and made 900,000 top-ups.
+These are all six runs. None had a violation or an unanswered command, and each file got its million answers.
+
+| | 1981128 | bcbee53e |
+|---|--:|--:|
+| The cores' wait for the host, in s | 8, 13, 3 | 6, 3, 6 |
+| `demo.json`: p50, in ms | 15.6, 15.6, 15.4 | 15.5, 15.5, 15.6 |
+| p99 | 31.2, 29.6, 28.9 | 28.6, 28.3, 28.9 |
+| p99 of writes in the worst five seconds | 49, 34, 36 | 39, 32, 37 |
+| Longest wait | 84, 62, 64 | 67, 57, 57 |
+| The file: thousands of calls a second | 56.5, 55.4, 65.5 | 49.7, 57.4, 52.7 |
+| Peak memory of the largest replica, in MB | 400, 399, 398 | 405, 400, 398 |
+| Of the second largest | 319, 321, 308 | 352, 346, 342 |
+| Of the smallest | 309, 310, 300 | 347, 346, 340 |
+
+`demo.json` shows no cost, but it sends only 5,000 commands a second. The file's median rate is 7% lower: pair by pair, it is 12% lower, 4% higher and 20% lower. The ranges overlap, so three pairs do not settle that cost.
+The largest replica's memory is about the same, and the other two take 25 to 40 MB more in every pair. We did not split either by cause, or try large replies or many files at once, which can fill the 64 MiB for answers.
