@@ -1101,3 +1101,8 @@ The story has one more check: the voters that replay wrongly must find that out 
 ## Three tests gained cases
 
 `batch-torn.txtar` has a file that ends in zeros, and `TestRequestsBecomeCalls` two reports across a change of tariff. `TestAnObserverThatNobodyFeedsIsHeeded` ends with two checks under `--addr`. Their other cases are the same.
+
+## Two tests wait for a stopped server's port
+
+`TestAnArchiveDoesNotGoOnInATwinHistory` once failed in its set-up with "address already in use". It listened again at once on the port of a server that it had stopped, and `Stop` does not wait for that listener to close.
+It now waits for the port, and so does `TestACallThatTheNeighboursRefuseIsServedHere`. No check has changed.

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"log/slog"
-	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -37,9 +36,7 @@ func TestAnArchiveDoesNotGoOnInATwinHistory(t *testing.T) {
 	r.Server = server.New(server.Config{
 		Backend: r.Node, Recovery: log, Credentials: l.Credentials(t, r.Name), Revocations: r.Node.Revocations(), Log: slog.New(slog.DiscardHandler),
 	})
-	listener, err := net.Listen("tcp", r.Client)
-	must(t, err)
-	go r.Server.Serve(listener)
+	go r.Server.Serve(r.ListenAgain(t))
 
 	stop := l.archive(t, folder(t, l.dir), time.Hour, time.Hour)
 	l.addAndAwait(t)

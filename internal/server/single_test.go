@@ -155,8 +155,7 @@ func TestACallThatTheNeighboursRefuseIsServedHere(t *testing.T) {
 	c.Replicas[1].Server.Stop()
 	c.Replicas[2].Server.Stop()
 	for _, r := range c.Replicas[1:] {
-		listener, err := net.Listen("tcp", r.Client)
-		must(t, err)
+		listener := r.ListenAgain(t)
 		s := server.New(server.Config{Backend: friendless{r.Node}, Credentials: c.Credentials(t, r.Name), Log: slog.New(slog.DiscardHandler)})
 		go s.Serve(listener)
 		t.Cleanup(s.Stop)

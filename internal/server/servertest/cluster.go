@@ -196,6 +196,16 @@ func Eventually(t testing.TB, what string, holds func() bool) {
 	}
 }
 
+// ListenAgain takes the client port of a replica whose server was stopped, which lets go of it a moment later.
+func (r *Replica) ListenAgain(t testing.TB) (listener net.Listener) {
+	Eventually(t, "the port is free", func() bool {
+		var err error
+		listener, err = net.Listen("tcp", r.Client)
+		return err == nil
+	})
+	return listener
+}
+
 func listen(t testing.TB) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
