@@ -15,3 +15,4 @@
 **Attack.** An independent tester flipped, emptied and replaced the last segment under a real archiver. Each gave the alarm and a snapshot, from which the newest state was exported.
 But one that was told to stop just then abandoned that snapshot and exited with 0, leaving its last writes beyond the flaw. It now waits for the snapshot as it does after a gap, for up to ten seconds.
 `TestAnArchiverThatStopsWaitsForTheSnapshotBeyondADamagedSegment` fails without that.
+A second tester stopped a real archiver just after its last segment was flipped, and a slowed one just after it was emptied. Each saved the snapshot first, and the last write was exported. A snapshot of over ten seconds was not tried.

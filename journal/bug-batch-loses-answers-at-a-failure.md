@@ -32,3 +32,6 @@ The documents also left out that a run with `--addr` asks only those replicas.
 
 A second tester cut a real file of answers at 373 places, and filled a real disk five times during one file. Each repeat left every answer once and in order.
 A file that ended in zeros, as some file systems leave it after a loss of power, still got no answers back, and no word of that. The zeros were written by hand. They are now cut off too, and `batch-torn` failed without that.
+
+**Attack** on that. A third tester cut a real file at 13 places, and added 1, 4,096 or 3,000,000 zeros. All 39 repeats left the whole file, byte for byte.
+Zeros in the middle of a file, before a sound line, are not noticed, and the answers that they replaced stay missing. Zeros after another program's last line are cut off too.

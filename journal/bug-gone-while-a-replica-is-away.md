@@ -12,3 +12,4 @@
 
 **Attack.** An independent tester repeated the case with an `--archive` that began too late, and one that ended too early. The exporter stopped with the archive's error, though the paused voters had the writes.
 It now waits then too, and reads the archive again at each timeout. `kafka-waits-where-no-archive-helps.txtar` fails without that. An archive of another cluster or history still stops it, as the scripts in `lossy` require.
+A second tester repeated the case of the archive that began too late, with two voters paused for 30 s. The exporter waited, and then delivered all 300,004 writes. It ran once.

@@ -14,3 +14,4 @@
 
 **Attack.** An independent tester cut a real observer of 1.1.0 off from three voters. The raise was refused, but went ahead with `--addr`, which hid the observers that the operator's file lists. Both commands now ask those whatever `--addr` says. The test's two new checks failed without that, and the real case is now refused.
 Quotas could still be changed with the observer dead, and in 8 s with it and a voter frozen.
+A second tester gave `--addr` one voter, all of them, the observer, and both kinds. Each raise was refused, and so was a quota too large for the observer. A raise still passes an observer that is dead, and shows it as unknown.

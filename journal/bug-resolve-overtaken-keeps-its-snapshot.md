@@ -68,3 +68,6 @@ By reading, the new fields and stream give an observer nothing. But [a learner c
 But a failure to remove the file was only logged. With `data/chosen/` mounted read-only, both holders attested and served with the file still there, so a restart would have made them holders again.
 No wrong answer came of it in two runs. The removal now fails, and is tried again, and the holder abstains meanwhile (`TestAChosenStateThatCannotBeRemovedIsStillHeld`, which fails without that).
 The removal of a copy that broke off was only read.
+
+**Attack** on that. A third tester kept `data/chosen/` read-only at both holders of five real voters, and tried to remove two others. The first removal could not finish, and each holder had an alarm that named the file.
+Two other voters then stopped and advised `resolve`, which was not run. After a restart with the folders writable, the holders adopted nothing, alone or with the rest, and the right balance stood, in both runs.

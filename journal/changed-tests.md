@@ -1080,12 +1080,15 @@ The planted bugs `vain-era-spreads` and `vouch-ignored-by-no-quorum` follow a co
 An independent tester agrees. The first test still fails without the check for a displaced acknowledgement, and the learner's test no longer depends on chance.
 Those two planted bugs, and `no-repeat`, which was made to compile again, are the same bugs, and are caught.
 
-The tester moved `vain-era-spreads-in-a-hand-over` to the new `founder-returns-in-a-vacancy.txt`, which catches it in 20 tellings of 20, where the old story did in 9. The old story stays. Nobody else has reviewed that move.
+The tester moved `vain-era-spreads-in-a-hand-over` to the new `founder-returns-in-a-vacancy.txt`, which catches it in 20 tellings of 20, where the old story did in 9. The old story stays.
+**Review** of that move: as strict, by an independent reviewer. The planted edit is the same. The new story failed with it at its first telling, with "serves history 2", and passed without it.
 
 ## Four of the simulator's searches need `-tags long`
 
 On two cores the package exceeded Go's ten minutes. `TestOutages`, `TestChangesOfVoters`, `TestSignedChangesOfVoters` and `TestResolves` took half of its time, and have moved behind the tag, with the same seeds and checks.
 CI runs them with the other long tests, and the planted bugs are built with the tag. Their first 16 seeds no longer run under the race detector, where `TestSeeds` and the stories still do.
+**Review:** the seeds and checks are the same, by an independent reviewer. The pattern that `.ci/run` builds for the tag names all four, and each passed two seeds with it. The planted bugs' command has the tag; it was read, and not run.
+The move by itself is less strict in one way, which is that loss of the race detector.
 
 ## A script called before its replicas listened
 
@@ -1101,6 +1104,7 @@ The story has one more check: the voters that replay wrongly must find that out 
 ## Three tests gained cases
 
 `batch-torn.txtar` has a file that ends in zeros, and `TestRequestsBecomeCalls` two reports across a change of tariff. `TestAnObserverThatNobodyFeedsIsHeeded` ends with two checks under `--addr`. Their other cases are the same.
+**Review:** stricter, by an independent reviewer's reading. Lines were only added, and no new case changes what an earlier one sees.
 
 ## Two tests wait for a stopped server's port
 
