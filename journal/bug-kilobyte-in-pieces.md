@@ -26,7 +26,13 @@ That is no bound, and is above the 950,000 that the tests allow their own reques
 
 ## A stray report
 
-**Open,** and older than this fix. A stray report starts with no spare octets, since its session is forgotten. So it may pay for one kilobyte again, with no cover.
+This is older than that fix. A stray report started with no spare octets, since its session is forgotten. So it could pay for one kilobyte again, with no cover.
 
 An independent tester showed that on real processes. Two services shared a kilobyte, one reported an octet, and the termination overtook the other's report of 999. Four more sessions then ended, each with a request missing.
-The 1,000 octets cost 190 millionths and not 95, and an account with only 95 had an overrun. With three such sessions they cost 95. `TestAStrayReportPaysForNoKilobyteAgain` shows it. A fix would change RULES.md, and none has been tried.
+The 1,000 octets cost 190 millionths and not 95, and an account with only 95 had an overrun. With three such sessions they cost 95.
+
+**Fix.** A stray report starts with the spare octets of its session's reservations. `TestAStrayReportPaysForNoKilobyteAgain` failed without that.
+
+**Cost.** Sent as a stray report, the costliest known request takes about 756,000 fuel, and took 751,000. As an ordinary one it takes no more than before.
+
+**Open** where no reservation keeps the rest of the kilobyte: `TestAStrayReportWithNoReservationPaysForNoKilobyteAgain` is expected to fail. To know it there, an account would have to remember every session that ended with a request missing, so no bounded memory avoids that.

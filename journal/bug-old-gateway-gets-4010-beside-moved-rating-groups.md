@@ -23,5 +23,11 @@ An account then held 47 through the earlier gateway, and 15 of a running session
 **Cost.** An account may stay over its limit after the upgrade, for as long as those services run. What it holds does not grow meanwhile.
 
 **Attack.** An independent tester saw all 47 services of three sessions renew on real processes, where the earlier rules refused 15, and a new session was still refused.
-One case is **open.** A single session that was granted 47 services, and renewed them in one request after the extra room had ended, got 4010 for 15. A session of 32 went on. `TestASessionOfOver32ServicesOutlastsTheExtraRoom` shows it.
-The bound of 32 is in RULES.md, and no fix has been tried. A request that overtakes another releases nothing, so on that account its 16 services also got 4010, as RULES.md has it for any account at its limit.
+One case failed. A single session that was granted 47 services, and renewed them in one request after the extra room had ended, got 4010 for 15. A session of 32 went on.
+A request that overtakes another releases nothing, so on that account its 16 services also got 4010, as RULES.md has it for any account at its limit.
+
+**Second fix.** On an account that is not pooled, a request may replace all that it removed. `TestASessionOfOver32ServicesOutlastsTheExtraRoom` failed without that.
+Such an account could already get 64 grants at once in the upgrade. One request of 204 entries with 64 grants took 677,000 fuel there, and no search was run.
+
+**Open** on a pooled account, where a request gets at most 32 grants, to save fuel: `TestAPooledSessionRenewsOver32ServicesAtOnce` is expected to fail.
+Lifting that bound was built, and passed that test. But it lets the longest request make twice as many grants, and a search of only 70 s reached 940,000 fuel of 1,000,000. That shows no trap, but too little room to trust, so it was not kept.

@@ -1,12 +1,17 @@
 # An undated event is forgotten at once after events from a fast clock
 
-**Open.**
+Fixed for clocks that are up to two minutes fast, and **open** beyond that.
 
 **How it showed.** On real processes, an independent tester sent 16 events that were dated a minute ahead, and then one with no Event-Timestamp. Its copy came 400 s later, and was charged again, though the account had run nothing in between.
 After only 15 such events, or 16 with true dates, the copy got 5012 and charged nothing.
 
 **Cause.** Step 5 of an event in RULES.md. An account keeps the 16 events with the highest `at`, and an undated one has the cluster's time. So it sorts first, and is the one that is removed.
 
-**Fix.** It would change RULES.md, and none has been tried. It must still hold that no forgotten event is later than a remembered one, which is what gives a dated copy away.
+**Fix.** An undated event takes the highest `at` on its account that is at most 120 s ahead, so it sorts after those events. No forgotten event is later than a remembered one, as before.
+Its `at` may now be 120 s late, so its entry refuses a copy from `at + 180`, by when the receipt may have gone.
 
-**Test.** `TestAnUndatedEventIsKnownAfterEventsFromAFastClock` is expected to fail.
+**Cost.** Once such an event is forgotten, the stored events that are refused as its possible copies may be up to 120 s newer. No request of a session takes more fuel.
+
+**Faster clocks.** With no bound, one event that is dated a year ahead would pass its date on to the undated ones, and the account would refuse every stored event for that year. That follows from the rules, and was not built.
+
+**Test.** `TestAnUndatedEventIsKnownAfterEventsFromAFastClock` and `TestAnUndatedEventOutlastsEarlierOnesFromAFastClock` failed without the fix. `TestAnUndatedEventOutlastsEarlierOnesFromAVeryFastClock` is expected to fail.

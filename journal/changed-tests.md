@@ -1096,3 +1096,8 @@ The story has one more check: the voters that replay wrongly must find that out 
 ## Three tests gained cases
 
 `batch-torn.txtar` has a file that ends in zeros, and `TestRequestsBecomeCalls` two reports across a change of tariff. `TestAnObserverThatNobodyFeedsIsHeeded` ends with two checks under `--addr`. Their other cases are the same.
+
+## Three more tests of Lanterna's tariff are no longer expected to fail
+
+`TestAnUndatedEventIsKnownAfterEventsFromAFastClock`, `TestASessionOfOver32ServicesOutlastsTheExtraRoom` and `TestAStrayReportPaysForNoKilobyteAgain` lost their marks as their cases were fixed. Nothing else in them changed.
+**Review:** not yet.

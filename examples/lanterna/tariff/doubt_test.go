@@ -7,6 +7,7 @@ import (
 
 	"example.com/rulebook/examples/lanterna/tariff"
 	"example.com/rulebook/internal/proof/known"
+	"example.com/rulebook/sdk/sdktest"
 )
 
 // Usage beyond the grants, where a lost request or the earlier gateway makes it harder to tell whose cover is meant.
@@ -174,9 +175,6 @@ func TestRunningServicesOutlastTheExtraRoom(t *testing.T) {
 
 // One session is granted 47 services while there is extra room, and renews them all in each request.
 func TestASessionOfOver32ServicesOutlastsTheExtraRoom(t *testing.T) {
-	if known.Bug(t, "15 of 47 running services were refused") {
-		return
-	}
 	n := withSeconds(t, 6000)
 	n.send(undated(n.request("initial", 1, 0))).OK(nil) // the last request of the earlier gateway
 	for number, kind := range []string{"initial", "update", "update"} {
@@ -286,5 +284,26 @@ func TestACrossedGrantLeavesTheOtherItsTerms(t *testing.T) {
 	n.send(inWorld(n.request("update", 7, 3, inGroup(0, 100, 0)))).OK(nil)
 	if spent := ada(n.Book).Spent; spent != 100*1500 {
 		t.Errorf("100 s that were granted at home cost %d", spent)
+	}
+}
+
+// The session gathers 47 reservations in two requests while there is extra room.
+func TestAPooledSessionRenewsOver32ServicesAtOnce(t *testing.T) {
+	if known.Bug(t, "15 of 47 running services were refused") {
+		return
+	}
+	book := sdktest.Start(t, "../v1")
+	book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
+	book.Call("credit_control", undated(wideRequest("initial", 1, 0, nil))).OK(nil)
+	entries := wide(47, 0, 1000)
+	for i := range entries {
+		entries[i].Group -= uint32(i)
+	}
+	book.Call("credit_control", wideRequest("initial", 2, 0, entries[:32])).OK(nil)
+	book.Call("credit_control", wideRequest("update", 2, 1, entries[32:])).OK(nil)
+	var reply tariff.Credit
+	book.Call("credit_control", wideRequest("update", 2, 2, entries)).OK(nil).Reply.Decode(&reply)
+	if refused := slices.DeleteFunc(reply.Grants, func(g tariff.Grant) bool { return g.Units > 0 }); len(refused) > 0 {
+		t.Errorf("%d of 47 running services were refused", len(refused))
 	}
 }

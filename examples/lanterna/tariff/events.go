@@ -18,7 +18,7 @@ const (
 type PaidEvent struct {
 	Session uint64
 	Number  uint32
-	At      uint32 // its date, or when it ran if it had none
+	At      uint32 // its date, or if it had none, when it ran or up to clockLead later
 	Undated bool   // it had none
 }
 
@@ -29,7 +29,7 @@ func (a *account) mayHavePaidFor(r *CreditRequest) bool {
 		if e.Session != r.Session || e.Number != r.Number {
 			continue
 		}
-		if end := int64(e.At) + leastKept; e.At == r.Made || (int64(r.Made) < end || e.Undated) && end <= a.now {
+		if end := int64(e.At) + leastKept; e.At == r.Made || int64(r.Made) < end && end <= a.now || e.Undated && end-clockLead <= a.now {
 			return true
 		}
 	}
@@ -59,6 +59,11 @@ func (a *account) noteLife(kept uint32) {
 
 func (a *account) rememberEvent(r *CreditRequest) {
 	e := PaidEvent{r.Session, r.Number, a.dateOf(r), r.Made == 0}
+	for i := range a.Events {
+		if at := a.Events[i].At; e.Undated && int64(at) <= a.now+clockLead {
+			e.At = max(e.At, at) // or it would be forgotten before the earlier events of a fast clock
+		}
+	}
 	place := len(a.Events)
 	for place > 0 && a.Events[place-1].At > e.At {
 		place--
