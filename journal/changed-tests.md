@@ -1101,3 +1101,19 @@ The story has one more check: the voters that replay wrongly must find that out 
 
 `TestAnUndatedEventIsKnownAfterEventsFromAFastClock`, `TestASessionOfOver32ServicesOutlastsTheExtraRoom` and `TestAStrayReportPaysForNoKilobyteAgain` lost their marks as their cases were fixed. Nothing else in them changed.
 **Review:** not yet.
+
+## Lanterna's model: undated events, a stray report's spare, and room to replace
+
+An independent tester changed `examples/lanterna/model` from RULES.md alone, without reading the tariff. No test's limits, workload or seed changed.
+
+- An undated entry of `events` matches any date from the age of 180 s.
+- An undated event's `at` is raised to the highest in `events` that is at most 120 s ahead.
+- A stray report starts with the `spare` of its session's reservations.
+- Only a pooled account is held to 32 replacements in one command.
+
+`TestARequestMayReplaceWhatItRemovedBeyondTheLimit` now expects 64 reservations after 33 are removed, and not 63. The new `TestAPooledAccountReplaces32AtATime` keeps the old expectation for a pooled account.
+`TestAnUndatedEventMayBeForgottenAtOnce` is now `TestAnUndatedEventIsForgottenAtOnceOnlyAfterAClockTooFast`. It keeps its case, adds clocks that are 120 s and 121 s fast, and also compares the last entry. Two more new tests cover the age of 180 s and the stray report.
+
+The model and the rules agreed at the first run. The model's own tests fail if any one of the four changes is taken out, but the history of `TestCreditControlAgreesWithTheModel` notices only the first two.
+The other two were compared with added sessions, in a run that is not kept. It agreed, and failed without either change.
+**Review:** none yet.

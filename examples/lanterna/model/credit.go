@@ -11,7 +11,7 @@ const (
 	maxOfOneSession = 32 // reservations
 	grantLife       = 150
 	maxInUpgrade    = 64  // reservations of an account that is not pooled, or of one session of a pooled one
-	maxMadeAtOnce   = 32  // reservations that one command makes for a pooled account in an upgrade, or in place of others
+	maxMadeAtOnce   = 32  // reservations that one command makes for a pooled account, in an upgrade or in place of others
 	maxInReplacing  = 256 // reservations of an account, when a command only replaces those that it removed
 	leastKept       = 300 // seconds for which the gateway has every receipt kept
 	mostFast        = 120 // seconds by which the network's clock may be ahead
@@ -115,7 +115,7 @@ func (c *command) mayHaveRunUndated(args *CreditControlArgs, t int64) bool {
 func (c *command) event(a *account, args *CreditControlArgs, entries []entry) ([]Grant, string) {
 	log := a.events()
 	same := func(e Event) bool {
-		ranUndated := e.At+leastKept <= c.now && (args.Made < e.At+leastKept || e.Undated)
+		ranUndated := e.At+leastKept <= c.now && args.Made < e.At+leastKept || e.Undated && e.At+leastKept-mostFast <= c.now
 		return e.Session == args.Session && e.Number == args.Number && (e.At == args.Made || ranUndated)
 	}
 	if slices.ContainsFunc(log.list, same) {
@@ -142,7 +142,13 @@ func (c *command) event(a *account, args *CreditControlArgs, entries []entry) ([
 		}
 		grants[i].Units = e.want
 	}
-	log.list = slices.Concat(log.list, []Event{{args.Session, args.Number, c.date(args), args.Made <= 0}})
+	at, undated := c.date(args), args.Made <= 0
+	for _, e := range log.list {
+		if undated && e.At <= c.now+mostFast {
+			at = max(at, e.At)
+		}
+	}
+	log.list = slices.Concat(log.list, []Event{{args.Session, args.Number, at, undated}})
 	slices.SortStableFunc(log.list, func(x, y Event) int { return cmp.Compare(x.At, y.At) })
 	if len(log.list) > maxEvents {
 		if first := log.list[0]; first.Undated {
@@ -179,7 +185,7 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 		if args.Made <= 0 || !slices.ContainsFunc(entries, func(e entry) bool { return e.used > 0 }) {
 			return nil, "unknown_session"
 		}
-		s.Closed, stray = true, true
+		s.Closed, s.Spare, stray = true, a.spareOf(s), true
 	case !list.makeRoom(a.creditLimit(), c.now):
 		return nil, "too_many_sessions"
 	default:
@@ -218,12 +224,21 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 	return grants, ""
 }
 
+// spareOf returns the spare octets that a stray report starts with, by what its session's reservations keep.
+func (a *account) spareOf(s Session) int64 {
+	var sum int64
+	for _, i := range a.find(s.owns) {
+		sum += a.reservations[i].Spare
+	}
+	return min(max(0, sum), size(data)-1)
+}
+
 // mayReserve reports whether there is room for one more reservation of a session, after those that this command has made and removed.
 func (a *account) mayReserve(s Session, upgrading bool, made, removed int) bool {
 	ofAccount, ofSession := len(a.reservations), len(a.find(s.owns))
 	switch {
 	case !upgrading:
-		replaces := ofAccount < maxInReplacing && made < min(maxMadeAtOnce, removed)
+		replaces := ofAccount < maxInReplacing && made < removed && (!a.pooled || made < maxMadeAtOnce)
 		return ofAccount < a.creditLimit() && ofSession < maxOfOneSession || replaces
 	case a.pooled:
 		return ofAccount < a.creditLimit() && ofSession < maxInUpgrade && made < maxMadeAtOnce

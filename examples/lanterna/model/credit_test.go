@@ -278,15 +278,27 @@ func TestABacklogIsChargedWhileTheUndatedEventIsRemembered(t *testing.T) {
 	s.do(dated(noon+121, cc("event", 1, 0, texts(0, 1))))
 }
 
-func TestAnUndatedEventMayBeForgottenAtOnce(t *testing.T) {
-	s := newStory(t)
-	s.do(&TopupArgs{"a", 1e6})
-	for id := range uint64(16) {
-		s.do(dated(noon+1, cc("event", id, 0, texts(0, 1))))
+func TestAnUndatedEventIsForgottenAtOnceOnlyAfterAClockTooFast(t *testing.T) {
+	for fast, last := range map[int64]Event{1: {99, 0, noon + 1, true}, 120: {99, 0, noon + 120, true}, 121: {15, 0, noon + 121, false}} {
+		s := newStory(t)
+		s.do(&TopupArgs{"a", 1e6})
+		for id := range uint64(16) {
+			s.do(dated(noon+fast, cc("event", id, 0, texts(0, 1))))
+		}
+		s.do(cc("event", 99, 0, texts(0, 1)))
+		s.same(s.account("a").Events[15], last)
+		s.now += 300
+		s.declines(dated(noon+120, cc("event", 99, 0, texts(0, 1))), "too_late")
 	}
-	s.do(cc("event", 99, 0, texts(0, 1)))
-	s.now += 300
-	s.declines(dated(noon+120, cc("event", 99, 0, texts(0, 1))), "too_late")
+}
+
+func TestAnUndatedEntryMatchesFromTheAgeOf180(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 1e6}, cc("event", 1, 0, texts(0, 1)), cc("event", 2, 0, texts(0, 1)))
+	s.now += 179
+	s.do(dated(s.now, cc("event", 1, 0, texts(0, 1))))
+	s.now++
+	s.declines(dated(s.now, cc("event", 2, 0, texts(0, 1))), "too_late")
 }
 
 func TestAReportMayHaveRunThroughTheEarlierGateway(t *testing.T) {
@@ -438,7 +450,7 @@ func TestAnUpgradeHasRoomFor64Reservations(t *testing.T) {
 }
 
 func TestARequestMayReplaceWhatItRemovedBeyondTheLimit(t *testing.T) {
-	for removed, want := range map[int]int{0: 64, 3: 64, 32: 64, 33: 63} {
+	for removed, want := range map[int]int{0: 64, 3: 64, 32: 64, 33: 64, 64: 64} {
 		s := newStory(t)
 		s.do(&TopupArgs{"a", 1e7}, cc("initial", 1, 0))
 		s.now += 299
@@ -450,6 +462,42 @@ func TestARequestMayReplaceWhatItRemovedBeyondTheLimit(t *testing.T) {
 		s.now++ // the room of the upgrade ends
 		s.do(dated(s.now, cc("update", 1, 2, append(parts[:removed], part(99, 0, 1))...)))
 		s.same(len(s.account("a").Reservations), want)
+	}
+}
+
+func TestAPooledAccountReplaces32AtATime(t *testing.T) {
+	for removed, want := range map[int]int{32: 64, 33: 63} {
+		s := newStory(t)
+		update := func(number uint32, parts []ServiceUse) {
+			args := dated(s.now, cc("update", 1, number, parts...))
+			args.Account = "0"
+			s.do(args)
+		}
+		s.do(&ProvisionArgs{Count: 1, PooledEvery: 1}, &TopupArgs{"0", 1e7}, &CreditControlArgs{Account: "0", Kind: "initial", Session: 1})
+		s.now += 299
+		parts := make([]ServiceUse, 64)
+		for i := range parts {
+			parts[i] = part(uint64(i), 0, 1)
+		}
+		update(1, parts[:32])
+		update(2, parts[32:])
+		s.now++ // the room of the upgrade ends
+		update(3, append(parts[:removed], part(99, 0, 1)))
+		s.same(len(s.account("0").Reservations), want)
+	}
+}
+
+func TestAStrayReportHasTheSpareOfItsReservations(t *testing.T) {
+	for used, want := range map[int64]int64{600: 1, 601: 2} {
+		s := newStory(t)
+		s.do(&TopupArgs{"a", 1e6}, dated(noon, cc("initial", 1, 0, octets(0, 1000))))
+		s.do(dated(noon, cc("termination", 1, 2, octets(400, 0)))) // the grant awaits number 1
+		for id := uint64(2); id < 6; id++ {
+			s.do(dated(noon, cc("initial", id, 0)), dated(noon, cc("termination", id, 2)))
+		}
+		s.same(s.sessionIDs(), []uint64{2, 3, 4, 5})
+		s.do(dated(noon, cc("update", 1, 1, octets(used, 0))))
+		s.same(s.account("a").DataUsed, want)
 	}
 }
 
