@@ -18,3 +18,6 @@ A network that gave only a total for one part of its usage, and only directions 
 **Attack.** An independent tester sent 21 shapes to a real gateway, and a copy of each to it and to one of 1.1.0. No copy was charged.
 The fix had made one shape worse. A megabyte whose first half was a total before a change of tariff, and whose second half was given by direction after it, cost 4,875. The sides of such a change are now added, and it costs 9,750 again. A new case of `TestRequestsBecomeCalls` failed without that.
 Usage beside the groups follows the rules for any entry. So seconds that stand there alone are charged as voice, even in a data session, and beside 204 rating groups it makes a 205th, so that the request gets 5012.
+
+Another tester then sent 17 shapes with Tariff-Change-Usage, in a group and beside it, and a copy of each to both releases' gateways. No usage was charged twice, and sums that overflow got 5031.
+A Tariff-Change-Usage of the wrong length gets 5014, where 1.1.0 ignored it. A total with no mark, beside directions with one, still counts as the same octets.

@@ -36,3 +36,9 @@ The 1,000 octets cost 190 millionths and not 95, and an account with only 95 had
 **Cost.** Sent as a stray report, the costliest known request takes about 756,000 fuel, and took 751,000. As an ordinary one it takes no more than before.
 
 **Open** where no reservation keeps the rest of the kilobyte: `TestAStrayReportWithNoReservationPaysForNoKilobyteAgain` is expected to fail. To know it there, an account would have to remember every session that ended with a request missing, so no bounded memory avoids that.
+
+**Attack.** Another independent tester reran the case on real processes, where it cost 95 and left no overrun. Searches for the costliest stray report reached 829,102 fuel, and the costliest known request still takes 956,413.
+
+The fix made one case worse, which is **open.** A reservation may keep spare octets that another entry has since used, and a stray report then gets them again. So one kilobyte of the session may go unpaid.
+A request reported one octet of a grant and 999 in another rating group, and a stray report then brought 999 more. The 1,999 octets cost 95. They cost 190 under the earlier rules, or if the session was remembered.
+In a test of the rules alone, 3,000 random sessions ended in a stray report. Before the fix, 1,882 paid a kilobyte too much. After it 921 did, and 14 paid one too little, three of them within their grants.

@@ -31,3 +31,6 @@ Such an account could already get 64 grants at once in the upgrade. One request 
 
 **Open** on a pooled account, where a request gets at most 32 grants, to save fuel: `TestAPooledSessionRenewsOver32ServicesAtOnce` is expected to fail.
 Lifting that bound was built, and passed that test. But it lets the longest request make twice as many grants, and a search of only 70 s reached 940,000 fuel of 1,000,000. That shows no trap, but too little room to trust, so it was not kept.
+
+**Attack on the second fix.** Another independent tester reran the case on real processes, and all 47 services were renewed after 102 s, 204 s and 306 s.
+Nearly four minutes of search for the costliest request of an account that is not pooled, after the extra room had ended, reached 803,193 fuel with 63 grants. None trapped.

@@ -1100,7 +1100,7 @@ The story has one more check: the voters that replay wrongly must find that out 
 ## Three more tests of Lanterna's tariff are no longer expected to fail
 
 `TestAnUndatedEventIsKnownAfterEventsFromAFastClock`, `TestASessionOfOver32ServicesOutlastsTheExtraRoom` and `TestAStrayReportPaysForNoKilobyteAgain` lost their marks as their cases were fixed. Nothing else in them changed.
-**Review:** not yet.
+**Review:** as strict, says an independent reviewer. Only the marks went, and each of the three fails with the earlier rules.
 
 ## Lanterna's model: undated events, a stray report's spare, and room to replace
 
@@ -1116,4 +1116,5 @@ An independent tester changed `examples/lanterna/model` from RULES.md alone, wit
 
 The model and the rules agreed at the first run. The model's own tests fail if any one of the four changes is taken out, but the history of `TestCreditControlAgreesWithTheModel` notices only the first two.
 The other two were compared with added sessions, in a run that is not kept. It agreed, and failed without either change.
-**Review:** none yet.
+**Review:** as strict, says an independent reviewer. The four changes say what RULES.md says, and no comparison was loosened. The bound of 32 is still tested on a pooled account, and an event that is forgotten at once at 121 s.
+The model counts a stray report's spare as RULES.md does, so it cannot notice [the kilobyte that may go unpaid](bug-kilobyte-in-pieces.md#a-stray-report).
