@@ -1110,3 +1110,26 @@ The story has one more check: the voters that replay wrongly must find that out 
 
 `TestAnArchiveDoesNotGoOnInATwinHistory` once failed in its set-up with "address already in use". It listened again at once on the port of a server that it had stopped, and `Stop` does not wait for that listener to close.
 It now waits for the port, and so does `TestACallThatTheNeighboursRefuseIsServedHere`. No check has changed.
+
+
+## Three more tests of Lanterna's tariff are no longer expected to fail
+
+`TestAnUndatedEventIsKnownAfterEventsFromAFastClock`, `TestASessionOfOver32ServicesOutlastsTheExtraRoom` and `TestAStrayReportPaysForNoKilobyteAgain` lost their marks as their cases were fixed. Nothing else in them changed.
+**Review:** as strict, says an independent reviewer. Only the marks went, and each of the three fails with the earlier rules.
+
+## Lanterna's model: undated events, a stray report's spare, and room to replace
+
+An independent tester changed `examples/lanterna/model` from RULES.md alone, without reading the tariff. No test's limits, workload or seed changed.
+
+- An undated entry of `events` matches any date from the age of 180 s.
+- An undated event's `at` is raised to the highest in `events` that is at most 120 s ahead.
+- A stray report starts with the `spare` of its session's reservations.
+- Only a pooled account is held to 32 replacements in one command.
+
+`TestARequestMayReplaceWhatItRemovedBeyondTheLimit` now expects 64 reservations after 33 are removed, and not 63. The new `TestAPooledAccountReplaces32AtATime` keeps the old expectation for a pooled account.
+`TestAnUndatedEventMayBeForgottenAtOnce` is now `TestAnUndatedEventIsForgottenAtOnceOnlyAfterAClockTooFast`. It keeps its case, adds clocks that are 120 s and 121 s fast, and also compares the last entry. Two more new tests cover the age of 180 s and the stray report.
+
+The model and the rules agreed at the first run. The model's own tests fail if any one of the four changes is taken out, but the history of `TestCreditControlAgreesWithTheModel` notices only the first two.
+The other two were compared with added sessions, in a run that is not kept. It agreed, and failed without either change.
+**Review:** as strict, says an independent reviewer. The four changes say what RULES.md says, and no comparison was loosened. The bound of 32 is still tested on a pooled account, and an event that is forgotten at once at 121 s.
+The model counts a stray report's spare as RULES.md does, so it cannot notice [the kilobyte that may go unpaid](bug-kilobyte-in-pieces.md#a-stray-report).
