@@ -42,3 +42,4 @@ The 1,000 octets cost 190 millionths and not 95, and an account with only 95 had
 The fix made one case worse, which is **open.** A reservation may keep spare octets that another entry has since used, and a stray report then gets them again. So one kilobyte of the session may go unpaid.
 A request reported one octet of a grant and 999 in another rating group, and a stray report then brought 999 more. The 1,999 octets cost 95. They cost 190 under the earlier rules, or if the session was remembered.
 In a test of the rules alone, 3,000 random sessions ended in a stray report. Before the fix, 1,882 paid a kilobyte too much. After it 921 did, and 14 paid one too little, three of them within their grants.
+We kept the fix, since it halves the wrong charges. `TestAStrayReportGetsNoOctetsThatAnotherEntryHasUsed` is expected to fail, and nothing has been tried against it.

@@ -22,3 +22,4 @@ The cost showed: after one fast event and 17 undated ones, a stored event that w
 The fix made one case worse, which is **open.** Undated events inherit one fast event's date, and so outrank later events with true dates.
 One event was dated 100 s ahead, 15 went through the gateway of release 1.1.0, and the next had a true date. That one was forgotten at once, and its copy at the gateway of 1.1.0 was charged again 375 s later.
 The copy got 5012 under the earlier rules, or with 14 undated events, or with no fast one. This widens [the case of a copy that loses its date](bug-fast-clock-charges-twice-across-upgrade.md). It takes an old gateway and two clocks that disagree, and the old bug took neither.
+So we kept the fix. `TestATrueDateOutlastsUndatedEventsAfterAFastClock` is expected to fail, and nothing has been tried against it.

@@ -91,3 +91,46 @@ func TestAStrayReportWithNoReservationPaysForNoKilobyteAgain(t *testing.T) {
 		t.Errorf("1000 octets were counted as %d kilobytes", used)
 	}
 }
+
+// The events with no date take the first one's, which is ahead of the last one's true date. Its copy has lost that date.
+func TestATrueDateOutlastsUndatedEventsAfterAFastClock(t *testing.T) {
+	if known.Bug(t, "charged 2 times") {
+		return
+	}
+	n := newNetwork(t)
+	early := n.request("event", 100, 0, octets(0, 1))
+	early.Made += 100
+	n.send(early).OK(nil)
+	for session := range uint64(15) {
+		n.send(undated(n.request("event", 200+session, 0, octets(0, 1)))).OK(nil)
+	}
+	event := n.request("event", 1, 0, oneText)
+	n.send(event).OK(nil)
+	n.wait(375 * time.Second)
+	n.send(undated(event))
+	if charged := ada(n.Book).SMSUsed; charged != 1 {
+		t.Errorf("the event was charged %d times", charged)
+	}
+}
+
+// Rating group 2 has no grant, and uses the rest of the kilobyte that group 1's reservation still shows as spare.
+func TestAStrayReportGetsNoOctetsThatAnotherEntryHasUsed(t *testing.T) {
+	if known.Bug(t, "1999 octets were counted as 1 kilobytes") {
+		return
+	}
+	n := newNetwork(t)
+	entry := func(group uint32, part uint64, used, want int64) tariff.ServiceUse {
+		return tariff.ServiceUse{Group: group, Part: part, Service: "data", Used: used, Want: want}
+	}
+	n.send(n.request("initial", 7, 0, entry(1, 12, 0, 1000))).OK(nil)
+	n.send(n.request("update", 7, 1, entry(1, single(1), 1, 0), entry(2, 0, 999, 0))).OK(nil)
+	n.send(n.request("termination", 7, 3)).OK(nil)
+	for session := range uint64(4) {
+		n.send(n.request("initial", session, 0)).OK(nil)
+		n.send(n.request("termination", session, 2)).OK(nil)
+	}
+	n.send(n.request("update", 7, 2, entry(1, single(2), 999, 0))).OK(nil)
+	if used := ada(n.Book).DataUsed; used != 2 {
+		t.Errorf("1999 octets were counted as %d kilobytes", used)
+	}
+}
