@@ -1110,3 +1110,4 @@ The story has one more check: the voters that replay wrongly must find that out 
 
 `TestAnArchiveDoesNotGoOnInATwinHistory` once failed in its set-up with "address already in use". It listened again at once on the port of a server that it had stopped, and `Stop` does not wait for that listener to close.
 It now waits for the port, and so does `TestACallThatTheNeighboursRefuseIsServedHere`. No check has changed.
+**Review:** as strict, by an independent reviewer's reading. Only the set-up waits, and a port that never comes free still fails it.
