@@ -1133,3 +1133,5 @@ The model and the rules agreed at the first run. The model's own tests fail if a
 The other two were compared with added sessions, in a run that is not kept. It agreed, and failed without either change.
 **Review:** as strict, says an independent reviewer. The four changes say what RULES.md says, and no comparison was loosened. The bound of 32 is still tested on a pooled account, and an event that is forgotten at once at 121 s.
 The model counts a stray report's spare as RULES.md does, so it cannot notice [the kilobyte that may go unpaid](bug-kilobyte-in-pieces.md#a-stray-report).
+
+**Review:** as strict, by an independent reviewer's reading. Only the set-up waits, and a port that never comes free still fails it.
