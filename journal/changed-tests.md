@@ -1086,9 +1086,9 @@ The tester moved `vain-era-spreads-in-a-hand-over` to the new `founder-returns-i
 ## Four of the simulator's searches need `-tags long`
 
 On two cores the package exceeded Go's ten minutes. `TestOutages`, `TestChangesOfVoters`, `TestSignedChangesOfVoters` and `TestResolves` took half of its time, and have moved behind the tag, with the same seeds and checks.
-CI runs them with the other long tests, and the planted bugs are built with the tag. Their first 16 seeds no longer run under the race detector, where `TestSeeds` and the stories still do.
+CI runs them with the other long tests, and the planted bugs are built with the tag. A step of their own keeps their first 16 seeds under the race detector.
 **Review:** the seeds and checks are the same, by an independent reviewer. The pattern that `.ci/run` builds for the tag names all four, and each passed two seeds with it. The planted bugs' command has the tag; it was read, and not run.
-The move by itself is less strict in one way, which is that loss of the race detector.
+The move at first lost the race detector, and the reviewer supplied that step.
 
 ## A script called before its replicas listened
 
