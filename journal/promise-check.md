@@ -1,8 +1,45 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
+
+## The whole audit at 35b835f
+
+All 141 episodes ran once on this one commit, at the usual load, and 9,728,898 commands were checked. No history broke a promise. An independent tester wrote the script that shared them out, in seven lanes of three cores on a busy machine, and a maintainer ran it.
+The commit has the fixes for promises 50 and 58. Four small fixes came later, for the archiver, `resolve` and `level`, and three for Lanterna's rules. `-changes` and `-upgrades` did not run.
+
+In restarts, four voters got SIGTERM 24 ms after their start, before they could install a handler, and so ended by the signal. That is [finding 4](#earlier-findings) again. No program can prevent it, and they had taken no call. The audit should allow for it, and is unchanged.
+
+| Seed | Episodes | Commands | Result |
+|--:|---|--:|---|
+| 12000 | stopwatch | 178,391 | Passed |
+| 12001 | canopy | 248,343 | Passed |
+| 12002 | skew | 231,915 | Passed |
+| 12003 | bucket | 463,933 | Passed |
+| 12004 | heartbeat | 45,033 | Passed |
+| 12005 | mildew | 383,506 | Passed |
+| 12006 | perjury, unwind, sweep, downgrade, survivors, orphans, deluded, quorum | 503,299 | Passed |
+| 12007 | snatch, thirds, flap, spy, duel, strangers | 544,601 | Passed |
+| 12008 | encore, stammer, rotate, launder, oldmajority, race, rewind, probes | 346,961 | Passed |
+| 12009 | wreck, feeder, oldhost, abandon, behind, linchpin, resolve, premature | 404,069 | Passed |
+| 12010 | gamble, echo, figurehead, folders, usurp, standby, rot, tangle | 376,933 | Passed |
+| 12011 | handover, crowd, amnesia, crash | 305,084 | Passed |
+| 12012 | archive, rehearse, revoke, phantom | 600,977 | Passed |
+| 12013 | squall, excusal, salvage, damage, migration | 110,798 | Passed |
+| 12014 | schedule, sidedoor, taint, void, shed, stranded, ambiguity | 445,341 | Passed |
+| 12015 | fright, namesake, laggard, cancel, snapshot, ghosts | 452,472 | Passed |
+| 12016 | diameter, restarts, vanish, garble, limp, rollback, bulk, pause | 374,946 | **Failed** `exit` in restarts. Its history passed |
+| 12017 | neighbours, probation, leap, lapse, parents, haste, blackout, diverge | 386,612 | Passed |
+| 12018 | kafka, collide, treacle, quarrel, hoard, bootstrap, partition, eavesdrop | 344,072 | Passed |
+| 12019 | overdue, batch, retire, mend, upgrade, sickdisk, vouch, misuse | 414,235 | Passed |
+| 12020 | bitflip, siege, hostile, unsweep, twins, stuck, grants | 596,826 | Passed |
+| 12021 | retreat, noreturn, triangle, multiplex, stepback, bystanders, backup | 381,725 | Passed |
+| 12022 | lifetime, detour, quotas, outcast, interleave, rolling, staging | 407,387 | Passed |
+| 12023 | late, relays, idle, plant, oldobserver, overload, mixup | 333,624 | Passed |
+| 12024 | margin, tumult, dawdle, queue, cramped, relay, bloat | 505,501 | Passed |
+| 12025 | reboot, relapse | 109,760 | **Failed** `majority`, as the known issues say. Its history passed |
+| 12026 | bare, crush | 232,554 | Passed |
 
 ## The check at 1981128
 

@@ -117,11 +117,11 @@ Other costs are in each bug's entry, and those that an operator meets are in [th
 
 ## The fixes after 1981128
 
-We compared commit 1981128, not 1.1.0, with bcbee53e, in turn on one machine of 32 cores. Each run was `demo.json`, and then `call --batch --answers` against three replicas of `rulebook dev`,
+We compared commit 1981128, not 1.1.0, with c58b02c, in turn on one machine of 32 cores. Each run was `demo.json`, and then `call --batch --answers` against three replicas of `rulebook dev`,
 since they now [remember a sequence's latest answers](bug-batch-loses-answers-at-a-failure.md). The file opened 100,000 accounts and made 900,000 top-ups.
 These are all six runs. None had a violation or an unanswered command, and each file got its million answers.
 
-| | 1981128 | bcbee53e |
+| | 1981128 | c58b02c |
 |---|--:|--:|
 | The cores' wait for the host, in s | 8, 13, 3 | 6, 3, 6 |
 | `demo.json`: p50, in ms | 15.6, 15.6, 15.4 | 15.5, 15.5, 15.6 |
