@@ -1135,3 +1135,8 @@ The other two were compared with added sessions, in a run that is not kept. It a
 The model counts a stray report's spare as RULES.md does, so it cannot notice [the kilobyte that may go unpaid](bug-kilobyte-in-pieces.md#a-stray-report).
 
 **Review:** as strict, by an independent reviewer's reading. Only the set-up waits, and a port that never comes free still fails it.
+
+## The new `salvaged-behind/damaged.txtar` decides which snapshot each replica holds
+
+Its second part needs b1's snapshot, from the backup at index 7, to lie before the archive's end at 9. On a busy machine b1 once wrote its periodic snapshot at 9 before it was killed.
+The archive then held nothing beyond the replica's data, so `salvage` refused, as documented. The replicas now write no periodic snapshots. No check has changed.
