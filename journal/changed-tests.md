@@ -1110,6 +1110,7 @@ The story has one more check: the voters that replay wrongly must find that out 
 
 `TestAnArchiveDoesNotGoOnInATwinHistory` once failed in its set-up with "address already in use". It listened again at once on the port of a server that it had stopped, and `Stop` does not wait for that listener to close.
 It now waits for the port, and so does `TestACallThatTheNeighboursRefuseIsServedHere`. No check has changed.
+**Review:** as strict, by an independent reviewer's reading. Only the set-up waits, and a port that never comes free still fails it.
 
 
 ## Three more tests of Lanterna's tariff are no longer expected to fail
@@ -1134,9 +1135,8 @@ The other two were compared with added sessions, in a run that is not kept. It a
 **Review:** as strict, says an independent reviewer. The four changes say what RULES.md says, and no comparison was loosened. The bound of 32 is still tested on a pooled account, and an event that is forgotten at once at 121 s.
 The model counts a stray report's spare as RULES.md does, so it cannot notice [the kilobyte that may go unpaid](bug-kilobyte-in-pieces.md#a-stray-report).
 
-**Review:** as strict, by an independent reviewer's reading. Only the set-up waits, and a port that never comes free still fails it.
-
 ## The new `salvaged-behind/damaged.txtar` decides which snapshot each replica holds
 
 Its second part needs b1's snapshot, from the backup at index 7, to lie before the archive's end at 9. On a busy machine b1 once wrote its periodic snapshot at 9 before it was killed.
-The archive then held nothing beyond the replica's data, so `salvage` refused, as documented. The replicas now write no periodic snapshots. No check has changed.
+The archive then held nothing beyond the replica's data, so `salvage` refused, as documented. The replicas now write no periodic snapshots, and the set-up waits for a backup that b1 itself has made. No check has changed.
+**Review:** the test was wrong, and is as strict, by an independent reviewer's reading, who asked for that wait.
