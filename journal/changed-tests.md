@@ -1140,3 +1140,9 @@ The model counts a stray report's spare as RULES.md does, so it cannot notice [t
 Its second part needs b1's snapshot, from the backup at index 7, to lie before the archive's end at 9. On a busy machine b1 once wrote its periodic snapshot at 9 before it was killed.
 The archive then held nothing beyond the replica's data, so `salvage` refused, as documented. The replicas now write no periodic snapshots, and the set-up waits for a backup that b1 itself has made. No check has changed.
 **Review:** the test was wrong, and is as strict, by an independent reviewer's reading, who asked for that wait.
+
+## `TestAnArchiveClaimsOnlyWhatReplays` allows for a ping between its writes
+
+It spoils the seals from its third write on, and required a restore to succeed exactly as far as `verify` claims. On a busy machine a restore of the next index once succeeded too.
+A ping before the third write, in the same segment, gives just that result. The log's own seal confirms the ping, so the restore is right, and `verify` claims only whole segments.
+Every claimed index must still restore, and every one from the third write on must still fail. Only an index between the two, which none of the test's writes has, may now do either.

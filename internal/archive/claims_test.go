@@ -79,7 +79,9 @@ func TestAnArchiveClaimsOnlyWhatReplays(t *testing.T) {
 	for index := v.Stretches[0].First.Index; index <= indexes[3]; index++ {
 		until := node.End
 		until.Index = index
-		if _, err := stateAt(t, l.dir, until); (err == nil) != (index <= v.Stretches[0].Last.Index) {
+		// A client's ping may share the first spoilt segment. The log's own seal confirms it, but verify claims only whole segments.
+		_, err := stateAt(t, l.dir, until)
+		if index <= v.Stretches[0].Last.Index && err != nil || index >= indexes[2] && err == nil {
 			t.Errorf("it claims %+v, and a restore of index %d ended with %v", v.Stretches, index, err)
 		}
 	}
