@@ -1144,5 +1144,6 @@ The archive then held nothing beyond the replica's data, so `salvage` refused, a
 ## `TestAnArchiveClaimsOnlyWhatReplays` allows for a ping between its writes
 
 It spoils the seals from its third write on, and required a restore to succeed exactly as far as `verify` claims. On a busy machine a restore of the next index once succeeded too.
-A ping before the third write, in the same segment, gives just that result. The log's own seal confirms the ping, so the restore is right, and `verify` claims only whole segments.
-Every claimed index must still restore, and every one from the third write on must still fail. Only an index between the two, which none of the test's writes has, may now do either.
+A client's ping in the third write's segment gives just that result. The log's own seal confirms the earlier of the two commands, so the restore is right, and `verify` claims only whole segments.
+Every claimed index must still restore, and every one from the end of that segment on must still fail. One between the two may restore only if a seal has confirmed it. Without such a ping there is none.
+**Review:** the test was wrong, says an independent reviewer, who read a first version and asked for these bounds. It still catches the bug that it was written for.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -64,9 +65,11 @@ func TestAnArchiveClaimsOnlyWhatReplays(t *testing.T) {
 	l := newLedger(t, "a")
 	indexes, last := l.archived(t, 4)
 	a, previous := open(t, l.dir), ""
+	var spoilt uint64 // the index at which the first spoilt segment ends
 	for s, err := range a.segments(t.Context(), 1, last) {
 		if must(t, err); s.Index >= indexes[2] {
 			s.Seal.Hash[0] ^= 1
+			spoilt = cmp.Or(spoilt, s.Index)
 		}
 		s.Previous = previous
 		must(t, os.WriteFile(filepath.Join(l.dir, s.name()), s.encode(), 0o600))
@@ -79,9 +82,10 @@ func TestAnArchiveClaimsOnlyWhatReplays(t *testing.T) {
 	for index := v.Stretches[0].First.Index; index <= indexes[3]; index++ {
 		until := node.End
 		until.Index = index
-		// A client's ping may share the first spoilt segment. The log's own seal confirms it, but verify claims only whole segments.
-		_, err := stateAt(t, l.dir, until)
-		if index <= v.Stretches[0].Last.Index && err != nil || index >= indexes[2] && err == nil {
+		// A client's ping may share the first spoilt segment. The log's own seals then confirm all but its last command, but verify claims only whole segments.
+		state, err := stateAt(t, l.dir, until)
+		claimed := index <= v.Stretches[0].Last.Index
+		if claimed && err != nil || !claimed && err == nil && (index >= spoilt || state.Attested() < index) {
 			t.Errorf("it claims %+v, and a restore of index %d ended with %v", v.Stretches, index, err)
 		}
 	}
