@@ -1147,3 +1147,11 @@ It spoils the seals from its third write on, and required a restore to succeed e
 A client's ping in the third write's segment gives just that result. The log's own seal confirms the earlier of the two commands, so the restore is right, and `verify` claims only whole segments.
 Every claimed index must still restore, and every one from the end of that segment on must still fail. One between the two may restore only if a seal has confirmed it. Without such a ping there is none.
 **Review:** the test was wrong, says an independent reviewer, who read a first version and asked for these bounds. It still catches the bug that it was written for.
+
+## Two more stories that failed on a saturated machine
+
+- `kafka-after-a-restore.txtar` starts an archiver after a write, and waits for that write in the archive. Once, the replica had written its periodic snapshot in between, so the archive rightly began after it. That replica now writes none.
+- `rehearsal-failures.txtar` needs a rehearsal to meet a command that fails one time in 1,000. Once, a rehearsal [had only 299 calls](bug-rehearsal-after-a-large-batch-has-few-calls.md), and said so. The story has moved, unchanged, beside `rehearsal-traffic.txtar`, and like that it still depends on the machine's speed.
+
+**Review:** the first was wrong, and is as strict, says an independent reviewer. The second assumed more than the documents promise, but the move does ease it, and the weakness is now an open bug.
+We also made CI run only six packages at a time. The reviewer found that an easing too, so it was undone.

@@ -1,4 +1,4 @@
-// Package pacing holds the test of the story that needs thousands of calls a second, so CI runs it with the drills.
+// Package pacing holds the test of the stories that need thousands of calls a second, so CI runs them with the drills.
 package pacing
 
 import (
