@@ -1,6 +1,6 @@
 # With a slow clock, a new history's writes may look like repeats in Kafka
 
-**This bug is open.** It was found by reading, and has not been shown on real processes.
+**This bug is open.** It was found by reading. The slow clock has not been shown on real processes, but [a case with right clocks](#why-no-fixed-order-is-enough) has.
 
 **How it showed.** Two independent testers saw that logged time may lag after `vouch`, if one of a bare majority has a slow clock. If the override also lost writes, a new write can then have a lower `order` than a lost one.
 
@@ -26,9 +26,33 @@
 
 For the last two, only the exporter was built, and the tests supplied the eras.
 
-**What is left to try.** The fifth, with every source giving each write's cluster and era, and an exporter that refuses one that does not. That changes the feed's protocol, the replicas' window and its saved file, the archive's replay and a salvage's feed.
-It can hold only from format level 3, and two exporters must agree on the list across the raise. None of that was built.
+**What we tried last.** We built two more, and kept neither.
 
-**Test.** `TestOrderRisesAcrossAnOverrideWithASlowClock`, which is expected to fail.
+6. The fifth in full, in about 110 lines. The replicas' window and its saved file, the feed's protocol, the archive's replay and a salvage's feed all gave each write's cluster and era, at any format level. The exporter refused a source that did not.
+   An era's rank was its first place in a third topic, so that all exporters agree. It passed this bug's test and the rest of its package. Then it ran on real processes, with every clock right, beside the present exporter:
+
+   | Case | The present exporter | Ranked eras |
+   |---|---|---|
+   | A topic begins after an override, and is later reset to index 0 | The consumer takes the next new write | It drops it, since the older era was met later and outranks the present one |
+   | A topic moves to a restored cluster, and back to the original, which still runs | It takes the next new write | It drops it, since that era keeps its low rank |
+   | A topic goes back to the history that an override lost | It drops that history's write | The same |
+
+   In the first two, every later write of those keys would be dropped too. In the first, nothing is reversed, so setting marks back does not help. The exporter could refuse that reset, but that mends neither of the others.
+   Mixed releases, a raise of level and a salvage's feed were not run.
+7. One left `order` alone, and stopped unless the operator said that the consumers had set their marks back. It did so at a history's first write, if the topic held a record as late, or had a partition whose records were all deleted. It took 40 lines.
+   It stopped for the slow clock, also after a restart or with the records deleted, and went on where the clocks were right. But a second exporter that was held up sent a lost write after the check, and the next new write came below that with no stop.
+   It also stopped at a kept write that was sent again, which harms nobody (`TestAConsumerTakesEachWriteOnceAcrossAnOverride`). And its only way on was the step that the document already requires, at a point where the exporter already stops.
+   So the error of that stop now names the step, and says to end the other exporters first.
+
+**Test.** `TestOrderRisesAcrossAnOverrideWithASlowClock` and `TestOrderRisesOnAReturnToAnAbandonedHistory`, which are expected to fail.
 
 **Attack.** There is no fix to attack.
+
+## Why no fixed order is enough
+
+A consumer knows a repeat only because a write has the same `order` on every delivery. Say that it never sets a mark back, and that one key has a write *a*, which is sent.
+An override loses *a*, and the new history has a write *b* for that key. The consumer reverses *a* and must take *b*, so *b* must be above *a*.
+The operator then [goes back to the old history](../docs/operating.md#after-an-override). The consumer reverses *b* and must take *a* again, so *a* must be above *b*. No order does both, whatever the clocks, the voters or the exporter know.
+
+So a consumer must set its marks back in any case, and one that does is safe from the slow clock too.
+This does not show that the slow clock alone has no fix: the sixth attempt mends it, and breaks other cases. Nor does it cover an `order` that changes between deliveries, as in the first three.

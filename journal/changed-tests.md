@@ -1155,3 +1155,7 @@ Every claimed index must still restore, and every one from the end of that segme
 
 **Review:** the first was wrong, and is as strict, says an independent reviewer. The second assumed more than the documents promise, but the move does ease it, and the weakness is now an open bug.
 We also made CI run only six packages at a time. The reviewer found that an easing too, so it was undone.
+
+## `kafka-after-a-restore.txtar` has one more check
+
+The exporter's error at `other_history` must now [tell what consumers have to do](bug-slow-clock-lowers-kafka-order.md). Nothing else in it changed.

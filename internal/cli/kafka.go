@@ -80,7 +80,8 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 	err = exporter.Run(ctx)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Code == api.CodeGone || refusal.Code == api.CodeOtherHistory) {
 		return fmt.Errorf("%w\nNothing was skipped. --archive fills in what the replicas no longer have. To go on from another place, run this once with --reset, --after and --history.\n"+
-			"If a restore or an override has kept writes that are not sent yet, first send those from the old archive, with --archive and --until. If that cannot be done, reset to the index that it had reached", err)
+			"If a restore or an override has kept writes that are not sent yet, first send those from the old archive, with --archive and --until. If that cannot be done, reset to the index that it had reached.\n"+
+			"Before a reset into another history, stop the topic's other exporters, and have its consumers reverse the lost writes and set those keys' highest order back, or they may drop the writes that follow", err)
 	}
 	if c.Until != 0 && ctx.Err() != nil {
 		return errors.New("it was stopped, perhaps before --until: run it again")

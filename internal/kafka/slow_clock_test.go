@@ -18,3 +18,14 @@ func TestOrderRisesAcrossAnOverrideWithASlowClock(t *testing.T) {
 		}
 	}
 }
+
+// Every clock is right. An override loses the write at second 2, and the operator later goes back to the history that has it.
+func TestOrderRisesOnAReturnToAnAbandonedHistory(t *testing.T) {
+	if known.Bug(t, `the returning write's order is not above`) {
+		return
+	}
+	records := export(t, part("old", write(9, 2)), part("new", write(9, 60)), part("old", write(9, 2)))
+	if lost, back := string(records[1].Headers[1].Value), string(records[2].Headers[1].Value); back <= lost {
+		t.Errorf("the returning write's order is not above the lost one's: %s, after %s", back, lost)
+	}
+}
