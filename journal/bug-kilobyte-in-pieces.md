@@ -39,7 +39,25 @@ The 1,000 octets cost 190 millionths and not 95, and an account with only 95 had
 
 **Attack.** Another independent tester reran the case on real processes, where it cost 95 and left no overrun. Searches for the costliest stray report reached 829,102 fuel, and the costliest known request still takes 956,413.
 
-The fix made one case worse, which is **open.** A reservation may keep spare octets that another entry has since used, and a stray report then gets them again. So one kilobyte of the session may go unpaid.
+The fix made one case worse. A reservation may keep spare octets that another entry has since used, and a stray report then gets them again. So one kilobyte of the session may go unpaid.
 A request reported one octet of a grant and 999 in another rating group, and a stray report then brought 999 more. The 1,999 octets cost 95. They cost 190 under the earlier rules, or if the session was remembered.
 In a test of the rules alone, 3,000 random sessions ended in a stray report. Before the fix, 1,882 paid a kilobyte too much. After it 921 did, and 14 paid one too little, three of them within their grants.
-We kept the fix, since it halves the wrong charges. `TestAStrayReportGetsNoOctetsThatAnotherEntryHasUsed` is expected to fail, and nothing has been tried against it.
+We kept the fix, since it halves the wrong charges.
+
+## Octets that another entry has used
+
+**Fix.** When an account forgets a closed session whose reservations show more spare octets than it has, it keeps the true number in `remainders`. That session's stray reports use it and update it, so its octets are rounded once. Other sessions are charged as before.
+
+**Comparison.** The rules from before and after ran 20,000 random sessions that ended in one to three stray reports. The fix brought 461 nearer to their true kilobytes, and took none further. Those that paid too little fell from 117 to none.
+Then 2,000 accounts ran 73,317 overlapping sessions, most of them made to be of this kind, and often enough to fill the list. It made 10,659 better and none worse. Those that paid too little fell from 3,583 to 728.
+
+**What failed.** We first wrote the session's spare into its reservations as it was forgotten, which needs no bound. Of 6,000 sessions that made 1,963 better and left none paying too little, but it made 32 worse.
+The first stray report ends those reservations, so a second may pay for a kilobyte again, and the missing kilobyte used to cancel that. One session reported 1 and 466 octets in two groups, and stray reports brought 999 and 2,322. That is 4 kilobytes, and the attempt counted 5.
+
+**Cost.** Up to 16 small entries in an account. Adding up a request's usage now takes about 13 fuel less for each entry, so the longest requests in the tests take 2,600 less than before, or 700 less with this list and `unordered` both full.
+A termination that forgets a session takes up to 10,000 more, but it grants nothing, which saves more than that. The request that took 956,413 was not run again.
+
+**Test.** `TestAStrayReportGetsNoOctetsThatAnotherEntryHasUsed` and `TestStrayReportsShareWhatIsLeftOfAKilobyte` fail without the fix.
+
+**Open** for a session that is forgotten within five minutes of 16 others of this kind, or longer if the account's dates are ahead. It is charged as before, and `TestASeventeenthSessionsStrayReportGetsNoUsedOctets` is expected to fail.
+To make room for it, the account would have to drop a session between two of its stray reports, as the failed attempt did.

@@ -14,7 +14,7 @@ const (
 	clockLead = 120
 )
 
-// A PaidEvent is what an account remembers of an event. No event that it has forgotten is later than one that it remembers.
+// A PaidEvent is what an account remembers of an event. No event that has left its Events is later than one that is there.
 type PaidEvent struct {
 	Session uint64
 	Number  uint32
@@ -22,16 +22,24 @@ type PaidEvent struct {
 	Undated bool   // it had none
 }
 
-// mayHavePaidFor reports whether an event is one that the account remembers, or could be one that it has forgotten.
-func (a *account) mayHavePaidFor(r *CreditRequest) bool {
-	for i := range a.Events {
-		e := &a.Events[i]
+// copiesOneOf reports whether an event is a copy of one of these.
+func (a *account) copiesOneOf(events []PaidEvent, r *CreditRequest) bool {
+	for i := range events {
+		e := &events[i]
 		if e.Session != r.Session || e.Number != r.Number {
 			continue
 		}
 		if end := int64(e.At) + leastKept; e.At == r.Made || int64(r.Made) < end && end <= a.now || e.Undated && end-clockLead <= a.now {
 			return true
 		}
+	}
+	return false
+}
+
+// mayHavePaidFor reports whether an event is one that the account has in Events, or could be one that it has forgotten.
+func (a *account) mayHavePaidFor(r *CreditRequest) bool {
+	if a.copiesOneOf(a.Events, r) {
+		return true
 	}
 	forgotten, kept := a.Inherited, r.Kept
 	if len(a.Events) == eventsRemembered {
@@ -68,8 +76,10 @@ func (a *account) rememberEvent(r *CreditRequest) {
 	for place > 0 && a.Events[place-1].At > e.At {
 		place--
 	}
-	events := append(sdk.Slice[PaidEvent](len(a.Events)+1), a.Events...)
-	a.Events = slices.Insert(events, place, e)
+	if place < len(a.Events) { // so fewer than eventsRemembered later ones may remove it
+		a.Unordered = append(clone(a.Unordered[max(0, len(a.Unordered)+1-eventsRemembered):]), e)
+	}
+	a.Events = slices.Insert(clone(a.Events), place, e)
 	if len(a.Events) > eventsRemembered {
 		if first := &a.Events[0]; first.Undated {
 			a.Undated = max(a.Undated, first.At)
@@ -77,3 +87,17 @@ func (a *account) rememberEvent(r *CreditRequest) {
 		a.Events = a.Events[1:]
 	}
 }
+
+// standIn returns a copy of the account, which can be charged to no effect.
+func (a *account) standIn() *account {
+	b := &append(sdk.Slice[account](1), *a)[0]
+	b.layout1 = &append(sdk.Slice[layout1](1), *a.layout1)[0]
+	b.Bundles = clone(a.Bundles)
+	if a.rollover != nil {
+		b.rollover = &append(sdk.Slice[[]Bundle](1), clone(*a.rollover))[0]
+	}
+	return b
+}
+
+// clone copies a list, with room for one more.
+func clone[T any](list []T) []T { return append(sdk.Slice[T](len(list)+1), list...) }

@@ -50,9 +50,6 @@ func TestAnUndatedEventOutlastsEarlierOnesFromAFastClock(t *testing.T) {
 }
 
 func TestAnUndatedEventOutlastsEarlierOnesFromAVeryFastClock(t *testing.T) {
-	if known.Bug(t, "charged 2 times") {
-		return
-	}
 	requireKnownAfterAFastClock(t, 300)
 }
 
@@ -94,9 +91,6 @@ func TestAStrayReportWithNoReservationPaysForNoKilobyteAgain(t *testing.T) {
 
 // The events with no date take the first one's, which is ahead of the last one's true date. Its copy has lost that date.
 func TestATrueDateOutlastsUndatedEventsAfterAFastClock(t *testing.T) {
-	if known.Bug(t, "charged 2 times") {
-		return
-	}
 	n := newNetwork(t)
 	early := n.request("event", 100, 0, octets(0, 1))
 	early.Made += 100
@@ -113,11 +107,44 @@ func TestATrueDateOutlastsUndatedEventsAfterAFastClock(t *testing.T) {
 	}
 }
 
+// behindAFastClock has an account forget a message with no date at once, and returns it when its receipt has gone.
+func (n *network) behindAFastClock() tariff.CreditRequest {
+	for session := range uint64(16) {
+		early := n.request("event", 1000+session, 0, octets(0, 1))
+		early.Made += 400
+		n.send(early).OK(nil)
+	}
+	event := undated(n.request("event", 1, 0, oneText))
+	n.send(event).OK(nil)
+	n.wait(401 * time.Second)
+	return event
+}
+
+func TestACopyOfAnUnorderedEventSpendsNoBundleAndIsRemembered(t *testing.T) {
+	for _, rollover := range []bool{false, true} {
+		n := newNetwork(t)
+		n.Call("buy", tariff.Order{Account: "ada", Offer: "text-month"}).OK(nil)
+		if rollover {
+			n.Upgrade("../v3")
+		}
+		event := n.behindAFastClock()
+		before := ada(n.Book)
+		n.send(event).OK(tariff.Credit{Grants: []tariff.Grant{{Refusal: "too_late"}}, Balance: before.Balance})
+		after := ada(n.Book)
+		same(t, "bundles", after.Bundles, before.Bundles...)
+		same(t, "the rollover", after.Rollover, before.Rollover...)
+		same(t, "the last event", after.Events[15:], tariff.PaidEvent{Session: 1, At: uint32(n.now), Undated: true})
+	}
+}
+
+// Were it remembered, it would push out an event, and a stored one might be refused for that.
+func TestACopyOfAnUnorderedEventIsDeclinedOnAnEmptyAccount(t *testing.T) {
+	n := &network{Book: withAda(t, "v1", 50_000), now: start}
+	n.send(n.behindAFastClock()).Declined("insufficient_funds")
+}
+
 // Rating group 2 has no grant, and uses the rest of the kilobyte that group 1's reservation still shows as spare.
 func TestAStrayReportGetsNoOctetsThatAnotherEntryHasUsed(t *testing.T) {
-	if known.Bug(t, "1999 octets were counted as 1 kilobytes") {
-		return
-	}
 	n := newNetwork(t)
 	entry := func(group uint32, part uint64, used, want int64) tariff.ServiceUse {
 		return tariff.ServiceUse{Group: group, Part: part, Service: "data", Used: used, Want: want}
@@ -133,4 +160,42 @@ func TestAStrayReportGetsNoOctetsThatAnotherEntryHasUsed(t *testing.T) {
 	if used := ada(n.Book).DataUsed; used != 2 {
 		t.Errorf("1999 octets were counted as %d kilobytes", used)
 	}
+}
+
+// requireRoundedOnce ends so many sessions like that of the last test, waits, and ends one more. That one then sends three stray reports.
+func requireRoundedOnce(t *testing.T, others uint64, wait time.Duration) {
+	n := newNetwork(t)
+	end := func(sessions, from uint64, entries ...tariff.ServiceUse) {
+		for session := from; session < from+sessions; session++ {
+			n.send(n.request("initial", session, 0, tariff.ServiceUse{Group: 1, Part: 12, Service: "data", Want: 1000})).OK(nil)
+			n.send(n.request("update", session, 1, entries...)).OK(nil)
+			n.send(n.request("termination", session, 5)).OK(nil)
+		}
+	}
+	shared := []tariff.ServiceUse{{Group: 1, Part: single(1), Service: "data", Used: 1}, {Group: 2, Service: "data", Used: 999}}
+	end(others, 100, shared...)
+	end(4, 200)
+	n.wait(wait)
+	before := ada(n.Book).DataUsed
+	end(1, 7, shared...)
+	end(4, 300)
+	total := int64(1000)
+	for i, used := range []int64{999, 1, 1} {
+		n.send(n.request("update", 7, 2+uint32(i), octets(used, 0))).OK(nil)
+		if total += used; ada(n.Book).DataUsed-before != (total+999)/1000 {
+			t.Fatalf("%d octets were counted as %d kilobytes", total, ada(n.Book).DataUsed-before)
+		}
+	}
+}
+
+func TestStrayReportsShareWhatIsLeftOfAKilobyte(t *testing.T) {
+	requireRoundedOnce(t, 15, 0)
+	requireRoundedOnce(t, 16, 5*time.Minute)
+}
+
+func TestASeventeenthSessionsStrayReportGetsNoUsedOctets(t *testing.T) {
+	if known.Bug(t, "1999 octets were counted as 1 kilobytes") {
+		return
+	}
+	requireRoundedOnce(t, 16, 0)
 }

@@ -23,6 +23,8 @@ type layout1 struct {
 	Earlier                      uint32      // that release's gateway asked for no reservation later than this
 	Undated                      uint32      // no forgotten event that had no date ran later than this
 	Joined                       uint32      // when a request last had the groups of its session joined
+	Unordered                    []PaidEvent // the last to run of those that were not put last in Events, which may forget them early
+	Remainders                   []Session   // forgotten sessions whose reservations overstated their Spare. Prior is what Dated then was
 }
 
 // layout2 keeps all money in billionths, and adds what was left of expired bundles.
