@@ -1159,3 +1159,15 @@ We also made CI run only six packages at a time. The reviewer found that an easi
 ## `kafka-after-a-restore.txtar` has one more check
 
 The exporter's error at `other_history` must now [tell what consumers have to do](bug-slow-clock-lowers-kafka-order.md). Nothing else in it changed.
+
+## Lanterna's model: unordered events and remainders
+
+An independent tester changed `examples/lanterna/model` from RULES.md alone, without reading the tariff. No test's limits, workload or seed changed.
+
+- An event that is not put last in `events` also goes into `unordered`. A copy that matches there is `ok`, costs nothing, and has its grants refused.
+- A forgotten session that is *overstated* leaves its `spare` in `remainders`, where a stray report finds it.
+
+The model and the rules agreed at the first run. Two new tests of the model cover the two lists.
+The history of `TestCreditControlAgreesWithTheModel` missed 8 of the first 17 faults that were planted in the model's new steps. So the test now also records a second history, of what accounts forget.
+Its first five versions caught 42 of 47 faults. One of the others drops the condition that `missing` is not 0, which by reading changes nothing: such a closed session has no reservations left.
+Four are gaps: an entry that leaves `unordered` raises `undated`, a stray report moves its remainder last, a remainder has one octet too many, and a `spare` of 999 counts as overstated.

@@ -10,8 +10,8 @@ type account struct {
 	figures
 	origin       *origin // where its subscriber comes from; nil if it was opened empty
 	reservations []reservation
-	remembered   *sessions // nil if it never had one; a slice here would make every account 32 bytes larger
-	paid         *eventLog // likewise
+	remembered   *sessionLog // nil if it never had one; a slice here would make every account 32 bytes larger
+	paid         *eventLog   // likewise
 }
 
 // figures are the parts of an account that == can compare.
@@ -42,19 +42,20 @@ type reservation Reservation
 func (a *account) equal(b *account) bool {
 	sameSubscriber := a.origin == b.origin || a.origin != nil && b.origin != nil && a.origin.Seed == b.origin.Seed
 	return sameSubscriber && a.figures == b.figures && slices.Equal(a.reservations, b.reservations) &&
-		slices.Equal(a.sessions(), b.sessions()) && a.events().equal(b.events())
+		slices.Equal(a.sessions(), b.sessions()) && slices.Equal(a.remainders(), b.remainders()) && a.events().equal(b.events())
 }
 
 // An eventLog is what an account remembers of its events.
 type eventLog struct {
-	list    []Event
-	kept    uint32 // of the last one
-	brief   int64  // the highest At of those that may have had a lower kept
-	undated int64  // the highest At of those with no date that have left the list
+	list      []Event
+	unordered []Event // the last to run of those that were not put last in the list
+	kept      uint32  // of the last one
+	brief     int64   // the highest At of those that may have had a lower kept
+	undated   int64   // the highest At of those with no date that have left the list
 }
 
 func (l eventLog) equal(m eventLog) bool {
-	return l.kept == m.kept && l.brief == m.brief && l.undated == m.undated && slices.Equal(l.list, m.list)
+	return l.kept == m.kept && l.brief == m.brief && l.undated == m.undated && slices.Equal(l.list, m.list) && slices.Equal(l.unordered, m.unordered)
 }
 
 func (a *account) events() eventLog {
@@ -64,11 +65,24 @@ func (a *account) events() eventLog {
 	return *a.paid
 }
 
+// A sessionLog is what an account remembers of its sessions.
+type sessionLog struct {
+	list       sessions
+	remainders remainders
+}
+
 func (a *account) sessions() sessions {
 	if a.remembered == nil {
 		return nil
 	}
-	return *a.remembered
+	return a.remembered.list
+}
+
+func (a *account) remainders() remainders {
+	if a.remembered == nil {
+		return nil
+	}
+	return a.remembered.remainders
 }
 
 // reserve covers up to n units, in a reservation that has the identity of r, and returns how many.

@@ -135,12 +135,15 @@ func (c *command) event(a *account, args *CreditControlArgs, entries []entry) ([
 	if c.mayHaveRunUndated(args, log.undated) {
 		return nil, "too_late"
 	}
-	grants := make([]Grant, len(entries))
+	unpaid, grants := a.figures, make([]Grant, len(entries))
 	for i, e := range entries {
 		if !a.prepay(e.terms, whole(e.service, e.want)) {
 			return nil, "insufficient_funds"
 		}
 		grants[i].Units = e.want
+	}
+	if slices.ContainsFunc(log.unordered, same) { // it is paid already
+		a.figures, grants = unpaid, slices.Repeat([]Grant{{Refusal: "too_late"}}, len(entries))
 	}
 	at, undated := c.date(args), args.Made <= 0
 	for _, e := range log.list {
@@ -148,7 +151,12 @@ func (c *command) event(a *account, args *CreditControlArgs, entries []entry) ([
 			at = max(at, e.At)
 		}
 	}
-	log.list = slices.Concat(log.list, []Event{{args.Session, args.Number, at, undated}})
+	event := []Event{{args.Session, args.Number, at, undated}}
+	if len(log.list) > 0 && log.list[len(log.list)-1].At > at {
+		log.unordered = slices.Concat(log.unordered, event)
+		log.unordered = log.unordered[max(0, len(log.unordered)-maxEvents):]
+	}
+	log.list = slices.Concat(log.list, event)
 	slices.SortStableFunc(log.list, func(x, y Event) int { return cmp.Compare(x.At, y.At) })
 	if len(log.list) > maxEvents {
 		if first := log.list[0]; first.Undated {
@@ -162,7 +170,8 @@ func (c *command) event(a *account, args *CreditControlArgs, entries []entry) ([
 
 // request runs one request of a session.
 func (c *command) request(a *account, args *CreditControlArgs, entries []entry) ([]Grant, string) {
-	list := slices.Clone(a.sessions())
+	list, rests := slices.Clone(a.sessions()), slices.Clone(a.remainders())
+	rest := slices.IndexFunc(rests, func(r remainder) bool { return r.id == args.Session })
 	s := Session{ID: args.Session, Latest: args.Number}
 	doubtful := c.mayBeCopy(a, args) || c.mayHaveRunUndated(args, int64(a.earlier))
 	var opened, stray, newest bool
@@ -186,10 +195,16 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 			return nil, "unknown_session"
 		}
 		s.Closed, s.Spare, stray = true, a.spareOf(s), true
+		if rest >= 0 {
+			s.Spare = rests[rest].spare
+		}
 	case !list.makeRoom(a.creditLimit(), c.now):
 		return nil, "too_many_sessions"
 	default:
 		s.Prior, opened = a.dated, true
+		if rest >= 0 {
+			rests = slices.Delete(rests, rest, rest+1)
+		}
 	}
 	s.Heard, s.Closed = c.now, s.Closed || args.Kind == "termination"
 	if args.Kept == 0 {
@@ -215,8 +230,13 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 		}
 	}
 	if !stray {
-		list.putLast(s, c.now)
-		a.remembered = &list
+		if old := list.putLast(s, c.now); old.Missing != 0 && old.Spare < a.spareOf(old) { // it is overstated
+			rests.add(remainder{old.ID, old.Spare, a.dated}, c.now)
+		}
+		a.remembered = &sessionLog{list, rests}
+	} else if rest >= 0 {
+		rests[rest].spare = s.Spare
+		a.remembered = &sessionLog{list, rests}
 	}
 	if opened {
 		return grants, refusalToOpen(entries, grants)
@@ -224,7 +244,7 @@ func (c *command) request(a *account, args *CreditControlArgs, entries []entry) 
 	return grants, ""
 }
 
-// spareOf returns the spare octets that a stray report starts with, by what its session's reservations keep.
+// spareOf returns the spare octets that a session's reservations keep. A stray report starts with them, unless it has a remainder.
 func (a *account) spareOf(s Session) int64 {
 	var sum int64
 	for _, i := range a.find(s.owns) {

@@ -657,3 +657,36 @@ func TestBadCreditControl(t *testing.T) {
 		s.expect(args, failed())
 	}
 }
+
+func TestAnUnorderedEventIsNotPaidAgain(t *testing.T) {
+	for later, charged := range map[uint64]int64{15: 0, 16: 40_000} {
+		s := newStory(t)
+		s.do(&TopupArgs{"a", 2e6})
+		for id := range uint64(16) {
+			s.do(dated(noon+day, cc("event", id, 0, texts(0, 1))))
+		}
+		for id := range 1 + later {
+			s.do(cc("event", 100+id, 0, texts(0, 1)))
+		}
+		s.now += 180
+		before, grant := s.account("a").Balance, Grant{Units: 1}
+		if charged == 0 {
+			grant = Grant{Refusal: "too_late"}
+		}
+		s.declines(cc("event", 100, 0, texts(0, 1000)), "insufficient_funds")
+		s.ok(cc("event", 100, 0, texts(0, 1)), &CreditControlReply{[]Grant{grant}, 0, charged, before - charged})
+	}
+}
+
+func TestAStrayReportHasTheSpareOfItsRemainder(t *testing.T) {
+	s := newStory(t)
+	s.do(&TopupArgs{"a", 1e6}, dated(noon, cc("initial", 1, 0, octets(0, 1000))))
+	s.do(dated(noon, cc("termination", 1, 3, octets(400, 0), ServiceUse{3, "data", 500, 0, 0}))) // the grant keeps 600 octets, and the session 100
+	for id := uint64(2); id < 6; id++ {
+		s.do(dated(noon, cc("initial", id, 0)), dated(noon, cc("termination", id, 2)))
+	}
+	s.do(dated(noon, cc("update", 1, 1, octets(101, 0))))
+	s.same(s.account("a").DataUsed, int64(2))
+	s.do(dated(noon, cc("update", 1, 2, octets(999, 0))))
+	s.same(s.account("a").DataUsed, int64(2))
+}

@@ -3,8 +3,9 @@ package model
 import "slices"
 
 const (
-	maxClosed = 4  // closed sessions that an account remembers
-	window    = 64 // request numbers below the latest of which a session knows whether they have run
+	maxClosed     = 4 // closed sessions that an account remembers
+	maxRemainders = 16
+	window        = 64 // request numbers below the latest of which a session knows whether they have run
 )
 
 // sessions are an account's credit-control sessions, least recently heard first.
@@ -48,16 +49,36 @@ func (list *sessions) makeRoom(limit int, now int64) bool {
 	return true
 }
 
-// putLast adds the session that was just heard, and forgets another if too many are closed.
-func (list *sessions) putLast(s Session, now int64) {
+// putLast adds the session that was just heard, and forgets another if too many are closed. It returns that one, or zeros.
+func (list *sessions) putLast(s Session, now int64) (forgotten Session) {
 	if closed, first := list.count(true); s.Closed && closed >= maxClosed {
 		done := func(s Session) bool { return s.Closed && (s.Missing == 0 || s.Heard+reservationLife <= now) }
 		if i := slices.IndexFunc(*list, done); i >= 0 {
 			first = i
 		}
-		list.take(first)
+		forgotten = list.take(first)
 	}
 	*list = append(*list, s)
+	return forgotten
+}
+
+// A remainder is the spare octets of a forgotten session, whose reservations would overstate them.
+type remainder struct {
+	id           uint64
+	spare, dated int64
+}
+
+// remainders are an account's, oldest first.
+type remainders []remainder
+
+// add appends a remainder if there is room, if need be in place of an old first one.
+func (list *remainders) add(r remainder, now int64) {
+	if len(*list) == maxRemainders && (*list)[0].dated+reservationLife <= now {
+		*list = (*list)[1:]
+	}
+	if len(*list) < maxRemainders {
+		*list = append(*list, r)
+	}
 }
 
 // place notes that a request other than the latest has run, or returns the reason why it may not.

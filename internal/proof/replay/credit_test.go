@@ -33,6 +33,102 @@ func TestCreditControlAgreesWithTheModel(t *testing.T) {
 		}
 	}
 	way{engine: compiler, batch: 40, workers: 4, bits: 5, rewinds: true, restores: true}.replay(t, h)
+
+	// No reply shows an account's unordered events or its remainders, so they need a history that keeps asking about them.
+	p := creditHistory()
+	p.forgets = true
+	h = record(t, p)
+	t.Logf("%d commands: %v", len(h.steps), h.seen)
+	for _, want := range []string{"a grant refused with too_late", "a grant refused with unknown_session", "insufficient_funds"} {
+		if h.seen[want] == 0 {
+			t.Errorf("the history of what is forgotten never met %s", want)
+		}
+	}
+}
+
+// tradeForgotten makes one version's events and sessions, and asks about them after they are forgotten.
+// Each version uses the same ids, so it also asks about those of the last one.
+func (r *recorder) tradeForgotten() {
+	r.disorder(firstAccount+1, 0)
+	r.disorder(firstAccount+2, 1000)
+	r.disorder(firstAccount+3, 1e6)
+	r.overstate(firstAccount + 4)
+	r.overfill(firstAccount + 5)
+	r.now += int64(30 * 24 * time.Hour) // the bundles roll over
+}
+
+// disorder makes events among others from a clock that is fast by so many seconds, and sends them again, with their dates or others.
+// Most copies come at the edges of the times in which they are known.
+func (r *recorder) disorder(number uint64, fast int64) {
+	g, account := &r.gateway, strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e8}, &model.BuyArgs{Account: account, Offer: "text-month"})
+	send := func(session uint64, number uint32, made int64) {
+		args := &model.CreditControlArgs{Account: account, Kind: "event", Session: session, Number: number, Made: made, Kept: 7200, Zone: oneOf(g.customers, "", "world")}
+		for range 1 + g.IntN(2) {
+			args.Services = append(args.Services, model.ServiceUse{Service: oneOf(g.customers, "sms", "sms", "voice", "data"), Want: 1 + g.Int64N(2)})
+		}
+		if g.IntN(20) == 0 {
+			args.Services = append(args.Services, model.ServiceUse{Service: "sms", Want: 1e9})
+		}
+		r.request(args)
+	}
+	for range 12 {
+		start, dated := r.now/int64(time.Second), g.Int64N(2)
+		for range 20 {
+			send(g.Uint64N(24), g.Uint32N(2), oneOf(g.customers, dated*start, dated*start, dated*(start+1), start+fast))
+		}
+		for _, wait := range []time.Duration{0, 179, 1, 119, 1} {
+			r.now += int64(wait * time.Second)
+			for range 4 {
+				send(g.Uint64N(24), g.Uint32N(2), oneOf(g.customers, 0, start, start+299, start+300, start+fast))
+			}
+		}
+	}
+}
+
+// overstate ends sessions that have skipped a number, and in which one group uses the rest of another's kilobyte.
+// Stray reports follow, and the ids are used again.
+func (r *recorder) overstate(number uint64) {
+	g, account := &r.gateway, strconv.FormatUint(number, 10)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e8})
+	request := func(kind string, id uint64, number uint32, services ...model.ServiceUse) *model.CreditControlArgs {
+		made := r.now/int64(time.Second) - oneOf[int64](g.customers, 0, 0, 1, 100)
+		return &model.CreditControlArgs{Account: account, Kind: kind, Session: id, Number: number, Made: made, Kept: 300, Services: services}
+	}
+	use := func(group uint32, want int64) model.ServiceUse {
+		return model.ServiceUse{Group: group, Service: "data", Used: oneOf(g.customers, 0, 1, 500, 999, g.Int64N(2000)), Want: want}
+	}
+	for range 250 {
+		id := g.Uint64N(48)
+		r.request(request("initial", id, 0, use(1, 5000), use(2, 5000*g.Int64N(2))))
+		r.now += int64(oneOf[time.Duration](g.customers, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 99, 100) * time.Second)
+		r.request(request("termination", id, oneOf[uint32](g.customers, 1, 3, 3, 3, 3), use(1, 0), use(2, 0), use(3, 0)))
+		r.request(request("update", g.Uint64N(48), 1+g.Uint32N(2), use(1+g.Uint32N(3), g.Int64N(2))))
+	}
+}
+
+// overfill makes more remainders than an account keeps, and then others just before and just as the first may go.
+// Each session's reservation keeps 999 octets that the session has used.
+func (r *recorder) overfill(number uint64) {
+	account, id := strconv.FormatUint(number, 10), uint64(r.now)
+	r.call(&model.TopupArgs{Account: account, Amount: 1e8})
+	send := func(kind string, id uint64, number uint32, services ...model.ServiceUse) {
+		r.request(&model.CreditControlArgs{Account: account, Kind: kind, Session: id, Number: number, Made: r.now / int64(time.Second), Kept: 300, Services: services})
+	}
+	for _, step := range []struct {
+		wait     time.Duration
+		sessions int
+	}{{0, 4}, {1, 20}, {298, 4}, {1, 2}, {1, 2}} {
+		for i := range step.sessions {
+			id++
+			send("initial", id, 0, model.ServiceUse{Group: 1, Service: "data", Want: 5000})
+			if i == 0 { // so that the termination raises the account's dated
+				r.now += int64(step.wait * time.Second)
+			}
+			send("termination", id, 2, model.ServiceUse{Group: 1, Service: "data", Used: 1}, model.ServiceUse{Group: 2, Service: "data", Used: 999})
+			send("update", id-4, 1, model.ServiceUse{Group: 1, Service: "data", Used: 500})
+		}
+	}
 }
 
 // tradeCredit makes one version's credit-control requests, among other calls on the same accounts.

@@ -23,6 +23,7 @@ type plan struct {
 	calls    int // under each version
 	sweep    pace
 	credit   bool // whether most calls are credit-control requests
+	forgets  bool // whether they are all about events and sessions that their accounts forget
 	raise    bool // whether the format level goes from the first to the highest, in the middle of a migration
 }
 
@@ -105,6 +106,9 @@ func record(t testing.TB, p plan) *history {
 	trade := r.trade
 	if p.credit {
 		trade = r.tradeCredit
+	}
+	if p.forgets {
+		trade = r.tradeForgotten
 	}
 	trade()
 	for _, label := range p.versions {
