@@ -114,7 +114,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Below level 3, a repair that was run twice defeated its probation](bug-repeated-repair-defeats-rollback.md)
 - [A blank replica's level passed for the cluster's](bug-blank-replica-speaks-for-the-cluster.md)
 - [Three shapes of Diameter request got 2001 and the wrong charge](bug-gy-misreads-three-shapes.md)
-- [After a large batch, a rehearsal may have only a few hundred calls](bug-rehearsal-after-a-large-batch-has-few-calls.md)
+- [After a large batch, a rehearsal had only a few hundred calls](bug-rehearsal-after-a-large-batch-has-few-calls.md)
 - [The command line made one name or key of two that were not UTF-8](bug-command-line-merges-names-and-keys.md)
 - [An archiver left a gap although most voters had kept the log for it](bug-archiver-makes-a-needless-gap.md)
 - [A restore to before a version activated that version](bug-before-version-activates-the-version.md)

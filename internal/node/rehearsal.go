@@ -16,7 +16,7 @@ import (
 const (
 	// joinWithin lets a rehearsal that was just cancelled finish leaving.
 	joinWithin = 2 * time.Second
-	// listenFor is enough for a replica that was too busy to remember its calls to hear thousands.
+	// listenFor lets a replica that remembers few calls, as after a restart or an upgrade, hear some more.
 	listenFor = 300 * time.Millisecond
 )
 

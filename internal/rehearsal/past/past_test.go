@@ -44,6 +44,23 @@ func TestMemoryIsBoundedAndLeavesWhatItLent(t *testing.T) {
 	}
 }
 
+func TestLargeBatchesNeitherEmptyTheMemoryNorSwellIt(t *testing.T) {
+	y := Memory{Size: 64 << 10}
+	for _, batch := range [][][]byte{calls(10), calls(400), calls(10)} { // 400 take nearly half of it
+		for i := range 200 {
+			y.add(0, batch, new(table.Undo))
+			y.index += uint64(len(batch))
+			var taken int
+			for _, p := range slices.Concat(y.pages, y.spare) {
+				taken += cap(p.bytes)
+			}
+			if held := int(y.index-y.since) * len(batch[0]); y.since > 0 && held < y.Size/2 || taken > 4*y.Size {
+				t.Fatalf("after %d batches of %d calls, it takes %d bytes to hold %d", i+1, len(batch), taken, held)
+			}
+		}
+	}
+}
+
 // BenchmarkRemember is what the memory adds to a batch of 60 commands, which is a millisecond at 60,000 a second.
 func BenchmarkRemember(b *testing.B) {
 	y, batch, records, replaced := Memory{Size: 8 << 20}, calls(60), table.New(1, 0), new(table.Undo)
