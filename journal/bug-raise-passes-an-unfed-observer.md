@@ -6,7 +6,11 @@
 
 **Cause.** Only a voter checked, and it knows only of the observers that are being fed.
 
-**Fix.** Both commands first check every observer that answers them, which includes those in the operator's `cluster.json`. The Go client's `RaiseLevel` and `SetQuotas` have only the voter's check.
+**Fix.** Both commands first check every observer that answers them, which includes those in the operator's `cluster.json`.
+
+**Open.** The Go client has only the voter's check. Its `RaiseLevel` promises no more: it speaks of voters alone, and docs/levels.md of the command.
+But `SetQuotas` says that it is refused if a replica has too little memory, and does not list such an observer as unchecked. `TestTheGoClientsQuotasHeedAnObserverThatNobodyFeeds` is expected to fail.
+The client could ask the observers in its configuration first. That was not built. It needs the reckoning of memory outside the server, and must neither spend the caller's deadline on a frozen observer, nor refuse a lowering by stale quotas.
 
 **Test.** `TestAnObserverThatNobodyFeedsIsHeeded`, which fails for both without the fix. The tester's case is now refused, and the observer serves.
 

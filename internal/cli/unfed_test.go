@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -43,5 +45,26 @@ func TestAnObserverThatNobodyFeedsIsHeeded(t *testing.T) {
 	}
 	if err := higher.Run(t.Context(), new(output)); err == nil || !strings.Contains(err.Error(), "replica o1 has") {
 		t.Errorf("a higher quota, with --addr: %v", err)
+	}
+}
+
+func TestTheGoClientsQuotasHeedAnObserverThatNobodyFeeds(t *testing.T) {
+	if known.Bug(t, `a quota too large for o1: <nil>`) {
+		return
+	}
+	c := servertest.StartAt(t, 2, false, "a")
+	address := doctored{Backend: c.Replicas[0].Node, status: func(s *status.Status) { s.Name, s.Memory = "o1", 1<<20 }}.serve(t)
+	config := client.Addresses(c.Replicas[0].Client)
+	config.Replicas, config.Timeout = append(config.Replicas, client.Replica{Name: "o1", Address: address, Observer: true}), time.Minute
+	operator, err := client.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer operator.Close()
+	if _, err := operator.SetQuotas(t.Context(), client.Quotas{Records: 1 << 20, Receipts: 1 << 20, LongReceipts: 1 << 20}); err != nil {
+		t.Fatalf("lower quotas: %v", err)
+	}
+	if _, err := operator.SetQuotas(t.Context(), client.Quotas{Records: 2 << 20}); err == nil || !strings.Contains(err.Error(), "replica o1 has") {
+		t.Errorf("a quota too large for o1: %v", err)
 	}
 }
