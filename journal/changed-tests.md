@@ -1171,3 +1171,14 @@ The model and the rules agreed at the first run. Two new tests of the model cove
 The history of `TestCreditControlAgreesWithTheModel` missed 8 of the first 17 faults that were planted in the model's new steps. So the test now also records a second history, of what accounts forget.
 Its first five versions caught 42 of 47 faults. One of the others drops the condition that `missing` is not 0, which by reading changes nothing: such a closed session has no reservations left.
 Four are gaps: an entry that leaves `unordered` raises `undated`, a stray report moves its remainder last, a remainder has one octet too many, and a `spare` of 999 counts as overstated.
+
+## Two checks of the audit
+
+**`exit`** required status 0 after every SIGTERM. The episode `restarts` may send one within milliseconds of a start, and the signal then ends the process itself.
+The program cannot prevent that: on a busy machine the runtime and the packages took 21 ms to reach `main`, which installs the handler before it runs any command.
+The signal comes when it did. Its ending a replica is now allowed only if that had no socket just before, and logged nothing after. A replica opens its ports before it touches its data.
+`TestOnlyAReplicaWithNoSocketMayDieOfSIGTERM` shows that the check still fails for a process with a socket, for another status, and for one that had begun to stop.
+
+**`level`** compares the last tenth of a run of upgrades with the second. With `-upgrades 30` the second came while [the log's cache was still filling](promise-check.md).
+The first stretch of a short run is now longer, so that the second ends with upgrade 60, as it does in a run of 300. The bounds are the same, and so is the number of upgrades between the two. Runs of 300 or more are unchanged.
+Seed 9302, which had failed, then passed with 84 upgrades: memory went from 701 to 734 MiB, while 36 MiB of modules were added.

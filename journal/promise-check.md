@@ -9,7 +9,7 @@
 All 141 episodes ran once on this one commit, at the usual load, and 9,728,898 commands were checked. No history broke a promise. An independent tester wrote the script that shared them out, in seven lanes of three cores on a busy machine, and a maintainer ran it.
 The commit has the fixes for promises 50 and 58. Four small fixes came later, for the archiver, `resolve` and `level`, and three for Lanterna's rules. `-changes` and `-upgrades` did not run.
 
-In restarts, four voters got SIGTERM 24 ms after their start, before they could install a handler, and so ended by the signal. That is [finding 4](#earlier-findings) again. No program can prevent it, and they had taken no call. The audit should allow for it, and is unchanged.
+In restarts, four voters got SIGTERM 24 ms after their start, before they could install a handler, and so ended by the signal. That is [finding 4](#earlier-findings) again. No program can prevent it, and they had taken no call. The audit [now allows for it](changed-tests.md#two-checks-of-the-audit).
 
 | Seed | Episodes | Commands | Result |
 |--:|---|--:|---|
@@ -175,7 +175,7 @@ Meanwhile voters were killed, stopped, paused, wiped and robbed of their witness
 **The failure of `-upgrades 30` in X2 was the check's fault, and no leak.** Three idle voters took 72 upgrades, and one was profiled after forced collections. Its live heap rose from 35 MiB to 66 at the 42nd, and then stayed between 56 and 73.
 Nearly all of the rise was entries that it had received, which stop growing at 35 to 41 MB. That fits the log's cache of 32 MiB, and the collector lets the heap grow to four times its live size.
 Outside the heap, memory rose by about 0.7 MiB an upgrade, or one packed module. In Y15, memory rose by 214 MiB from the first tenth to the third, and by 0.9 MiB an upgrade over the last four tenths.
-The check allows only a tenth of the run for warming up, so it needs about 120 upgrades or more. It is unchanged.
+The check allows only a tenth of the run for warming up, so it needs about 120 upgrades or more. It [now warms up for longer](changed-tests.md#two-checks-of-the-audit).
 
 Only these verdicts differ from [the table below](#the-verdicts-after-the-fixes-of-d98291b). A promise whose episodes did not run here keeps its verdict from there, as 65 does.
 
@@ -620,7 +620,7 @@ These ran side by side on a busy machine, most at 500 or 700 commands a second. 
 3. **At level 2, a bulky call can still count against a probation.** One of 602 ran and failed, 152 commands after the activation, although it was sent after the upgrade had been answered.
    We take it that its replica had not yet released the activation, but the record does not name the replica. If so, the window that [the fix](bug-caller-undoes-an-upgrade.md) admits lasts for as long as any replica lags.
    The audit saw it only as a stray line in the feed, so garble now requires every such call to be refused. It did not happen at level 3.
-4. **SIGTERM ends a replica at once if it comes before the handler is installed.** Two voters got it 144 ms after their start, on saturated cores, and had logged nothing yet. They had taken no call, so no promise of the list is broken. The check is unchanged.
+4. **SIGTERM ends a replica at once if it comes before the handler is installed.** Two voters got it 144 ms after their start, on saturated cores, and had logged nothing yet. They had taken no call, so no promise of the list is broken. The check [was replaced later](changed-tests.md#two-checks-of-the-audit).
 
 ### Earlier verdicts
 

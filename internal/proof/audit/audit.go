@@ -36,6 +36,7 @@ type audit struct {
 	backup   backup
 	excuses  map[excuse]bool
 	logsRead map[*rig.Process]int // bytes
+	unborn   map[logPlace]bool    // where a log may say that SIGTERM ended the process
 
 	mu         sync.Mutex
 	history    history.History
@@ -51,7 +52,7 @@ func newAudit() *audit {
 	return &audit{
 		random: rand.New(rand.NewPCG(*seed, 0)), draws: rand.New(rand.NewPCG(*seed, 1)), began: began,
 		history: history.History{Began: began.UnixNano()},
-		modules: map[string]*module{}, faults: map[string]int{}, excuses: map[excuse]bool{}, logsRead: map[*rig.Process]int{},
+		modules: map[string]*module{}, faults: map[string]int{}, excuses: map[excuse]bool{}, logsRead: map[*rig.Process]int{}, unborn: map[logPlace]bool{},
 	}
 }
 

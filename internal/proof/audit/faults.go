@@ -103,6 +103,9 @@ func (a *audit) slay(replicas ...int) {
 
 // terminate stops replicas as an operator would. Their machines stay up, so voters keep their witnesses.
 func (a *audit) terminate(replicas ...int) {
+	for _, i := range replicas {
+		a.excuseIfUnborn(a.replicas[i])
+	}
 	a.signal("stop", syscall.SIGTERM, replicas...)
 	for _, i := range replicas {
 		if !a.replicas[i].Gone(patience) {

@@ -35,6 +35,19 @@ func (a *audit) excuse(o omen, replicas ...int) {
 	}
 }
 
+type logPlace struct {
+	replica *rig.Process
+	offset  int
+}
+
+// excuseIfUnborn lets the SIGTERM that follows kill a replica that has no socket yet, provided that it logs nothing more.
+// No program handles signals from its first instruction, and a replica opens its ports before it touches its data.
+func (a *audit) excuseIfUnborn(r *rig.Process) {
+	if r.Socketless() {
+		a.unborn[logPlace{r, int(must(os.Stat(r.Log())).Size())}] = true
+	}
+}
+
 // checkLogs reads what the replicas have logged since it last did.
 func (a *audit) checkLogs() {
 	a.checkLogsOf(a.replicas)
@@ -43,10 +56,12 @@ func (a *audit) checkLogs() {
 
 func (a *audit) checkLogsOf(replicas []*rig.Process) {
 	for _, r := range replicas {
-		text := must(os.ReadFile(r.Log()))
+		text, from := must(os.ReadFile(r.Log())), a.logsRead[r]
 		for _, o := range []omen{disputes, forks, exits, panics} {
-			for _, line := range o.line.FindAll(text[a.logsRead[r]:], -1) {
-				if !a.excuses[excuse{o, r}] && (o.but == nil || !o.but.Match(line)) {
+			for _, at := range o.line.FindAllIndex(text[from:], -1) {
+				line := text[from+at[0] : from+at[1]]
+				unborn := a.unborn[logPlace{r, from + at[0]}] && string(line) == "the process ended: signal: terminated"
+				if !unborn && !a.excuses[excuse{o, r}] && (o.but == nil || !o.but.Match(line)) {
 					a.fail(o.check, "%s: %s", r.Log(), line)
 				}
 			}

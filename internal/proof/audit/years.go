@@ -6,7 +6,10 @@ import (
 	"time"
 )
 
-// stretch is a tenth of a long run of upgrades. Memory and disk are means over its replicas and upgrades.
+// warmBy is the earliest upgrade with which the second stretch may end. Memory rises for some forty, while their modules fill the log's cache.
+const warmBy = 60
+
+// stretch is a tenth of a long run of upgrades, or the first and longer part of a short one. Memory and disk are means over its replicas and upgrades.
 type stretch struct {
 	from, to     time.Duration
 	upgrades     int
@@ -16,10 +19,13 @@ type stretch struct {
 
 // upgradeForYears runs upgrades back to back, one in ten with a rewrite, and requires a level cost.
 func (a *audit) upgradeForYears(count int) {
-	stretches := make([]stretch, 10)
+	stretches, done := make([]stretch, 10), 0
 	for i := range stretches {
 		s := &stretches[i]
 		s.from, s.upgrades = a.now(), max(count/10, 1)
+		if i == 0 {
+			s.upgrades = max(s.upgrades, warmBy-s.upgrades)
+		}
 		for n := range s.upgrades {
 			a.upgrade(int64(n % 10 / 9))
 			for _, r := range a.replicas {
@@ -28,9 +34,9 @@ func (a *audit) upgradeForYears(count int) {
 				s.disk += float64(disk) / float64(len(a.replicas)*s.upgrades<<20)
 			}
 		}
-		s.to = a.now()
+		s.to, done = a.now(), done+s.upgrades
 		a.measure(s)
-		fmt.Printf("STRETCH upgrades %3d: %v each, p50 %v, p99 %v, memory %.0f MiB, disk %.0f MiB\n", (i+1)*s.upgrades,
+		fmt.Printf("STRETCH upgrades %3d: %v each, p50 %v, p99 %v, memory %.0f MiB, disk %.0f MiB\n", done,
 			((s.to - s.from) / time.Duration(s.upgrades)).Round(time.Millisecond), s.p50, s.p99, s.memory, s.disk)
 	}
 	// The first stretch is warming up. A module may be held twice in memory, for the garbage

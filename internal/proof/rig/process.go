@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -100,6 +101,19 @@ func (p *Process) Running() bool {
 	default:
 		return true
 	}
+}
+
+// Socketless reports whether the program is seen to run, and to have no socket open.
+func (p *Process) Socketless() bool {
+	if !p.Running() {
+		return false
+	}
+	dir := fmt.Sprintf("/proc/%d/fd", p.life.Pid)
+	files, err := os.ReadDir(dir)
+	return err == nil && !slices.ContainsFunc(files, func(f os.DirEntry) bool {
+		target, _ := os.Readlink(filepath.Join(dir, f.Name()))
+		return strings.HasPrefix(target, "socket:")
+	})
 }
 
 // Signal sends a signal, if the program is there to get it.
