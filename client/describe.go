@@ -75,7 +75,7 @@ func (d *descriptions) add(version uint32, encoded []byte) (*Description, error)
 }
 
 // enterHistory notes the history that a link's replica answers in. After an override or a restore, a version's number
-// may stand for other rules. So the client keeps only what that link has described, and encodes again what it has yet to send.
+// may stand for other rules. So the client keeps only what that link has described, and encodes its calls again.
 func (c *Client) enterHistory(l *link, history string) {
 	before := c.history
 	if c.history = cmp.Or(history, before); before == "" || before == c.history {
@@ -85,12 +85,22 @@ func (c *Client) enterHistory(l *link, history string) {
 	c.descriptions.known.Store(l.descriptions.known.Load())
 	c.descriptions.mu.Unlock()
 	for _, k := range c.calls {
-		if k.state == held && k.sentAt.IsZero() {
-			heap.Remove(&c.held, k.place)
-			k.state, k.message.Id = preparing, nil
-			go c.prepare(k)
+		if k.outdated = k.state != preparing && !k.astray; k.outdated && k.state != sent { // a sent one, once it is refused
+			c.encodeAgain(k)
 		}
 	}
+}
+
+// encodeAgain starts an outdated call anew, with the id and the deadline that it has.
+func (c *Client) encodeAgain(k *call) {
+	switch {
+	case k.state == held:
+		heap.Remove(&c.held, k.place)
+	case k.link != nil:
+		k.link.waiting--
+	}
+	k.state, k.link, k.outdated = preparing, nil, false
+	go c.prepare(k)
 }
 
 // encode fills in a call's message, but for its tag and deadline. Any version
@@ -136,7 +146,7 @@ func (k *call) encode(method *Method) *Error {
 		return &Error{Code: api.CodeTooLarge, Message: fmt.Sprintf("the arguments take %d bytes: send less at a time", len(arguments))}
 	}
 	k.message.Method, k.message.Arguments = method.Name, arguments
-	if k.command.ID != (ID{}) || !method.ReadOnly || k.command.Lifetime > 0 {
+	if k.command.ID != (ID{}) || !method.ReadOnly || k.command.Lifetime > 0 || !k.command.Deadline.IsZero() {
 		k.message.Id = k.command.ID[:] // which launch fills in, if it is zero
 	}
 	return nil
