@@ -391,6 +391,11 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Calls ran the old version after the time of a scheduled upgrade](bug-schedule-waits-past-its-time.md)
 - [`call --batch` lost answers although nothing had failed](bug-batch-loses-large-answers.md)
 - [`call --batch` lost the answers that were on their way when a replica failed](bug-batch-loses-answers-at-a-failure.md)
+- [`call --batch` gave up on answers that a voter remembered](bug-batch-gives-up-on-remembered-answers.md)
+- [After a restore, a repeat of `call --batch` left answers out](bug-batch-skips-answers-after-a-restore.md)
+- [The Go client dropped the deadline of a read](bug-read-ignores-its-deadline.md)
+- [After an outage, a reader of the feed stayed long with a silent replica](bug-feed-reader-stays-patient.md)
+- [A refused call kept the encoding of a lost history](bug-refused-call-keeps-a-lost-encoding.md)
 - [`voters move` said that nothing was changed, after it had made a step](bug-move-says-that-nothing-was-changed.md)
 - [`lost` gave a call the index of a copy that was refused](bug-lost-gives-a-refused-copys-index.md)
 - [`salvage` preferred the survivor of an abandoned history](bug-salvage-prefers-an-abandoned-history.md)

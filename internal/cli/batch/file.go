@@ -101,6 +101,20 @@ func (f *File) after(ctx context.Context, calls uint64) iter.Seq2[entry, error] 
 	}
 }
 
+// callsThrough counts the calls up to the end of a line.
+func (f *File) callsThrough(ctx context.Context, line uint64) (calls uint64, _ error) {
+	for i := 1; i < len(f.marks) && f.marks[i].line <= line; i++ {
+		calls += markEvery
+	}
+	for e, err := range f.after(ctx, calls) {
+		if err != nil || e.line > line {
+			return calls, err
+		}
+		calls = e.number
+	}
+	return calls, nil
+}
+
 func (f *File) parse(e entry) (method string, args json.RawMessage, err error) {
 	if f.method != "" {
 		return f.method, bytes.Clone(e.text), nil

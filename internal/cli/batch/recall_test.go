@@ -1,0 +1,74 @@
+package batch
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+// Two clusters stand for two voters. The near one ran other calls under the file's id, and so does not have its answers.
+func TestAnswersAreGivenUpOnlyOnEachVotersOwnWord(t *testing.T) {
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	open := func(amount string) *File {
+		file, err := Open(t.Context(), strings.NewReader(strings.Repeat(`{"account": "ann", "amount": `+amount+"}\n\n", 3)), "add", "")
+		must(err)
+		file.ID = client.KeyID("file")
+		return file
+	}
+	finish := func(config client.Config, run *Run) (heard int, err error) {
+		config.Site, config.Timeout = "near", 5*time.Minute
+		run.Cluster, err = client.New(config)
+		must(err)
+		defer run.Cluster.Close()
+		run.Resumed, run.Answered = func(client.Position) {}, func(uint64, client.Answer) error { heard++; return nil }
+		_, err = run.Finish(t.Context())
+		return heard, err
+	}
+	var voters []client.Replica
+	for _, voter := range []struct{ name, amount string }{{"near", "1"}, {"far", "2"}} {
+		address := servertest.Start(t, false, "a").Replicas[0].Client
+		_, err := finish(client.Addresses(address), &Run{File: open(voter.amount)})
+		must(err)
+		voters = append(voters, client.Replica{Name: voter.name, Site: voter.name, Address: address})
+	}
+
+	for name, test := range map[string]struct {
+		run     Run
+		voters  int
+		returns bool // the far voter, once a call to it has failed
+		heard   int
+		lacking uint64
+		stops   bool
+	}{
+		"it returns":         {run: Run{Patience: time.Hour}, voters: 2, returns: true, heard: 3},
+		"it stays away":      {run: Run{Patience: time.Millisecond}, voters: 2, stops: true},
+		"none is needed":     {run: Run{Patience: time.Hour, KeptLine: 5}, voters: 2},
+		"it is not named":    {run: Run{Patience: time.Hour, KeptLine: 3}, voters: 1, lacking: 1},
+		"nothing keeps them": {voters: 2, lacking: 3},
+	} {
+		var back atomic.Bool
+		config := client.Config{Replicas: voters[:test.voters]}
+		config.OnAttempt = func(a client.Attempt) { back.CompareAndSwap(false, a.Replica == "far" && test.returns) }
+		config.Dial = func(ctx context.Context, to client.Replica) (net.Conn, error) {
+			if to.Name == "far" && !back.Load() {
+				return nil, net.ErrClosed
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", to.Address)
+		}
+		test.run.File, test.run.Recall = open("2"), true
+		heard, err := finish(config, &test.run)
+		if heard != test.heard || (err != nil) != test.stops || err == nil && test.run.Lacking != test.lacking {
+			t.Errorf("%s: %d answers came, and %d are said to lack (%v)", name, heard, test.run.Lacking, err)
+		}
+	}
+}

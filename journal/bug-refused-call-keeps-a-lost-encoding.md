@@ -1,0 +1,12 @@
+# A refused call kept the encoding of a lost history
+
+**How it showed.** An independent tester suspected it from reading. In a test, a call that waited while the history changed left with its two arguments under each other's numbers.
+
+**Cause.** [The client encoded again](bug-client-keeps-lost-descriptions.md) only calls that had never been given to a connection. It missed those that were queued on one, or had been refused for certain.
+
+**Fix.** It now encodes again every call of which no attempt may have run. One that is under way waits for its refusal. Each keeps its id and its deadline.
+A call that was cut off, or whose outcome is unknown, still keeps its bytes, since a resend must be the same command.
+
+**Cost.** None.
+
+**Test.** `TestACallIsEncodedAgainUnlessItMayHaveRun`, which failed without the fix.
