@@ -1,8 +1,51 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-at-696eb87), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
+
+## The check at 696eb87
+
+**65 promises held, 23 are broken, and one was not checked (20).** These runs found no new bug, and no history had a lost write or a wrong answer. They broke promise 25 in its two known ways, and several runs missed a time limit, as told below.
+
+- The README's known issues break 8, 11, 22, 23, 25, 27, 30, 33, 34, 40, 45, 48, 53, 57, 59, 64, 69, 72, 75, 79 and 87. Those were assigned by reading. 71 and 86 [hold again](bug-resolve-overtaken-keeps-its-snapshot.md).
+- Other testers broke 47, since the Go client drops the deadline of a read that has no id. They broke 63 and 22 with a resend in the last minute of a 25-hour key, whose method had been removed. Their later finds are not counted.
+
+This is not the whole audit. Of 141 episodes, 44 ended in a checked history, and so did `-changes`, with 1,211,967 commands in all.
+So of the 65, promises 16, 18, 24, 29, 31, 38, 56, 58, 60, 65, 66, 73, 74, 83, 89 and the wrong clocks of 52 only keep their earlier verdicts.
+Three to five runs shared five cores, on 2,000 accounts, at 300 commands a second through seed 13003 and then 200. After the first nine minutes all ran at niceness 10, which is that of a replica's compiler. Seeds 13050 to 13062 had their disks in memory.
+
+| Seed | Episodes | Commands | Result |
+|--:|---|--:|---|
+| 13000 | `-changes 1 -from 2` | 367,142 | **Failed** `majority` in gamble. Its history passed |
+| 13001 | archive, rehearse, revoke, phantom | 218,345 | **Failed** `recovery` in revoke. Its history passed |
+| 13002 | unsweep, siege | | Stopped, to free the cores. No violation until then, and no history checked |
+| 13003 | perjury | | **Failed** `rejoin`, and was stopped likewise |
+| 13030 | resolve, quorum, diverge, rot, vouch | 17,138 | Passed |
+| 13031 | crash, blackout, partition, pause, amnesia, thirds | 26,294 | Passed |
+| 13032 | diameter, misuse, laggard, plant, collide, ambiguity | 38,380 | Passed |
+| 13033 | perjury, haste, linchpin | 59,439 | Passed |
+| 13034 | mildew | 157,761 | Passed |
+| 13035 | garble, interleave, lifetime, detour, quotas, outcast | 97,077 | Passed |
+| 13050 | revoke, duel, grants, spy, relays, usurp, strangers, eavesdrop | 69,499 | **Failed** `access` in usurp. Its history passed |
+| 13051 | echo, figurehead, schedule, probes, vanish, handover | | **Failed** `rollback` and `upgrade` in echo. Stopped in handover for lack of time, and no history checked |
+| 13053 | reboot, relapse | 36,757 | **Failed** `majority`, as the known issues say. Its history passed |
+| 13060 | gamble | 36,414 | Passed |
+| 13061 | usurp | 13,505 | Passed |
+| 13062 | kafka, salvage, backup | 74,216 | Passed, and so did its restored cluster |
+| 13100 | A second checker | 8,555 attempts | Passed |
+| 13101 | The same | 48,926 attempts | **Failed** to recover in 90 s, once. Its history passed |
+
+Each of the other failures was traced to a time limit that the overloaded machine missed. The audit is unchanged.
+
+- **13001 and 13003** ran before the change of niceness, so compiling starved. A replica took 35 s or more to load a snapshot, and in 13003 it took 103 s. Both episodes passed at niceness 10, in 13050 and 13033.
+- **13000 and 13101** failed within seven seconds of each other, while the machine's disk was saturated. In 13000, voters took 10 to 20 s to start and 39 to 52 s to load, and served within 2 s after the limit.
+  In 13101, three empty replicas took about 45 s to start and 30 s to load, and served after about 150 s. With its disks in memory gamble passed, in 13060, though on seven voters and not four. `-changes` was not repeated.
+- **In 13050,** usurp spent its one limit of 90 s on an upgrade and a rehearsal, so its 30 forbidden requests had expired before they were sent. On freer cores, in 13061, all were refused.
+- **In 13051,** the low load took 142 s to make 1,001 calls fail, and echo waits for 90. The list of versions shows that the right rules returned at exactly that failure.
+
+The second checker is not in the repository. It used the release build, with a network and a `/dev/shm` for each voter, through 18 changes of version and 17 faults. Its cuts dropped packets in silence, in one direction too.
+It replayed the archive's feed through its own model, and added what the audit lacks: the feed's filters, the latest writes in `/v1/record`, and `export --until-time`. In each record it caught six planted violations.
 
 ## The whole audit at 35b835f
 
