@@ -110,6 +110,9 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [`kafka --after now` skipped the writes that were made while it waited for the brokers](bug-kafka-now-moves-while-it-waits.md)
 - [One replica's `gone` ended the exporter, although others had the writes](bug-gone-while-a-replica-is-away.md)
 - [A resend of a removed method was refused in its key's last minute](bug-resend-refused-in-a-keys-last-minute.md)
+- [An event that paid nothing got 2001](bug-refused-event-gets-2001.md)
+- [`salvage` said nothing of a survivor that had halted](bug-salvage-hides-a-halted-survivor.md)
+- [`vouch` said that a cluster did not serve, while it did](bug-vouch-says-a-serving-cluster-does-not.md)
 - [A key with a space at its end ran twice](bug-padded-key-runs-twice.md)
 - [Below level 3, a repair that was run twice defeated its probation](bug-repeated-repair-defeats-rollback.md)
 - [A blank replica's level passed for the cluster's](bug-blank-replica-speaks-for-the-cluster.md)

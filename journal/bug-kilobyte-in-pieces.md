@@ -55,9 +55,12 @@ Then 2,000 accounts ran 73,317 overlapping sessions, most of them made to be of 
 The first stray report ends those reservations, so a second may pay for a kilobyte again, and the missing kilobyte used to cancel that. One session reported 1 and 466 octets in two groups, and stray reports brought 999 and 2,322. That is 4 kilobytes, and the attempt counted 5.
 
 **Cost.** Up to 16 small entries in an account. Adding up a request's usage now takes about 13 fuel less for each entry, so the longest requests in the tests take 2,600 less than before, or 700 less with this list and `unordered` both full.
-A termination that forgets a session takes up to 10,000 more, but it grants nothing, which saves more than that. The request that took 956,413 was not run again.
+A termination that forgets a session takes up to 10,000 more. The request that took 956,413 was not kept, so it was not run again.
 
 **Test.** `TestAStrayReportGetsNoOctetsThatAnotherEntryHasUsed` and `TestStrayReportsShareWhatIsLeftOfAKilobyte` fail without the fix.
 
 **Open** for a session that is forgotten within five minutes of 16 others of this kind, or longer if the account's dates are ahead. It is charged as before, and `TestASeventeenthSessionsStrayReportGetsNoUsedOctets` is expected to fail.
 To make room for it, the account would have to drop a session between two of its stray reports, as the failed attempt did.
+
+**Attack.** An independent tester reran the case on real processes, where 1,999 octets now count as two kilobytes. Forty random sessions with stray reports cost the same as before.
+In 750,000 tries with both lists full, no request ran out of fuel. The costliest was a termination of 939,161, which took 930,369 before. The largest record was 18.4 KB.

@@ -9,3 +9,5 @@
 **Cost.** A sequence's JSON call that fits no version is compared with all of them. It is parsed again only where the method's arguments differ.
 
 **Test.** `TestAResendOfARemovedMethodIsKnownUntilItsKeyGoes` fails without the fix, for a key and for a sequence. The tester's case now gets the first answer.
+
+**Attack.** Another independent tester found nothing on real processes. A resend with a removed argument got its first answer across four upgrades and in the minute of grace, and so did a sequence's call after 29 days. New calls in the old shape never ran.

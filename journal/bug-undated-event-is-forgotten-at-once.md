@@ -40,7 +40,10 @@ Both rules had the same balance at each step, since money that is not charged tw
 - Declining the copy made 47 of 200,000 histories worse. In one, the earlier rules charged an undated event's copy again, and remembering it raised `undated`. That stopped another event's copy, dated by a clock 300 s fast, which this attempt charged.
 - Remembering the copy without asking whether the account could pay made 59 of 60,000 worse. On an empty account it pushed out an event that the earlier rules kept, and a stored event was then refused, or another's copy charged.
 
-**Cost.** Up to 16 more entries in an account whose events come out of order, and about 400 fuel for the longest event. Such a copy gets 5012 for each service and not for the whole request, or 4012 on an empty account, as before.
-An event that reuses the session and number of one in `unordered` may be taken for its copy, as with `events`.
+**Cost.** Up to 16 more entries in an account whose events come out of order, and about 400 fuel for the longest event. Such a copy [gets 5012](bug-refused-event-gets-2001.md), or 4012 on an empty account, as before.
+An event that reuses the session and number of one in `unordered` may be taken for its copy, as with `events`. RFC 6733 forbids that reuse. An entry stays until 16 more come out of order, however long that takes.
 
 **Test.** `TestAnUndatedEventOutlastsEarlierOnesFromAVeryFastClock`, `TestATrueDateOutlastsUndatedEventsAfterAFastClock` and `TestACopyOfAnUnorderedEventSpendsNoBundleAndIsRemembered` fail without the fix. `TestACopyOfAnUnorderedEventIsDeclinedOnAnEmptyAccount` guards against the second attempt.
+
+**Attack.** An independent tester ran both cases on real processes, with both releases' gateways, across upgrades and from the rules of 1.1.0. The earlier rules charged all five copies again, and these charged none.
+New events were charged, and the feed's sums equalled the balances. But such a copy [got 2001](bug-refused-event-gets-2001.md), which is now fixed.

@@ -1160,6 +1160,8 @@ We also made CI run only six packages at a time. The reviewer found that an easi
 
 The exporter's error at `other_history` must now [tell what consumers have to do](bug-slow-clock-lowers-kafka-order.md). Nothing else in it changed.
 
+**Review:** as strict, says an independent reviewer.
+
 ## Lanterna's model: unordered events and remainders
 
 An independent tester changed `examples/lanterna/model` from RULES.md alone, without reading the tariff. No test's limits, workload or seed changed.
@@ -1182,3 +1184,8 @@ The signal comes when it did. Its ending a replica is now allowed only if that h
 **`level`** compares the last tenth of a run of upgrades with the second. With `-upgrades 30` the second came while [the log's cache was still filling](promise-check.md).
 The first stretch of a short run is now longer, so that the second ends with upgrade 60, as it does in a run of 300. The bounds are the same, and so is the number of upgrades between the two. Runs of 300 or more are unchanged.
 Seed 9302, which had failed, then passed with 84 upgrades: memory went from 701 to 734 MiB, while 36 MiB of modules were added.
+
+## `salvaged/kafka.txtar` takes no snapshot
+
+It needs a write that is in the survivor's log, and in no snapshot. On starved cores under the race detector, the replica's periodic snapshot came first, and the exporter rightly said that the file began too late.
+The replica now takes none. Every check is the same.

@@ -166,6 +166,11 @@ func answerOf(r *credit.Request, ran *client.Answer, reply *tariff.Credit) *cred
 	if ran.Outcome != client.OK && answer.Result != credit.LimitReached {
 		return answer
 	}
+	if r.Kind == credit.Event && len(reply.Grants) > 0 && reply.Grants[0].Refusal != "" { // an event is served whole or not at all
+		answer.Reason = reply.Grants[0].Refusal
+		answer.Result = resultOf(answer.Reason)
+		return answer
+	}
 	for i := range r.Services {
 		s := &r.Services[i]
 		grant := credit.Grant{Label: s.Label, Result: answer.Result}

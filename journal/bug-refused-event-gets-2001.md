@@ -1,0 +1,11 @@
+# An event that paid nothing got 2001
+
+**How it showed.** An independent tester attacked [the fix for events out of order](bug-undated-event-is-forgotten-at-once.md#events-out-of-order) on real processes. A late copy got 2001, which means charged, with 5012 only in its groups, and no reason.
+
+**Cause.** That fix has the rules answer `ok` and refuse each grant. The gateway took the request's result from the outcome.
+
+**Fix.** An event with a refused grant gets that refusal's result and reason, like any other late copy.
+
+**Cost.** None.
+
+**Test.** `TestAnEventThatPaidNothingIsNoSuccess` fails without the fix.
