@@ -9,3 +9,5 @@
 **Cost.** None. Indexes alone still decide if the new history's clocks are behind the last line's time, or if the file ends in 4 KiB of skipped calls, which have no time.
 
 **Test.** The script `batch-restored`, which failed without the fix.
+
+**Attack.** Another independent tester read the change and found nothing. A file of 60,000 calls across an override was exact on real processes. That tester ran no restore.

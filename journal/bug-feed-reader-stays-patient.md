@@ -9,3 +9,5 @@
 **Cost.** A slow link whose parts differ much in size is dialled again more often.
 
 **Test.** `TestAReaderIsPatientOnlyWithASlowLink`, which waited 13 s without the fix.
+
+**Attack.** Another independent tester read the change, ran the client's tests under the race detector, and found nothing. It was not attacked on real processes.

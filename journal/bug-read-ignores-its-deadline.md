@@ -9,3 +9,5 @@
 **Cost.** Such a read keeps a receipt until its deadline, like any command with an id.
 
 **Test.** `TestAReadKeepsToItsDeadline`, which failed without the fix.
+
+**Attack.** Another independent tester read the change, and found no bug. But such a read can now be refused as a write can, with `deadline_too_far` or `receipts_full`.

@@ -10,3 +10,6 @@ A call that was cut off, or whose outcome is unknown, still keeps its bytes, sin
 **Cost.** None.
 
 **Test.** `TestACallIsEncodedAgainUnlessItMayHaveRun`, which failed without the fix.
+
+**Attack.** Another independent tester found no double run and no race by reading. On real processes, 400 workers under the race detector got 30,562 right answers across three overrides.
+The rules were the same in each history, so only the test covers a changed encoding.

@@ -1179,6 +1179,7 @@ Four are gaps: an entry that leaves `unordered` raises `undated`, a stray report
 **`exit`** required status 0 after every SIGTERM. The episode `restarts` may send one within milliseconds of a start, and the signal then ends the process itself.
 The program cannot prevent that: on a busy machine the runtime and the packages took 21 ms to reach `main`, which installs the handler before it runs any command.
 The signal comes when it did. Its ending a replica is now allowed only if that had no socket just before, and logged nothing after. A replica opens its ports before it touches its data.
+Seed 12016 then ran `diameter` and `restarts` twice. Beside other work on three cores it failed `upgrade` at its limit of 180 s, which we put down to starvation but did not trace. Alone it passed. Neither failed `exit`.
 `TestOnlyAReplicaWithNoSocketMayDieOfSIGTERM` shows that the check still fails for a process with a socket, for another status, and for one that had begun to stop.
 
 **`level`** compares the last tenth of a run of upgrades with the second. With `-upgrades 30` the second came while [the log's cache was still filling](promise-check.md).
