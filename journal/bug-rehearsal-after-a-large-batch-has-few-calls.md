@@ -10,3 +10,6 @@ Only a batch that alone replaces over 8 MiB, the size of that memory, still empt
 **Test.** `TestALargeBatchLeavesARehearsalThousandsOfCalls` fails without the fix. `TestLargeBatchesNeitherEmptyTheMemoryNorSwellIt` fails if large pages are not counted by their bytes.
 
 **Cost.** The top rates now pay for the copy too, which was [1 to 2% of executing a small batch](rehearsal.md). They were not measured again. Batches of megabytes can make the memory take some tens of MiB.
+
+**Attack.** An independent tester ran 37 rehearsals on real processes, with records of up to 60 KB, pauses and kills, under rules that fail on any wrong past state. All passed, on 890 to 20,000 calls. Without the fix, five of six had none.
+With 60 KB records a replica took 851 to 885 MiB, against 671 to 805, in one run each. No batch of over 8 MiB was tried.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestSalvageNamesASurvivorThatHasHaltedWithAnotherHistory` fails without the fix.
+
+**Attack.** Another independent tester reran the case and its control on real processes, and found nothing.

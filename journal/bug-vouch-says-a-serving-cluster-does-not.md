@@ -9,3 +9,5 @@
 **Cost.** One more round of statuses if the list has changed.
 
 **Test.** `TestAnOverrideWaitsOnlyForThePresentVoters` fails without the fix.
+
+**Attack.** Another independent tester reran the case and its control on real processes, and found nothing.

@@ -1174,6 +1174,8 @@ The history of `TestCreditControlAgreesWithTheModel` missed 8 of the first 17 fa
 Its first five versions caught 42 of 47 faults. One of the others drops the condition that `missing` is not 0, which by reading changes nothing: such a closed session has no reservations left.
 Four are gaps: an entry that leaves `unordered` raises `undated`, a stray report moves its remainder last, a remainder has one octet too many, and a `spare` of 999 counts as overstated.
 
+**Review:** an independent reviewer found that the model matches RULES.md, and that the test is stricter than before.
+
 ## Two checks of the audit
 
 **`exit`** required status 0 after every SIGTERM. The episode `restarts` may send one within milliseconds of a start, and the signal then ends the process itself.
@@ -1186,7 +1188,11 @@ Seed 12016 then ran `diameter` and `restarts` twice. Beside other work on three 
 The first stretch of a short run is now longer, so that the second ends with upgrade 60, as it does in a run of 300. The bounds are the same, and so is the number of upgrades between the two. Runs of 300 or more are unchanged.
 Seed 9302, which had failed, then passed with 84 upgrades: memory went from 701 to 734 MiB, while 36 MiB of modules were added.
 
+**Review:** both old checks were wrong, says an independent reviewer, and `exit` is as strict as a program can meet. Runs of 120 to 299 upgrades were already sound, and now have a later baseline, and so slightly more slack.
+
 ## `salvaged/kafka.txtar` takes no snapshot
 
 It needs a write that is in the survivor's log, and in no snapshot. On starved cores under the race detector, the replica's periodic snapshot came first, and the exporter rightly said that the file began too late.
 The replica now takes none. Every check is the same.
+
+**Review:** it was wrong, and is as strict, says an independent reviewer.

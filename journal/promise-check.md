@@ -1,8 +1,26 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-at-696eb87), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
+
+## Part of the audit at 72b2475
+
+This commit has the fixes for promises 47 and 63 below. Five small fixes came later, for `salvage`, `vouch`, `verify`, the archiver and the gateway. A maintainer began the whole audit at its usual load, in eight lanes of three cores.
+The cores were saturated, with over 200 threads waiting, so it was stopped after a quarter of an hour. By then 29 of 141 episodes had ended in a checked history, with 3,858,647 commands. No history had a lost write or a wrong answer.
+
+| Seed | Episodes | Commands | Result |
+|--:|---|--:|---|
+| 14000 | stopwatch | 198,090 | Passed |
+| 14001, 14003, 14004 | skew, bucket, archive | | Stopped, with no violation until then, and no history checked |
+| 14002 | canopy | | **Failed** `door` four times, and was stopped |
+| 14005 | bitflip, siege, hostile, unsweep, twins, stuck, grants | 1,005,793 | Passed |
+| 14006 | snatch, thirds, flap, spy, duel, strangers | 915,303 | **Failed** `door` in snatch. Its history passed |
+| 14007 | margin, tumult, dawdle, queue, cramped, relay, bloat | 936,302 | Passed |
+| 14008 | perjury, unwind, sweep, downgrade, survivors, orphans, deluded, quorum | 803,159 | Passed |
+
+`door` gives a replica 45 s to answer. In 14006 a voter gave up its copy from a paused source, replayed 281,000 commands on starved cores, and had just reached the end at the limit.
+In 14002 two observers were late. Starvation is the likely cause there too, but that was not traced. Neither run was repeated.
 
 ## The check at 696eb87
 
