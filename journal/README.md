@@ -342,6 +342,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A vouched voter's old witness let two commands share one index of one history](bug-old-witness-in-a-new-history.md)
 - [One caller could have everybody's writes refused, and held the long quota for thirty days after it was revoked](bug-one-caller-fills-the-receipts.md)
 - [In a migration, one call of hostile rules can hold every replica for seconds](bug-one-call-converts-for-seconds.md)
+- [After one answered ping, the archiver could wait with no state for its snapshots](bug-one-ping-leaves-the-keeper-waiting.md)
 - [With a site of three lost, one reboot stops the cluster, although four sound voters are connected](bug-one-reboot-stops-a-majority.md)
 - [One voter's word revoked a name for good at a replica that did not serve](bug-one-voters-word-revokes-for-good.md)
 - [Open HTTP calls alone could fill the budget, and have connections closed](bug-open-calls-fill-the-budget.md)
@@ -422,6 +423,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A founder gave up an era that another voter held, and the cluster did not recover from a later power cut](bug-given-up-era-stops-the-cluster-after-a-power-cut.md)
 - [`verify` reported flaws in a sound archive whose archiver was running](bug-verify-fails-on-a-live-archive.md)
 - [After a `resolve`, `verify` stopped, and listed nothing that could be restored](bug-verify-gives-up-after-a-resolve.md)
+- [`verify` left out a range that could be restored](bug-verify-omits-a-restorable-range.md)
 - [A caller's requests for vitals took memory far beyond the budget](bug-vitals-escape-the-budget.md)
 - [Losing most volumes during `bootstrap` cost the cluster its credentials](bug-volumes-lost-during-bootstrap.md)
 - [A vote that waited for a lease elected the candidate's next boot, and an answered command was lost](bug-vote-for-an-earlier-boot.md)

@@ -9,10 +9,11 @@ It did the same after a damaged segment. The tests had traffic, and frequent sna
 
 **Test.** `TestAQuietArchiveGetsPastResultsThatDiffer` fails without the fix. On real processes both commands could then be exported within seconds.
 
-**Cost.** A ping, and one more snapshot at one replica, at most once in each `--snapshot-every`. After a second flaw within that time, or if that backup fails, it waits as before.
+**Cost.** A ping, or a few if segments are written again, and one more snapshot at one replica, at most once in each `--snapshot-every`. After a second flaw within that time, or if that backup fails, it waits as before.
 
 **Attack.** An independent tester repeated the case with credentials that have only `--read archive,status`: with one archiver, with two, with one that was restarted, and with one that was told to stop at the flaw.
 Both commands could be exported each time. Each archiver took one backup, and the log then stood still. With a read-only store, a stop ended after its ten seconds.
 But while the store took no segment, the archiver pinged about once a second, which is more than the cost above. That ended when the store returned.
-It now stops once one ping is answered (`TestAnArchiverWhoseStoreIsDownStopsPinging`, which fails without that).
+After an answered ping, it now sends another only once the saved log has changed (`TestAnArchiverWhoseStoreIsDownStopsPinging`, which fails without that).
+At first it sent no other at all, which [could leave it waiting](bug-one-ping-leaves-the-keeper-waiting.md).
 In one run on a crowded machine the archiver ended, or stood still, after a pause, and logged nothing. The cause was not found, and 16 repeats did not show it.
