@@ -59,7 +59,9 @@ func TestTheKeeperPingsAgainIfItsPingEndsUpInARewrittenSegment(t *testing.T) {
 	before := l.Replicas[0].Node.Status().Index
 	parts.Go(func() { a.sources.watch(ctx) })
 	parts.Go(func() { (&keeper{archiver: a}).run(ctx) })
-	servertest.Eventually(t, "the keeper has pinged", func() bool { return l.Replicas[0].Node.Status().Index > before })
+	servertest.Eventually(t, "the keeper has met the flaw, and pinged", func() bool {
+		return a.report().Trouble != "" && l.Replicas[0].Node.Status().Index > before
+	})
 
 	s.tailAt = s.tailAt.Add(-staleAfter)
 	parts.Go(func() { s.run(ctx, ctx) })
