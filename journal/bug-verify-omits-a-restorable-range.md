@@ -7,7 +7,7 @@
 
 **Cause.** The replay stopped for the next snapshot by its index alone. So it used that snapshot up before the flaw, and had none to go on from after it.
 
-**Fix.** It stops for a snapshot only once it has come to the segment from which that starts.
+**Fix.** It stops for a snapshot only once it has come to the segment from which that starts, or has passed its index.
 
 **Test.** `TestVerifyGoesOnFromASnapshotBeyondAFlawThatTakesNoIndex` fails without the fix. On real processes the first case now lists both ranges.
 
@@ -15,4 +15,5 @@
 
 **Attack.** Another tester compared the old `verify`, the new one and an export on that archive: mended, and with seven kinds of damaged or missing segments or snapshots. The new one always listed as much as the export reached.
 If the snapshot's own first segment is damaged too, it is listed as a range of one index, which the range before it already holds.
-A snapshot that was renamed by hand to a later segment is no flaw to either, although a restore from it fails. Since the fix, the replay also passes it by, and then compares no later snapshot. Each is loaded, and listed as a range of one index.
+A snapshot that was renamed by hand to a later segment is no flaw to either, although a restore from it fails. The first form of the fix passed it by, and then compared no later snapshot.
+The tester's remedy is the second condition, which `TestVerifyComparesTheSnapshotsAfterOneThatNamesALaterSegment` needs. It left the other eight cases as they were, and nobody else has attacked it.

@@ -6,7 +6,7 @@
 
 ## Part of the audit at 72b2475
 
-This commit has the fixes for promises 47 and 63 below. Five small fixes came later, for `salvage`, `vouch`, `verify`, the archiver and the gateway. A maintainer began the whole audit at its usual load, in eight lanes of three cores.
+This commit has the fixes for promises 47 and 63 below. Small fixes came later, for `salvage`, `vouch`, `verify`, the archiver and the gateway. A maintainer began the whole audit at its usual load, in eight lanes of three cores.
 The cores were saturated, with over 200 threads waiting, so it was stopped after a quarter of an hour. By then 29 of 141 episodes had ended in a checked history, with 3,858,647 commands. No history had a lost write or a wrong answer.
 
 | Seed | Episodes | Commands | Result |

@@ -68,3 +68,28 @@ func TestTheKeeperPingsAgainIfItsPingEndsUpInARewrittenSegment(t *testing.T) {
 	servertest.Eventually(t, "the keeper has a state again", a.isBased)
 	wantSound(t, l.dir, before+1)
 }
+
+func TestVerifyComparesTheSnapshotsAfterOneThatNamesALaterSegment(t *testing.T) {
+	t.Parallel()
+	l, ctx := newLedger(t, "a"), t.Context()
+	a := &archiver{Config: l.configFor(t, folder(t, l.dir), 1000000*time.Hour, time.Hour)}
+	for range 2 {
+		_, last := l.archived(t, 2)
+		a.archive = open(t, l.dir)
+		k := &keeper{archiver: a}
+		must(t, k.advance(ctx, a.archive, last))
+		must(t, k.save(ctx, a.archive, last))
+		k.drop()
+	}
+	l.archived(t, 2)
+	before := verify(t, l.dir)
+	snapshots, _, err := a.archive.snapshots(ctx)
+	must(t, err)
+	right := snapshots[len(snapshots)-2]
+	wrong := right
+	wrong.Segment = snapshots[len(snapshots)-1].Segment
+	must(t, os.Rename(filepath.Join(l.dir, right.Name()), filepath.Join(l.dir, wrong.Name())))
+	if v := verify(t, l.dir); before.Compared < 2 || v.Compared < before.Compared-1 || len(v.Stretches) != 1 {
+		t.Errorf("verify found %+v, and before the renaming %+v", v, before)
+	}
+}
