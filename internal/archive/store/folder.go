@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,10 +56,11 @@ func (f folder) Upload(ctx context.Context, name string, content io.Reader) erro
 func (f folder) write(ctx context.Context, name string, content io.Reader, publish func(draft, path string) error) error {
 	path := f.path(name)
 	// Only an object at the top begins a store, so one that has been moved or unmounted is not begun again in its place.
-	if _, err := os.Stat(string(f)); err != nil && strings.Contains(name, "/") {
-		return err
+	within := string(f)
+	if !strings.Contains(name, "/") {
+		within = ""
 	}
-	if err := errors.Join(makeFolders(f.path(drafts)), makeFolders(filepath.Dir(path))); err != nil {
+	if err := cmp.Or(makeFolders(f.path(drafts), within), makeFolders(filepath.Dir(path), within)); err != nil {
 		return err
 	}
 	draft, err := os.CreateTemp(f.path(drafts), "")
@@ -84,9 +86,9 @@ func (f folder) write(ctx context.Context, name string, content io.Reader, publi
 func (f folder) Move(_ context.Context, from, to string) error {
 	dir := filepath.Dir(f.path(to))
 	if _, err := os.Stat(f.path(from)); err != nil {
-		return err // before any folder is made, since the store may have vanished
+		return err // before any folder is made on an empty mount point
 	}
-	if err := makeFolders(dir); err != nil {
+	if err := makeFolders(dir, string(f)); err != nil {
 		return err
 	}
 	if err := os.Rename(f.path(from), f.path(to)); err != nil {
@@ -95,12 +97,12 @@ func (f folder) Move(_ context.Context, from, to string) error {
 	return syncFolder(dir)
 }
 
-// makeFolders is a durable os.MkdirAll.
-func makeFolders(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+// makeFolders is a durable os.MkdirAll, which never makes the folder within.
+func makeFolders(path, within string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == within {
 		return err
 	}
-	if err := makeFolders(filepath.Dir(path)); err != nil {
+	if err := makeFolders(filepath.Dir(path), within); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {

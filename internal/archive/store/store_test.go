@@ -86,6 +86,26 @@ func conforms(t *testing.T, s Store) {
 	}
 }
 
+// The folder goes at any moment of a write or a move, and can be put back only if nothing has taken its place.
+func TestAFolderThatGoesDuringAWriteIsNotMadeAgain(t *testing.T) {
+	dir, away := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "away")
+	s, err := Open(dir)
+	must(t, err)
+	must(t, s.Create(t.Context(), "top", nil))
+	for i := range 200 {
+		var writer sync.WaitGroup
+		writer.Go(func() { // either may fail
+			s.Upload(t.Context(), fmt.Sprint("new/", i), bytes.NewReader(nil))
+			s.Move(t.Context(), fmt.Sprint("new/", i), fmt.Sprint("moved/", i, "/a/b"))
+		})
+		os.RemoveAll(filepath.Join(dir, drafts))
+		time.Sleep(time.Duration(i%50) * 10 * time.Microsecond)
+		must(t, os.Rename(dir, away))
+		writer.Wait()
+		must(t, os.Rename(away, dir))
+	}
+}
+
 func TestFolder(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "new", "archive")
 	s, err := Open(dir)
