@@ -12,7 +12,7 @@ And connections that share a name and a host share a limit. One that held all of
 That promises progress, and not an equal rate. Larger commands still compete for a full intake. So do the connections of one name and host, once they outnumber its limit.
 Advice to move that passes from voter to voter is unchanged. It delays a client, and refuses it nothing.
 
-**Test.** `TestEveryConnectionIsServedByAReplicaThatOthersKeepFull` puts 19 MiB of commands before each one of a client, on a real replica. Before the fix it was refused every time, by HTTP/1, HTTP/2, a stream and as an operator.
+**Test.** `TestEveryConnectionIsServedByAReplicaThatOthersKeepFull` put 19 MiB of commands before each one of a client, on a real replica. Before the fix it was refused every time, by HTTP/1, HTTP/2, a stream and as an operator. It is now [three tests](changed-tests.md#a-replica-that-others-keep-full).
 `TestAConnectionIsNotKeptOutByAnotherOfItsCaller` failed before it too.
 
 **Cost.** An intake may hold twice as much, and a caller with many connections up to twice its limit. Each command costs one more atomic operation, which was not measured. An overloaded replica now answers a searching client's ping.

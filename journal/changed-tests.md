@@ -1196,3 +1196,14 @@ It needs a write that is in the survivor's log, and in no snapshot. On starved c
 The replica now takes none. Every check is the same.
 
 **Review:** it was wrong, and is as strict, says an independent reviewer.
+
+## A replica that others keep full
+
+`TestEveryConnectionIsServedByAReplicaThatOthersKeepFull` needed a real replica to run 19 MiB of commands within a call's ten seconds, nine times. Under the race detector that takes 0.6 s on free cores.
+Beside all other packages it took over ten seconds in two runs, and the server rightly answered `timeout`. The next call on that connection was then rightly refused, since its one place was taken. So the test measured the machine.
+
+Three tests now share its claims, and none gives 19 MiB a limit in real time:
+
+- The test of that name makes the same requests, and wants the same answers, from a real replica that refuses every command but a connection's first.
+- `TestAFullReplicaTakesOnlyFirstCommands` shows that a real replica with the same 19 MiB waiting does just that.
+- `TestAFullReplicaAnswersAFirstCommand` shows in the simulator that the command behind them is answered within ten seconds, nine times.

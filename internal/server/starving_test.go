@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"log/slog"
 	"net"
 	"testing"
@@ -9,32 +10,45 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/server/servertest"
 )
 
-// swamped is a replica at which other clients' large commands always arrive first, and take all the room.
+// swamped is a replica that other clients keep full, so that only its reserve has room.
 type swamped struct{ *node.Node }
 
-func (s swamped) Submit(command []byte, done func(machine.Receipt, error)) {
-	s.afterOthers(func() { s.Node.Submit(command, done) })
+func (swamped) Submit(_ []byte, done func(machine.Receipt, error)) {
+	done(machine.Receipt{}, &replica.Unserved{Code: protocol.Overloaded, Message: "others have taken all the room"})
 }
 
-func (s swamped) SubmitFirst(command []byte, done func(machine.Receipt, error)) {
-	s.afterOthers(func() { s.Node.SubmitFirst(command, done) })
-}
-
-// afterOthers works on the replica's loop, so that none of the others is answered meanwhile.
-func (s swamped) afterOthers(submit func()) {
+// A real replica behaves like swamped. The simulator shows that it answers in time, in TestAFullReplicaAnswersAFirstCommand.
+func TestAFullReplicaTakesOnlyFirstCommands(t *testing.T) {
+	t.Parallel()
+	n := servertest.Start(t, false, "a").Replicas[0].Node
+	ping := (&machine.Command{Kind: machine.Ping}).Append(nil)
 	large := (&machine.Command{Kind: machine.Call, Method: "add", Args: make([]byte, 64<<10)}).Append(nil)
-	s.Node.Submit((&machine.Command{Kind: machine.Ping}).Append(nil), func(machine.Receipt, error) {
+	ordinary, first := make(chan error, 1), make(chan error, 1)
+	n.Submit(ping, func(machine.Receipt, error) { // on the replica's loop, so that nothing is answered meanwhile
 		for range 300 {
-			s.Node.Submit(large, func(machine.Receipt, error) {})
+			n.Submit(large, func(machine.Receipt, error) {})
 		}
-		submit()
+		n.Submit(ping, func(_ machine.Receipt, err error) { ordinary <- err })
+		n.SubmitFirst(ping, func(_ machine.Receipt, err error) { first <- err })
 	})
+	refused := func(err error) bool {
+		var why *replica.Unserved
+		return errors.As(err, &why) && !why.Unknown // which it is once the command has gone to the leader
+	}
+	if err := <-ordinary; !refused(err) {
+		t.Errorf("an ordinary command got %v", err)
+	}
+	if err := <-first; refused(err) {
+		t.Errorf("a first command got %v", err)
+	}
 }
 
 func TestEveryConnectionIsServedByAReplicaThatOthersKeepFull(t *testing.T) {
