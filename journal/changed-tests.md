@@ -1207,3 +1207,8 @@ Three tests now share its claims, and none gives 19 MiB a limit in real time:
 - The test of that name makes the same requests, and wants the same answers, from a real replica that refuses every command but a connection's first.
 - `TestAFullReplicaTakesOnlyFirstCommands` shows that a real replica with the same 19 MiB waiting does just that.
 - `TestAFullReplicaAnswersAFirstCommand` shows in the simulator that the command behind them is answered within ten seconds, nine times.
+
+## Scripts wait for their ports without spinning
+
+There are 70 sets of ports, and on 32 cores more scripts than that start at once. The rest tried again with no pause, and took the cores from those that ran.
+They now pause for 50 ms between tries. No script, limit or check has changed, and as many run at once as before.

@@ -135,3 +135,8 @@ These are all six runs. None had a violation or an unanswered command, and each 
 
 `demo.json` shows no cost, but it sends only 5,000 commands a second. The file's median rate is 7% lower: pair by pair, it is 12% lower, 4% higher and 20% lower. The ranges overlap, so three pairs do not settle that cost.
 The largest replica's memory is about the same, and the other two take 25 to 40 MB more in every pair. We did not split either by cause, or try large replies or many files at once, which can fill the 64 MiB for answers.
+
+## All the fixes up to a9152b7
+
+We compared 1ae3293 with a9152b7 once more, in alternating runs on one machine. Only this summary of the runs was kept.
+p50 was 4 to 6% higher, and p99 8 to 9%. The worst five seconds were 1.4 to 1.7 times as slow, and an upgrade took 0.6 s longer.

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
@@ -120,8 +121,9 @@ const scriptPorts = 10
 
 // claimPorts finds a hundred ports below those that systems hand out by
 // themselves. Listening on the last keeps other scripts away from the rest.
+// More scripts may wait than there are hundreds, so it pauses to leave the cores to those that run.
 func claimPorts() (first int, claim net.Listener) {
-	for {
+	for ; ; time.Sleep(50 * time.Millisecond) {
 		first = 10_000 + 100*rand.IntN(70)
 		claim, err := net.Listen("tcp", address(first+99))
 		if err != nil {
