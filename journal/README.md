@@ -214,6 +214,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [`call --key ''` ran with no key](bug-empty-key-is-no-key.md)
 - [An empty `Idempotency-Key` counted as none](bug-empty-header-is-no-key.md)
 - [With a slow clock, a new history's writes may look like repeats in Kafka](bug-slow-clock-lowers-kafka-order.md)
+- [After a restart with a slow clock, a keyed call ran twice](bug-slow-clock-runs-a-key-twice.md)
 - [A write of over 900,000 bytes reached Kafka shortened](bug-kafka-shortens-a-large-write.md)
 - [The last writes of a salvaged file reached no reader](bug-salvaged-tail-reaches-no-reader.md)
 - [A second `vouch` passed over an observer of the first history](bug-second-vouch-passes-over-an-observer.md)

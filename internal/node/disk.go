@@ -112,6 +112,19 @@ func (d *disk) closeWitness() {
 	}
 }
 
+func (d *disk) NoteTime(t int64) {
+	if d.witness != nil {
+		d.witness.NoteTime(t)
+	}
+}
+
+func (d *disk) NotedTime() int64 {
+	if d.witness == nil {
+		return 0
+	}
+	return d.witness.NotedTime()
+}
+
 func (d *disk) writeFile(path string, data []byte) error {
 	return d.Await(func() error { return cluster.WriteFile(path, data, 0o600) })
 }

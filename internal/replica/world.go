@@ -37,6 +37,11 @@ type Disk interface {
 	Level() int
 	RaiseLevel(level int) error
 
+	// NoteTime leaves the cluster's time in the machine's memory, and does not block.
+	// NotedTime returns that plus the time that has elapsed since, or 0 if the machine has not stayed up.
+	NoteTime(t int64)
+	NotedTime() int64
+
 	// KeepDroppedEnd durably replaces what DroppedEnd will return at the next start.
 	KeepDroppedEnd(DroppedEnd) error
 	DroppedEnd() DroppedEnd

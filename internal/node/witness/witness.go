@@ -4,6 +4,8 @@
 // it. So a restarted replica can show that its disk is not an old copy: see rules 10 and 11 in
 // package consensus. It is always safe to have no witness, or to delete that of a replica that
 // is down. It is not safe to go on running beside one that can no longer be written.
+//
+// The same file carries the cluster's time across a restart of the process.
 package witness
 
 import (

@@ -20,6 +20,9 @@ const (
 	mostDrag = int64(consensus.TickInterval / 8)
 	// farOff is more than any delay in reporting the time can explain.
 	farOff = 5 * time.Second
+	// mostDoubt is how far behind a time may be that no voter has reckoned. It jumps by as much
+	// once more clocks are heard, which cuts short the life of every receipt.
+	mostDoubt = time.Minute
 )
 
 // Clock is the cluster's time, which any goroutine may read.
@@ -34,11 +37,19 @@ type Clock struct {
 	agreed atomic.Int64 // the time at which Elapsed was 0; 0 until a majority is heard
 	floor  atomic.Int64 // the last logged time
 
-	proven bounds // on the true time at which Elapsed was 0. Only the loop may use it
+	// Only the loop may use these.
+	proven    bounds // on the true time at which Elapsed was 0
+	inherited int64  // that time by an earlier boot's reckoning, or 0
 }
 
-// NewClock returns a clock that knows no time yet.
-func NewClock(host loop.Host) *Clock { return &Clock{host: host} }
+// NewClock takes the time by the reckoning of an earlier boot, if the machine has stayed up since, or else 0.
+// None is agreed until a majority has been heard.
+func NewClock(host loop.Host, inherited int64) *Clock {
+	if inherited != 0 {
+		inherited -= int64(host.Elapsed())
+	}
+	return &Clock{host: host, inherited: inherited}
+}
 
 // Follow sets an observer's clock by its parent's.
 func (c *Clock) Follow(t int64) { c.agreed.Store(t - int64(c.host.Elapsed())) }
@@ -69,6 +80,14 @@ func (c *Clock) prove(heard bounds, elapsed time.Duration) {
 func (c *Clock) AgreedAt(elapsed time.Duration) int64 {
 	if agreed := c.agreed.Load(); agreed != 0 {
 		return agreed + int64(elapsed)
+	}
+	return 0
+}
+
+// ReckonedAt is like AgreedAt, but until then it goes on from an earlier boot's reckoning.
+func (c *Clock) ReckonedAt(elapsed time.Duration) int64 {
+	if start := cmp.Or(c.agreed.Load(), c.inherited); start != 0 {
+		return start + int64(elapsed)
 	}
 	return 0
 }
@@ -109,10 +128,16 @@ func (c *Clock) Set(roster *members.Roster) {
 			reckonings = append(reckonings, p.Report.Time+age)
 		}
 	}
-	if len(walls) >= roster.Majority() {
-		c.prove(boundsOf(walls, roster.Majority()), now)
+	if len(walls) < roster.Majority() {
+		return
 	}
-	known := max(fallIn(c.AgreedAt(now), reckonings), c.floor.Load())
+	heard := boundsOf(walls, roster.Majority())
+	c.prove(heard, now)
+	known := fallIn(c.ReckonedAt(now), reckonings)
+	// With no reckoning, only the clocks can tell how long ago the last time was logged.
+	if floor := c.floor.Load(); known != 0 || heard.latest <= floor+int64(mostDoubt) {
+		known = max(known, floor)
+	}
 	if t, ok := correct(known, walls, roster.Majority()); ok {
 		c.agreed.Store(t - int64(now))
 	}
@@ -141,7 +166,7 @@ func correct(known int64, walls []int64, majority int) (t int64, ok bool) {
 		return 0, false
 	}
 	heard := boundsOf(walls, majority)
-	if known == 0 && uint64(heard.latest-heard.earliest) > uint64(time.Minute) { // unsigned, since the gap may pass 292 years
+	if known == 0 && uint64(heard.latest-heard.earliest) > uint64(mostDoubt) { // unsigned, since the gap may pass 292 years
 		return 0, false // there is no telling which is right
 	}
 	// Elapsed time may itself run fast, so any clock that is just behind holds it back.

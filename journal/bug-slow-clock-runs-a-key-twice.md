@@ -1,0 +1,31 @@
+# After a restart with a slow clock, a keyed call ran twice
+
+**How it showed.** Every voter stopped, and later a bare majority returned, one with a slow clock. They took a payment with a key. Once the rest returned, a resend was paid again, well within the key's lifetime.
+
+**Who found it.** An independent tester, on real processes.
+
+**Cause.** No voter had a reckoning of [the time](the-loop.md#time) left, and the clocks only showed that it lay between the slow one and the others. The last logged time passed for a reckoning, however old it was, so the cluster went on from there.
+With more clocks heard, the time jumped by the length of the outage, and past the end of the receipt.
+
+**Fix.** It has two parts.
+
+1. A voter notes its reckoning in its witness's file, against the machine's monotonic timer. Its next process reports that and goes on from it, as if it had only been cut off. It logs no time until a majority of the clocks has bounded it.
+2. With no reckoning anywhere, the last logged time counts only if a majority of the clocks say that it is at most a minute old. Otherwise the clocks must agree within a minute, as at the first start.
+
+The first alone leaves the bug after `vouch`. The second alone would stop a bare majority with one wrong clock after a mere restart of processes.
+Going by the later clocks is no cure: one slow clock among four looks just like three fast ones, and a time that is ahead is so for good.
+
+**Test.** `slow-clock-after-a-restart.txt` and `slow-clock-after-a-power-cut.txt` both failed without the fix. `TestTheNotedTimeRunsOnUntilTheMachineRestarts` covers the file.
+We also ran seven real processes, with one clock half an hour slow, an outage of 150 s, and a key of 60 s. Before the fix the payment ran twice, after a restart and after `vouch`.
+With it, the four served at the right time after the restart. After `vouch` they refused until the rest returned. Each time the payment ran once.
+
+## Cost
+
+**The cluster can stop where it used to serve at a wrong time.** That needs every voter present to have lost its witness, some others to be missing, and enough wrong clocks, fast or slow: one among four after `vouch`, or three among six without an excused voter.
+It serves again once the clocks are set right, or the others return. This is open (`clocks-disagree-after-a-power-cut.txt`), and the lesser evil.
+Those voters cannot know the time, so to serve they would have to keep receipts by some other measure than logged time. That changes the replicated state, and we did not build it.
+
+Where they do serve, the time may still lag by a minute, and then jump. A resend before `kept_until` is safe, and at level 3 the receipt's extra minute makes up the lifetime.
+A voter of release 1.1.0 has neither part, and the others take its reckoning.
+
+A voter writes 16 bytes to `/dev/shm` every 50 ms. They lie past what earlier releases read, so no format level is needed. Speed was not measured.
