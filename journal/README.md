@@ -171,6 +171,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [After an override had lost a raise of the level, every status hid that](bug-lost-raise-cannot-be-repeated.md)
 - [Moving the only voter stopped the archive, with no alarm](bug-move-of-the-only-voter-strands-the-archiver.md)
 - [An index with a leading zero was read as octal](bug-padded-index-is-read-as-octal.md)
+- [`ccr --want 010` charged for eight](bug-ccr-reads-a-padded-amount-as-octal.md)
 - [A halted observer served revoked operators, monitors and observers](bug-halted-observer-serves-revoked-names.md)
 - [A replica that reached nobody answered revoked archivers and observers](bug-revoked-archivers-and-observers-are-answered.md)
 - [An observer that had been paused gave a revoked caller the feed for another ten seconds](bug-paused-observer-renews-its-lease.md)

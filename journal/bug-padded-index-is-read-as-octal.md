@@ -10,4 +10,4 @@
 
 **Cost.** `0x10` and `1_000` are no longer taken.
 
-**Attack.** Another independent tester tried integers on the real command line, and found nothing. By reading, `ccr`, `gy` and `drill` still read octal.
+**Attack.** Another independent tester tried integers on the real command line, and found nothing. By reading, `ccr`, `gy` and `drill` still read octal, which was [mended later](bug-ccr-reads-a-padded-amount-as-octal.md).

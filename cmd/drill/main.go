@@ -17,6 +17,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/decimal"
 	"example.com/rulebook/internal/proof/drill"
 	"example.com/rulebook/internal/proof/drill/load"
 	"example.com/rulebook/internal/proof/drill/pgw"
@@ -39,7 +40,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the drill at once
-	command := kong.Parse(new(commands), kong.Name("drill"), kong.BindTo(ctx, (*context.Context)(nil)),
+	command := kong.Parse(new(commands), kong.Name("drill"), decimal.Integers(), kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Description("Puts a Rulebook cluster under load, upgrades and faults, and checks every answer. Run without arguments, it gives a demonstration."))
 	command.FatalIfErrorf(command.Run())
 }

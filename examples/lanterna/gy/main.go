@@ -21,6 +21,7 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/examples/lanterna/gy/gateway"
+	"example.com/rulebook/internal/decimal"
 )
 
 // drainTime is how long a stopping gateway waits for the requests that it has begun.
@@ -54,7 +55,7 @@ type options struct {
 
 func main() {
 	var o options
-	command := kong.Parse(&o, kong.Name("gy"), kong.Description("Serves Diameter credit control from a Rulebook cluster that runs Lanterna's rules."))
+	command := kong.Parse(&o, kong.Name("gy"), decimal.Integers(), kong.Description("Serves Diameter credit control from a Rulebook cluster that runs Lanterna's rules."))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400) // the heap is small and nearly all garbage, so collecting less often is cheap
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"example.com/rulebook/internal/decimal"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/proof/rig"
 )
@@ -29,7 +30,7 @@ func main() {
 	debug.SetGCPercent(400)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	command := kong.Parse(new(commands), kong.Name("compare"), kong.BindTo(ctx, (*context.Context)(nil)),
+	command := kong.Parse(new(commands), kong.Name("compare"), decimal.Integers(), kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Description("Gives PostgreSQL, etcd and Rulebook this machine in turn, under the same charges and top-ups."))
 	command.FatalIfErrorf(command.Run())
 }

@@ -14,6 +14,7 @@ import (
 
 	"example.com/rulebook/examples/lanterna/gy/credit"
 	"example.com/rulebook/examples/lanterna/gy/diameter"
+	"example.com/rulebook/internal/decimal"
 )
 
 type options struct {
@@ -45,7 +46,7 @@ var (
 
 func main() {
 	var o options
-	command := kong.Parse(&o, kong.Name("ccr"), kong.Description("Sends one Diameter credit-control request, and prints the answer."))
+	command := kong.Parse(&o, kong.Name("ccr"), decimal.Integers(), kong.Description("Sends one Diameter credit-control request, and prints the answer."))
 	answer, err := o.ask()
 	command.FatalIfErrorf(err)
 	o.print(answer)
