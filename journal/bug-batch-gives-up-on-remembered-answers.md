@@ -14,4 +14,4 @@ After a restore, the answers up to the file's last line are asked for, but an ab
 **Test.** `TestAnswersAreGivenUpOnlyOnEachVotersOwnWord`, which failed without the fix.
 
 **Attack.** Another independent tester ran a dozen files on real processes, with voters killed, stopped, frozen or removed, and the command killed too. No answer was missing or repeated.
-With one voter down and the rest forgetful, it stopped and named that voter. With `--addr` it finished, and counted exactly the missing answers. By reading, a voter whose handshake takes over half a second may stop it in the same way.
+With one voter down and the rest forgetful, it stopped and named that voter. With `--addr` it finished, and counted exactly the missing answers. By reading, a voter whose handshake takes over half a second may stop it in the same way. [It did](bug-batch-cannot-ask-a-distant-voter.md).
