@@ -400,6 +400,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [`call --batch` lost the answers that were on their way when a replica failed](bug-batch-loses-answers-at-a-failure.md)
 - [`call --batch` gave up on answers that a voter remembered](bug-batch-gives-up-on-remembered-answers.md)
 - [`call --batch` could not get lost answers from a distant voter](bug-batch-cannot-ask-a-distant-voter.md)
+- [A repeat of `call --batch` reported no lost answers, though `--answers` had holes](bug-batch-repeat-hides-holes.md)
 - [After a restore, a repeat of `call --batch` left answers out](bug-batch-skips-answers-after-a-restore.md)
 - [The Go client dropped the deadline of a read](bug-read-ignores-its-deadline.md)
 - [After an outage, a reader of the feed stayed long with a silent replica](bug-feed-reader-stays-patient.md)
