@@ -277,6 +277,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A leader that cannot hear may delay the election of the next](bug-deaf-leader-delays-its-successor.md)
 - [`upgrade --dry-run` passed upgrades that were then refused](bug-dry-run-passes-a-refused-upgrade.md)
 - [A voter whose process had ended was never excused, if the leader had started since](bug-evidence-lost-in-a-restart.md)
+- [A voter that is slow to die is never excused](bug-slow-death-is-never-excused.md). Open.
 - [After a power cut, an excused voter that showed itself for a moment stopped the cluster](bug-excused-voter-shows-up-after-a-power-cut.md)
 - [Expired receipts were freed by count, so their memory outgrew the quota](bug-expired-receipts-outgrow-their-quota.md)
 - [A reader of the feed did not hear of changes of voters, and lost the cluster](bug-feed-reader-loses-the-cluster.md)

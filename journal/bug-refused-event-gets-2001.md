@@ -11,3 +11,5 @@
 **Test.** `TestAnEventThatPaidNothingIsNoSuccess` fails without the fix.
 
 **Attack.** Another independent tester reran the case on real processes, where copies get 5012 and `too_late`. The gateway of release 1.1.0 still answers 2001 for such a copy, with 5012 in its groups. The event was paid for the first time, and is not charged again.
+
+**What is left.** That gateway refuses a request only if the rules decline it, and then they could not remember the copy. `TestTheEarlierGatewayIsToldThatACopyOfAnUnorderedEventPaidNothing` is expected to fail. It shows what the rules answer, and does not run that gateway.

@@ -129,7 +129,7 @@ would help, but a fresh instance is how the machine gets rid of a bad one. We le
 ## Thirty tellings
 
 An independent tester told the stories 30 times each. Two fail in other tellings than the three of CI, and neither costs an answer.
-`silent-site.txt` misses its 250 ms in 4 of 120. In the one that was read, the third voter to campaign won.
+`silent-site.txt` misses its 250 ms in 4 of 120. In the one that was read, the third voter to campaign won. It later missed in 10 of 400, and `TestASilentSiteCostsUnder250msInEveryTelling` is expected to fail.
 `deaf-leader.txt` fails in 4 of 100, and the system is at fault. The deaf leader hears no better voter, so it ranks itself first, and its successor gives way to its campaign. The election takes about 100 ms longer, and goes to a worse site.
 Ranking a voter last while it hears no majority passed 300 tellings of 300. That is not committed: with its timing, seed 163 of `TestChangesOfVoters` ends with a learner that was removed at level 2 and runs on, which is an open bug.
 The thirty tellings, and the attacks on [the challenge](bug-late-packet-voids-a-witness.md) and [the hand-over](bug-hand-over-lets-a-vain-era-spread.md), ran with that change.

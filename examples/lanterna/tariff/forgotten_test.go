@@ -199,3 +199,12 @@ func TestASeventeenthSessionsStrayReportGetsNoUsedOctets(t *testing.T) {
 	}
 	requireRoundedOnce(t, 16, 0)
 }
+
+// The gateway of release 1.1.0 answers 2001 to whatever the rules do not decline.
+func TestTheEarlierGatewayIsToldThatACopyOfAnUnorderedEventPaidNothing(t *testing.T) {
+	if known.Bug(t, `got ok .*"refusal":"too_late"`) {
+		return
+	}
+	n := newNetwork(t)
+	n.send(n.behindAFastClock()).Declined("too_late")
+}
