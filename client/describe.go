@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"container/heap"
 	"context"
@@ -85,13 +86,21 @@ func (c *Client) enterHistory(l *link, history string) {
 	c.descriptions.known.Store(l.descriptions.known.Load())
 	c.descriptions.mu.Unlock()
 	for _, k := range c.calls {
-		if k.outdated = k.state != preparing && !k.astray; k.outdated && k.state != sent { // a sent one, once it is refused
+		if k.outdated = true; k.state != preparing && k.state != sent { // those, once that is over
 			c.encodeAgain(k)
 		}
 	}
 }
 
-// encodeAgain starts an outdated call anew, with the id and the deadline that it has.
+// sharesRules reports whether a link's stream has described the newest version that the client knows. Its replica has then
+// released that version, and cannot serve in a history that has lost it.
+func (c *Client) sharesRules(l *link) bool {
+	known := c.descriptions.all()
+	return len(known) == 0 || l.descriptions.get(known[0].version) == known[0].description
+}
+
+// encodeAgain starts an outdated call anew, with the id and the deadline that it has. One that is astray
+// must stay the same command, so it fails unless the present rules encode it as it was sent.
 func (c *Client) encodeAgain(k *call) {
 	switch {
 	case k.state == held:
@@ -99,7 +108,7 @@ func (c *Client) encodeAgain(k *call) {
 	case k.link != nil:
 		k.link.waiting--
 	}
-	k.state, k.link, k.outdated = preparing, nil, false
+	k.state, k.link = preparing, nil
 	go c.prepare(k)
 }
 
@@ -145,8 +154,16 @@ func (k *call) encode(method *Method) *Error {
 	if len(arguments) > maxCommandBytes {
 		return &Error{Code: api.CodeTooLarge, Message: fmt.Sprintf("the arguments take %d bytes: send less at a time", len(arguments))}
 	}
+	needsID := k.command.ID != (ID{}) || !method.ReadOnly || k.command.Lifetime > 0 || !k.command.Deadline.IsZero()
+	if k.astray {
+		if bytes.Equal(arguments, k.message.Arguments) && needsID == (k.message.Id != nil) {
+			return nil
+		}
+		message := fmt.Sprintf("%s was sent before an override or a restore, and the present rules would misread it, so it was not sent again", method.Name)
+		return &Error{Code: api.CodeOtherHistory, Message: message}
+	}
 	k.message.Method, k.message.Arguments = method.Name, arguments
-	if k.command.ID != (ID{}) || !method.ReadOnly || k.command.Lifetime > 0 || !k.command.Deadline.IsZero() {
+	if needsID {
 		k.message.Id = k.command.ID[:] // which launch fills in, if it is zero
 	}
 	return nil
@@ -166,12 +183,13 @@ func (c *Client) learnAndEncode(k *call) *Error {
 		if k.state == finished {
 			return nil // Its arguments are the caller's again.
 		}
+		k.outdated = false
 		return c.descriptions.encode(k)
 	}
-	if encode() == nil {
-		return nil
+	failure := encode()
+	if failure == nil || failure.Code == api.CodeOtherHistory {
+		return failure
 	}
-	var failure *Error
 	err := c.invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
 		version, err := c.ping(ctx, rpc)
 		for err == nil {

@@ -2,9 +2,14 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
@@ -36,6 +41,11 @@ func TestAClientForgetsTheVersionsOfALostHistory(t *testing.T) {
 	defer c.Close()
 	_, err = c.Call(t.Context(), "new", change{Account: "ann", Amount: 1}, nil)
 	must(t, err)
+	idle, err := client.New(config)
+	must(t, err)
+	defer idle.Close()
+	_, err = idle.Call(t.Context(), "new", change{Account: "bob", Amount: 1}, nil)
+	must(t, err)
 
 	at.Store(1)
 	replicas[0].Stop()
@@ -48,4 +58,24 @@ func TestAClientForgetsTheVersionsOfALostHistory(t *testing.T) {
 	if refusal := wantError(t, err, protocol.UnknownMethod, false); refusal.Index != 0 {
 		t.Error("a call was encoded by the lost rules")
 	}
+
+	// This client has had no answer in the new history, and without TLS a ping names none.
+	awaitHealth(t, replicas[1])
+	_, err = idle.LatestIndex(t.Context())
+	must(t, err)
+	_, err = idle.Call(t.Context(), "new", change{Account: "bob", Amount: 1}, nil)
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != protocol.UnknownMethod || refusal.Index != 0 {
+		t.Errorf("the first call in the new history was encoded by the lost rules: %#v", err)
+	}
+}
+
+// awaitHealth waits until a replica's server has noticed that it serves.
+func awaitHealth(t *testing.T, r *servertest.Replica) {
+	conn, err := grpc.NewClient(r.Client, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer conn.Close()
+	servertest.Eventually(t, "the replica is healthy", func() bool {
+		reply, _ := healthpb.NewHealthClient(conn).Check(t.Context(), &healthpb.HealthCheckRequest{})
+		return reply.GetStatus() == healthpb.HealthCheckResponse_SERVING
+	})
 }

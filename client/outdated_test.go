@@ -12,23 +12,31 @@ import (
 	"example.com/rulebook/api/protocol"
 )
 
-// Version 1 takes the same two arguments in both histories, but by each other's numbers.
-func TestACallIsEncodedAgainUnlessItMayHaveRun(t *testing.T) {
-	enter := func(history, first, second string) *api.Answers {
-		return &api.Answers{History: history, Time: 1, Descriptions: map[uint32][]byte{1: fmt.Appendf(nil,
-			`{"name": "bank", "layout": 1, "record": {"kind": "struct"}, "methods": [{"name": "pay", "reply": {"kind": "struct"}, "args": {"kind": "struct", "size": 16, "fields": [
-			{"name": %q, "offset": 0, "type": {"kind": "int64"}}, {"name": %q, "offset": 8, "type": {"kind": "int64"}}]}}]}`, first, second)}}
-	}
+// enter is an answer in a history whose version 1 takes two arguments, in the given order.
+func enter(history, first, second string) *api.Answers {
+	return &api.Answers{History: history, Time: 1, Descriptions: map[uint32][]byte{1: fmt.Appendf(nil,
+		`{"name": "bank", "layout": 1, "record": {"kind": "struct"}, "methods": [{"name": "pay", "reply": {"kind": "struct"}, "args": {"kind": "struct", "size": 16, "fields": [
+		{"name": %q, "offset": 0, "type": {"kind": "int64"}}, {"name": %q, "offset": 8, "type": {"kind": "int64"}}]}}]}`, first, second)}}
+}
+
+// Version 1 takes the same two arguments in both histories, but by each other's numbers, unless the rules are the same.
+func TestNoCallLeavesInTheEncodingOfALostHistory(t *testing.T) {
+	const encodedAgain, unchanged, unknown = "encoded again", "unchanged", "unknown"
 	for name, test := range map[string]struct {
-		steps string // f: the call leaves, r: it is refused, u: it is refused with an unknown outcome, h: the history changes
-		again bool
+		// f: the call leaves, r: it is refused, u: it is refused with an unknown outcome, t: it is taken from a late link,
+		// h: the history changes, s: it changes and has the same rules
+		steps, want string
 	}{
-		"queued":             {"h", true},
-		"refused":            {"frh", true},
-		"refused afterwards": {"fhr", true},
-		"unknown":            {"fuh", false},
-		"unknown afterwards": {"fhu", false},
-		"unknown at first":   {"fufhr", false},
+		"queued":                 {"h", encodedAgain},
+		"refused":                {"frh", encodedAgain},
+		"refused afterwards":     {"fhr", encodedAgain},
+		"unknown":                {"fuh", unknown},
+		"unknown afterwards":     {"fhu", unknown},
+		"unknown at first":       {"fufhr", unknown},
+		"taken":                  {"fth", unknown},
+		"taken afterwards":       {"fht", unknown},
+		"same rules":             {"fus", unchanged},
+		"same rules, afterwards": {"fst", unchanged},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			d := newDesk(t)
@@ -49,7 +57,8 @@ func TestACallIsEncodedAgainUnlessItMayHaveRun(t *testing.T) {
 				return out.Commands[0]
 			}
 			hear(enter("lost", "from", "to"))
-			d.Go(Command{Method: "pay", Args: json.RawMessage(`{"from": 1, "to": 2}`)}, func(Answer, error) {})
+			failures := make(chan error, 1)
+			d.Go(Command{Method: "pay", Args: json.RawMessage(`{"from": 1, "to": 2}`)}, func(_ Answer, err error) { failures <- err })
 			first := &d.calls[1].message
 			arguments, id, deadline := first.Arguments, ID(first.Id), first.Deadline
 			for _, step := range test.steps {
@@ -58,12 +67,64 @@ func TestACallIsEncodedAgainUnlessItMayHaveRun(t *testing.T) {
 					leave()
 				case 'h':
 					hear(enter("new", "to", "from"))
+				case 's':
+					hear(enter("new", "from", "to"))
+				case 't':
+					d.mu.Lock()
+					d.takeCallsFrom(d.link)
+					d.unlock()
 				default:
 					hear(&api.Answers{Answers: []*api.Answer{{Tag: 1, Refusal: &api.Refusal{Code: protocol.ReceiptsFull, Retryable: true, Index: 1, Unknown: step == 'u'}}}})
 				}
 			}
-			if last := leave(); bytes.Equal(last.Arguments, arguments) == test.again || ID(last.Id) != id || last.Deadline != deadline {
+			if test.want == unknown {
+				select {
+				case err := <-failures:
+					if e := err.(*Error); !e.Unknown || e.Code != api.CodeOtherHistory || e.ID != id || e.Deadline.UnixNano() != deadline || d.link.waiting != 0 {
+						t.Errorf("%s: %#v, and %d wait", name, e, d.link.waiting)
+					}
+				case <-time.After(time.Minute):
+					t.Errorf("%s: the arguments %x left again as %x", name, arguments, leave().Arguments)
+				}
+			} else if last := leave(); bytes.Equal(last.Arguments, arguments) != (test.want == unchanged) || ID(last.Id) != id || last.Deadline != deadline {
 				t.Errorf("%s: the arguments %x, id %v and deadline %d became %v", name, arguments, id, deadline, last)
+			}
+		})
+	}
+}
+
+// The client has learned its rules elsewhere, as when a call names its replica or needs a voter.
+func TestALinkThatHasNotDescribedTheRulesIsAskedForItsHistory(t *testing.T) {
+	for name, test := range map[string]struct {
+		reply *api.Answers
+		again bool
+	}{
+		"another history":  {enter("new", "to", "from"), true},
+		"the same history": {&api.Answers{History: "lost"}, false},
+		"no history":       {&api.Answers{}, false}, // The replica does not serve, or is of release 1.1.0.
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDesk(t)
+			d.preferred = []Replica{d.link.replica}
+			d.link.ctx, d.link.wake = t.Context(), make(chan struct{}, 1)
+			var left [][]byte
+			go d.write(d.link, func(m *api.Commands) error {
+				for _, command := range m.Commands {
+					left = append(left, command.Arguments)
+				}
+				if m.WantPulse {
+					test.reply.Pulse = new(api.Pulse)
+					return d.hear(d.link, test.reply)
+				}
+				return nil
+			})
+			if err := d.hear(new(link), enter("lost", "from", "to")); err != nil {
+				t.Fatal(err)
+			}
+			d.Go(Command{Method: "pay", Args: json.RawMessage(`{"from": 1, "to": 2}`)}, func(Answer, error) {})
+			synctest.Wait()
+			if lost := []byte{1 << 3, 2, 2 << 3, 4}; len(left) != 1 || bytes.Equal(left[0], lost) == test.again {
+				t.Errorf("%s: the arguments left as %x", name, left)
 			}
 		})
 	}

@@ -7,7 +7,7 @@
 **Cause.** The client knew a description by its version's number alone, and an override or a restore can give that number to other rules.
 
 **Fix.** When an answer or a pong names another history, the client keeps only the descriptions which that stream has brought, and encodes again the calls that it has not yet sent. Pongs now name the history, so on the framed protocol this comes before the first command.
-Each link and each feed reads its replies by its own stream's descriptions. A call that had been sent already keeps its bytes, since a resend must be the same command.
+Each link and each feed reads its replies by its own stream's descriptions. A call that had been sent already kept its bytes, and [that was a bug too](bug-call-runs-in-a-lost-encoding.md).
 
 **Test.** `TestAClientForgetsTheVersionsOfALostHistory`, which failed without the fix. It has no TLS, and so does not cover the pong.
 

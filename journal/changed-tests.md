@@ -14,6 +14,12 @@ A second bit of a command's first byte now says that the sender's name follows, 
 The story still sends the highest kind, and expects the same halt.
 **Review:** as strict. The same three malformed commands must halt at the same index.
 
+## A call that may have run is no longer resent to rules that would misread it
+
+`TestACallIsEncodedAgainUnlessItMayHaveRun` required such a call to leave again with its old bytes, which was [the bug](bug-call-runs-in-a-lost-encoding.md). It is now `TestNoCallLeavesInTheEncodingOfALostHistory`.
+Those three cases want an unknown outcome with the same id and deadline. New cases want the old bytes where the rules are the same. The other three are unchanged.
+`TestAClientForgetsTheVersionsOfALostHistory` gained a second client, and keeps its checks.
+
 ## Two tests relied on schedules for the past
 
 The machine now refuses a schedule whose time has passed.
