@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,4 +72,47 @@ func TestAReaderIsPatientOnlyWithASlowLink(t *testing.T) {
 			time.Sleep(time.Minute) // for the last timers
 		})
 	}
+}
+
+// unevenFeed is a backlog behind a slow link. Its parts are large and small by turns.
+type unevenFeed struct {
+	joiningFeed
+	streams *atomic.Int32
+}
+
+func (f unevenFeed) Feed(request *api.FeedRequest, stream api.Rulebook_FeedServer) error {
+	f.streams.Add(1)
+	for index := request.GetAfter() + 1; index <= request.Until; index++ {
+		select {
+		case <-time.After([]time.Duration{time.Millisecond, time.Second}[index%2]):
+			stream.Send(&api.FeedPart{History: "h", Through: index})
+		case <-stream.Context().Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+func TestASmallPartLeavesAReaderPatientEnoughForALargeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the last timers
+		source := unevenFeed{streams: new(atomic.Int32)}
+		listener, server := bufconn.Listen(1<<16), grpc.NewServer()
+		api.RegisterRulebookServer(server, source)
+		go server.Serve(listener)
+		defer server.Stop()
+		config := client.Addresses("replica:1")
+		config.Dial = func(ctx context.Context, _ client.Replica) (net.Conn, error) { return listener.DialContext(ctx) }
+		c, err := client.New(config)
+		must(t, err)
+		defer c.Close()
+		began := time.Now()
+		for _, err := range c.Feed(t.Context(), client.FeedQuery{Until: 40}) {
+			must(t, err)
+		}
+		// The first stream shows that the link is slow.
+		if streams := source.streams.Load(); streams != 2 {
+			t.Errorf("parts that need 20 s took %v, and %d streams", time.Since(began), streams)
+		}
+	})
 }

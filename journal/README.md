@@ -405,6 +405,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [After a restore, a repeat of `call --batch` left answers out](bug-batch-skips-answers-after-a-restore.md)
 - [The Go client dropped the deadline of a read](bug-read-ignores-its-deadline.md)
 - [After an outage, a reader of the feed stayed long with a silent replica](bug-feed-reader-stays-patient.md)
+- [On a slow link, a reader of the feed dialled again and again, and fell behind](bug-slow-feed-reader-falls-behind.md)
 - [A refused call kept the encoding of a lost history](bug-refused-call-keeps-a-lost-encoding.md)
 - [A call ran in a new history with the encoding of the lost one](bug-call-runs-in-a-lost-encoding.md)
 - [`voters move` said that nothing was changed, after it had made a step](bug-move-says-that-nothing-was-changed.md)

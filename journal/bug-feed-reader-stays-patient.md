@@ -6,7 +6,7 @@
 
 **Fix.** After each part, patience falls to twice what that part took, and no lower than 0.6 s. The next replica gets 0.6 s again.
 
-**Cost.** A slow link whose parts differ much in size is dialled again more often.
+**Cost.** A slow link whose parts differ much in size was dialled again so often that [its reader fell behind](bug-slow-feed-reader-falls-behind.md). Patience now follows the slowest part.
 
 **Test.** `TestAReaderIsPatientOnlyWithASlowLink`, which waited 13 s without the fix.
 
