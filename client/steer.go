@@ -124,27 +124,6 @@ func (c *Client) SetRelays(ctx context.Context, calls []string) (index uint64, e
 	return index, err
 }
 
-// Quotas say how many bytes the state may hold of each kind. A Status has the present ones.
-type Quotas struct{ Records, Receipts, LongReceipts int64 }
-
-// QuotasChanged says when new quotas took effect.
-type QuotasChanged struct {
-	Index uint64
-	// Unchecked are the replicas that did not say how much memory they have.
-	Unchecked []string
-}
-
-// SetQuotas changes the quotas that are not zero, unless a replica has too little memory for them.
-func (c *Client) SetQuotas(ctx context.Context, q Quotas) (changed QuotasChanged, err error) {
-	request := &api.SetQuotasRequest{RecordBytes: q.Records, ReceiptBytes: q.Receipts, LongReceiptBytes: q.LongReceipts}
-	err = c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
-		reply, err := rpc.SetQuotas(ctx, request)
-		changed = QuotasChanged{reply.GetIndex(), reply.GetUnchecked()}
-		return err
-	})
-	return changed, err
-}
-
 // RaiseLevel raises the cluster's format level for good, if every voter supports it. It applies after the index that it returns.
 func (c *Client) RaiseLevel(ctx context.Context, level int) (index uint64, err error) {
 	request := &api.RaiseLevelRequest{Level: uint32(level)}

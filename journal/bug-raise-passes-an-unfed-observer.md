@@ -8,9 +8,10 @@
 
 **Fix.** Both commands first check every observer that answers them, which includes those in the operator's `cluster.json`.
 
-**Open.** The Go client has only the voter's check. Its `RaiseLevel` promises no more: it speaks of voters alone, and docs/levels.md of the command.
-But `SetQuotas` says that it is refused if a replica has too little memory, and does not list such an observer as unchecked. `TestTheGoClientsQuotasHeedAnObserverThatNobodyFeeds` is expected to fail.
-The client could ask the observers in its configuration first. That was not built. It needs the reckoning of memory outside the server, and must neither spend the caller's deadline on a frozen observer, nor refuse a lowering by stale quotas.
+**The Go client** at first had only the voter's check, although `SetQuotas` says that it is refused if a replica has too little memory. It now learns the present quotas from a voter, after a ping.
+If the new ones need more memory, it asks the observers in its configuration, and lists those that do not say as unchecked. That costs a ping and a status, and for a frozen observer 5 s, or a quarter of the caller's time if that is less.
+`TestTheGoClientsQuotasHeedAnObserverThatNobodyFeeds` failed without that. It was not run on real processes.
+`RaiseLevel` still has only the voter's check, and promises no more: it speaks of voters alone, and docs/levels.md of the command.
 
 **Test.** `TestAnObserverThatNobodyFeedsIsHeeded`, which fails for both without the fix. The tester's case is now refused, and the observer serves.
 

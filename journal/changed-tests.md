@@ -20,6 +20,10 @@ The story still sends the highest kind, and expects the same halt.
 Those three cases want an unknown outcome with the same id and deadline. New cases want the old bytes where the rules are the same. The other three are unchanged.
 `TestAClientForgetsTheVersionsOfALostHistory` gained a second client, and keeps its checks.
 
+## The Go client's quotas heed an observer that nobody feeds
+
+`TestTheGoClientsQuotasHeedAnObserverThatNobodyFeeds` lost its mark as an open bug, and keeps its checks. It gained a dead observer, which a raise that fits must list as unchecked.
+
 ## Two tests relied on schedules for the past
 
 The machine now refuses a schedule whose time has passed.

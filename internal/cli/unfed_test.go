@@ -2,6 +2,7 @@ package cli
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -49,13 +49,11 @@ func TestAnObserverThatNobodyFeedsIsHeeded(t *testing.T) {
 }
 
 func TestTheGoClientsQuotasHeedAnObserverThatNobodyFeeds(t *testing.T) {
-	if known.Bug(t, `a quota too large for o1: <nil>`) {
-		return
-	}
 	c := servertest.StartAt(t, 2, false, "a")
 	address := doctored{Backend: c.Replicas[0].Node, status: func(s *status.Status) { s.Name, s.Memory = "o1", 1<<20 }}.serve(t)
 	config := client.Addresses(c.Replicas[0].Client)
 	config.Replicas, config.Timeout = append(config.Replicas, client.Replica{Name: "o1", Address: address, Observer: true}), time.Minute
+	config.Replicas = append(config.Replicas, client.Replica{Name: "dead", Address: "127.0.0.1:1", Observer: true})
 	operator, err := client.New(config)
 	if err != nil {
 		t.Fatal(err)
@@ -66,5 +64,11 @@ func TestTheGoClientsQuotasHeedAnObserverThatNobodyFeeds(t *testing.T) {
 	}
 	if _, err := operator.SetQuotas(t.Context(), client.Quotas{Records: 2 << 20}); err == nil || !strings.Contains(err.Error(), "replica o1 has") {
 		t.Errorf("a quota too large for o1: %v", err)
+	}
+	if _, err := operator.SetQuotas(t.Context(), client.Quotas{Records: 1 << 10, Receipts: 1 << 10, LongReceipts: 1 << 10}); err != nil {
+		t.Fatalf("still lower quotas: %v", err)
+	}
+	if changed, err := operator.SetQuotas(t.Context(), client.Quotas{Records: 2 << 10}); err != nil || !slices.Equal(changed.Unchecked, []string{"dead"}) {
+		t.Errorf("a quota that fits o1: %+v, %v", changed, err)
 	}
 }

@@ -68,10 +68,8 @@ func CheckMemoryOf(own *status.Status, present []status.Quota, change machine.Qu
 	return refusal
 }
 
-// memoryFor returns the bytes that a replica needs when all its quotas are full.
-// Records leave gaps as they are rewritten, and a sixth of a machine is for the Go heap.
 func memoryFor(q machine.Quotas) float64 {
-	return (1.25*float64(q.Records) + (float64(q.Receipts)+float64(q.LongReceipts))*(1+1.0/machine.Overdraft)) * 6 / 5
+	return status.MemoryFor(q.Records, q.Receipts, q.LongReceipts)
 }
 
 // letReceiptsExpire orders a ping while receipts fill most of a quota. They expire by logged
