@@ -355,6 +355,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [An override failed, or began a history every second, while one of its voters caught up](bug-pardon-of-a-laggard.md)
 - [Replicas forgot an archive at a restart, and an unmounted one was begun again](bug-power-cut-makes-a-gap-in-the-archive.md)
 - [An archive's folder that went during a write was made again](bug-vanishing-folder-is-made-again.md)
+- [A running archiver did not notice that its archive had gone back](bug-archiver-misses-an-earlier-copy.md)
 - [A new disk kept no log for an archive whose archiver was down](bug-new-disk-keeps-no-log-for-an-archive.md)
 - [Removing an excused voter ended its excusal, so a power cut at that moment waited for it for ever](bug-power-cut-while-removing-the-excused.md)
 - [Four connected voters did not serve, because one of them had been silent for five seconds](bug-price-of-an-excusal.md)

@@ -55,6 +55,7 @@ type archiver struct {
 	flaw     string   // the latest that either has met. It stays an alarm until a restart
 	spoilt   uint64   // the last segment in which the shipper has met one, or 0
 	caughtUp bool
+	setBack  bool // the store has lost segments, and the keeper has yet to forget what it made of them
 	// A snapshot and the log after it are known to lead to reached. They must lead to
 	// the segment owed, which is that with which the shipper caught up, or a later one that follows a gap or a spoilt one.
 	reached progress
@@ -147,7 +148,7 @@ func (a *archiver) isBased() bool {
 	return a.based()
 }
 
-func (a *archiver) based() bool { return a.reached.segment >= max(a.owed, 1) }
+func (a *archiver) based() bool { return !a.setBack && a.reached.segment >= max(a.owed, 1) }
 
 // troubled notes how one part's latest attempt went, and logs only a change.
 func (a *archiver) troubled(part int, err error) {

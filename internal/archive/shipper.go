@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ type shipper struct {
 	*archiver
 	tail     *segment  // the last in the store, or nil if that must be looked up
 	tailAt   time.Time // when it saw that there
+	lostTail bool      // the store no longer had it
 	draft    *segment  // the next, or nil
 	bytes    int       // of its batches
 	drained  bool      // it ends with the last batch that its source had released
@@ -53,6 +55,9 @@ func (s *shipper) run(ctx, stopping context.Context) error {
 			stopped = time.Now()
 		}
 		err := s.ship(ctx)
+		if last && err == nil && s.tail != nil {
+			_, err = s.hasTail(ctx) // An idle cluster gives no other occasion to look.
+		}
 		if _, refused := errors.AsType[refusal](err); refused {
 			return err
 		}
@@ -143,11 +148,30 @@ func (s *shipper) findTail(ctx context.Context) error {
 	if f, flawed := errors.AsType[*Flaw](err); flawed && f.Kind != Missing {
 		return refusal{fmt.Errorf("the archive's last segment cannot be followed, since %w. Put back a sound copy, or move it away to have it written again", f)}
 	}
-	if err == nil {
-		s.tail, s.tailAt, s.draft, s.drained, s.missed = tail, time.Now(), nil, false, time.Time{}
-		s.publish(tail.Number, tail)
+	if err != nil {
+		return err
 	}
-	return err
+	if _, saved := s.head(); s.lostTail || tail.Number < saved {
+		s.Log.Warn("the store lacks a segment that it had, so the archive is read afresh", "had", saved, "last", tail.Number)
+		s.update(func() {
+			s.saved, s.spoilt, s.setBack = progress{}, 0, true
+			s.caughtUp, s.owed = false, math.MaxUint64 // until it has caught up again
+		})
+	}
+	s.tail, s.tailAt, s.lostTail, s.draft, s.drained, s.missed = tail, time.Now(), false, nil, false, time.Time{}
+	s.publish(tail.Number, tail)
+	return nil
+}
+
+// hasTail reports whether the store still has the tail, and forgets it if not. It may have been pruned, or an earlier copy put back.
+func (s *shipper) hasTail(ctx context.Context) (there bool, err error) {
+	if s.tail.sum == "" {
+		return true, nil
+	}
+	if there, err = s.Store.Has(ctx, s.tail.name()); err == nil && !there {
+		s.tail, s.lostTail = nil, true
+	}
+	return there, err
 }
 
 func isMissing(err error) bool {
@@ -309,20 +333,24 @@ func (s *shipper) save(ctx context.Context) error {
 	if err == nil && s.tail.sum != "" && time.Since(s.tailAt) >= staleAfter {
 		switch there, err := archive.segment(ctx, s.tail.Number); {
 		case isMissing(err) || err == nil && there.sum != s.tail.sum:
-			s.tail = nil
+			s.tail, s.lostTail = nil, isMissing(err)
 			return nil
 		case isFlaw(err): // It is still followed, since a later snapshot leads past it.
 			s.Log.Error("the archive has a flaw, and will go on from a new snapshot", "flaw", err)
 			s.update(func() { s.spoilt, s.owed, s.flaw = s.tail.Number, s.draft.Number, lasting(err) })
 		}
 	}
-	if err == nil {
-		err = s.Store.Create(ctx, s.draft.name(), s.draft.encode())
-	}
 	follows := err == nil
-	if follows && s.tail.sum != "" {
+	if follows {
+		follows, err = s.hasTail(ctx) // or this would leave a hole that the replicas can still fill
+	}
+	if follows {
+		err = s.Store.Create(ctx, s.draft.name(), s.draft.encode())
+		follows = err == nil
+	}
+	if follows {
 		// A number is also free once it has been pruned. The one before has then gone too.
-		follows, err = s.Store.Has(ctx, s.tail.name())
+		follows, err = s.hasTail(ctx)
 	}
 	if follows {
 		if s.draft.After != s.tail.end() {
