@@ -11,7 +11,7 @@ If the store's log had become shorter, the keeper slept until the new numbers pa
 **Fix.** The shipper looks for its last segment before it writes, and before it stops. So it reads the lost log again, if the replicas still have it.
 Once the store has lost a segment, the keeper forgets its state and starts again from the store, as after a restart. It then meets any gap, raises the alarm, and saves a snapshot beyond it.
 
-**Test.** `TestAnEarlierCopyThatIsPutBackIsFilledUp` and `TestASegmentThatGoesWhileTheNextIsWrittenIsAnAlarm` both failed without the fix.
+**Test.** `TestAnEarlierCopyThatIsPutBackIsFilledUp` and `TestASegmentThatGoesWhileTheNextIsWrittenIsAnAlarm` both failed without the fix. Both of the tester's cases now pass on real processes.
 
 **What failed.** The first form counted the archive as whole again before the shipper had caught up. An existing test caught that.
 
