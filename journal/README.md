@@ -280,6 +280,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A voter that is slow to die is never excused](bug-slow-death-is-never-excused.md). Open.
 - [After a power cut, an excused voter that showed itself for a moment stopped the cluster](bug-excused-voter-shows-up-after-a-power-cut.md)
 - [Expired receipts were freed by count, so their memory outgrew the quota](bug-expired-receipts-outgrow-their-quota.md)
+- [A replica's feed and status kept a result that a `resolve` had replaced](bug-feed-keeps-a-replaced-result.md)
 - [A reader of the feed did not hear of changes of voters, and lost the cluster](bug-feed-reader-loses-the-cluster.md)
 - [After an override, a halted replica gave new readers the lost writes](bug-feed-serves-a-lost-history.md)
 - [One malformed call stopped the feed for good](bug-feed-stopped-for-good-by-one-call.md)

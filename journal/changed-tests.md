@@ -1222,3 +1222,9 @@ Three tests now share its claims, and none gives 19 MiB a limit in real time:
 
 There are 70 sets of ports, and on 32 cores more scripts than that start at once. The rest tried again with no pause, and took the cores from those that ran.
 They now pause for 50 ms between tries. No script, limit or check has changed, and as many run at once as before.
+## The feed's window knows batches
+
+For [a replaced result in the feed](bug-feed-keeps-a-replaced-result.md), `Window.Load`, `Window.Holds` and `recent.Snapshot` take a batch beside the index. The three tests of `recent` that use them, and one of `replay`, pass one, and want the same as before.
+`TestABequestIsWholeOrUnused` also tries a later batch with the same index. The mutant `feed-hides-a-hole` plants the same bug in the new line.
+
+The simulator's `checkStatus` lets a status have no digest at all, but only while the replica has released nothing in the history that the status names. Any digest that is shown is checked as before.

@@ -83,8 +83,8 @@ type Status struct {
 
 	Index     uint64     `json:"index"`
 	Version   uint32     `json:"version"`
-	Time      time.Time  `json:"time"` // the cluster's
-	Digest    Digest     `json:"digest"`
+	Time      time.Time  `json:"time"`   // the cluster's
+	Digest    Digest     `json:"digest"` // empty until it has released something in History
 	Migration *Migration `json:"migration"`
 	// Layouts counts this replica's records by layout.
 	Layouts  map[uint32]uint64 `json:"layouts"`

@@ -146,6 +146,8 @@ func statusCells(s *client.Status) string {
 		return "-\tunreachable\t-\t-\t-"
 	case s.Version == 0: // it has nothing yet that a majority has attested
 		return fmt.Sprintf("%s\t%s\t-\t-\t-", s.Role, s.State)
+	case s.Digest.Value == "":
+		return fmt.Sprintf("%s\t%s\t%s\t%d\t-", s.Role, s.State, count(s.Index), s.Version)
 	}
 	return fmt.Sprintf("%s\t%s\t%s\t%d\t%.8s at %s", s.Role, s.State, count(s.Index), s.Version, s.Digest.Value, count(s.Digest.Index))
 }

@@ -16,7 +16,7 @@ const feedName = "feed"
 
 func (n *Node) feedFile() (path string, leadsTo recent.Snapshot) {
 	s := n.disk.latest()
-	return filepath.Join(n.disk.dir, feedName), recent.Snapshot{Index: s.Meta.Command, Sum: s.Sum}
+	return filepath.Join(n.disk.dir, feedName), recent.Snapshot{Place: recent.Place{Batch: s.Meta.Index, Index: s.Meta.Command}, Sum: s.Sum}
 }
 
 // inheritFeed must run before the loop does.
@@ -34,7 +34,7 @@ func (n *Node) inheritFeed() {
 // bequeathFeed must run after the lanes have stopped. A replica whose results or history are in question leaves nothing.
 func (n *Node) bequeathFeed() {
 	path, snapshot := n.feedFile()
-	if s := n.replica.Status(); s.Forks > 0 || s.State == status.Halted || !n.Recent().Holds(snapshot, n.Index()) {
+	if s := n.replica.Status(); s.Forks > 0 || s.State == status.Halted || !n.replica.FeedHolds(snapshot) {
 		return
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)

@@ -36,7 +36,12 @@ func (r *Replica) Status() status.Status {
 			own.Level = s.Catalog.Level
 		}
 		own.Version, own.Layouts = s.Catalog.Active().Number, s.Usage.Layouts()
-		own.Digest = status.Digest{Index: s.Checkpoint.Index, Value: s.Checkpoint.Digest.String()}
+		// A resolve may have replaced the results that it released in an earlier history.
+		if consensus.EraOf(r.applier.ShownBy()) >= consensus.EraOf(history.Began) {
+			own.Digest = status.Digest{Index: s.Checkpoint.Index, Value: s.Checkpoint.Digest.String()}
+		} else if own.State == status.Serving {
+			own.State, own.Reason = status.Joining, r.catchingUp().Message
+		}
 		if m := s.Catalog.Migration; m != nil {
 			own.Migration = &status.Migration{
 				Version: m.Version, From: m.From, To: m.To, Total: m.Total, Converted: m.Total - s.Usage.Unconverted, Stuck: m.Stuck, Paused: m.Paused,

@@ -37,7 +37,7 @@ func BenchmarkFeed(b *testing.B) {
 		r, window := rigs[0], recent.New(replica.DefaultSizes().Feed)
 		defer window.Close()
 		first := r.machine.Index()
-		window.Load(first, 0)
+		window.Load(recent.Place{Batch: 1, Index: first}, recent.Place{})
 		emits := [2]func(int, *machine.Receipt){func(_ int, receipt *machine.Receipt) { window.Hear(r.machine, receipt) }, func(int, *machine.Receipt) {}}
 		const calls = 960
 		var with, added []time.Duration

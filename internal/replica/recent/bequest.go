@@ -21,8 +21,8 @@ const mostBlockBytes = 64 << 20
 
 // A Snapshot names the state that a bequest leads up to.
 type Snapshot struct {
-	Index uint64
-	Sum   string // of its file
+	Place
+	Sum string // of its file
 }
 
 // sum binds a block to its place, to its snapshot, and to the form of a record.
@@ -32,8 +32,8 @@ func (s Snapshot) sum(after uint64, block []byte) uint32 {
 }
 
 // Holds reports whether the window has writes from before a snapshot, and all from there up to it. The lane must have stopped.
-func (w *Window) Holds(s Snapshot, released uint64) bool {
-	return w.Oldest() < s.Index && (s.Index <= released || s.Index == w.inherited)
+func (w *Window) Holds(s Snapshot, released Place) bool {
+	return w.Oldest() < s.Index && w.reaches(s.Place, released)
 }
 
 // Bequeath writes out the writes up to a snapshot that it Holds, and forgets the later ones.
@@ -58,7 +58,7 @@ func (w *Window) Bequeath(to io.Writer, s Snapshot) error {
 }
 
 // Inherit fills a new window from a bequest, before the lane starts. If it fails, the next Load empties the window.
-// So does a Load of any other index than the snapshot's.
+// So does a Load of any other batch than the snapshot's.
 func (w *Window) Inherit(from io.Reader, s Snapshot) error {
 	in := bufio.NewReader(from)
 	for first := true; ; first = false {
@@ -78,7 +78,7 @@ func (w *Window) Inherit(from io.Reader, s Snapshot) error {
 			w.begin(h.After)
 		case h.After == s.Index:
 			w.Rewind(s.Index, 0) // which readies the open block for more
-			w.inherited = s.Index
+			w.inherited = s.Batch
 			return nil
 		default:
 			w.seal()

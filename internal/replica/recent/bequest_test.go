@@ -12,6 +12,9 @@ import (
 	"example.com/rulebook/internal/machine/table"
 )
 
+// at is a command's place, in a log that has one in each batch after the first.
+func at(index uint64) Place { return Place{index + 1, index} }
+
 func TestABequestIsWholeOrUnused(t *testing.T) {
 	records := table.New(1, 0)
 	defer records.Close()
@@ -45,31 +48,33 @@ func TestABequestIsWholeOrUnused(t *testing.T) {
 		execute(old, 0)
 		want, _ := read(old)
 
-		s := Snapshot{Index: rapid.Uint64Range(1, head-1).Draw(t, "snapshot"), Sum: "ours"}
+		s := Snapshot{Place: at(rapid.Uint64Range(1, head-1).Draw(t, "snapshot")), Sum: "ours"}
 		var file bytes.Buffer
-		if old.Holds(s, s.Index-1) || !old.Holds(s, s.Index) || old.Bequeath(&file, s) != nil {
+		if old.Holds(s, at(s.Index-1)) || old.Holds(s, Place{s.Batch - 1, s.Index}) || !old.Holds(s, s.Place) || old.Bequeath(&file, s) != nil {
 			t.Fatal("it must leave just what it has released")
 		}
-		data, loaded := file.Bytes(), s.Index
-		harm := rapid.SampledFrom([]string{"", "", "flip", "cut", "another file", "another index"}).Draw(t, "harm")
-		switch at := rapid.IntRange(0, len(data)-1).Draw(t, "at"); harm {
+		data, loaded := file.Bytes(), s.Place
+		harm := rapid.SampledFrom([]string{"", "", "flip", "cut", "another file", "another index", "a later batch"}).Draw(t, "harm")
+		switch spot := rapid.IntRange(0, len(data)-1).Draw(t, "at"); harm {
 		case "flip":
-			data[at] ^= 1
+			data[spot] ^= 1
 		case "cut":
-			data = data[:at]
+			data = data[:spot]
 		case "another file":
 			s.Sum = "theirs"
 		case "another index":
-			loaded++
+			loaded = at(s.Index + 1)
+		case "a later batch":
+			loaded.Batch++
 		}
 		heir.Inherit(bytes.NewReader(data), s)
-		heir.Load(loaded, 0)
-		if heir.Holds(s, 0) != (harm == "") {
+		heir.Load(loaded, Place{})
+		if heir.Holds(s, Place{}) != (harm == "") {
 			t.Fatal("a stop between the load and the first release must pass on what was inherited, and nothing else")
 		}
-		execute(heir, loaded)
+		execute(heir, loaded.Index)
 		got, err := read(heir)
-		if gone, _ := errors.AsType[*Gone](err); harm != "" && (gone == nil || gone.Oldest != loaded) || harm == "" && !slices.Equal(got, want) {
+		if gone, _ := errors.AsType[*Gone](err); harm != "" && (gone == nil || gone.Oldest != loaded.Index) || harm == "" && !slices.Equal(got, want) {
 			t.Fatalf("it read %d of %d writes, and then %v", len(got), len(want), err)
 		}
 	})

@@ -40,7 +40,7 @@ func TestASpoiltBlockIsNeverRead(t *testing.T) {
 		if !test.rewind && w.Alarm() == "" {
 			t.Errorf("%s: there is no alarm", test.name)
 		}
-		if s := (Snapshot{Index: head / 2}); w.Holds(s, head) && w.Bequeath(io.Discard, s) == nil && w.Oldest() < s.Index {
+		if s := (Snapshot{Place: at(head / 2)}); w.Holds(s, at(head)) && w.Bequeath(io.Discard, s) == nil && w.Oldest() < s.Index {
 			t.Errorf("%s: it was left to the next process", test.name)
 		}
 	}

@@ -10,6 +10,7 @@
 //     hole, it drops all that came before. A reader who is behind the oldest index is told so.
 //  2. A reader takes nothing past the last released index. Writes beyond it may yet be undone.
 //  3. What was released stays as it is. A replica that rebuilds its state runs those commands again, but does not append them.
+//     But a state from a later batch may have other results for them, after a resolve. So it counts as a hole, even if no command lies between.
 //  4. No attestation covers this copy, so each block has a checksum. One whose memory is spoilt counts as gone.
 //
 // The window never waits for a reader, and keeps nothing for one.
@@ -40,7 +41,7 @@ type Window struct {
 	open  []byte // the newest block
 	last  context
 	heard uint64 // commands up to this index are not added again
-	// inherited is the index through which it holds an earlier process's writes, until another state is loaded.
+	// inherited is the batch through which it holds an earlier process's writes, until another state is loaded.
 	inherited uint64
 
 	mu        sync.Mutex
@@ -127,18 +128,26 @@ func (w *Window) Rewind(index, released uint64) {
 	w.rewind(max(index, released))
 }
 
-// Load follows the loading of a state at an index, in place of any other.
-func (w *Window) Load(index, released uint64) {
+// A Place is a batch of the log, and the index of the last command up to there.
+type Place struct{ Batch, Index uint64 }
+
+// Load follows the loading of a state, in place of any other.
+func (w *Window) Load(state, released Place) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if index == w.inherited {
-		released = max(released, index)
-	} else {
+	if state.Batch != w.inherited {
 		w.inherited = 0
 	}
-	if w.rewind(released); index > released {
-		w.empty(index)
+	if through := max(state.Index, released.Index); w.reaches(state, released) {
+		w.rewind(through)
+	} else {
+		w.empty(through)
 	}
+}
+
+// reaches reports whether its writes are known to be those that led to a state.
+func (w *Window) reaches(state, released Place) bool {
+	return state.Batch <= released.Batch && state.Index <= released.Index || state.Batch == w.inherited
 }
 
 // empty drops every write, and goes on after an index.

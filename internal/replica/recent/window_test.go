@@ -101,7 +101,7 @@ func TestAReaderGetsEveryReleasedWriteOrIsToldOfTheHole(t *testing.T) {
 			},
 			"load": func(*rapid.T) {
 				head = upTo(0, released+3)
-				if w.Load(head, released); head > released {
+				if w.Load(at(head), at(released)); head > released {
 					released, skippedTo = head, head
 				}
 			},
