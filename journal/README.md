@@ -296,6 +296,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [One Diameter peer could shut out the others, and anyone who could connect could flood the gateway's log](bug-gy-peers-share-one-limit.md)
 - [A session that was granted 17 rating groups could not be terminated, and its last usage was free](bug-gy-seventeenth-group-makes-session-free.md)
 - [A halted leader that reached one voter more than the others kept the lead, and stopped the cluster](bug-halted-leader-keeps-the-lead.md)
+- [`status`, `lost` and `rejoin` overlooked a learner that had halted](bug-halted-learner-is-overlooked.md)
 - [A hand-over let an override that had come to nothing rename the history](bug-hand-over-lets-a-vain-era-spread.md)
 - [A halted replica never learned of a revocation, and gave the revoked name all later data](bug-halted-replica-never-learns-of-revocations.md)
 - [Naming an answer's history raced with a change to the list of voters](bug-history-named-in-a-race.md)

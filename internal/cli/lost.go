@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"example.com/rulebook/api"
@@ -159,6 +160,9 @@ func (r *lostReport) show(w io.Writer) {
 // findParted returns the status of a replica that has halted with a contradicting history.
 func (t *target) findParted(ctx context.Context, name string) (client.Config, roster, *client.Status, error) {
 	config, members, err := t.survey(ctx)
+	if err == nil && !slices.Contains(members.names(), name) {
+		config, members, err = withLearners(ctx, config, members)
+	}
 	if err != nil {
 		return config, nil, nil, err
 	}
@@ -223,12 +227,15 @@ func (c *rejoinCommand) Run(ctx context.Context, out *output) error {
 	}
 	out.say("its old data goes to %s, on its machine", folder)
 	for deadline := time.Now().Add(config.Timeout); time.Now().Before(deadline) && pause(ctx, pollEvery) == nil; {
-		members, err := poll(ctx, config)
+		later, err := poll(ctx, config)
 		if err != nil {
 			return err
 		}
-		if m, _ := members.find(c.Replica); m.is(status.Serving) {
-			return out.result(members.report(), members.show)
+		for i := range later {
+			later[i].learner = members[i].learner
+		}
+		if m, _ := later.find(c.Replica); m.is(status.Serving) {
+			return out.result(later.report(), later.show)
 		}
 	}
 	return errors.New("that was done, but the replica does not serve yet. A large state takes a while to copy: watch `rulebook status`")

@@ -51,21 +51,43 @@ func (t *target) withAllObservers(ctx context.Context, config client.Config, mem
 
 // withFollowers adds the learners, and then the observers.
 func (t *target) withFollowers(ctx context.Context, config client.Config, members roster) (roster, error) {
-	for _, v := range members.latestVoters().Members {
-		if v.Stage == voters.Learner && !slices.Contains(members.names(), v.Name) {
-			config.Replicas = []client.Replica{{Name: v.Name, Site: v.Site, Address: v.Client}}
-			learner, err := poll(ctx, config)
-			if members = append(members, learner...); err != nil {
-				return nil, err
-			}
-		}
+	_, members, err := withLearners(ctx, config, members)
+	if err != nil {
+		return nil, err
 	}
 	return t.withObservers(ctx, config, members)
 }
 
+// withLearners adds those that the members list, to the configuration too.
+func withLearners(ctx context.Context, config client.Config, members roster) (client.Config, roster, error) {
+	for _, v := range members.latestVoters().Members {
+		if v.Stage == voters.Learner && !slices.Contains(members.names(), v.Name) {
+			one := config
+			one.Replicas = []client.Replica{{Name: v.Name, Site: v.Site, Address: v.Client}}
+			found, err := poll(ctx, one)
+			if err != nil {
+				return config, nil, err
+			}
+			found[0].learner = true
+			config.Replicas, members = slices.Concat(config.Replicas, one.Replicas), append(members, found...)
+		}
+	}
+	return config, members, nil
+}
+
+// showLearners lists them apart from the voters.
+func (r roster) showLearners(w io.Writer) {
+	for i, m := range r.where(func(m member) bool { return m.learner }) {
+		if i == 0 {
+			fmt.Fprintln(w, "\nLEARNER\tSITE\tADDRESS\tROLE\tSTATE\tINDEX\tVERSION\tDIGEST")
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", m.Name, m.Site, m.Address, statusCells(m.Status))
+	}
+}
+
 // showObservers lists them under their parents.
 func (r roster) showObservers(w io.Writer) {
-	observers := r.where(func(m member) bool { return m.observer })
+	observers := r.observers()
 	if len(observers) == 0 {
 		return
 	}

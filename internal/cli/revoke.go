@@ -64,7 +64,7 @@ func (c *revokeCommand) Run(ctx context.Context, out *output) error {
 	report.Pending = c.unconfirmed(ctx, config, members).names()
 	awaited := report.Pending
 	// An observer that is cut off is on no replica's list of children.
-	if seen > len(members)-len(members.voters()) {
+	if seen > len(members.observers()) {
 		awaited = append(slices.Clip(awaited), "any observer that is out of reach")
 	}
 	// Nor may a voter have heard of its removal.

@@ -20,6 +20,7 @@ type member struct {
 	Status   *client.Status `json:"status"`
 	Error    string         `json:"error,omitempty"`
 	observer bool
+	learner  bool
 }
 
 func (m member) is(state status.State) bool { return m.Status != nil && m.Status.State == state }
@@ -66,7 +67,11 @@ func (r roster) where(keep func(member) bool) roster {
 	return slices.DeleteFunc(slices.Clone(r), func(m member) bool { return !keep(m) })
 }
 
-func (r roster) voters() roster { return r.where(func(m member) bool { return !m.observer }) }
+func (r roster) voters() roster {
+	return r.where(func(m member) bool { return !m.observer && !m.learner })
+}
+
+func (r roster) observers() roster { return r.where(func(m member) bool { return m.observer }) }
 
 func (r roster) serving() roster {
 	return r.where(func(m member) bool { return m.is(status.Serving) })
@@ -105,7 +110,7 @@ func (r roster) lead() member {
 			return 0
 		case !m.is(status.Serving):
 			return 1
-		case m.observer:
+		case m.observer || m.learner:
 			return 2
 		case m.Status.Role != status.Leader:
 			return 3

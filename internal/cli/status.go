@@ -27,7 +27,7 @@ func (*statusCommand) Help() string {
 
 It says how many more voters can fail, and warns of any restart that would pause or stop the cluster. A script asks that with --may-restart.
 
-Replicas record a digest at every 10,000th command; the last column compares each replica's with the leader's. Observers follow, as the tree in which they are fed.
+Replicas record a digest at every 10,000th command; the last column compares each replica's with the leader's. Any learner follows, and then the observers, as the tree in which they are fed.
 
 With --json it prints one replica's status object, the same as GET /v1/status. If it was given more than one replica, that is the leader's, and all of them are under "replicas".
 
@@ -55,7 +55,7 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 			return err
 		}
 	}
-	if members, err = c.withObservers(ctx, config, members); err != nil {
+	if members, err = c.withFollowers(ctx, config, members); err != nil {
 		return err
 	}
 	if err := cmp.Or(out.result(members.report(), members.show), members.outage()); err != nil || c.MayRestart == "" {
@@ -111,7 +111,7 @@ func (r roster) show(w io.Writer) {
 	showSchedule(w, lead.Schedule)
 	switch {
 	case slices.Equal(lead.Relays, []string{protocol.NoRelays}):
-		if len(voters) < len(r) {
+		if len(r.observers()) > 0 {
 			fmt.Fprintln(w, "Observers may pass on no calls: see `rulebook relays --help`")
 		}
 	case len(lead.Relays) > 0 && !slices.Contains(lead.Relays, "*"):
@@ -125,6 +125,7 @@ func (r roster) show(w io.Writer) {
 	for _, m := range voters {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", m.Name, m.Site, m.Address, statusCells(m.Status), agreement(lead, m.Name))
 	}
+	r.showLearners(w)
 	r.showObservers(w)
 	notes := slices.Concat(
 		r.differences("History", func(s *client.Status) string { return s.History }),

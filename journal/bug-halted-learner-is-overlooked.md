@@ -1,0 +1,13 @@
+# `status`, `lost` and `rejoin` overlooked a learner that had halted
+
+**How it showed.** After a mistaken `vouch`, a learner returned with a lost command, and halted. `rulebook status` said only that it was a learner, with no alarm. `lost` and `rejoin` knew no such replica, unless `--addr` named it.
+
+**Who found it.** An independent tester, on real processes.
+
+**Cause.** These commands surveyed the voters, and the survey leaves out learners.
+
+**Fix.** They ask the learners that the cluster lists, as `revoke` already did. `status` shows them in a table of their own, with their alarms, and counts them neither as voters nor as observers.
+
+**Test.** `long/halted-learner.txtar`, on real processes. Without the fix it failed at `status`. What `lost` and `rejoin` did then is from reading.
+
+**Cost.** `status` waits up to 3 s more for a learner that is silent. `status --json` has the learner among its `replicas`.
