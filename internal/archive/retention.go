@@ -141,7 +141,7 @@ func firstNeeded(snapshots []Snapshot) uint64 {
 	return first
 }
 
-// prune removes what the last keep does not need, given a snapshot that has been verified. Snapshots
+// prune removes what lies before the last keep, given a snapshot that has been verified. Snapshots
 // go first, and segments from the oldest on, so the archive is sound wherever it is interrupted.
 //
 // Two archivers each name a snapshot before they list them, so at least one sees the other's. If that is the
@@ -155,16 +155,16 @@ func (a *Archive) prune(ctx context.Context, verified Snapshot, keep time.Durati
 	if at < reachingBack(snapshots, keep) {
 		return a.store.Remove(ctx, verified.Name())
 	}
-	stay, dropped := retain(snapshots[:at+1], keep)
-	for _, s := range dropped {
+	first := reachingBack(snapshots[:at+1], keep)
+	for _, s := range snapshots[:first] {
 		if err := a.store.Remove(ctx, s.Name()); err != nil {
 			return err
 		}
 	}
 	// Until a snapshot reaches back that far, another archiver may be about to name an earlier one.
-	if snapshots[at].since(stay[0]) >= keep {
+	if snapshots[at].since(snapshots[first]) >= keep {
 		isSegment := func(name string) bool { _, ok := parseSegmentName(name); return ok }
-		needed := firstNeeded(append(stay, snapshots[at+1:]...))
+		needed := firstNeeded(snapshots[first:])
 		if err := a.removeBefore(ctx, logFolder, segmentName(needed), isSegment); err != nil {
 			return err
 		}

@@ -76,6 +76,33 @@ func (s *segment) position(index uint64) consensus.Position {
 
 func (s *segment) end() consensus.Position { return s.position(s.After.Index + uint64(len(s.batches))) }
 
+// size returns the bytes of its batches.
+func (s *segment) size() (bytes int) {
+	for _, b := range s.batches {
+		bytes += len(b.Data)
+	}
+	return bytes
+}
+
+// follows returns a *Flaw unless it carries on from the segment before.
+func (s *segment) follows(before *segment) error {
+	switch {
+	case s.Previous != before.sum:
+		return s.unchained()
+	case s.After != before.end():
+		return s.gapAfter(before.Index)
+	}
+	return nil
+}
+
+func (s *segment) unchained() *Flaw {
+	return flaw(Foreign, s.name(), "it does not follow from %s, so one of the two is of another archive", segmentName(s.Number-1))
+}
+
+func (s *segment) gapAfter(index uint64) *Flaw {
+	return flaw(Gap, s.name(), "no archiver saved the commands after index %d through %d, and the cluster then dropped them", index, s.AfterIndex)
+}
+
 // next returns an empty segment that follows this one.
 func (s *segment) next() *segment {
 	return &segment{header: header{

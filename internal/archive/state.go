@@ -177,7 +177,7 @@ func (s *State) confirm(ctx context.Context, last uint64) error {
 		} else if err != nil {
 			return err
 		}
-		if before != nil && (next.Previous != before.sum || next.After != before.end()) {
+		if before != nil && next.follows(before) != nil {
 			return nil
 		}
 		before, batches = next, append(batches, next.batches...)
@@ -199,9 +199,9 @@ func (s *State) run(next *segment, until node.Until, emit node.Emit) (reached bo
 	s.History, s.MayBeOverridden = next.History, consensus.EraOf(next.end().Term) != 0 || cluster.IsRestored(next.Cluster)
 	switch {
 	case s.sum != "" && next.Previous != s.sum:
-		return false, flaw(Foreign, next.name(), "it does not follow from %s, so one of the two is of another archive", segmentName(next.Number-1))
+		return false, next.unchained()
 	case at.Index < next.After.Index:
-		return false, flaw(Gap, next.name(), "no archiver saved the commands after index %d through %d, and the cluster then dropped them", s.Index(), next.AfterIndex)
+		return false, next.gapAfter(s.Index())
 	case at.Index > next.end().Index: // a snapshot that was copied from the cluster may be ahead
 	case next.position(at.Index) != at:
 		return false, flaw(Foreign, next.name(), "it holds another batch %d than the snapshot does", at.Index)

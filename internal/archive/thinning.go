@@ -1,0 +1,61 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// thin removes the snapshots that retain leaves out, but each only once the log has been seen to lead to it from one that stays.
+// Beyond a flaw, a snapshot is the only way to the indexes that follow it.
+func (k *keeper) thin(ctx context.Context, archive *Archive, verified Snapshot) error {
+	snapshots, err := archive.dated(ctx)
+	at := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Name() == verified.Name() })
+	if err != nil || at < 0 {
+		return err
+	}
+	stay, dropped := retain(snapshots[:at+1], k.Keep)
+	base := stay[0]
+	for _, s := range snapshots[slices.Index(snapshots, base):at] {
+		if !slices.Contains(dropped, s) || slices.Contains(k.needed, s.Name()) {
+			base = s
+			continue
+		}
+		failure := k.leads(ctx, archive, base, s, base == stay[0] || base.Copied)
+		// That takes a while, in which another archiver may have made s the oldest.
+		if there, err := archive.store.Has(ctx, base.Name()); err != nil || !there || ctx.Err() != nil {
+			return err
+		}
+		if failure == nil {
+			if err := archive.store.Remove(ctx, s.Name()); err != nil {
+				return err
+			}
+			continue
+		}
+		k.Log.Warn("a snapshot stays, since the archive may not lead to it from an earlier one", "index", s.Index, "error", failure)
+		if base = s; isFlaw(failure) {
+			k.needed = append(k.needed, s.Name())
+		}
+	}
+	return nil
+}
+
+// leads reads the log between two snapshots, and the earlier of them too if none before it could take its place.
+func (k *keeper) leads(ctx context.Context, archive *Archive, from, to Snapshot, alone bool) error {
+	var before *segment
+	for next, err := range archive.segments(ctx, from.Segment, to.Segment) {
+		if err == nil && before != nil {
+			err = next.follows(before)
+		}
+		if err != nil {
+			return err
+		}
+		if before = next; k.SnapshotRate > 0 {
+			sleep(ctx, time.Duration(next.size())*time.Second/time.Duration(k.SnapshotRate))
+		}
+	}
+	if !alone {
+		return nil
+	}
+	return archive.check(ctx, from.Name(), from, k.SnapshotRate)
+}

@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/rulebook/internal/archive/store"
+	"example.com/rulebook/internal/node"
+)
+
+// logged makes an archive with one snapshot, and returns the segments that hold each of some writes.
+func (l *ledger) logged(t *testing.T, writes int) (holding []*segment) {
+	indexes, last := l.archived(t, writes)
+	for s, err := range open(t, l.dir).segments(t.Context(), 1, last) {
+		if must(t, err); len(holding) < writes && s.Index >= indexes[len(holding)] {
+			holding = append(holding, s)
+		}
+	}
+	return holding
+}
+
+// copyOf returns a folder with the same archive.
+func copyOf(t *testing.T, dir string) string {
+	to := t.TempDir()
+	must(t, os.CopyFS(to, os.DirFS(dir)))
+	return to
+}
+
+// keeperAt returns a keeper whose state has run a segment, and which saves a snapshot only if it is told to.
+func (l *ledger) keeperAt(t *testing.T, a *Archive, s *segment) *keeper {
+	k := &keeper{archiver: &archiver{Config: l.configFor(t, a.store, 1000000*time.Hour, time.Hour)}}
+	t.Cleanup(k.drop)
+	must(t, k.advance(t.Context(), a, s.Number))
+	return k
+}
+
+func atIndex(index uint64) node.Until {
+	until := node.End
+	until.Index = index
+	return until
+}
+
+// unreadable is a store on a disk with a bad block.
+type unreadable struct {
+	store.Store
+	name string
+}
+
+func (u *unreadable) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	if name == u.name {
+		return nil, syscall.EIO
+	}
+	return u.Store.Open(ctx, name)
+}
+
+func TestThinningLeavesTheSnapshotBeyondAFlaw(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	l.add(t, 1)
+	must(t, l.client.Backup(t.Context(), "a1", io.Discard)) // so that the oldest snapshot has a time
+	log := l.logged(t, 6)
+	snapshots, _, err := open(t, l.dir).snapshots(t.Context())
+	must(t, err)
+	oldest, early, rival := snapshots[0].Name(), log[0].name(), *log[0]
+	rival.Time++
+
+	for name, c := range map[string]struct {
+		spoil func(*unreadable) error
+		stay  int
+	}{
+		"no flaw":           {func(*unreadable) error { return nil }, 3},
+		"a missing segment": {func(s *unreadable) error { return s.Remove(t.Context(), early) }, 4},
+		"a damaged segment": {func(s *unreadable) error { return os.Truncate(filepath.Join(s.String(), early), 100) }, 4},
+		"another archive's segment": {func(s *unreadable) error {
+			return os.WriteFile(filepath.Join(s.String(), early), rival.encode(), 0o600)
+		}, 4},
+		"an unreadable segment":     {func(s *unreadable) error { s.name = early; return nil }, 4},
+		"a damaged oldest snapshot": {func(s *unreadable) error { return os.Truncate(filepath.Join(s.String(), oldest), 1000) }, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, s := t.Context(), &unreadable{Store: folder(t, copyOf(t, l.dir))}
+			a, err := Open(ctx, s)
+			must(t, err)
+			k := l.keeperAt(t, a, log[1])
+			must(t, c.spoil(s))
+			for _, next := range log[1:] {
+				must(t, k.advance(ctx, a, next.Number))
+				must(t, k.save(ctx, a, next.Number))
+			}
+			for _, next := range log[1:4] {
+				state, err := a.Load(ctx, atIndex(next.Index))
+				if err == nil {
+					_, err = state.Advance(ctx, atIndex(next.Index), nil)
+					state.Close()
+				}
+				if err != nil {
+					t.Errorf("index %d can no longer be restored: %v", next.Index, err)
+				}
+			}
+			if left, _, err := a.snapshots(ctx); len(left) != c.stay {
+				t.Errorf("%d snapshots stay, want %d: %v", len(left), c.stay, err)
+			}
+		})
+	}
+}
