@@ -15,6 +15,6 @@
 
 **Attack.** Another tester compared the old `verify`, the new one and an export on that archive: mended, and with seven kinds of damaged or missing segments or snapshots. The new one always listed as much as the export reached.
 If the snapshot's own first segment is damaged too, it is listed as a range of one index, which the range before it already holds.
-A snapshot that was renamed by hand to a later segment is no flaw to either, although a restore from it fails. The first form of the fix passed it by, and then compared no later snapshot.
+A snapshot that was renamed by hand to a later segment is no flaw to either, although a restore from it fails ([since fixed](bug-verify-passes-a-foreign-snapshot.md)). The first form of the fix passed it by, and then compared no later snapshot.
 The tester's remedy is the second condition, which `TestVerifyComparesTheSnapshotsAfterOneThatNamesALaterSegment` needs. It left the other eight cases as they were.
 A third tester then tried ten archives that were spoilt in different ways, and found no fault in the remedy.

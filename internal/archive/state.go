@@ -78,15 +78,22 @@ func (a *Archive) Load(ctx context.Context, until node.Until) (*State, error) {
 	return nil, fmt.Errorf("the archive does not reach back that far. It begins at index %d, logged at %s, under version %d", first.Index, first.Time.Format(time.RFC3339Nano), first.Version)
 }
 
-// load reads a snapshot, at so many bytes a second unless that is 0.
+// load reads a snapshot, at so many bytes a second unless that is 0. It must hold what its name says, and be of this log.
 func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, error) {
+	hashes, err := a.place(ctx, s)
+	if err != nil {
+		return nil, err
+	}
 	var replay *node.Replay
-	err := a.readSnapshot(ctx, s.Name(), s, rate, func(file io.Reader) (held Point, err error) {
+	err = a.readSnapshot(ctx, s.Name(), s, rate, func(file io.Reader) (held Point, err error) {
 		if replay, err = node.OpenReplay(file); err != nil {
 			return held, err
 		}
 		return PointOf(replay), nil
 	})
+	if err == nil && len(hashes) > 0 && !slices.Contains(hashes, replay.Machine().Chain()) {
+		err = flaw(Foreign, s.Name(), "the log has the cluster's hash of other results at that index")
+	}
 	if err != nil {
 		if replay != nil {
 			replay.Close()
@@ -131,7 +138,7 @@ func (a *Archive) readSnapshot(ctx context.Context, name string, s Snapshot, rat
 		return flaw(Damaged, name, "%v", err)
 	case err != nil:
 		return fmt.Errorf("%s: %w", name, err)
-	case held != Point{s.Index, s.Time, s.Version, s.Digest}: // a restore chooses a snapshot by its name
+	case held != s.point(): // a restore chooses a snapshot by its name
 		return flaw(Foreign, name, "it holds the state at index %d, logged at %s, under version %d, with the digest %s",
 			held.Index, held.Time.Format(time.RFC3339Nano), held.Version, held.Digest)
 	}

@@ -54,8 +54,8 @@ func (k *keeper) leads(ctx context.Context, archive *Archive, from, to Snapshot,
 			sleep(ctx, time.Duration(next.size())*time.Second/time.Duration(k.SnapshotRate))
 		}
 	}
-	if !alone {
-		return nil
+	if _, err := archive.place(ctx, from); err != nil || !alone {
+		return err
 	}
 	return archive.check(ctx, from.Name(), from, k.SnapshotRate)
 }

@@ -1,0 +1,97 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"example.com/rulebook/internal/node/storage"
+	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/replica/wire"
+)
+
+// place returns a *Flaw if the log contradicts a snapshot, of which it reads only the header. Otherwise it returns the hashes that
+// the log has nearby for the snapshot's last batch. Where the log has a flaw itself, the snapshot may be all that is left, and so it passes.
+func (a *Archive) place(ctx context.Context, s Snapshot) (hashes [][16]byte, err error) {
+	var at consensus.SnapshotMeta
+	if err := a.readSnapshot(ctx, s.Name(), s, 0, func(file io.Reader) (_ Point, err error) {
+		at, _, err = storage.ReadSnapshotFile(file)
+		return s.point(), err
+	}); err != nil {
+		return nil, err
+	}
+	next, err := a.segment(ctx, s.Segment)
+	if err == nil && at.Index > next.end().Index {
+		next, err = a.reach(ctx, s, at.Position)
+	}
+	switch {
+	case isFlaw(err) && !isForeign(err, s):
+		return nil, nil
+	case err != nil || next == nil:
+		return nil, err
+	case at.Index < next.After.Index:
+		return nil, a.checkBehind(ctx, s, at.Position, next)
+	}
+	return next.holds(s, at.Position)
+}
+
+func isForeign(err error, s Snapshot) bool {
+	f, flawed := errors.AsType[*Flaw](err)
+	return flawed && f.Kind == Foreign && f.Object == s.Name()
+}
+
+// reach returns the first segment that does not end before a snapshot, or nil if the snapshot may rightly lie beyond the log's end.
+func (a *Archive) reach(ctx context.Context, s Snapshot, at consensus.Position) (last *segment, _ error) {
+	e, err := a.extent(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for last, err = range a.segments(ctx, s.Segment, max(s.Segment, e.last)) {
+		if err != nil || at.Index <= last.end().Index {
+			return last, err
+		}
+	}
+	lostEnd := last.Index < e.marked && s.Index <= e.marked
+	savedEarly := s.Copied && a.id == "" && e.marked == 0 // Release 1.1.0 did not wait for the log, and left no marks.
+	if lostEnd || savedEarly {
+		return nil, nil
+	}
+	return nil, flaw(Foreign, s.Name(), "the log ends with %s, and has never reached that state", last.name())
+}
+
+// checkBehind takes a snapshot that lies before a segment, as it may if that was written again after a gap.
+func (a *Archive) checkBehind(ctx context.Context, s Snapshot, at consensus.Position, next *segment) error {
+	if next.Number > 1 {
+		switch before, err := a.segment(ctx, next.Number-1); {
+		case isFlaw(err):
+			return nil
+		case err != nil || before.end().Index <= at.Index:
+			return err
+		}
+	}
+	return flaw(Foreign, s.Name(), "%s does not carry it on, since that begins after index %d", next.name(), next.AfterIndex)
+}
+
+// holds is place, for the segment that has a snapshot's last batch, or begins after it.
+func (s *segment) holds(snapshot Snapshot, at consensus.Position) (hashes [][16]byte, err error) {
+	note := func(seal wire.Seal) {
+		if seal.Index == at.Index && seal != (wire.Seal{}) {
+			hashes = append(hashes, seal.Hash)
+		}
+	}
+	note(s.Seal)
+	index := s.AfterIndex
+	var parsed wire.Batch
+	for _, b := range s.batches {
+		if err := parsed.Parse(b.Data); err != nil {
+			return nil, nil // as the replay will report, if it comes to that
+		}
+		if note(parsed.Seal); b.Index <= at.Index {
+			index += uint64(len(parsed.Commands))
+		}
+	}
+	if s.position(at.Index) != at || index != snapshot.Index {
+		return nil, flaw(Foreign, snapshot.Name(), "%s holds another batch %d than it does, so one of the two is of another archive", s.name(), at.Index)
+	}
+	return hashes, nil
+}

@@ -1,0 +1,20 @@
+# `verify` passed a snapshot that was not of its log
+
+**How it showed.** A sound snapshot had been renamed to a later segment, or copied from the archive of another cluster or history. `verify` found no flaw, and listed a range that could not be restored.
+A restore or an export that chose it reported a gap that was not there. If the snapshot lay beyond the log's end, they gave its state without a word.
+
+**Who found it.** An independent tester, on real processes. It broke promise 81.
+
+**Cause.** A snapshot's content was compared with its name, but with the log only if `verify`'s replay happened to reach its index. Nothing checked the segment in its name.
+
+**Fix.** `Archive.load` first finds the snapshot's last batch in the log, from the segment that its name gives. The term and the index must agree, and so must the running hash, if that segment has a seal for the batch.
+Otherwise the snapshot is foreign, and a restore passes over it for an earlier one. `verify` places every snapshot before it replays, since a foreign index could stop the replay within a batch.
+
+A snapshot still passes where the log cannot contradict it, since it may then be all that is left: beside a missing or damaged segment, or before a gap. `verify` fails there for the log's own flaw.
+So does a copy beyond the end of a log that only release 1.1.0 has written, which saved such copies.
+
+**Test.** `TestASnapshotThatIsNotOfItsLogIsForeign` fails without the fix. It also checks that a true snapshot beyond the log's end is still used.
+
+**Cost.** Each load reads one more segment and the snapshot's header, and `verify` does that for every snapshot.
+
+**Limits.** If the term and the index agree, and that segment has no seal for just that batch, only the replay finds the difference. A restore then fails, and does not fall back.
