@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -139,6 +140,28 @@ func firstNeeded(snapshots []Snapshot) uint64 {
 		first = min(first, s.Segment)
 	}
 	return first
+}
+
+// ErrPruned means that the archive has no flaw there, and that a reader should begin again.
+var ErrPruned = errors.New("an archiver has pruned that")
+
+// unlessPruned returns ErrPruned for a flaw that may come from an archiver's pruning, and otherwise the same error.
+// It takes the segment at which the reader began.
+func (a *Archive) unlessPruned(ctx context.Context, began uint64, failure error) error {
+	f, flawed := errors.AsType[*Flaw](failure)
+	if !flawed {
+		return failure
+	}
+	left, _, err := a.snapshots(ctx)
+	if err != nil || len(left) == 0 {
+		return cmp.Or(err, failure)
+	}
+	number, inLog := parseSegmentName(f.Object)
+	listed := slices.ContainsFunc(left, func(s Snapshot) bool { return s.Name() == f.Object })
+	if first := firstNeeded(left); inLog && began < first && number <= first || !inLog && !listed {
+		return ErrPruned
+	}
+	return failure
 }
 
 // prune removes what lies before the last keep, given a snapshot that has been verified. Snapshots

@@ -30,6 +30,7 @@ type State struct {
 	MayBeOverridden bool
 
 	archive *Archive
+	began   uint64 // the segment from which its snapshot starts
 	next    uint64 // the segment to run, of which it may hold some batches already
 	sum     string // of the one before, if it has run that
 	copied  uint64 // the index of its snapshot, if that came from the cluster
@@ -48,7 +49,16 @@ func (a *Archive) Begins(ctx context.Context) (index uint64, err error) {
 }
 
 // Load returns the state in the newest sound snapshot that is within a bound. The caller must close it.
+// If an archiver prunes that one first, it chooses again.
 func (a *Archive) Load(ctx context.Context, until node.Until) (*State, error) {
+	for {
+		if state, err := a.loadNewest(ctx, until); err != ErrPruned {
+			return state, err
+		}
+	}
+}
+
+func (a *Archive) loadNewest(ctx context.Context, until node.Until) (*State, error) {
 	snapshots, _, err := a.snapshots(ctx)
 	if err != nil {
 		return nil, err
@@ -60,6 +70,11 @@ func (a *Archive) Load(ctx context.Context, until node.Until) (*State, error) {
 			continue
 		}
 		state, err := a.load(ctx, s, 0)
+		if err != nil { // which may be any, if it went while it was being read
+			if left, _, unlisted := a.snapshots(ctx); unlisted == nil && !slices.Contains(left, s) {
+				return nil, ErrPruned
+			}
+		}
 		if f, flawed := errors.AsType[*Flaw](err); flawed {
 			passed, failures = append(passed, f), errors.Join(failures, f)
 			continue
@@ -100,7 +115,7 @@ func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, err
 		}
 		return nil, err
 	}
-	state := &State{Replay: replay, archive: a, next: s.Segment}
+	state := &State{Replay: replay, archive: a, began: s.Segment, next: s.Segment}
 	if s.Copied {
 		state.copied = s.Index
 	}
@@ -148,6 +163,7 @@ func (a *Archive) readSnapshot(ctx context.Context, name string, s Snapshot, rat
 // Advance runs the log as far as a bound, or to its end, and reports whether it reached the bound. emit may be nil.
 // Unless the bound is node.End, the state cannot be advanced again. If the log ends, or has a flaw, before any seal
 // for the last commands, the state is given all the same, and Attested is below its index.
+// If an archiver has pruned the log that it needs, the error wraps ErrPruned as well as the *Flaw.
 func (s *State) Advance(ctx context.Context, until node.Until, emit node.Emit) (reached bool, err error) {
 	e, err := s.archive.extent(ctx)
 	if err != nil {
@@ -160,7 +176,9 @@ func (s *State) Advance(ctx context.Context, until node.Until, emit node.Emit) (
 		if err == nil {
 			reached, err = s.run(next, until, emit)
 		}
-		if err != nil {
+		if s.archive.unlessPruned(ctx, s.began, err) == ErrPruned {
+			return false, prunedError{err}
+		} else if err != nil {
 			return false, err
 		}
 		if reached {
@@ -168,6 +186,15 @@ func (s *State) Advance(ctx context.Context, until node.Until, emit node.Emit) (
 		}
 	}
 	return false, e.checkEnd(s.Index())
+}
+
+// prunedError is a flaw that only a reader who was overtaken sees.
+type prunedError struct{ flaw error }
+
+func (p prunedError) Unwrap() []error { return []error{ErrPruned, p.flaw} }
+
+func (prunedError) Error() string {
+	return "an archiver has meanwhile removed the log that was being read, since that is older than its --keep"
 }
 
 // confirm checks a state that has reached its bound against the first seal that covers it, which comes later in the log.

@@ -99,15 +99,24 @@ func (c *cutoff) replay(ctx context.Context, out *output, place string) (*node.R
 	if err != nil {
 		return nil, err
 	}
-	state, err := loadArchive(ctx, out, a, until)
-	if err != nil {
-		return nil, err
+	return replayArchive(ctx, out, a, until)
+}
+
+// replayArchive begins again whenever an archiver prunes the log that it needs.
+func replayArchive(ctx context.Context, out *output, a *archive.Archive, until node.Until) (*node.Replay, error) {
+	for {
+		state, err := loadArchive(ctx, out, a, until)
+		if err != nil {
+			return nil, err
+		}
+		if err = advance(ctx, out, state, until, nil); err == nil {
+			return state.Replay, nil
+		}
+		if state.Close(); !errors.Is(err, archive.ErrPruned) {
+			return nil, err
+		}
+		out.say("beginning again: %v", err)
 	}
-	if err := advance(ctx, out, state, until, nil); err != nil {
-		state.Close()
-		return nil, err
-	}
-	return state.Replay, nil
 }
 
 // loadArchive loads the last snapshot that is within a bound.
@@ -129,7 +138,7 @@ func advance(ctx context.Context, out *output, state *archive.State, until node.
 	reached, err := state.Advance(ctx, until, emit)
 	_, flawed := errors.AsType[*archive.Flaw](err)
 	switch {
-	case flawed:
+	case flawed && !errors.Is(err, archive.ErrPruned):
 		return fmt.Errorf("%w\nThe archive is sound through %s. `rulebook verify` lists all that it can give, and --until-index %d accepts the loss of what follows",
 			err, pointText(archive.PointOf(state.Replay)), state.Index())
 	case errors.Is(err, node.ErrDiffers):

@@ -1,0 +1,14 @@
+# A restore failed if the archiver pruned what it had chosen
+
+**How it showed.** A restore or an export listed the snapshots, and the running archiver removed the chosen one before it was read. The command failed, or reported a missing part, although the archive was whole.
+
+**Who found it.** An independent tester, on real processes.
+
+**Cause.** Only [`verify`](bug-verify-fails-on-a-live-archive.md) told pruning from a flaw. The same went for the log after the snapshot, which a short `--keep` removes while a large state loads.
+
+**Fix.** If a snapshot cannot be loaded and is no longer listed, `Load` chooses again from the new list. If a segment is missing that no snapshot needs any more, a restore or an export begins again.
+`feed --archive` may have printed lines by then, so it stops, and says that the log was pruned.
+
+**Test.** `TestALoadListsAgainIfItsSnapshotIsPruned` and `TestARestoreBeginsAgainIfItsLogIsPruned` have an archiver prune on cue. Both fail without the fix.
+
+**Cost.** One more listing after a failure. A reader that always loads more slowly than an archiver with `--keep 0` saves would begin again for ever, as `verify` would, and says so each time.
