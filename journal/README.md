@@ -437,6 +437,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [After a `resolve`, `verify` stopped, and listed nothing that could be restored](bug-verify-gives-up-after-a-resolve.md)
 - [`verify` left out a range that could be restored](bug-verify-omits-a-restorable-range.md)
 - [`verify` passed a snapshot that was not of its log](bug-verify-passes-a-foreign-snapshot.md)
+- [`verify` checked no links between segments after a flaw](bug-verify-checks-no-links-after-a-flaw.md)
 - [A restore failed if the archiver pruned what it had chosen](bug-pruning-overtakes-a-restore.md)
 - [A caller's requests for vitals took memory far beyond the budget](bug-vitals-escape-the-budget.md)
 - [Losing most volumes during `bootstrap` cost the cluster its credentials](bug-volumes-lost-during-bootstrap.md)
