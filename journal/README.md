@@ -226,6 +226,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A running archiver stopped at a damaged last segment](bug-damaged-last-segment-stops-a-running-archiver.md)
 - [A running archiver was silent about a damaged last segment](bug-archiver-is-silent-about-a-damaged-last-segment.md)
 - [The archiver removed the only snapshot beyond a flaw](bug-archiver-prunes-the-snapshot-beyond-a-flaw.md)
+- [A segment that gave an I/O error stopped all later snapshots](bug-unreadable-segment-stops-snapshots.md)
 - [A salvaged feed began after the archive had ended](bug-salvage-feed-leaves-a-hole-after-the-archive.md)
 - [`salvage` dropped answered writes that its archive held](bug-salvage-ignores-a-longer-archive.md)
 - [`salvage` stopped at a damaged segment whose commands the survivor held](bug-salvage-stops-at-a-flaw-that-it-could-pass.md)

@@ -93,3 +93,27 @@ func TestVerifyComparesTheSnapshotsAfterOneThatNamesALaterSegment(t *testing.T) 
 		t.Errorf("verify found %+v, and before the renaming %+v", v, before)
 	}
 }
+
+func TestAnArchiverGetsPastWhatItsDiskCannotRead(t *testing.T) {
+	for _, object := range []string{"segment", "snapshot"} {
+		t.Run(object, func(t *testing.T) {
+			t.Parallel()
+			l := newLedger(t, "a")
+			log := l.logged(t, 2)
+			snapshots, _, err := open(t, l.dir).snapshots(t.Context())
+			must(t, err)
+			s := &unreadable{folder(t, l.dir), map[string]string{"segment": log[0].name(), "snapshot": snapshots[0].Name()}[object]}
+			stop := l.archive(t, s, 1000000*time.Hour, time.Hour)
+			l.awaitAlarm(t, s.name+" is damaged", true)
+			stop()
+			a, err := Open(t.Context(), s)
+			must(t, err)
+			state, err := a.Load(t.Context(), node.End)
+			must(t, err)
+			defer state.Close()
+			if _, err := state.Advance(t.Context(), node.End, nil); err != nil || state.Index() < log[1].Index {
+				t.Errorf("a restore ended at index %d, with %v", state.Index(), err)
+			}
+		})
+	}
+}

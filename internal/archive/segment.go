@@ -155,7 +155,7 @@ func (a *Archive) segment(ctx context.Context, number uint64) (*segment, error) 
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, cmp.Or[error](a.stillThere(ctx), flaw(Missing, name, "the archive goes on after it"))
 	} else if err != nil {
-		return nil, err
+		return nil, readError{err, name}
 	}
 	switch s := decodeSegment(data); {
 	case s == nil:

@@ -145,14 +145,14 @@ func (a *Archive) readSnapshot(ctx context.Context, name string, s Snapshot, rat
 	if errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or[error](a.stillThere(ctx), flaw(Missing, name, "it was removed a moment ago"))
 	} else if err != nil {
-		return err
+		return readError{err, name}
 	}
 	defer object.Close()
 	switch held, err := read(Paced(ctx, object, rate)); {
 	case errors.Is(err, storage.ErrDamaged):
 		return flaw(Damaged, name, "%v", err)
 	case err != nil:
-		return fmt.Errorf("%s: %w", name, err)
+		return readError{fmt.Errorf("%s: %w", name, err), name}
 	case held != s.point(): // a restore chooses a snapshot by its name
 		return flaw(Foreign, name, "it holds the state at index %d, logged at %s, under version %d, with the digest %s",
 			held.Index, held.Time.Format(time.RFC3339Nano), held.Version, held.Digest)
