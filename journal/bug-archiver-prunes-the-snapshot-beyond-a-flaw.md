@@ -13,6 +13,7 @@ If that earlier snapshot is the oldest, or a copy, it reads that too. After any 
 A mark in the snapshot's name would have cost less, but the archiver does not know of damage behind it.
 
 **Test.** `TestThinningLeavesTheSnapshotBeyondAFlaw` fails without the fix for a missing, damaged, foreign or unreadable segment, and for a damaged oldest snapshot. It also checks that a sound archive is still thinned.
+On real processes, an export of an index beyond a damaged segment failed before the fix, and now succeeds.
 
 **Cost.** With the default flags, each segment is read 2.5 times more, at `--snapshot-rate`, while the archiver's own replay waits. That grows with the number of snapshots in an hour.
 In the archive's first hour, and always if `--keep` is under an hour, each thinning reads one snapshot too. Neither was measured at full size.

@@ -10,5 +10,9 @@
 `feed --archive` may have printed lines by then, so it stops, and says that the log was pruned.
 
 **Test.** `TestALoadListsAgainIfItsSnapshotIsPruned` and `TestARestoreBeginsAgainIfItsLogIsPruned` have an archiver prune on cue. Both fail without the fix.
+On real processes, with `--keep 0` and a snapshot every 3 s, four exports of ten failed before the fix, and none after.
 
-**Cost.** One more listing after a failure. A reader that always loads more slowly than an archiver with `--keep 0` saves would begin again for ever, as `verify` would, and says so each time.
+**Cost.** One more listing after a failure.
+
+**What failed.** The first form began again without limit. On real processes, beside an archiver with `--keep 0` and two snapshots a second, an export never ended, since the log always went before the state had loaded.
+It now fails after five tries, and says to keep more or to stop the archiver.

@@ -14,6 +14,7 @@ A snapshot still passes where the log cannot contradict it, since it may then be
 So does a copy beyond the end of a log that only release 1.1.0 has written, which saved such copies.
 
 **Test.** `TestASnapshotThatIsNotOfItsLogIsForeign` fails without the fix. It also checks that a true snapshot beyond the log's end is still used.
+On real processes, a snapshot that was renamed to a later segment is now named, and an export passes over it. Copies from other archives were tried only in the test.
 
 **Cost.** Each load reads one more segment and the snapshot's header, and `verify` does that for every snapshot.
 

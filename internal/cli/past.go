@@ -102,9 +102,12 @@ func (c *cutoff) replay(ctx context.Context, out *output, place string) (*node.R
 	return replayArchive(ctx, out, a, until)
 }
 
-// replayArchive begins again whenever an archiver prunes the log that it needs.
+// replayTries ends a race with an archiver that always prunes the log sooner than a snapshot loads.
+const replayTries = 5
+
+// replayArchive begins again if an archiver prunes the log that it needs.
 func replayArchive(ctx context.Context, out *output, a *archive.Archive, until node.Until) (*node.Replay, error) {
-	for {
+	for tries := 1; ; tries++ {
 		state, err := loadArchive(ctx, out, a, until)
 		if err != nil {
 			return nil, err
@@ -114,6 +117,8 @@ func replayArchive(ctx context.Context, out *output, a *archive.Archive, until n
 		}
 		if state.Close(); !errors.Is(err, archive.ErrPruned) {
 			return nil, err
+		} else if tries == replayTries {
+			return nil, fmt.Errorf("%w\nThat has happened %d times. Give the archiver a longer --keep, or stop it, and try again", err, tries)
 		}
 		out.say("beginning again: %v", err)
 	}
