@@ -146,7 +146,8 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [A late overshoot takes the next grant's terms](bug-a-late-overshoot-takes-the-next-grants-terms.md).
 - [A late grant prices the current one](bug-gy-late-grant-prices-the-current-one.md). Open.
 - [A Diameter grant is charged in another unit](bug-gy-grant-is-charged-in-another-unit.md). Open.
-- [A replica that stood still calls a sound request bad](bug-frozen-replica-calls-a-body-late.md). Open.
+- [A replica that stood still calls a sound request bad](bug-frozen-replica-calls-a-body-late.md)
+- [`rulebook kafka` exits if its brokers are away behind a proxy](bug-kafka-exits-behind-a-proxy.md). Open.
 - [A loan piled up reservations until the session got 4010](bug-a-loan-piles-up-reservations-until-4010.md)
 - [A loan bills a bundle in money](bug-a-loan-bills-a-bundle-in-money.md)
 - [A fast clock has a request charged twice across the upgrade from release 1.1.0](bug-fast-clock-charges-twice-across-upgrade.md)

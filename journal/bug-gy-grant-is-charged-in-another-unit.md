@@ -13,6 +13,10 @@ The gateway promises that a grant's use never costs more than was set aside for 
 
 **Cause.** `unitOf` chooses the unit for each request anew, from the units that it names. The gateway keeps no state, and the rules are told only of that one unit. So a report can be rated as another service than its grant, whose reservation then covers nothing.
 
-**Fix.** Still open. The smallest is to let a known Service-Context-Id alone choose the unit of a session's grants and reports.
+**What failed.** We let a known Service-Context-Id alone choose the unit. That passed the new test, but one session may have both voice and data, as the gateway's README says.
+Its seconds then became free, and `TestRequestsBecomeCalls` and the test with Erlang's client failed. That is worse, so we undid it.
+
+**Left to try.** The gateway could give the rules every unit that an entry names, and they could choose the one that the session was granted.
+That changes the arguments of `credit_control`, RULES.md and the model, and how a copy is known across releases. We did not build it.
 
 **Test.** `TestAGrantIsChargedInItsOwnUnit` shows it.

@@ -5,11 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"time"
 
@@ -136,8 +138,10 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 	arguments, err := io.ReadAll(r.Body)
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return nil, refuse(api.CodeTooLarge, "a body takes at most %d bytes", api.MaxMessageBytes)
+	} else if errors.Is(err, os.ErrDeadlineExceeded) { // also if this replica stood still after the headers
+		return nil, &api.Refusal{Code: api.CodeTimeout, Retryable: true, Message: fmt.Sprintf("the body was not read within %v", requestWithin)}
 	} else if err != nil {
-		return nil, refuse(api.CodeBadRequest, "the body must arrive whole, within %v: %v", requestWithin, err)
+		return nil, refuse(api.CodeBadRequest, "the body must arrive whole: %v", err)
 	}
 	quoted, refusal := wantsQuoted(r.URL)
 	if refusal != nil {
