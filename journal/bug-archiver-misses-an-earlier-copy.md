@@ -2,17 +2,18 @@
 
 **How it showed.** An operator put back an earlier copy of an archive's folder, while its archiver ran. The lag stayed at 0.3 s, with no alarm, and the archiver stopped with status 0.
 But an export reached index 88 of 12,597. Moving an archive under load, by copying it and swapping the folders, left a hole in the same way: 84 of 838.
+And an archive that vanished while no command came was shown as up to date, until the next ping.
 
 **Who found it.** An independent tester, on real processes.
 
 **Cause.** The shipper looked for its last segment only after it had written the next, and took its absence for pruning. The keeper had already run the lost segments, so it never met the hole.
 If the store's log had become shorter, the keeper slept until the new numbers passed the old.
 
-**Fix.** The shipper looks for its last segment before it writes, and before it stops. So it reads the lost log again, if the replicas still have it.
+**Fix.** The shipper looks for its last segment before it writes, and twice a second while the cluster is idle. So it reads the lost log again, if the replicas still have it.
 Once the store has lost a segment, the keeper forgets its state and starts again from the store, as after a restart. It then meets any gap, raises the alarm, and saves a snapshot beyond it.
 
-**Test.** `TestAnEarlierCopyThatIsPutBackIsFilledUp` and `TestASegmentThatGoesWhileTheNextIsWrittenIsAnAlarm` both failed without the fix. Both of the tester's cases now pass on real processes.
+**Test.** `TestAnEarlierCopyThatIsPutBackIsFilledUp`, `TestASegmentThatGoesWhileTheNextIsWrittenIsAnAlarm` and `TestAnArchiveThatVanishesInAQuietSpellIsAnAlarm` fail without the fix. The tester's three cases now pass on real processes.
 
 **What failed.** The first form counted the archive as whole again before the shipper had caught up. An existing test caught that.
 
-**Cost.** One more request to the store for each segment, and loading a snapshot after each such loss. An archiver of an idle cluster notices only at its next ping.
+**Cost.** One more request to the store twice a second, and loading a snapshot after each such loss.

@@ -89,3 +89,18 @@ func TestASegmentThatGoesWhileTheNextIsWrittenIsAnAlarm(t *testing.T) {
 	l.awaitAlarm(t, "rulebook verify", true)
 	awaitEnd(t, l.dir, index)
 }
+
+func TestAnArchiveThatVanishesInAQuietSpellIsAnAlarm(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	stop := l.archive(t, folder(t, l.dir), 1000000*time.Hour, time.Hour)
+	index := l.addAndAwait(t)
+	l.client.Close() // which would ping
+	away := filepath.Join(t.TempDir(), "away")
+	must(t, os.Rename(l.dir, away))
+	l.awaitAlarm(t, "has vanished", true)
+	must(t, os.Rename(away, l.dir))
+	l.awaitAlarm(t, "archive", false)
+	stop()
+	wantSound(t, l.dir, index)
+}

@@ -55,9 +55,6 @@ func (s *shipper) run(ctx, stopping context.Context) error {
 			stopped = time.Now()
 		}
 		err := s.ship(ctx)
-		if last && err == nil && s.tail != nil {
-			_, err = s.hasTail(ctx) // An idle cluster gives no other occasion to look.
-		}
 		if _, refused := errors.AsType[refusal](err); refused {
 			return err
 		}
@@ -90,6 +87,11 @@ func (s *shipper) ship(ctx context.Context) error {
 	}
 	gathering := s.gather(ctx)
 	if s.draft.end() == s.tail.end() {
+		if gathering == nil {
+			if there, err := s.hasTail(ctx); !there {
+				return err
+			}
+		}
 		s.publish(s.tail.Number, s.draft) // the cluster is idle, so the store is up to date as it is
 		s.pingIfQuiet(ctx)
 		return gathering
@@ -168,6 +170,8 @@ func (s *shipper) hasTail(ctx context.Context) (there bool, err error) {
 	if s.tail.sum == "" {
 		return true, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, storeWithin)
+	defer cancel()
 	if there, err = s.Store.Has(ctx, s.tail.name()); err == nil && !there {
 		s.tail, s.lostTail = nil, true
 	}
