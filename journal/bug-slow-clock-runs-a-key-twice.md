@@ -29,3 +29,8 @@ Where they do serve, the time may still lag by a minute, and then jump. A resend
 A voter of release 1.1.0 has neither part, and the others take its reckoning.
 
 A voter writes 16 bytes to `/dev/shm` every 50 ms. They lie past what earlier releases read, so no format level is needed. Speed was not measured.
+
+## Seeds
+
+With the fix, 500 new seeds passed in each of `Seeds`, `Outages`, `Wide` and `WideVouch`. Seed 910274 of `TestStormsAtTheHighestLevel/WideReckless` failed with "two leaders", and does so without the fix too.
+By its log, two of three voters had old disks, a power cut undid their `vouch`, and the third was emptied by `rejoin`. No disk then remembered the term that was led again. That is beyond the promises, and the test is unchanged.
