@@ -1,8 +1,43 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
+
+## The check at a9152b7
+
+**67 promises held, 21 are broken, and one was not checked (20).** These runs found no new bug, and no history had a lost write or a wrong answer. They broke only promise 25, in its two known ways.
+The README's known issues break 8, 11, 22, 23, 25, 27, 30, 33, 34, 40, 45, 48, 53, 57, 59, 64, 69, 72, 75, 79 and 87. Those were assigned by reading, and other testers' finds at this commit are not counted.
+
+Of 141 episodes, 101 ran, and so did `-changes` and `-upgrades`, with 3,364,001 commands in all. Every promise that held had a run aimed at it, or a check of every history.
+But 13 was checked far short of 2 million entries, 29 over only 92 upgrades, and 17 on one kind of processor. Three audits at a time shared ten cores, at 400 commands a second on 2,000 accounts, with their disks in memory. None was repeated.
+
+| Seed | Episodes | Commands | Result |
+|--:|---|--:|---|
+| 16000 | canopy | 72,842 | Passed |
+| 16001 | kafka, restarts, feeder | 166,397 | Passed |
+| 16002 | bare, leap | 212,195 | Passed |
+| 16003 | `-changes 1 -from 2` | 287,875 | Passed |
+| 16004 | crash, blackout, partition, pause, amnesia, laggard, handover, misuse, hostile, oldhost | 322,008 | Passed |
+| 16005 | diverge, rot, resolve, vouch, haste, linchpin, perjury, probes, stuck, retire | 118,260 | Passed |
+| 16006 | skew, schedule, stepback, abandon, migration, race, probation | 226,511 | Passed |
+| 16007 | diameter, batch, lifetime, quotas, overdue, detour, interleave, ambiguity, backup | 273,376 | Passed |
+| 16008 | revoke, duel, grants, relays, outcast, rotate, bootstrap, plant, rehearse, noreturn | 158,706 | Passed |
+| 16009 | mildew, taint, salvage | 102,009 | Passed |
+| 16010 | behind, orphans, shed, crush, siege, figurehead, vanish, premature | 194,694 | Passed |
+| 16011 | reboot, relapse | 50,608 | **Failed** `majority` in each, as the known issues say. Its history passed |
+| 16012 | `-upgrades 40` | 240,211 | Passed |
+| 16013 | gamble, quarrel, tumult, launder, excusal, ghosts, void, margin | 206,214 | Passed |
+| 16014 | encore, bitflip, wreck, survivors, stammer, thirds, tangle, damage | 159,681 | Passed |
+| 16015 | archive, squall, sidedoor | 266,185 | Passed |
+| 16016 | echo, cancel, lapse, twins, rollback, staging, rolling, quorum | 108,993 | Passed |
+| 16017 | spy, usurp, eavesdrop, garble, multiplex, standby, deluded, parents | 152,034 | Passed |
+| 16019 | stopwatch | 45,202 | Passed, on idle cores. The longest silence was 803 ms, for a cut link |
+| 16100 to 16104 | A second checker | 118,351 | Passed |
+| 16200 | The drill's `every-fault.json` with `--feed`, at 1,000 commands a second on 20,000 accounts | 300,000 | Passed, against Lanterna's model |
+
+The second checker is not in the repository. It ran the release build on clusters of one to four voters, most with an observer. Voters were added, removed and moved all the time, 143 in all, beside upgrades, schedules, repairs, rollbacks and two raises of the level.
+Meanwhile replicas were killed, stopped, paused or lost their witnesses. It replayed every answer through its own model, and in each record it noticed a write that had been taken out.
 
 ## Part of the audit at 72b2475
 
