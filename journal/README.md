@@ -416,6 +416,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [On a slow link, a reader of the feed dialled again and again, and fell behind](bug-slow-feed-reader-falls-behind.md)
 - [A refused call kept the encoding of a lost history](bug-refused-call-keeps-a-lost-encoding.md)
 - [A call ran in a new history with the encoding of the lost one](bug-call-runs-in-a-lost-encoding.md)
+- [Waiting for a pulse made a distant replica late](bug-pulse-makes-a-distant-replica-late.md)
 - [`voters move` said that nothing was changed, after it had made a step](bug-move-says-that-nothing-was-changed.md)
 - [`lost` gave a call the index of a copy that was refused](bug-lost-gives-a-refused-copys-index.md)
 - [`salvage` preferred the survivor of an abandoned history](bug-salvage-prefers-an-abandoned-history.md)
