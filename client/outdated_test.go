@@ -10,6 +10,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/proof/known"
 )
 
 // enter is an answer in a history whose version 1 takes two arguments, in the given order.
@@ -128,4 +129,40 @@ func TestALinkThatHasNotDescribedTheRulesIsAskedForItsHistory(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The replica is of release 1.1.0, which names its history only with answers. A later one does so until it has noticed that it serves.
+func TestNoCallLeavesInALostEncodingAfterAPulseThatNamesNoHistory(t *testing.T) {
+	if known.Bug(t, `the arguments left as the lost rules take them`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t)
+		d.preferred = []Replica{d.link.replica}
+		d.link.ctx, d.link.wake, d.link.pings = t.Context(), make(chan struct{}, 1), map[uint64]*ping{}
+		var left [][]byte
+		go d.write(d.link, func(m *api.Commands) error {
+			for _, command := range m.Commands {
+				left = append(left, command.Arguments)
+			}
+			if m.WantPulse {
+				d.hear(d.link, &api.Answers{Pulse: &api.Pulse{InMajority: true}})
+			}
+			if m.Ping != 0 {
+				d.hear(d.link, &api.Answers{Pong: &api.Answer{Tag: m.Ping, Version: 1, Time: 1}, Descriptions: enter("new", "to", "from").Descriptions})
+			}
+			return nil
+		})
+		if err := d.hear(new(link), enter("lost", "from", "to")); err != nil {
+			t.Fatal(err)
+		}
+		d.Go(Command{Method: "pay", Args: json.RawMessage(`{"from": 1, "to": 2}`)}, func(Answer, error) {})
+		synctest.Wait()
+		if len(left) != 1 {
+			t.Fatalf("%d calls left", len(left))
+		}
+		if lost := []byte{1 << 3, 2, 2 << 3, 4}; bytes.Equal(left[0], lost) {
+			t.Errorf("the arguments left as the lost rules take them: %x", left[0])
+		}
+	})
 }

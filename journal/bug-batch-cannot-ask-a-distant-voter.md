@@ -10,3 +10,5 @@
 Without the fix, the repeat stopped with 20 of 100 answers. With it, it got them all.
 
 **Cost.** A voter that is silent, and has to be asked, now takes a quarter of `--timeout` to give up on, at each attempt. A handshake that takes longer than that needs a longer `--timeout`.
+
+**Attack.** Another independent tester found no fault by reading. Four batches on real processes, with voters frozen and killed, got all 2.6 million answers in order. The distant voter's case was not run again.

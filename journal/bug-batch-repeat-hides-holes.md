@@ -9,3 +9,5 @@
 **Test.** `batch-holes.txtar`, on real processes, fails without the fix. Its holes are made by hand.
 
 **Cost.** A repeat reads the whole file of answers once. Lines that do not belong there, such as another batch's, or answers from before a restore, hide as many holes. The holes are not filled.
+
+**Attack.** Another independent tester repeated a batch of 400,000 calls whose first run had met frozen and killed voters, on real processes. It reported no lost answers, and exactly 3 once three lines were taken out.

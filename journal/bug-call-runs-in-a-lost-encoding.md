@@ -16,7 +16,14 @@ A call that may have run is encoded again too. If the bytes are the same, it is 
 
 **Cost.** One round trip before commands leave on such a stream, until an answer or a pong there has described the version. A pulse is 18 bytes longer.
 
-**Limits.** A pulse names no history at a replica of release 1.1.0, nor for up to a quarter of a second after a replica has begun to serve. The client then still needs a pong or an answer first, and gets none if it moves on a pulse or names that replica.
+**Open.** At a replica of release 1.1.0, neither a pulse nor a pong names the history, so the first calls there are still misread. A later replica's pulse names none until it has noticed that it serves, which may take a quarter of a second.
+A call that moves there on a pulse, or names that replica, is then at risk too. `TestNoCallLeavesInALostEncodingAfterAPulseThatNamesNoHistory` is expected to fail.
+A remedy would follow such a pulse with a ping, and at release 1.1.0 compare the descriptions. It was not built.
 
 **Tests.** `TestNoCallLeavesInTheEncodingOfALostHistory`, `TestALinkThatHasNotDescribedTheRulesIsAskedForItsHistory` and the last part of `TestAClientForgetsTheVersionsOfALostHistory`. Each failed without the fix.
-The last uses two real replicas inside the test. The tester's case was not rebuilt with separate processes.
+The last uses two real replicas inside the test.
+
+**Attack.** Another independent tester rebuilt the case with three real voters: a `vouch` lost version 2, and the new version 2 took two arguments by each other's numbers. Before the fix, a resend and a call that named its replica ran with them swapped.
+With it, the resend failed as `other_history` with an unknown outcome, and the others ran rightly. With the same rules, all were answered. With replicas of release 1.1.0, all four kinds of call were still misread.
+Voters and an observer were then frozen and killed under load, across an upgrade and a rollback, once on this release and once on 1.1.0 with one voter replaced. Of 255,000 calls, none failed, ran twice or took over 1.2 s, and two batches of 900,000 got every answer in order.
+The attack found [one regression](bug-pulse-makes-a-distant-replica-late.md), which is fixed. One lead was not tried: `hear` adds a pong's descriptions before it notes the history, so a writer that wakes just between the two may send without waiting.

@@ -9,3 +9,5 @@
 **Test.** `padded.txtar`, which fails without the fix, reruns the case on a real gateway and cluster. `TestAPaddedNumberIsNotOctal` has the other kinds of flag.
 
 **Cost.** These commands no longer take `0x10` or `1_000`.
+
+**Attack.** Another independent tester read the change and ran its tests, and found no fault. Every command that uses this parser has the option.

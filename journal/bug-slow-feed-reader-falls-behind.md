@@ -10,4 +10,6 @@
 
 **Cost.** After one slow part, a connection that falls silent is left after up to twice that part's time, for as long as it lasts. That is never more than the patience that it began with.
 
-**Test.** `TestASmallPartLeavesAReaderPatientEnoughForALargeOne`, which failed without the fix. The tester's case was not rebuilt on real processes.
+**Test.** `TestASmallPartLeavesAReaderPatientEnoughForALargeOne`, which failed without the fix.
+
+**Attack.** Another independent tester read a backlog of large and small parts from three real voters, at 200 kB a second. Before the fix, the reader dialled 83 times and had not finished after a minute. With it, it dialled 4 times and took 15 s. Reading the change showed no fault.

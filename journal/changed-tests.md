@@ -19,10 +19,12 @@ The story still sends the highest kind, and expects the same halt.
 `TestACallIsEncodedAgainUnlessItMayHaveRun` required such a call to leave again with its old bytes, which was [the bug](bug-call-runs-in-a-lost-encoding.md). It is now `TestNoCallLeavesInTheEncodingOfALostHistory`.
 Those three cases want an unknown outcome with the same id and deadline. New cases want the old bytes where the rules are the same. The other three are unchanged.
 `TestAClientForgetsTheVersionsOfALostHistory` gained a second client, and keeps its checks.
+**Review:** the old test was wrong: on real processes, such a resend ran with its arguments swapped. The new one is as strict. It still forbids other bytes under the same id, and checks the id and the deadline in every case.
 
 ## The Go client's quotas heed an observer that nobody feeds
 
 `TestTheGoClientsQuotasHeedAnObserverThatNobodyFeeds` lost its mark as an open bug, and keeps its checks. It gained a dead observer, which a raise that fits must list as unchecked.
+**Review:** the old test was right, and the new one is stricter. No check was removed.
 
 ## Two tests relied on schedules for the past
 
