@@ -166,3 +166,20 @@ func TestNoCallLeavesInALostEncodingAfterAPulseThatNamesNoHistory(t *testing.T) 
 		}
 	})
 }
+
+// A writer that saw a new history's rules before its name would take the calls in its queue for rightly encoded.
+func TestRulesAndTheirHistoryAreLearnedAtOnce(t *testing.T) {
+	d, other := newDesk(t), new(link)
+	d.hear(d.link, enter("lost", "from", "to"))
+	heard := make(chan error)
+	d.mu.Lock()
+	go func() { heard <- d.hear(other, enter("new", "to", "from")) }()
+	time.Sleep(100 * time.Millisecond)
+	if d.sharesRules(other) {
+		t.Error("a writer would send what is encoded for the lost rules")
+	}
+	d.unlock()
+	if err := <-heard; err != nil {
+		t.Fatal(err)
+	}
+}

@@ -26,4 +26,5 @@ The last uses two real replicas inside the test.
 **Attack.** Another independent tester rebuilt the case with three real voters: a `vouch` lost version 2, and the new version 2 took two arguments by each other's numbers. Before the fix, a resend and a call that named its replica ran with them swapped.
 With it, the resend failed as `other_history` with an unknown outcome, and the others ran rightly. With the same rules, all were answered. With replicas of release 1.1.0, all four kinds of call were still misread.
 Voters and an observer were then frozen and killed under load, across an upgrade and a rollback, once on this release and once on 1.1.0 with one voter replaced. Of 255,000 calls, none failed, ran twice or took over 1.2 s, and two batches of 900,000 got every answer in order.
-The attack found [one regression](bug-pulse-makes-a-distant-replica-late.md), which is fixed. One lead was not tried: `hear` adds a pong's descriptions before it notes the history, so a writer that wakes just between the two may send without waiting.
+The attack found [one regression](bug-pulse-makes-a-distant-replica-late.md), which is fixed. A lead of the tester's held too: `hear` added a pong's descriptions before it noted the history, so a writer that woke between the two sent without waiting.
+Both now happen under one lock, and `TestRulesAndTheirHistoryAreLearnedAtOnce` fails without that.
