@@ -11,3 +11,8 @@
 **Test.** `long/halted-learner.txtar`, on real processes. Without the fix it failed at `status`. What `lost` and `rejoin` did then is from reading.
 
 **Cost.** `status` waits up to 3 s more for a learner that is silent. `status --json` has the learner among its `replicas`.
+
+**Attack.** An independent tester ran `status`, `--wait`, `--json`, `--may-restart`, `lost` and `rejoin` from before and after the fix against real processes. The learner was absent or serving, and for `status` also frozen, cut off from one voter, or left with a minority.
+That found one regression. A learner that could not reach one voter made `--may-restart` refuse a safe restart, beneath the line "Any one may be restarted now", because its margin counted with the voters'.
+It no longer counts: `TestALearnerHasNoSayInARestart` fails without that, and the case passes on real processes. `--may-restart` now also approves the learner's own restart, where it knew no such replica.
+By reading, `revoke` and `archive --retire` wait for the same replicas as before. The story passed five runs of five under the race detector, on busy cores.

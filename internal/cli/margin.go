@@ -50,10 +50,10 @@ func (r roster) checkRestart(name string) error {
 	if !slices.Contains(r.names(), name) {
 		return fmt.Errorf("there is no replica %s: choose one of %v", name, r)
 	}
-	// Each voter judges by whom it can reach, so the most cautious is believed.
+	// Each voter judges by whom it can reach, so the most cautious is believed. Whom a learner reaches makes no difference.
 	var effects []status.Effect
 	for _, m := range r {
-		if m.Status != nil && m.Status.Margin != nil {
+		if m.Status != nil && m.Status.Margin != nil && !m.learner {
 			effects = append(effects, m.Status.Margin.Restart[name])
 		}
 	}
