@@ -18,3 +18,8 @@ We rebuilt the feed's case on three real processes. With the old comparison in t
 **Cost.** An idle replica that copies a snapshot now loses its window too, as `feed.md` always said. After an override, `rulebook_digest_index` is 0 until the replica has caught up. No format changed.
 
 **Not changed.** Until then, the status still gives the index and the counts of records that the replica last released.
+
+**Attack.** An independent tester rebuilt the case on real processes, with an observer as well, by freezing both before the answer's seal was logged. Before the fix, voter and observer still gave the write (one run). With it both answered `gone` (two runs), and the chosen voter kept its feed.
+On a quiet cluster with two observers, no feed grew shorter in a roll from the previous commit, in later rolls, or in a clean stop of all. After a `vouch` and after a restore, every voter and observer served and showed a digest with no further write, also after a restart, and `status --wait` ended.
+The new tests passed five runs of five under the race detector. Nothing was tried under load.
+One flaw is from reading, and was left: below index 10,000, the console would say "differs" of a learner or a fed observer for as long as that has no digest.

@@ -1224,9 +1224,13 @@ Three tests now share its claims, and none gives 19 MiB a limit in real time:
 
 There are 70 sets of ports, and on 32 cores more scripts than that start at once. The rest tried again with no pause, and took the cores from those that ran.
 They now pause for 50 ms between tries. No script, limit or check has changed, and as many run at once as before.
+
 ## The feed's window knows batches
 
 For [a replaced result in the feed](bug-feed-keeps-a-replaced-result.md), `Window.Load`, `Window.Holds` and `recent.Snapshot` take a batch beside the index. The three tests of `recent` that use them, and one of `replay`, pass one, and want the same as before.
 `TestABequestIsWholeOrUnused` also tries a later batch with the same index. The mutant `feed-hides-a-hole` plants the same bug in the new line.
 
 The simulator's `checkStatus` lets a status have no digest at all, but only while the replica has released nothing in the history that the status names. Any digest that is shown is checked as before.
+
+**Review:** the old `checkStatus` was not wrong, but it demanded a digest where a status now rightly has none. The exception needs an empty digest and a history other than the one in the replica's answers, and the checks of the feed and the version come before it. So it is as strict for all that is shown.
+It does not check that such a status never says `serving`. The tests of `recent` want what they did, and more. The mutant is still caught.
