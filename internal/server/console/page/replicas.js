@@ -96,7 +96,7 @@ function lag({ status }, lead, rate) {
 
 // agreement compares a replica's digest with the lead's. Voters do that themselves, at every digest.
 function agreement({ name, status, voter }, lead, members) {
-  if (!status?.version) return "not compared";
+  if (!status?.version || !status.digest.value) return "not compared";
   if (name === lead.name) return lead.peers?.some((p) => p.digests === "agreed") ? "agreed" : "not compared";
   const peer = voter && lead.peers?.find((p) => p.name === name);
   if (peer) return peer.digests;
