@@ -10,4 +10,4 @@ A process that is first silent for a second, as while it gives back much memory,
 **Why it is open.** No fix was tried. Silence and then a refusal is also what a firewall in front of a live voter shows, and `TestOnlyAnEndedPeerIsReported` forbids reporting that. A live peer closes an unfinished handshake after three seconds, which bounds the other limit.
 Excusing a live voter can stop a connected majority, which is worse.
 
-**Test.** `TestAPeerThatIsSlowToEndIsReported` shows both ways in the transport, and is expected to fail.
+**Test.** `TestAPeerThatIsSlowToEndIsReported` shows both ways in the transport, and is expected to fail. A reviewer judged it steady: a delay only makes the end later, and both ways would have to pass at once. It failed as expected five times under the race detector.

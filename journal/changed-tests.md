@@ -1220,6 +1220,9 @@ Three tests now share its claims, and none gives 19 MiB a limit in real time:
 - `TestAFullReplicaTakesOnlyFirstCommands` shows that a real replica with the same 19 MiB waiting does just that.
 - `TestAFullReplicaAnswersAFirstCommand` shows in the simulator that the command behind them is answered within ten seconds, nine times.
 
+**Review:** an independent reviewer agrees that the old test was wrong: no document promises that speed, and both refusals were right. The three are as strict about each claim.
+Only the simulator now shows the answer from behind 19 MiB, and the front doors meet a stand-in for the full intake, whose refusal has the real one's code. The two tests of the server passed five times under the race detector, on busy cores.
+
 ## Scripts wait for their ports without spinning
 
 There are 70 sets of ports, and on 32 cores more scripts than that start at once. The rest tried again with no pause, and took the cores from those that ran.
@@ -1234,3 +1237,4 @@ The simulator's `checkStatus` lets a status have no digest at all, but only whil
 
 **Review:** the old `checkStatus` was not wrong, but it demanded a digest where a status now rightly has none. The exception needs an empty digest and a history other than the one in the replica's answers, and the checks of the feed and the version come before it. So it is as strict for all that is shown.
 It does not check that such a status never says `serving`. The tests of `recent` want what they did, and more. The mutant is still caught.
+**Review:** an independent reviewer read the change. The spinning was a fault of the harness. The pause comes only after a failed claim, before the script has started anything, so every script is as strict.
