@@ -9,7 +9,7 @@ With more clocks heard, the time jumped by the length of the outage, and past th
 
 **Fix.** It has two parts.
 
-1. A voter notes its reckoning in its witness's file, against the machine's monotonic timer. Its next process reports that and goes on from it, as if it had only been cut off. It logs no time until a majority of the clocks has bounded it.
+1. A voter notes its reckoning in its witness's file, against the machine's monotonic timer. Its next process reports that, marked as inherited. If no voter has a reckoning of its own, and a majority's notes agree within a minute, they go on from the earliest that a majority has reached. They log no time until a majority of the clocks has bounded it.
 2. With no reckoning anywhere, the last logged time counts only if a majority of the clocks say that it is at most a minute old. Otherwise the clocks must agree within a minute, as at the first start.
 
 The first alone leaves the bug after `vouch`. The second alone would stop a bare majority with one wrong clock after a mere restart of processes.
@@ -19,14 +19,24 @@ Going by the later clocks is no cure: one slow clock among four looks just like 
 We also ran seven real processes, with one clock half an hour slow, an outage of 150 s, and a key of 60 s. Before the fix the payment ran twice, after a restart and after `vouch`.
 With it, the four served at the right time after the restart. After `vouch` they refused until the rest returned. Each time the payment ran once.
 
+**Attack.** An independent tester found two regressions on three real processes, which the build before the fix did not have. The fix had let a note count like a running voter's reckoning.
+
+- A voter's note was half an hour slow, since most clocks had been so when it stopped, or since its machine's timer had lost as much. On its return it held back the one voter that had stayed up, and a keyed call ran twice (`old-note-of-the-time.txt`).
+- One machine's clock and timer gained half an hour while its voter was down. After a power cut of the others and `vouch`, its note moved logged time ahead for good (`timer-drifts-while-down.txt`).
+
+So notes now count only as the first part says. Both stories fail without that, and the real processes then kept the right time, or waited. The tester wrote this remedy, and nobody else has attacked it.
+With it, nothing failed in the first case on seven voters, in rolls to and from 1.1.0 with a slow clock, with one voter, in `rulebook dev` resumed later, or in a restore beside the witnesses of a cluster that was a day ahead.
+While the clocks disagree, `vouch` takes effect, but waits out its timeout and guesses at a large state. `rulebook status` gives the true reason.
+
 ## Cost
 
-**The cluster can stop where it used to serve at a wrong time.** That needs every voter present to have lost its witness, some others to be missing, and enough wrong clocks, fast or slow: one among four after `vouch`, or three among six without an excused voter.
-It serves again once the clocks are set right, or the others return. This is open (`clocks-disagree-after-a-power-cut.txt`), and the lesser evil.
+**The cluster can stop where it used to serve at a wrong time.** That needs every voter present to have restarted, no majority of notes that agree, some others to be missing, and enough wrong clocks, fast or slow: one among four after `vouch`, or three among six without an excused voter.
+A bare majority also waits if one machine's timer has drifted with its clock, by over a minute, while its voter was down.
+The cluster serves again once the clocks are set right, or the others return. This is open (`clocks-disagree-after-a-power-cut.txt`), and the lesser evil.
 Those voters cannot know the time, so to serve they would have to keep receipts by some other measure than logged time. That changes the replicated state, and we did not build it.
 
 Where they do serve, the time may still lag by a minute, and then jump. A resend before `kept_until` is safe, and at level 3 the receipt's extra minute makes up the lifetime.
-A voter of release 1.1.0 has neither part, and the others take its reckoning.
+A voter of release 1.1.0 has neither part, and the others take its reckoning. It also takes a note for a reckoning, so by our reading one wrong note can still mislead a bare majority that includes it.
 
 A voter writes 16 bytes to `/dev/shm` every 50 ms. They lie past what earlier releases read, so no format level is needed. Speed was not measured.
 

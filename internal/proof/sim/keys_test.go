@@ -15,6 +15,12 @@ func init() {
 		s.sendByKey(h, r)
 	}
 	hostVerbs["repeat-key"] = func(s *story, h *host, _ line) { s.sendByKey(h, s.requests[len(s.requests)-1]) }
+	// drift moves the clock of a host that is down, and its timer with it.
+	hostVerbs["drift"] = func(s *story, h *host, l line) {
+		before := h.skew
+		s.skew(h, l)
+		h.noted += int64(h.skew - before)
+	}
 	// outlast-keys waits until every receipt so far has expired, so the audit must not send those commands again.
 	verbs["outlast-keys"] = func(s *story, _ line) {
 		s.runFor(10 * time.Minute)

@@ -92,6 +92,9 @@ func (c *Clock) ReckonedAt(elapsed time.Duration) int64 {
 	return 0
 }
 
+// Inherited reports whether ReckonedAt still goes by an earlier boot.
+func (c *Clock) Inherited() bool { return c.agreed.Load() == 0 && c.inherited != 0 }
+
 // Now returns the cluster's time. Any goroutine may call it.
 func (c *Clock) Now() time.Time {
 	return time.Unix(0, max(c.AgreedAt(c.host.Elapsed()), c.floor.Load()))
@@ -114,17 +117,26 @@ func (c *Clock) Alarm() string {
 // Set corrects the reckoning by what the voters have reported.
 func (c *Clock) Set(roster *members.Roster) {
 	walls, reckonings := make([]int64, 0, 16), make([]int64, 0, 16)
+	var inherited []int64
 	if roster.VotesHere() {
 		walls = append(walls, c.host.Wall().UnixNano())
 	}
 	now := c.host.Elapsed() // second, so that a pause in between makes this clock look slow, and not fast
+	if roster.VotesHere() && c.Inherited() {
+		inherited = append(inherited, c.ReckonedAt(now))
+	}
 	for _, p := range roster.Reporting() {
 		// An old report says nothing, since that clock may have been set. The echo dates one that was long on its way.
 		age := int64(now - p.ReportedAt)
 		if age > int64(members.SilenceTicks*consensus.TickInterval) || p.Report.Echo == 0 || int64(now-p.Report.Echo) > closeBy {
 			continue
 		}
-		if walls = append(walls, p.Report.Wall+age); p.Report.Time != 0 {
+		walls = append(walls, p.Report.Wall+age)
+		switch {
+		case p.Report.Time == 0:
+		case p.Report.Inherited:
+			inherited = append(inherited, p.Report.Time+age)
+		default:
 			reckonings = append(reckonings, p.Report.Time+age)
 		}
 	}
@@ -133,7 +145,11 @@ func (c *Clock) Set(roster *members.Roster) {
 	}
 	heard := boundsOf(walls, roster.Majority())
 	c.prove(heard, now)
-	known := fallIn(c.ReckonedAt(now), reckonings)
+	known := fallIn(c.AgreedAt(now), reckonings)
+	if known == 0 {
+		// Earlier boots' reckonings have missed every correction since. So they are no better than clocks, and a majority must agree.
+		known, _ = correct(0, inherited, roster.Majority())
+	}
 	// With no reckoning, only the clocks can tell how long ago the last time was logged.
 	if floor := c.floor.Load(); known != 0 || heard.latest <= floor+int64(mostDoubt) {
 		known = max(known, floor)
