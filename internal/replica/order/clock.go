@@ -131,12 +131,9 @@ func (c *Clock) Set(roster *members.Roster) {
 		if age > int64(members.SilenceTicks*consensus.TickInterval) || p.Report.Echo == 0 || int64(now-p.Report.Echo) > closeBy {
 			continue
 		}
-		walls = append(walls, p.Report.Wall+age)
-		switch {
-		case p.Report.Time == 0:
-		case p.Report.Inherited:
+		if walls = append(walls, p.Report.Wall+age); p.Report.Inherited {
 			inherited = append(inherited, p.Report.Time+age)
-		default:
+		} else if p.Report.Time != 0 {
 			reckonings = append(reckonings, p.Report.Time+age)
 		}
 	}
