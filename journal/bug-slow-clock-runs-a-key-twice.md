@@ -9,7 +9,7 @@ With more clocks heard, the time jumped by the length of the outage, and past th
 
 **Fix.** It has two parts.
 
-1. A voter notes its reckoning in its witness's file, against the machine's monotonic timer. Its next process reports that, marked as inherited. If no voter has a reckoning of its own, and a majority's notes agree within a minute, they go on from the earliest that a majority has reached. They log no time until a majority of the clocks has bounded it.
+1. A voter notes its reckoning in its witness's file, against the machine's monotonic timer. Its next process reports that as inherited. If no voter has a reckoning of its own, and a majority's notes agree within a minute, they go on from the earliest that a majority has reached. They log no time until a majority of the clocks has bounded it.
 2. With no reckoning anywhere, the last logged time counts only if a majority of the clocks say that it is at most a minute old. Otherwise the clocks must agree within a minute, as at the first start.
 
 The first alone leaves the bug after `vouch`. The second alone would stop a bare majority with one wrong clock after a mere restart of processes.
@@ -36,7 +36,7 @@ The cluster serves again once the clocks are set right, or the others return. Th
 Those voters cannot know the time, so to serve they would have to keep receipts by some other measure than logged time. That changes the replicated state, and we did not build it.
 
 Where they do serve, the time may still lag by a minute, and then jump. A resend before `kept_until` is safe, and at level 3 the receipt's extra minute makes up the lifetime.
-A voter of release 1.1.0 has neither part, and the others take its reckoning. It also takes a note for a reckoning, so by our reading one wrong note can still mislead a bare majority that includes it.
+A voter of release 1.1.0 has neither part, and the others take its reckoning. A note has a field of its own in a report, so such a voter cannot take it for a reckoning.
 
 A voter writes 16 bytes to `/dev/shm` every 50 ms. They lie past what earlier releases read, so no format level is needed. Speed was not measured.
 

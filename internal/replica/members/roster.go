@@ -49,7 +49,7 @@ type Report struct {
 	Offered                  uint64 `json:",omitempty"` // the last batch whose seal it gave its observers, if it has not released that itself
 	Withheld                 bool   `json:",omitempty"` // its snapshot is not to be copied
 	Witnessed                bool   `json:",omitempty"` // it would count as proven after a restart of its process
-	Inherited                bool   `json:",omitempty"` // Time goes on from an earlier boot, and no clocks have bounded it since
+	Inherited                int64  `json:",omitempty"` // the time by an earlier boot's reckoning, while it has no Time
 	Vacancy                  int    `json:",omitempty"` // the least depth at which its observers have a free place
 
 	Endings []uint64 `json:",omitempty"` // the boots that it knows to have ended

@@ -84,16 +84,13 @@ func (c *Clock) AgreedAt(elapsed time.Duration) int64 {
 	return 0
 }
 
-// ReckonedAt is like AgreedAt, but until then it goes on from an earlier boot's reckoning.
-func (c *Clock) ReckonedAt(elapsed time.Duration) int64 {
-	if start := cmp.Or(c.agreed.Load(), c.inherited); start != 0 {
-		return start + int64(elapsed)
+// InheritedAt returns the time by an earlier boot's reckoning. It returns 0 if there is none, or once a time is agreed.
+func (c *Clock) InheritedAt(elapsed time.Duration) int64 {
+	if c.inherited == 0 || c.agreed.Load() != 0 {
+		return 0
 	}
-	return 0
+	return c.inherited + int64(elapsed)
 }
-
-// Inherited reports whether ReckonedAt still goes by an earlier boot.
-func (c *Clock) Inherited() bool { return c.agreed.Load() == 0 && c.inherited != 0 }
 
 // Now returns the cluster's time. Any goroutine may call it.
 func (c *Clock) Now() time.Time {
@@ -122,8 +119,8 @@ func (c *Clock) Set(roster *members.Roster) {
 		walls = append(walls, c.host.Wall().UnixNano())
 	}
 	now := c.host.Elapsed() // second, so that a pause in between makes this clock look slow, and not fast
-	if roster.VotesHere() && c.Inherited() {
-		inherited = append(inherited, c.ReckonedAt(now))
+	if t := c.InheritedAt(now); t != 0 && roster.VotesHere() {
+		inherited = append(inherited, t)
 	}
 	for _, p := range roster.Reporting() {
 		// An old report says nothing, since that clock may have been set. The echo dates one that was long on its way.
@@ -131,8 +128,8 @@ func (c *Clock) Set(roster *members.Roster) {
 		if age > int64(members.SilenceTicks*consensus.TickInterval) || p.Report.Echo == 0 || int64(now-p.Report.Echo) > closeBy {
 			continue
 		}
-		if walls = append(walls, p.Report.Wall+age); p.Report.Inherited {
-			inherited = append(inherited, p.Report.Time+age)
+		if walls = append(walls, p.Report.Wall+age); p.Report.Inherited != 0 {
+			inherited = append(inherited, p.Report.Inherited+age)
 		} else if p.Report.Time != 0 {
 			reckonings = append(reckonings, p.Report.Time+age)
 		}
