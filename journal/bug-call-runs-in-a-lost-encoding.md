@@ -28,3 +28,7 @@ With it, the resend failed as `other_history` with an unknown outcome, and the o
 Voters and an observer were then frozen and killed under load, across an upgrade and a rollback, once on this release and once on 1.1.0 with one voter replaced. Of 255,000 calls, none failed, ran twice or took over 1.2 s, and two batches of 900,000 got every answer in order.
 The attack found [one regression](bug-pulse-makes-a-distant-replica-late.md), which is fixed. A lead of the tester's held too: `hear` added a pong's descriptions before it noted the history, so a writer that woke between the two sent without waiting.
 Both now happen under one lock, and `TestRulesAndTheirHistoryAreLearnedAtOnce` fails without that.
+
+**Attack on that lock.** Another independent tester found no deadlock by reading: nothing takes the client's lock while it holds that of the descriptions.
+Eight callers then made 68,000 writes on three real voters, through three upgrades and three rollbacks, while each voter was frozen and killed in turn, and the callers were frozen too.
+None hung or took over 3 s, only calls with `Once` failed, and every balance agreed with the answers. The history did not change in that run.

@@ -11,3 +11,7 @@
 **Test.** `TestTheWaitForAPulseDoesNotMakeANamedReplicaLate`, which fails without the fix. The tester's case then got 8 answers of 8, at 150 and at 160 ms.
 
 **Cost.** None. At 200 ms such a call still fails, as it did before either change, since the handshake takes most of the time. A call of a sequence waits longer.
+
+**Attack.** Another independent tester put one of three real voters behind a proxy that delayed its data, but not TCP's own handshake. At 210 and 240 ms, such calls got 12 answers of 12, and none without the fix. At 280 ms most failed.
+With that voter frozen, 360 calls all ended as `stalled` within 0.9 s, also among others that were cancelled. With the other two frozen, every call ended within 0.7 s.
+By reading, a cancelled call stays in the queue until the next message, so it can hide one that has left, and the wait begins anew. That needs a replica that sends pulses but has never answered or refused, and the call's timeout still holds. It was not seen.
