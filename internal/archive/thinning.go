@@ -8,6 +8,7 @@ import (
 
 // thin removes the snapshots that retain leaves out, but each only once the log has been seen to lead to it from one that stays.
 // Beyond a flaw, a snapshot is the only way to the indexes that follow it.
+// That takes a while, so it is left to the next snapshot whenever the archiver needs the keeper in order to be ready, or to stop.
 func (k *keeper) thin(ctx context.Context, archive *Archive, verified Snapshot) error {
 	snapshots, err := archive.dated(ctx)
 	at := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Name() == verified.Name() })
@@ -22,7 +23,10 @@ func (k *keeper) thin(ctx context.Context, archive *Archive, verified Snapshot) 
 			continue
 		}
 		failure := k.leads(ctx, archive, base, s, base == stay[0] || base.Copied)
-		// That takes a while, in which another archiver may have made s the oldest.
+		if failure == errWaiting {
+			return nil
+		}
+		// Another archiver may meanwhile have made s the oldest.
 		if there, err := archive.store.Has(ctx, base.Name()); err != nil || !there || ctx.Err() != nil {
 			return err
 		}
@@ -44,6 +48,9 @@ func (k *keeper) thin(ctx context.Context, archive *Archive, verified Snapshot) 
 func (k *keeper) leads(ctx context.Context, archive *Archive, from, to Snapshot, alone bool) error {
 	var before *segment
 	for next, err := range archive.segments(ctx, from.Segment, to.Segment) {
+		if !k.isBased() {
+			return errWaiting
+		}
 		if err == nil && before != nil {
 			err = next.follows(before)
 		}

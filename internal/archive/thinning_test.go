@@ -108,3 +108,27 @@ func TestThinningLeavesTheSnapshotBeyondAFlaw(t *testing.T) {
 		})
 	}
 }
+
+// Thinning may read an hour of log, and until the keeper has caught up the archiver can neither be ready nor stop.
+func TestThinningWaitsUntilTheKeeperHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	l.add(t, 1)
+	must(t, l.client.Backup(t.Context(), "a1", io.Discard)) // so that the oldest snapshot has a time
+	log, a := l.logged(t, 3), open(t, l.dir)
+	k := l.keeperAt(t, a, log[0])
+	k.owed = log[2].Number + 1
+	for _, next := range log {
+		must(t, k.advance(t.Context(), a, next.Number))
+		must(t, k.save(t.Context(), a, next.Number))
+	}
+	snapshots, _, err := a.snapshots(t.Context())
+	if len(snapshots) != 4 {
+		t.Fatalf("%d snapshots stay while the keeper is behind, want 4: %v", len(snapshots), err)
+	}
+	k.owed = log[2].Number
+	must(t, k.thin(t.Context(), a, snapshots[3]))
+	if left, _, err := a.snapshots(t.Context()); len(left) != 3 {
+		t.Errorf("%d snapshots stay once it has caught up, want 3: %v", len(left), err)
+	}
+}
