@@ -19,3 +19,7 @@ On real processes, a snapshot that was renamed to a later segment is now named, 
 **Cost.** Each load reads one more segment and the snapshot's header, and `verify` does that for every snapshot.
 
 **Limits.** If the term and the index agree, and that segment has no seal for just that batch, only the replay finds the difference. A restore then fails, and does not fall back.
+
+**Attack.** A second tester compared `verify` before and after the fix on real archives: one that 1.1.0 began and this release carried on through a roll, one after a `vouch`, two of restored clusters, two with two archivers each, and one whose last segment was written again. They agreed, and nothing sound was called foreign.
+Reading found one narrow regression. If 1.1.0 had saved its first copy ahead of the log, and a later archiver marked the log's end before it had caught up, that copy was foreign and nothing could be restored.
+Such a copy now passes if it is the archive's only snapshot. `TestAnEarlyCopyIsUsedWhileTheLogCatchesUp` fails without that. Four tries on real processes did not hit that moment.

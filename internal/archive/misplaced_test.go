@@ -90,3 +90,27 @@ func TestASnapshotThatIsNotOfItsLogIsForeign(t *testing.T) {
 		})
 	}
 }
+
+// Release 1.1.0 saved its first copy ahead of the log. A later archiver has marked the log's end, and has not reached that copy yet.
+func TestAnEarlyCopyIsUsedWhileTheLogCatchesUp(t *testing.T) {
+	t.Parallel()
+	l, ctx := newLedger(t, "a"), t.Context()
+	log, a := l.logged(t, 2), open(t, l.dir)
+	k := l.keeperAt(t, a, log[1])
+	must(t, os.RemoveAll(filepath.Join(l.dir, snapshotFolder)))
+	k.copied = true
+	must(t, k.save(ctx, a, log[0].Number))
+	e, err := a.extent(ctx)
+	must(t, err)
+	for ; e.last > log[0].Number; e.last-- {
+		must(t, a.store.Remove(ctx, segmentName(e.last)))
+	}
+	must(t, os.RemoveAll(filepath.Join(l.dir, endFolder)))
+	must(t, a.store.Create(ctx, endName(log[0].Index), nil))
+	must(t, os.WriteFile(filepath.Join(l.dir, manifestName), []byte(`{"format":"`+format+`","cluster":"`+a.cluster+`"}`), 0o600))
+
+	state, err := stateAt(t, l.dir, node.End)
+	if must(t, err); state.Index() != log[1].Index {
+		t.Errorf("a restore gave index %d, want %d", state.Index(), log[1].Index)
+	}
+}

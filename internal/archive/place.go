@@ -52,7 +52,8 @@ func (a *Archive) reach(ctx context.Context, s Snapshot, at consensus.Position) 
 		}
 	}
 	lostEnd := last.Index < e.marked && s.Index <= e.marked
-	savedEarly := s.Copied && a.id == "" && e.marked == 0 // Release 1.1.0 did not wait for the log, and left no marks.
+	// Release 1.1.0 did not wait for the log, and left no marks. A later one leaves some before it has caught up with that first copy.
+	savedEarly := s.Copied && a.id == "" && (e.marked == 0 || len(e.snapshots) == 1)
 	if lostEnd || savedEarly {
 		return nil, nil
 	}
