@@ -17,3 +17,5 @@ Once the store has lost a segment, the keeper forgets its state and starts again
 **What failed.** The first form counted the archive as whole again before the shipper had caught up. An existing test caught that.
 
 **Cost.** One more request to the store twice a second, and loading a snapshot after each such loss.
+
+**Attack.** A second tester ran both first cases again on real processes, and they passed. Two archivers with `--keep 3s` were then paused, killed and stopped at random for 100 s. One of them took the other's pruning for a loss, which cost a warning and a load, and no alarm. Every stop took about a second.

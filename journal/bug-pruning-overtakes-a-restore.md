@@ -16,3 +16,5 @@ On real processes, with `--keep 0` and a snapshot every 3 s, four exports of ten
 
 **What failed.** The first form began again without limit. On real processes, beside an archiver with `--keep 0` and two snapshots a second, an export never ended, since the log always went before the state had loaded.
 It now fails after five tries, and says to keep more or to stop the archiver.
+
+**Attack.** A second tester ran `verify` and an export 14 times beside two archivers with `--keep 3s` and a snapshot every second, while they and the replicas were killed. None failed. Reading found no way for a real flaw to pass as pruning, since the next try meets it again or starts beyond it.

@@ -13,3 +13,5 @@
 **Cost.** A network disk that fails in that way for a second costs the cluster one snapshot, and leaves an alarm until the archiver restarts.
 
 **Limits.** Other errors, such as a refused permission, are still tried for ever, with an alarm. `verify` and a restore stop at an I/O error, and report it.
+
+**Attack.** A second tester made a real archiver's segment give I/O errors. Within a second it called that damaged and copied a snapshot. It became ready, stopped at once, and an export reached the last answer. `verify` stopped at the error, as the limits say.

@@ -12,3 +12,5 @@ The new folder had no manifest, so the archiver raised its alarm. But the object
 **Test.** `TestAFolderThatGoesDuringAWriteIsNotMadeAgain` moves the folder away during 200 writes. It failed in ten of ten runs without the fix. The test that found the bug is unchanged.
 
 **Cost.** None.
+
+**Attack.** A second tester read the change, and found no fault: the folder's path is made absolute and clean, so it is recognised however it was typed. Real archivers began new folders, one named with a trailing slash, and carried on in a copy that was swapped in.

@@ -11,3 +11,5 @@
 **Test.** `TestVerifyChecksTheLinksBeyondAFlaw` fails without the fix. It was not run on real processes.
 
 **Cost.** None.
+
+**Attack.** A second tester ran `verify` on real archives with one missing segment, and with a damaged and a missing one. It named the same flaws as before the fix, and no more.
