@@ -22,4 +22,5 @@ We rebuilt the feed's case on three real processes. With the old comparison in t
 **Attack.** An independent tester rebuilt the case on real processes, with an observer as well, by freezing both before the answer's seal was logged. Before the fix, voter and observer still gave the write (one run). With it both answered `gone` (two runs), and the chosen voter kept its feed.
 On a quiet cluster with two observers, no feed grew shorter in a roll from the previous commit, in later rolls, or in a clean stop of all. After a `vouch` and after a restore, every voter and observer served and showed a digest with no further write, also after a restart, and `status --wait` ended.
 The new tests passed five runs of five under the race detector. Nothing was tried under load.
-One flaw is from reading, and was left: below index 10,000, the console would say "differs" of a learner or a fed observer for as long as that has no digest.
+One flaw is from reading: below index 10,000, the console would say "differs" of a learner or a fed observer for as long as that has no digest.
+It now says "not compared". A second reviewer read that remedy, and found it sound: every status has the field, and the voter that a follower is compared with serves, and so has a digest. It has no test, and that reviewer did not open it in a browser.

@@ -16,3 +16,4 @@
 That found one regression. A learner that could not reach one voter made `--may-restart` refuse a safe restart, beneath the line "Any one may be restarted now", because its margin counted with the voters'.
 It no longer counts: `TestALearnerHasNoSayInARestart` fails without that, and the case passes on real processes. `--may-restart` now also approves the learner's own restart, where it knew no such replica.
 By reading, `revoke` and `archive --retire` wait for the same replicas as before. The story passed five runs of five under the race detector, on busy cores.
+A second reviewer read that remedy, and found it sound. Every serving voter that answers still has a veto, and a learner's word alone allows nothing.

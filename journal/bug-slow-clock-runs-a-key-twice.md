@@ -24,9 +24,14 @@ With it, the four served at the right time after the restart. After `vouch` they
 - A voter's note was half an hour slow, since most clocks had been so when it stopped, or since its machine's timer had lost as much. On its return it held back the one voter that had stayed up, and a keyed call ran twice (`old-note-of-the-time.txt`).
 - One machine's clock and timer gained half an hour while its voter was down. After a power cut of the others and `vouch`, its note moved logged time ahead for good (`timer-drifts-while-down.txt`).
 
-So notes now count only as the first part says. Both stories fail without that, and the real processes then kept the right time, or waited. The tester wrote this remedy, and nobody else has attacked it.
+So notes now count only as the first part says. Both stories fail without that, and the real processes then kept the right time, or waited. The tester wrote this remedy.
 With it, nothing failed in the first case on seven voters, in rolls to and from 1.1.0 with a slow clock, with one voter, in `rulebook dev` resumed later, or in a restore beside the witnesses of a cluster that was a day ahead.
 While the clocks disagree, `vouch` takes effect, but waits out its timeout and guesses at a large state. `rulebook status` gives the true reason.
+
+**Second attack.** Another tester attacked that remedy, and the note's own field in a report. On real processes, the first case on seven voters, both regressions, and rolls to and from 1.1.0 kept the right time, or waited.
+So did restarts of all five voters, with one clock fast and one slow, from which three returned first, and seven voters of which one had a wrong note. A few calls timed out on starved cores, while replicas loaded their state or caught up.
+The field is needed: without it, one fast note beside a voter of 1.1.0 moved logged time half an hour ahead. `TestAVoterWithOnlyANoteReportsNoTime` fails without it.
+But it leaves the first bug [open beside such a voter](#beside-release-110).
 
 ## Cost
 
@@ -36,9 +41,16 @@ The cluster serves again once the clocks are set right, or the others return. Th
 Those voters cannot know the time, so to serve they would have to keep receipts by some other measure than logged time. That changes the replicated state, and we did not build it.
 
 Where they do serve, the time may still lag by a minute, and then jump. A resend before `kept_until` is safe, and at level 3 the receipt's extra minute makes up the lifetime.
-A voter of release 1.1.0 has neither part, and the others take its reckoning. A note has a field of its own in a report, so such a voter cannot take it for a reckoning.
 
 A voter writes 16 bytes to `/dev/shm` every 50 ms. They lie past what earlier releases read, so no format level is needed. Speed was not measured.
+
+## Beside release 1.1.0
+
+A voter of that release has neither part of the fix. It goes on from the last logged time, and the others take that for a running voter's reckoning, whatever their notes say.
+On three real processes, with one such voter, one slow clock and an outage of 130 s, a key of 60 s ran twice, as it did before the fix. This is open (`TestAKeyOutlastsAnOutageBesideAnEarlierRelease`, which imitates that voter's reports).
+
+While notes were reported as reckonings, that case kept the right time. But such a voter believes a single reckoning, so a wrong note could then move the time ahead for good.
+We chose the fault that 1.1.0 already has, and that ends with the upgrade.
 
 ## Seeds
 
