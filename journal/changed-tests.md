@@ -1238,3 +1238,6 @@ The simulator's `checkStatus` lets a status have no digest at all, but only whil
 **Review:** the old `checkStatus` was not wrong, but it demanded a digest where a status now rightly has none. The exception needs an empty digest and a history other than the one in the replica's answers, and the checks of the feed and the version come before it. So it is as strict for all that is shown.
 It does not check that such a status never says `serving`. The tests of `recent` want what they did, and more. The mutant is still caught.
 **Review:** an independent reviewer read the change. The spinning was a fault of the harness. The pause comes only after a failed claim, before the script has started anything, so every script is as strict.
+## `TestAnEarlierCopyThatIsPutBackIsFilledUp` also checks the mark of the end
+
+It keeps all its checks, and gains one, which failed before [the archiver wrote that mark again](bug-archiver-misses-an-earlier-copy.md).

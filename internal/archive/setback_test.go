@@ -72,6 +72,9 @@ func TestAnEarlierCopyThatIsPutBackIsFilledUp(t *testing.T) {
 			}
 			stop()
 			wantSound(t, earlier, index)
+			if e, err := open(t, earlier).extent(t.Context()); err != nil || e.marked < index {
+				t.Errorf("the log's end is marked at index %d, so a loss of the rest, through %d, would go unnoticed: %v", e.marked, index, err)
+			}
 		})
 	}
 }
@@ -103,4 +106,36 @@ func TestAnArchiveThatVanishesInAQuietSpellIsAnAlarm(t *testing.T) {
 	l.awaitAlarm(t, "archive", false)
 	stop()
 	wantSound(t, l.dir, index)
+}
+
+// A setback makes the keeper load its state again, which may take minutes.
+func TestASegmentThatWasPrunedOrBrieflyAwayIsNoSetback(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	holding := l.logged(t, 2)
+	a := open(t, l.dir)
+	s := &shipper{archiver: &archiver{Config: l.configFor(t, a.store, time.Hour, time.Hour), archive: a}}
+	miss := func(tail *segment) {
+		s.tail, s.saved.segment, s.setBack = tail, tail.Number, false
+		if there, err := s.hasTail(t.Context()); there || err != nil {
+			t.Fatalf("the segment is still there, or: %v", err)
+		}
+	}
+
+	must(t, s.findTail(t.Context()))
+	away := filepath.Join(t.TempDir(), "away")
+	must(t, os.Rename(l.dir, away))
+	miss(s.tail)
+	must(t, os.Rename(away, l.dir))
+	if must(t, s.findTail(t.Context())); s.setBack {
+		t.Error("a folder that came back whole was taken for a setback")
+	}
+
+	other := l.keeperAt(t, a, holding[1])
+	other.Keep = 0
+	must(t, other.save(t.Context(), a, holding[1].Number))
+	miss(holding[0])
+	if must(t, s.findTail(t.Context())); s.setBack {
+		t.Error("another archiver's pruning was taken for a setback")
+	}
 }

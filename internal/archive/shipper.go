@@ -36,7 +36,7 @@ type shipper struct {
 	*archiver
 	tail     *segment  // the last in the store, or nil if that must be looked up
 	tailAt   time.Time // when it saw that there
-	lostTail bool      // the store no longer had it
+	lostTail *segment  // the tail, if the store no longer had it
 	draft    *segment  // the next, or nil
 	bytes    int       // of its batches
 	drained  bool      // it ends with the last batch that its source had released
@@ -153,16 +153,23 @@ func (s *shipper) findTail(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, saved := s.head(); s.lostTail || tail.Number < saved {
+	if _, saved := s.head(); tail.Number < saved || s.hasLostTail(tail, snapshots) {
 		s.Log.Warn("the store lacks a segment that it had, so the archive is read afresh", "had", saved, "last", tail.Number)
 		s.update(func() {
 			s.saved, s.spoilt, s.setBack = progress{}, 0, true
 			s.caughtUp, s.owed = false, math.MaxUint64 // until it has caught up again
 		})
+		s.marked = 0 // which may have gone too
 	}
-	s.tail, s.tailAt, s.lostTail, s.draft, s.drained, s.missed = tail, time.Now(), false, nil, false, time.Time{}
+	s.tail, s.tailAt, s.lostTail, s.draft, s.drained, s.missed = tail, time.Now(), nil, nil, false, time.Time{}
 	s.publish(tail.Number, tail)
 	return nil
+}
+
+// hasLostTail reports whether a tail that was missed has neither come back as the last, nor been pruned by another archiver.
+func (s *shipper) hasLostTail(last *segment, snapshots []Snapshot) bool {
+	lost := s.lostTail
+	return lost != nil && lost.sum != last.sum && (len(snapshots) == 0 || lost.Number >= firstNeeded(snapshots))
 }
 
 // hasTail reports whether the store still has the tail, and forgets it if not. It may have been pruned, or an earlier copy put back.
@@ -173,7 +180,7 @@ func (s *shipper) hasTail(ctx context.Context) (there bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, storeWithin)
 	defer cancel()
 	if there, err = s.Store.Has(ctx, s.tail.name()); err == nil && !there {
-		s.tail, s.lostTail = nil, true
+		s.tail, s.lostTail = nil, s.tail
 	}
 	return there, err
 }
@@ -336,8 +343,11 @@ func (s *shipper) save(ctx context.Context) error {
 	err := archive.stillThere(ctx)
 	if err == nil && s.tail.sum != "" && time.Since(s.tailAt) >= staleAfter {
 		switch there, err := archive.segment(ctx, s.tail.Number); {
-		case isMissing(err) || err == nil && there.sum != s.tail.sum:
-			s.tail, s.lostTail = nil, isMissing(err)
+		case isMissing(err):
+			s.tail, s.lostTail = nil, s.tail
+			return nil
+		case err == nil && there.sum != s.tail.sum:
+			s.tail = nil
 			return nil
 		case isFlaw(err): // It is still followed, since a later snapshot leads past it.
 			s.Log.Error("the archive has a flaw, and will go on from a new snapshot", "flaw", err)
