@@ -20,7 +20,7 @@ Once the store has lost a segment, the keeper forgets its state and starts again
 
 **Attack.** A second tester ran both first cases again on real processes, and they passed. Two archivers with `--keep 3s` were then paused, killed and stopped at random for 100 s. One of them took the other's pruning for a loss, which cost a warning and a load, and no alarm. Every stop took about a second.
 
-**Attack.** An independent tester reran the three cases on real processes, and they pass. So did two archivers with `--keep 0` that were paused in turn, or had earlier copies put back, busy and idle.
+**Second attack.** Another tester reran the three cases on real processes, and they pass. So did two archivers with `--keep 0` that were paused in turn, or had earlier copies put back, busy and idle.
 If the folder is away at SIGTERM, even an idle archiver now waits its 10 s, warns, and leaves the alarm standing. S3 was not tried. Two faults showed, and both are fixed:
 
 - Another archiver's pruning, or a folder that was away for a moment, was taken for a loss. With `--keep 0` and a snapshot each second, two archivers warned and loaded their state again 16 times in a minute, and now never do (`TestASegmentThatWasPrunedOrBrieflyAwayIsNoSetback`).

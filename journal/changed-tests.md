@@ -1124,7 +1124,6 @@ The story has one more check: the voters that replay wrongly must find that out 
 It now waits for the port, and so does `TestACallThatTheNeighboursRefuseIsServedHere`. No check has changed.
 **Review:** as strict, by an independent reviewer's reading. Only the set-up waits, and a port that never comes free still fails it.
 
-
 ## Three more tests of Lanterna's tariff are no longer expected to fail
 
 `TestAnUndatedEventIsKnownAfterEventsFromAFastClock`, `TestASessionOfOver32ServicesOutlastsTheExtraRoom` and `TestAStrayReportPaysForNoKilobyteAgain` lost their marks as their cases were fixed. Nothing else in them changed.
@@ -1228,6 +1227,8 @@ Only the simulator now shows the answer from behind 19 MiB, and the front doors 
 There are 70 sets of ports, and on 32 cores more scripts than that start at once. The rest tried again with no pause, and took the cores from those that ran.
 They now pause for 50 ms between tries. No script, limit or check has changed, and as many run at once as before.
 
+**Review:** an independent reviewer read the change. The spinning was a fault of the harness. The pause comes only after a failed claim, before the script has started anything, so every script is as strict.
+
 ## The feed's window knows batches
 
 For [a replaced result in the feed](bug-feed-keeps-a-replaced-result.md), `Window.Load`, `Window.Holds` and `recent.Snapshot` take a batch beside the index. The three tests of `recent` that use them, and one of `replay`, pass one, and want the same as before.
@@ -1237,7 +1238,7 @@ The simulator's `checkStatus` lets a status have no digest at all, but only whil
 
 **Review:** the old `checkStatus` was not wrong, but it demanded a digest where a status now rightly has none. The exception needs an empty digest and a history other than the one in the replica's answers, and the checks of the feed and the version come before it. So it is as strict for all that is shown.
 It does not check that such a status never says `serving`. The tests of `recent` want what they did, and more. The mutant is still caught.
-**Review:** an independent reviewer read the change. The spinning was a fault of the harness. The pause comes only after a failed claim, before the script has started anything, so every script is as strict.
+
 ## `TestAnEarlierCopyThatIsPutBackIsFilledUp` also checks the mark of the end
 
 It keeps all its checks, and gains one, which failed before [the archiver wrote that mark again](bug-archiver-misses-an-earlier-copy.md).
