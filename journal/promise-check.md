@@ -1,8 +1,30 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-repeat-after-the-fixes-of-a9152b7), one [at a9152b7](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
+
+## The repeat after the fixes of a9152b7
+
+**52 promises held, 23 are broken, and 14 were not checked.** These runs found no new bug, and no history had a lost write or a wrong answer.
+
+- The README's known issues break the 21 of [the check before](#the-check-at-a9152b7), and two more that it has since come to list: 63, for [a call in a lost encoding](bug-call-runs-in-a-lost-encoding.md), and 84, for [the earlier gateway's 2001](bug-refused-event-gets-2001.md). Those were assigned by reading.
+- No run was aimed at 20, nor at 29, 46, 47, 60, 65, 66, 68, 73, 74, 76, 83, 86 and 88, which held at a9152b7. The limits on 13 and 17 are as they were then.
+
+The runs had episodes that the fixes touch, and the 40 that the check before left out, unless the table says otherwise. `kafka`, `reboot` and `relapse` did not run again.
+More fixes came after the first three runs, to the client, `--may-restart` and the time across a restart. Three audits at a time shared ten cores, at 400 commands a second on 2,000 accounts, with 1,904,950 commands in all. None was repeated.
+
+| Commit | Seed | Episodes | Commands | Result |
+|---|--:|---|--:|---|
+| fafc071 | 17000 | `-changes 1 -from 2` | 251,384 | Passed |
+| fafc071 | 17001 | skew, blackout, restarts, vouch, resolve, overdue, lifetime, schedule | 190,695 | Passed |
+| fafc071 | 17002 | archive, mildew, backup, batch, quotas | 419,140 | Passed |
+| fbff894 | 17003 | perjury, encore, bitflip, salvage, amnesia, haste, crash, interleave, standby, siege, hoard, flap, limp | 387,170 | Passed |
+| fbff894 | 17004 | bloat, bulk, treacle, triangle, overload, strangers, folders, late, idle | 145,802 | Passed |
+| fbff894 | 17005 | rewind, sickdisk, snapshot, snatch, relay, mixup, cramped, dawdle, neighbours, stranded, bystanders | 171,523 | Passed |
+| fbff894 | 17006 | upgrade, crowd, downgrade, mend, namesake, oldmajority, oldobserver, phantom, queue | 99,818 | Passed |
+| fbff894 | 17008 | retreat, sweep, unsweep, unwind, fright | 145,990 | Passed |
+| fbff894 | 17009 | bucket | 93,428 | Passed |
 
 ## The check at a9152b7
 
