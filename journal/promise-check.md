@@ -11,8 +11,8 @@
 - The README's known issues break the 21 of [the check before](#the-check-at-a9152b7), and two more that it has since come to list: 63, for [a call in a lost encoding](bug-call-runs-in-a-lost-encoding.md), and 84, for [the earlier gateway's 2001](bug-refused-event-gets-2001.md). Those were assigned by reading.
 - No run was aimed at 20, nor at 29, 46, 47, 60, 65, 66, 68, 73, 74, 76, 83, 86 and 88, which held at a9152b7. The limits on 13 and 17 are as they were then.
 
-The runs had episodes that the fixes touch, and the 40 that the check before left out, unless the table says otherwise. `kafka`, `reboot` and `relapse` did not run again.
-More fixes came after the first three runs, to the client, `--may-restart` and the time across a restart. Three audits at a time shared ten cores, at 400 commands a second on 2,000 accounts, with 1,904,950 commands in all. None was repeated.
+The runs had episodes that the fixes touch, and the 40 that the check before left out. `kafka`, `reboot` and `relapse` did not run again.
+More fixes came after the first three runs, to the client, `--may-restart` and the time across a restart. Three audits at a time shared ten cores, at 400 commands a second on 2,000 accounts, with 2,026,295 commands in all. None was repeated.
 
 | Commit | Seed | Episodes | Commands | Result |
 |---|--:|---|--:|---|
@@ -23,8 +23,11 @@ More fixes came after the first three runs, to the client, `--may-restart` and t
 | fbff894 | 17004 | bloat, bulk, treacle, triangle, overload, strangers, folders, late, idle | 145,802 | Passed |
 | fbff894 | 17005 | rewind, sickdisk, snapshot, snatch, relay, mixup, cramped, dawdle, neighbours, stranded, bystanders | 171,523 | Passed |
 | fbff894 | 17006 | upgrade, crowd, downgrade, mend, namesake, oldmajority, oldobserver, phantom, queue | 99,818 | Passed |
+| fbff894 | 17007 | heartbeat, collide | 5,418 | Passed |
 | fbff894 | 17008 | retreat, sweep, unsweep, unwind, fright | 145,990 | Passed |
 | fbff894 | 17009 | bucket | 93,428 | Passed |
+| fbff894 | 17010 | skew, blackout | 46,871 | Passed |
+| fbff894 | 17011 | restarts, shed | 69,056 | Passed |
 
 ## The check at a9152b7
 
