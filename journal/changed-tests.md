@@ -1242,3 +1242,5 @@ It does not check that such a status never says `serving`. The tests of `recent`
 ## `TestAnEarlierCopyThatIsPutBackIsFilledUp` also checks the mark of the end
 
 It keeps all its checks, and gains one, which failed before [the archiver wrote that mark again](bug-archiver-misses-an-earlier-copy.md).
+
+**Review:** stricter, by the reading of the test's author, who did not write this change. Three lines were added.
