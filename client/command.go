@@ -61,7 +61,7 @@ type Command struct {
 	Once bool
 	// FailIfFull returns the first "receipts_full", where the client would otherwise wait for room.
 	// That keeps waiting commands from crowding out others. It is off because room usually comes soon. Set it for long lifetimes, whose quota frees slowly.
-	// Its gain was not measured. See journal/bug-gy-full-event-quota-refuses-all-sessions.md.
+	// Its gain was not measured. See journal/bugs/gy-full-event-quota-refuses-all-sessions.md.
 	FailIfFull bool
 	// Tag is handed to Config.OnAttempt.
 	Tag any

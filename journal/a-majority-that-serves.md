@@ -45,7 +45,7 @@ can campaign in a past membership, with votes from copies that are older still. 
 ## What else the model found
 
 - **A bug in the code.** A founder could take an operator's word for a boot that had not elected it, and commit twice at one index of one history.
-  It takes a paused founder and a second, mistaken vouch. It is [mended](bugs.md), and `NO_FOUNDERS` brings it back in the model.
+  It takes a paused founder and a second, mistaken vouch. It is [mended](bugs/first-release.md), and `NO_FOUNDERS` brings it back in the model.
 - **Doubts cannot be compared by index,** as the first model did. A mistaken vouch shortens the log, and a new doubt then looks older than the witness. Terms come first.
 - **`vouch` and the witness conflict.** A vouched boot counts before any quorum has saved the roll that doubts it, so a witness that it left on another machine still passes.
   Those who meet that witness have seen nothing that could warn them, so we found no rule for the replicas. Rule 18 makes it part of the operator's word, and that is a new way for an operator to be wrong.

@@ -80,7 +80,7 @@ At 120,000 a second on one saturated machine, where the usual p99 was about 70 m
 
 ## A site's return
 
-On one machine, the mending of a cut of 30 s stopped all answers for 300 ms, before any voter of A had connected. The drill's links delivered every abandoned attempt to connect, as any proxy might. [The voters now bear that](bug-abandoned-handshakes-stall-a-return.md).
+On one machine, the mending of a cut of 30 s stopped all answers for 300 ms, before any voter of A had connected. The drill's links delivered every abandoned attempt to connect, as any proxy might. [The voters now bear that](bugs/abandoned-handshakes-stall-a-return.md).
 
 We had guessed that the leader suffers from reading old log for three voters, and meant to pace that. The log reads at 1.2 GB/s, and after 15 s away at 120,000 a second it was over within a second, so we did not.
 After 50 s away on separate machines, the leader's loop was held up twice, for 42 and 59 ms. Those reads may be the cause, and taking them off the loop is the next thing to try.

@@ -101,5 +101,5 @@ These are single runs on one machine that other work kept at a load of 30 to 120
 
 - The archive is not encrypted, and has not met Amazon's own S3.
 - Segments are never merged. A busy week is 1.2 million objects, and a restore reads only those after its snapshot.
-- A quiet cluster's archive refuses `--until-time` for [up to five minutes](bug-quiet-archive-refuses-a-time.md) after that time.
+- A quiet cluster's archive refuses `--until-time` for [up to five minutes](bugs/quiet-archive-refuses-a-time.md) after that time.
 - If a `resolve` contradicts results that had been released, a replay across it disagrees with a later seal. It then fails and says so, and the archiver goes on from a new snapshot. No test covers that.

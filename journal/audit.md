@@ -16,7 +16,7 @@ No run has shown a lost or repeated answer, or a wrong one but for its logged ti
 | 5 | Not kept | Overload | 50,461 | Its output was not kept. Its history, checked again, fails on the zeros alone |
 | 300 | e76175c | 300 upgrades | 1,008,529 | Failed `level` (528 MiB grew to 1,732), `backup` and the zeros. Its replay is **void** |
 
-[bugs.md](bugs.md) says what became of each finding.
+[bugs.md](bugs/first-release.md) says what became of each finding.
 
 ## The review of its corrections
 
@@ -453,7 +453,7 @@ The audit ran again once its four findings and the attacks' ten were mended. Som
 
 The simulator ran 101,000 new seeds at 71d4fbb, and two failed, both by not answering.
 
-- Seed 284843 was a bug, and [is mended](bugs.md). A voter that heard nobody trimmed the only copy of some batches, behind its own damaged snapshot, while two of three disks were bad.
+- Seed 284843 was a bug, and [is mended](bugs/first-release.md). A voter that heard nobody trimmed the only copy of some batches, behind its own damaged snapshot, while two of three disks were bad.
 - Seed 230412 is the price of excusal again, since the simulator's last kills do not know of excusals. We did not find why an election stalled just before them.
 
 At ff6422b all 101,000 passed. That changed the course of seed 230412 by accident, and cured nothing in it.

@@ -18,7 +18,7 @@ an overload and a restart next week: ask for the position, and go on from there.
 
 **What it costs.** A call that goes astray has all those behind it refused, so the window starts again at 16 after each setback.
 And with no receipts, the answers that were on their way during a setback are lost, although the counts stay exact. We accepted that:
-keeping the answers of declined calls would let a file of declines fill the quota. [Replicas now remember the latest answers](bug-batch-loses-answers-at-a-failure.md), outside the state.
+keeping the answers of declined calls would let a file of declines fill the quota. [Replicas now remember the latest answers](bugs/batch-loses-answers-at-a-failure.md), outside the state.
 
 **The file's identity** is a hash of its lines, which needs no flag and cannot be forgotten. Its danger is that a corrected file is a new batch.
 So every line is checked before the first is sent, and an interrupted run says how many calls to take out before any change.

@@ -16,7 +16,7 @@ The story still sends the highest kind, and expects the same halt.
 
 ## A call that may have run is no longer resent to rules that would misread it
 
-`TestACallIsEncodedAgainUnlessItMayHaveRun` required such a call to leave again with its old bytes, which was [the bug](bug-call-runs-in-a-lost-encoding.md). It is now `TestNoCallLeavesInTheEncodingOfALostHistory`.
+`TestACallIsEncodedAgainUnlessItMayHaveRun` required such a call to leave again with its old bytes, which was [the bug](bugs/call-runs-in-a-lost-encoding.md). It is now `TestNoCallLeavesInTheEncodingOfALostHistory`.
 Those three cases want an unknown outcome with the same id and deadline. New cases want the old bytes where the rules are the same. The other three are unchanged.
 `TestAClientForgetsTheVersionsOfALostHistory` gained a second client, and keeps its checks.
 **Review:** the old test was wrong: on real processes, such a resend ran with its arguments swapped. The new one is as strict. It still forbids other bytes under the same id, and checks the id and the deadline in every case.
@@ -519,7 +519,7 @@ It is now `evidence-outlives-a-restart-at-level-2.txt`. Only its comments change
 
 `TestRecklessVouchesNeverReuseAName` was stuck with seed 720481. A third override had a leader, and every disk with a batch of it was then rolled back, but one voter kept its term.
 The fourth override lost one of its four voters, which halted, so it had no majority. That term then spread, and all seven asked for a `vouch`.
-They must: `old-disks-begin-no-history.txt` requires that wait, and [no rule can avoid it](bug-override-cut-short.md). The test's operator knew only `rejoin`, and not this step of the runbook.
+They must: `old-disks-begin-no-history.txt` requires that wait, and [no rule can avoid it](bugs/override-cut-short.md). The test's operator knew only `rejoin`, and not this step of the runbook.
 Seed 263 of `TestTwinHistoriesNeverShareAName` met the same wait by wiping a founder that had halted, which is the open `override-cut-short-loses-its-founder.txt`.
 The operator now vouches, but only if every voter asks for that, and the simulator's own records show that each disk with a batch of the era, or with its founder's vote, has been replaced. Any other wait still fails, and so does one that outlasts the `vouch`. No limit or seed changed.
 **Review:** an easing, after a failure, and a narrow one. Seed 720481 was seen to fail without it and to pass with it, at 8c452ee.
@@ -528,18 +528,18 @@ With the new `vouch` taken out, all the seeds of CI still passed at 2a2e18f, so 
 
 ## The audit's `noreturn` corrects the rules with a repair
 
-At level 3, [an upgrade after a failed change of layout must be a repair](bug-corrected-rules-keep-the-bad-conversion.md), so the episode now asks for one if the migration is still there. Its checks are unchanged.
+At level 3, [an upgrade after a failed change of layout must be a repair](bugs/corrected-rules-keep-the-bad-conversion.md), so the episode now asks for one if the migration is still there. Its checks are unchanged.
 **Review:** as strict, and it passed, with one repair. It now asks for a repair at levels 1 and 2 as well, and does not itself check that a plain upgrade is refused.
 
 ## A vouch during a roll needs force
 
-[A disk that 1.1.0 ran may have moved](bug-moved-disk-from-1.1.0-needs-no-force.md). So `override-in-a-roll.txtar` now requires a refusal without either flag, where it required one without `--accept-loss`, and vouches with both.
+[A disk that 1.1.0 ran may have moved](bugs/moved-disk-from-1.1.0-needs-no-force.md). So `override-in-a-roll.txtar` now requires a refusal without either flag, where it required one without `--accept-loss`, and vouches with both.
 The refusal's words changed with that.
 **Review:** stricter, by reading. It requires three refusals where it had one, and `vouch.txtar` still checks the old words.
 
 ## An empty volume no longer learns a term from one voter
 
-`bootstrap-cut-short.txtar` waited until an empty voter had a1's term, and failed, since [an empty disk now takes no term from a voter that nobody seconds](bug-learners-last-term-crashes-voters-for-good.md).
+`bootstrap-cut-short.txtar` waited until an empty voter had a1's term, and failed, since [an empty disk now takes no term from a voter that nobody seconds](bugs/learners-last-term-crashes-voters-for-good.md).
 It now waits until that voter has a1's report. Its checks are unchanged. A first state that arrives after a term is still covered, by the storage's test of a bootstrap. **Review:** a small easing, after a failure. The old wait was for what the fix forbids, so it cannot come back as it was.
 But no script now sends the first state to a voter that has a term. The reviewer planted a bug by which `bootstrap` skips such a voter, and this script passed. By reading, the old one would have caught it.
 `TestABootstrapKeepsTheVoteOfAVoterThatWaited` covers only the disk's half. The case needs a new script, in which two voters have the state before a third returns.
@@ -552,7 +552,7 @@ Three tests close a voter before they end, and none then looks at its frames. A 
 
 ## The console's script resumes the sweep after its repair
 
-`console-upgrades.txtar` paused the sweep, and relied on [a repair lifting that pause](bug-repair-unpauses-the-sweep.md), so it failed after that fix. It now requires the repair to report the pause, resumes, and waits for the migration's end.
+`console-upgrades.txtar` paused the sweep, and relied on [a repair lifting that pause](bugs/repair-unpauses-the-sweep.md), so it failed after that fix. It now requires the repair to report the pause, resumes, and waits for the migration's end.
 **Review:** as strict, by someone else's reading: every old check stays.
 
 ## The history of credit control meets `too_many_reservations` on purpose
@@ -563,7 +563,7 @@ Its history now ends each version with two requests that cause the refusal. Its 
 
 ## `TestOneVotersWordRevokesNobodyForGood` raced with a later fix
 
-It plants a name in one voter. Since [the fix for `rejoin`](bug-rejoin-keeps-a-lost-revocation.md), a voter drops the names that its state lacks, once, after two seconds of serving. On a busy machine that came before the other voter had heard, and the test failed in CI. A pause of 2.5 s made it fail at once.
+It plants a name in one voter. Since [the fix for `rejoin`](bugs/rejoin-keeps-a-lost-revocation.md), a voter drops the names that its state lacks, once, after two seconds of serving. On a busy machine that came before the other voter had heard, and the test failed in CI. A pause of 2.5 s made it fail at once.
 It now plants the name again if it has gone. Its checks and limits are the same. It passes with that pause, and fails if hearsay is never forgotten.
 **Review:** as strict. The name now stays planted to the end, so only the hearer can clear it. Run with hearsay never forgotten, it fails.
 
@@ -584,7 +584,7 @@ It required that a read of each unconverted record be refused, against promise 5
 
 ## `kafka-and-a-foreign-archive.txtar` names its history
 
-Two steps resumed on a restored cluster with no history, which [is now refused](bug-unnamed-reader-misses-a-restore.md). They name it, and their checks are the same.
+Two steps resumed on a restored cluster with no history, which [is now refused](bugs/unnamed-reader-misses-a-restore.md). They name it, and their checks are the same.
 **Review:** as strict, by reading. `kafka-after-a-restore.txtar` requires the refusal.
 
 ## Lanterna's tests follow the pools of cover
@@ -611,7 +611,7 @@ Its move gains `--json`, and one more check: a change that is partly made has `"
 
 ## `mistaken-vouch.txtar` needs force
 
-It vouched without `--force` while a running observer held more, which is [the bug](bug-vouch-and-salvage-miss-the-observers.md) that has been fixed. So it failed in CI. It now requires that refusal, and then forces. Its other steps are the same.
+It vouched without `--force` while a running observer held more, which is [the bug](bugs/vouch-and-salvage-miss-the-observers.md) that has been fixed. So it failed in CI. It now requires that refusal, and then forces. Its other steps are the same.
 **Review:** stricter. The refusal must name the observer, the new wait is for a state that lasts, and every later check stands. The story passed. It no longer shows a vouch that succeeds without `--force`.
 
 ## `TestFailover` waits out a replica that was just held up
@@ -632,8 +632,8 @@ Someone who had not made the change reviewed each of these, and someone else aga
 
 | Change | Why | Review |
 |---|---|---|
-| The simulator's `lastOutage` closes the connections of the voter that it loses | [A silent death is no longer excused](bug-price-of-an-excusal.md) | Weaker by design. `machine-dies-in-silence.txt` has the other side |
-| The simulator's operator stops a removed voter that is `outlived`, in place of one that is `forsaken` | One peer's word no longer removes a voter, which is [an open bug](bug-removed-voter-runs-on.md) | An easing for that case, which the reviewer narrowed. The old excuse is gone, and so is the audit's |
+| The simulator's `lastOutage` closes the connections of the voter that it loses | [A silent death is no longer excused](bugs/price-of-an-excusal.md) | Weaker by design. `machine-dies-in-silence.txt` has the other side |
+| The simulator's operator stops a removed voter that is `outlived`, in place of one that is `forsaken` | One peer's word no longer removes a voter, which is [an open bug](bugs/removed-voter-runs-on.md) | An easing for that case, which the reviewer narrowed. The old excuse is gone, and so is the audit's |
 
 **Changed after they failed, since the test was wrong.**
 
@@ -642,20 +642,20 @@ Someone who had not made the change reviewed each of these, and someone else aga
 | The audit reads statuses and metrics as the operator, and not as a caller | Since 382b133 a replica that does not serve hides them from callers. So `perjury` failed `parted` although every replica had halted, and the checks of statuses skipped such replicas | As strict, and it sees more statuses. `perjury` and `outcast` passed. What a caller gets from such a replica is left to `TestAReplicaThatHearsNobodyGivesRecordsOnlyToOperators` |
 | The audit's check of an export also reads each record's notes, and `-rate` must be at least 100 | `taint` passed with a planted bug, since `flip_bit` spoils the notes. A lower rate sent no load | Stricter, by reading. It only adds a check, which [catches that bug](promise-check.md#the-episodes-of-228b29c-can-fail) |
 | The audit names the history when it reads the feed of an archive that began after an override | `archive` failed after `encore`: since c7a5884 that read is rightly refused without a name. With no override before, it reads as it did | As strict, by reading. The same writes are required |
-| The audit's `collide` accepts that exactly 400 of 1,024 new keys are stored, if all the rest are refused as `key_collides` | It failed when a guess fitted, since it counted the refusal of [the fix](bug-chosen-keys-crash-every-replica-for-good.md) as no answer. So it passed only when it missed | It accepts one more outcome, which is the documented one, and only with both exact counts. Any other unanswered call still fails. By reading |
+| The audit's `collide` accepts that exactly 400 of 1,024 new keys are stored, if all the rest are refused as `key_collides` | It failed when a guess fitted, since it counted the refusal of [the fix](bugs/chosen-keys-crash-every-replica-for-good.md) as no answer. So it passed only when it missed | It accepts one more outcome, which is the documented one, and only with both exact counts. Any other unanswered call still fails. By reading |
 | The oracle checks a snapshot against its own history, and requires the replica to part if the new one lacks it | Seed 2 of `TestRecklessVouchesNeverReuseAName` blamed a voter that parted 6 ms later, as it should | The old check was wrong. The new one does not fire if the boot dies within 100 ms |
 | The simulator repeats the evidence of a voter's end for two seconds | Five new seeds of `TestOutages` lost the only report, where the transport makes many | Faithful to the transport. No limit or seed changed |
 | `checkFinal` names a snapshot by its own era | A snapshot may reach the disk before the log's history | It also eased the check of logs, so the reviewer added one for that |
 | `TestDamageNeverYieldsWrongData` allows a shorter log after a clean close, if the disk reports certain damage | The sound part of a log is now kept | As strict about silence. The rest must now be readable, and the doubt must begin within it |
 | The scripts' `pause` waits until the process has stopped | On a busy machine `frozen-gateway.txtar` got an answer. We infer that its event was read before the signal took hold | Stricter, and the inference holds. On crowded cores 16 of 96 events were answered without the wait, each read before the gateway stopped, and none of 96 with it. No script pauses twice or through a wrapper. The audit's `bystanders` still allows the signal 200 ms. One later run closed the connection, yet charged the event. The shell that had started it ended during the pause. Done on purpose, that dropped the connections of six frozen gateways of six, so we infer that it woke and ended that one. 147 undisturbed runs passed. The script now prints the gateway's log |
 | The gateway's test `site` lets a test replace its handler | New tests need a gateway that has stood still, or has other settings | As strict, by reading: the handler is the gateway's unless replaced |
-| `TestRequestsBecomeCalls` expects another `part`, and a `former`, for a service with no rating group | [The call has changed](bug-grants-lose-cover-across-upgrade.md) | As strict, by reading: the whole call is still compared |
-| `TestRequestsBecomeCalls`, `TestTheMostEntriesWithAFormerGroupFitInACommandsFuel`, `TestAServiceLeavesAnUndatedGrantToARatingGroupAlone` and the three tests of `guesses_test.go` that use `alone` have `former` as a list of the request | [The field has moved](bug-grants-lose-cover-across-upgrade.md). The values and the checks are the same | As strict, by reading. Each entry has the same `former` as before, and the gateway's test compares the new list in every case |
-| `TestAnEventFromAFastClockIsChargedOnceAcrossTheUpgrade` is no longer expected to fail | [Its case is fixed](bug-fast-clock-charges-twice-across-upgrade.md). The check is the same | Stricter, by reading: only the mark went |
-| Lanterna's model follows the new `RULES.md`, and so do its `TestAReportDrawsOnItsFormerGroup` and `TestAnEventThatRanUndatedIsKnownByItsDatedCopy`. Its other tests only lose the entries' `former` | The rules changed for [former groups](bug-service-releases-a-rating-groups-grant.md), [loans](bug-a-loan-piles-up-reservations-until-4010.md) and [fast clocks](bug-fast-clock-charges-twice-across-upgrade.md). The model was changed from that page alone. The first test keeps its cases and now compares what is left. The second expects one more refusal, and checks the old boundary on a dated event | Right, by reading each step against the page, and the tests pass. The first test gains three cases. It stopped requiring that the reservation ends, and does so again now. The second gives something up: an event that reuses the session and number of an undated one had to be charged 300 s later, and must now be refused. That is the fix's recorded cost |
+| `TestRequestsBecomeCalls` expects another `part`, and a `former`, for a service with no rating group | [The call has changed](bugs/grants-lose-cover-across-upgrade.md) | As strict, by reading: the whole call is still compared |
+| `TestRequestsBecomeCalls`, `TestTheMostEntriesWithAFormerGroupFitInACommandsFuel`, `TestAServiceLeavesAnUndatedGrantToARatingGroupAlone` and the three tests of `guesses_test.go` that use `alone` have `former` as a list of the request | [The field has moved](bugs/grants-lose-cover-across-upgrade.md). The values and the checks are the same | As strict, by reading. Each entry has the same `former` as before, and the gateway's test compares the new list in every case |
+| `TestAnEventFromAFastClockIsChargedOnceAcrossTheUpgrade` is no longer expected to fail | [Its case is fixed](bugs/fast-clock-charges-twice-across-upgrade.md). The check is the same | Stricter, by reading: only the mark went |
+| Lanterna's model follows the new `RULES.md`, and so do its `TestAReportDrawsOnItsFormerGroup` and `TestAnEventThatRanUndatedIsKnownByItsDatedCopy`. Its other tests only lose the entries' `former` | The rules changed for [former groups](bugs/service-releases-a-rating-groups-grant.md), [loans](bugs/a-loan-piles-up-reservations-until-4010.md) and [fast clocks](bugs/fast-clock-charges-twice-across-upgrade.md). The model was changed from that page alone. The first test keeps its cases and now compares what is left. The second expects one more refusal, and checks the old boundary on a dated event | Right, by reading each step against the page, and the tests pass. The first test gains three cases. It stopped requiring that the reservation ends, and does so again now. The second gives something up: an event that reuses the session and number of an undated one had to be charged 300 s later, and must now be refused. That is the fix's recorded cost |
 | `TestCreditControlAgreesWithTheModel` sends `former` as a list, and its history gains `alternate` and `undate` | To reach the new steps. The seed, the earlier kinds of request and the checks stay, and it must meet two more cases | Stricter. It had failed on the field that moved. At f013786 it passed, and caught two planted departures from the page: in which reservations count as former, and in when they end |
-| `TestAServiceDoesNotReleaseWhatMayBeARatingGroupsGrant` is expected to fail | The part of a fix that it tested [caused a worse bug](bug-stale-grant-bills-a-bundle-in-money.md), and was undone. Its requests and its check are the same | An easing: it had to pass, and now excuses money that is granted twice. It cannot be restored without the worse bug. The rules did the same at 21d78d4, the mark names the exact failure, and the README lists it |
-| Lanterna's model ends every former reservation that a draw reaches, and its `TestAReportDrawsOnItsFormerGroup` expects that | [`RULES.md` changed](bug-stale-grant-bills-a-bundle-in-money.md), and the model was changed from that page alone. The test keeps its cases. Each now also runs with a request missing, so that the ended reservation stays and what it has left is still compared | Right by the page, and it compares more. It requires the ending again, as at 21d78d4, so the model agrees with the open bug above |
+| `TestAServiceDoesNotReleaseWhatMayBeARatingGroupsGrant` is expected to fail | The part of a fix that it tested [caused a worse bug](bugs/stale-grant-bills-a-bundle-in-money.md), and was undone. Its requests and its check are the same | An easing: it had to pass, and now excuses money that is granted twice. It cannot be restored without the worse bug. The rules did the same at 21d78d4, the mark names the exact failure, and the README lists it |
+| Lanterna's model ends every former reservation that a draw reaches, and its `TestAReportDrawsOnItsFormerGroup` expects that | [`RULES.md` changed](bugs/stale-grant-bills-a-bundle-in-money.md), and the model was changed from that page alone. The test keeps its cases. Each now also runs with a request missing, so that the ended reservation stays and what it has left is still compared | Right by the page, and it compares more. It requires the ending again, as at 21d78d4, so the model agrees with the open bug above |
 | `s3.txtar` and `kcat.txtar` expect a new field and a new header | The status and the records gained them | As strict |
 
 **They required the bug, and now forbid it.** All were found stricter: `override-cut-short.txt` (its second vouch moved to `override-cut-short-is-run-again.txt`), `mistaken-vouch-loses-a-voter.txt`,
@@ -686,7 +686,7 @@ Someone who had not made the change reviewed each of these, and someone else aga
 
 ## `TestAReplicaThatFailsForAMomentMakesNoGap`
 
-Its second half required a gap as soon as the other replica had not served lately, which is [a bug](bug-archiver-makes-a-needless-gap.md). It now has a third voter, so that a majority lacks the log, and the gap comes once the archiver has waited its minute. Both assertions are unchanged.
+Its second half required a gap as soon as the other replica had not served lately, which is [a bug](bugs/archiver-makes-a-needless-gap.md). It now has a third voter, so that a majority lacks the log, and the gap comes once the archiver has waited its minute. Both assertions are unchanged.
 **Review:** right, by reading. The old second half required a gap on one voter's word, against promise 36. The first half is harder now, since two voters lack the log.
 
 ## `TestARestoreCancelsAScheduleThatIsDue`
@@ -699,9 +699,9 @@ Its second half required a gap as soon as the other replica had not served latel
 | Change | Why | Review |
 |---|---|---|
 | The model has `former`, an event's `life`, the date of an undated request, the new borrowing, and requests more than 64 behind | `RULES.md` changed. It was [written from the page alone](independent-model.md), and compares all that it did | As strict, by reading. It compares two more fields |
-| `TestNoNumberIsChargedTwice` expects `too_late`, and not `repeated`, for two undated requests more than 64 behind | [`repeated` told the network that they had been charged](bug-overtaken-report-gets-2001-uncharged.md). Both must still be declined | Right: `repeated` became a 2001, against promise 84 |
+| `TestNoNumberIsChargedTwice` expects `too_late`, and not `repeated`, for two undated requests more than 64 behind | [`repeated` told the network that they had been charged](bugs/overtaken-report-gets-2001-uncharged.md). Both must still be declined | Right: `repeated` became a 2001, against promise 84 |
 | `TestCreditControlAgreesWithTheModel` makes more kinds of request, and must meet two more states | To compare the new steps. Its seed and its earlier kinds of request are unchanged, though the added draws shift the later ones | Stricter, by reading. Every state that it had to meet is still required |
-| `snapshot-from-a-later-term.txt` leaves a third voter within reach, with no part in Raft | Since [an empty disk waits for a second member](bug-keys-that-no-list-ends.md), r4 ignored the deposed leader, and the story no longer caught the planted bug `ignore-decided`. It does again | Stricter. With that bug planted, the old story passed and the new one fails. Both pass without it |
+| `snapshot-from-a-later-term.txt` leaves a third voter within reach, with no part in Raft | Since [an empty disk waits for a second member](bugs/keys-that-no-list-ends.md), r4 ignored the deposed leader, and the story no longer caught the planted bug `ignore-decided`. It does again | Stricter. With that bug planted, the old story passed and the new one fails. Both pass without it |
 
 ## Further changes between fb0ebb2 and b9dd11e
 
@@ -712,11 +712,11 @@ The reviewer's own additions, which are named below, are reviewed in the next se
 
 | Change | Why | Review |
 |---|---|---|
-| `lanterna-from-1.1.0.txtar` expects a resend to state a `kept_until` exactly a minute before 1.1.0's (c6c4c28) | It failed once [answers left out the last minute](bug-last-minute-at-level-2.md) | An easing: the test was right by promise 48. The fix is worth that, since a command ran twice without it, but no test showed this half of the cost. The strict form is back as `TestAResendStatesWhatAnEarlierReleaseDid`, which is expected to fail, and does |
+| `lanterna-from-1.1.0.txtar` expects a resend to state a `kept_until` exactly a minute before 1.1.0's (c6c4c28) | It failed once [answers left out the last minute](bugs/last-minute-at-level-2.md) | An easing: the test was right by promise 48. The fix is worth that, since a command ran twice without it, but no test showed this half of the cost. The strict form is back as `TestAResendStatesWhatAnEarlierReleaseDid`, which is expected to fail, and does |
 | The audit's `kept` allows that minute while an earlier release runs (`statesTheLastMinute`). Its `lifetime` allows it for six minutes and 25 hours, at levels 1 and 2 (7b9c4e5) | The same fix | Easings, for two open bugs that now both have expected failures. Neither touches a run at level 3. The first cannot tell which release answered, so it would pass that minute from either. The reviewer planted a difference one nanosecond larger, in `TestPlantedViolationsAreFound`, and it is caught |
 | `TestTwoKeysThatNeverVotedCannotRemoveAVoter`, `TestAStrangersKeyCannotLead` and `TestALearnersKeyHasNoOperatorsRights` run at level 3, and must pass (18d90e2) | They were expected failures, and the fix needs that level | Only the second kept a form for level 2. The old forms of the other two still fail there, and pass at level 3. Both are back as expected failures, with names that end in `AtLevel2` |
-| `kafka-across-an-override.txtar` requires the exporter to stop (2a2e18f) | It required [a first fix that was wrong](bug-kafka-cannot-catch-up-across-an-override.md) | Right, but it also dropped three checks: a write that the archive lacks, a wrong history, and none. All are back, and pass |
-| `repair-undone.txt` requires a failed repair to stay, and `failed-conversion.txt` no longer rolls one back (b9dd11e) | They required [a first fix that was wrong](bug-rolled-back-repair-goes-on-converting.md) | The conversion is now safe, but promise 57 is narrower: the layout has not changed, and the previous rules do not return. `TestARepairThatFailsItsProbationIsRolledBack` shows that. It passes at level 2, and is expected to fail at level 3 |
+| `kafka-across-an-override.txtar` requires the exporter to stop (2a2e18f) | It required [a first fix that was wrong](bugs/kafka-cannot-catch-up-across-an-override.md) | Right, but it also dropped three checks: a write that the archive lacks, a wrong history, and none. All are back, and pass |
+| `repair-undone.txt` requires a failed repair to stay, and `failed-conversion.txt` no longer rolls one back (b9dd11e) | They required [a first fix that was wrong](bugs/rolled-back-repair-goes-on-converting.md) | The conversion is now safe, but promise 57 is narrower: the layout has not changed, and the previous rules do not return. `TestARepairThatFailsItsProbationIsRolledBack` shows that. It passes at level 2, and is expected to fail at level 3 |
 | `TestWideReckless` runs in CI, and forgives all but a panic after an election on a majority of old disks with too few vouches (1b63aea) | It ran only on request, and failed so | More than CI had, and that case is exception X6. Of 300 seeds, 21 met it and two were forgiven: 54 and 155, each a batch lost in the first era |
 
 **The promise or the behaviour changed.**
@@ -735,13 +735,13 @@ The reviewer's own additions, which are named below, are reviewed in the next se
 | `removed-voter-outlives-its-witnesses.txt` runs at level 3, and must pass (18d90e2) | Removals are signed | The old story stays, as `removed-voter-outlives-its-witnesses-at-level-2.txt` |
 | `only-voter-with-an-archive.txtar` waits for the restarted voter to serve before it calls it | The call raced the voter's start, and failed once on busy cores with "nothing listens there" | The call and every check stay. As strict, by reading. The wait follows a failure, but the script is about the removal, which must still be waiting afterwards |
 | The planted bug `proven-founders-era-spreads` names other code | The old text is gone | Planted, it fails its story. As strict, by reading: it removes the same statement, and has the same story |
-| The planted bugs `vouch-ignored-by-no-quorum` and `outcast-before-the-save` run new stories, `vouch-beside-an-excused-voter*-hears-all.txt` | In the old ones two voters are down, so [the founder now keeps its era](bug-given-up-era-stops-the-cluster-after-a-power-cut.md), and those bugs only delay it | Planted, each fails its new story. The old stories stay. As strict, by reading: the bugs are the same, and each new story differs only in starting two voters that cannot vote. The reviewer did not plant them |
+| The planted bugs `vouch-ignored-by-no-quorum` and `outcast-before-the-save` run new stories, `vouch-beside-an-excused-voter*-hears-all.txt` | In the old ones two voters are down, so [the founder now keeps its era](bugs/given-up-era-stops-the-cluster-after-a-power-cut.md), and those bugs only delay it | Planted, each fails its new story. The old stories stay. As strict, by reading: the bugs are the same, and each new story differs only in starting two voters that cannot vote. The reviewer did not plant them |
 | The planted bug `only-the-founder-finishes` names other code (0ae36ef) | The old text is gone | Planted, it fails its story |
-| `repair-undone.txt` and `failed-conversion.txt` require a failed repair to be rolled back, and `TestARepairThatFailsItsProbationIsRolledBack` must pass | They required [a second fix that broke promise 57](bug-rolled-back-repair-goes-on-converting.md) | Every result is still compared. Accepting a conversion by resuming moved to `accepted-conversion.txt`. Stricter by promise 57, and they pass. They now require the previous rules, and a refusal of `resume`. `failed-repair.txt` shows that nothing is converted meanwhile |
+| `repair-undone.txt` and `failed-conversion.txt` require a failed repair to be rolled back, and `TestARepairThatFailsItsProbationIsRolledBack` must pass | They required [a second fix that broke promise 57](bugs/rolled-back-repair-goes-on-converting.md) | Every result is still compared. Accepting a conversion by resuming moved to `accepted-conversion.txt`. Stricter by promise 57, and they pass. They now require the previous rules, and a refusal of `resume`. `failed-repair.txt` shows that nothing is converted meanwhile |
 
 **Stricter.**
 
-- `outlived` is gone from the simulator (18d90e2). So `TestChangesOfVoters` can meet [the open bug of level 2](bug-removed-voter-runs-on.md): of 1,500 seeds, 898 did. CI runs the first 300, and a change that shifts the draws may bring such a seed among them.
+- `outlived` is gone from the simulator (18d90e2). So `TestChangesOfVoters` can meet [the open bug of level 2](bugs/removed-voter-runs-on.md): of 1,500 seeds, 898 did. CI runs the first 300, and a change that shifts the draws may bring such a seed among them.
 - The oracle's `checkStart` (1b63aea). The drill's excuse for a clock alarm, in `TestTheHostBearsOutOnlyWhatItSuffered` (6fe65f6).
 - The drill's links deliver abandoned connections again, so `TestALongCutLosesTheConnectionsThatWereGivenUp` is gone with the easing that it tested (565cb01).
 - The audit's `bystanders` waits for the freeze and not for 200 ms, and `-changes` ends with two more episodes (228b29c).
@@ -784,7 +784,7 @@ A verdict is by reading, unless it says what was run.
 
 ## `repair-undone.txt` no longer expects a rollback to be refused
 
-That refusal [was a bug](bug-repair-cannot-be-rolled-back.md). A second `resume` takes its index, so every other expected line is unchanged. `repair-rolled-back.txt` requires the rollback, and that it converts nothing.
+That refusal [was a bug](bugs/repair-cannot-be-rolled-back.md). A second `resume` takes its index, so every other expected line is unchanged. `repair-rolled-back.txt` requires the rollback, and that it converts nothing.
 **Review:** right by promise 58. Run with a rollback that keeps the conversion, both scenarios fail.
 
 ## A script sends the first state to a voter that has a term again
@@ -803,7 +803,7 @@ It always said that it owed none, and still does unless a test sets `owesSnapsho
 After an election on a majority of old disks that too few vouches cover, it forgave all but a panic. It now forgives only the violation `lost`, which is what the guarantees except there.
 Seeds 54 and 155 hide no bug. Each has three voters, two of them struck, and only one of those under a `vouch` at the election: in 155 a crash had undone the other's. The third voter then led without the batch.
 Of 1,500 seeds, 95 met such an election, three lost a batch, and none failed in another way. No seed or limit changed.
-The second `vouch` of the reckless operator stays, since [no rule can avoid that wait](bug-override-cut-short.md), and the case of the lost founder has its own expected failure. Seed 720481 no longer reaches it.
+The second `vouch` of the reckless operator stays, since [no rule can avoid that wait](bugs/override-cut-short.md), and the case of the lost founder has its own expected failure. Seed 720481 no longer reaches it.
 **Review:** stricter, by reading. The kind `lost` also covers the oracle's check that no batch is committed under an earlier history's name, so that is still forgiven after such an election.
 
 ## Tests that a busy machine could fail
@@ -884,7 +884,7 @@ Three new tests cover single parts, the allowance and room. `TestCreditControlAg
 Where each entry names one service, it also checks that a request takes nothing from the others. The earlier kinds keep their seeds and checks. Eight tests of `doubt_test.go` and `joined_test.go` are no longer expected to fail, and one of them now shares its steps with a new one.
 **Review:** the checks are as strict, and the eight tests keep their steps and values. The new excuse, for lost requests, applies only to the new kinds.
 But `former` changes the requests of the earlier kinds, and their old form no longer passes: without it, "no group, in an upgrade" lacks cover at seed 542. The gateway does send `former`, so the new form is the truer one.
-With it, that kind fails at seed 6751, beyond CI's 1,500. So CI's pass does not show that cover holds in an upgrade: see [the open bug](bug-joined-session-bills-on-another-groups-terms.md), which has a test of its own. At seed 542 too, a report draws on a newer grant and leaves an older one to expire.
+With it, that kind fails at seed 6751, beyond CI's 1,500. So CI's pass does not show that cover holds in an upgrade: see [the open bug](bugs/joined-session-bills-on-another-groups-terms.md), which has a test of its own. At seed 542 too, a report draws on a newer grant and leaves an older one to expire.
 
 ## Lanterna's model: what is near an entry
 
@@ -894,17 +894,17 @@ It was changed from that page alone, without reading the tariff. The histories t
 One of its tests expected the old rules. In `TestAJoinedReportBorrowsFromOtherGroups`, a grant with group 0 and part 0 is not near a report in group 1, so it costs the same but now keeps its loan and a margin.
 That case is kept as "a grant not near". The old expectation is kept for a grant with the part 2^32 + 1. Both still compare the exact charge and the whole reservation.
 Three new tests cover the former group, the newest request and room.
-**Review:** as strict, by reading. The other four cases are unchanged, and all still compare exact values. The margin that "a grant not near" now expects is [a recorded cost](bug-joined-usage-with-no-grant-lets-money-be-granted-twice.md) of a fix.
+**Review:** as strict, by reading. The other four cases are unchanged, and all still compare exact values. The margin that "a grant not near" now expects is [a recorded cost](bugs/joined-usage-with-no-grant-lets-money-be-granted-twice.md) of a fix.
 
 ## Three scripts read a salvaged feed through `rulebook feed`
 
-The file [no longer holds lines](bug-salvaged-tail-reaches-no-reader.md). `salvage-between-histories.txtar` and `salvaged-hole/hole.txtar` look for the same patterns in what `rulebook feed --archive` prints of it.
+The file [no longer holds lines](bugs/salvaged-tail-reaches-no-reader.md). `salvage-between-histories.txtar` and `salvaged-hole/hole.txtar` look for the same patterns in what `rulebook feed --archive` prints of it.
 `salvaged/kafka.txtar` is no longer expected to fail. It compares the topic with the replica's own feed, and not with the file, and kills the replica first.
 **Review:** as strict, by reading. The patterns are the same, and the topic is now held to a source that the salvage did not write.
 
 ## `salvaged-hole/hole.txtar` is no longer expected to fail
 
-It gives `salvage` the archive's place, which [the fix](bug-salvage-feed-leaves-a-hole-after-the-archive.md) needs, and still requires the warning without that. Its survivor now restarts with no majority, and the topic must hold the whole feed.
+It gives `salvage` the archive's place, which [the fix](bugs/salvage-feed-leaves-a-hole-after-the-archive.md) needs, and still requires the warning without that. Its survivor now restarts with no majority, and the topic must hold the whole feed.
 The verb `await` now waits for a file that is not there yet, where it used to fail at once.
 **Review:** stricter with `--archive`, by reading. The old script asked for that write without the flag. There the hole remains, and only the warning is required. `await` still fails if the file never matches.
 
@@ -934,13 +934,13 @@ What stays lost is a real disk layer that makes a sync slow only now and then. A
 
 ## `lossy/kafka.txtar` requires the plain command to succeed again
 
-The exporter [now finds where the histories part](bug-kafka-cannot-catch-up-after-a-lossy-override.md). With the operator's credentials, which the script always had, the plain command must deliver exactly the kept writes and the new one.
+The exporter [now finds where the histories part](bugs/kafka-cannot-catch-up-after-a-lossy-override.md). With the operator's credentials, which the script always had, the plain command must deliver exactly the kept writes and the new one.
 The refusal and `--until` are checked as before, with credentials that may only read the feed.
 **Review:** stricter, by reading. It adds an exact delivery, and every old check stands.
 
 ## `TestOrderRisesAcrossAnOverrideWithASlowClock` has a second case
 
-Its new write may also have a lower index than the lost one, which defeats [a fix that we tried](bug-slow-clock-lowers-kafka-order.md). The kept write moves from index 9 to 8 to make room. It is still expected to fail.
+Its new write may also have a lower index than the lost one, which defeats [a fix that we tried](bugs/slow-clock-lowers-kafka-order.md). The kept write moves from index 9 to 8 to make room. It is still expected to fail.
 **Review:** stricter, by reading. The mark can go only once both cases pass.
 
 ## The audit's restore judged the original cluster's names twice
@@ -965,7 +965,7 @@ The history of `TestCreditControlAgreesWithTheModel` fails if any one of the fiv
 
 ## `repeated-rewrite.txtar` requires the repeat to fail
 
-It accepted either exit status. It now requires [the error about the stuck record](bug-repeated-upgrade-returns-early.md).
+It accepted either exit status. It now requires [the error about the stuck record](bugs/repeated-upgrade-returns-early.md).
 **Review:** stricter, by reading.
 
 ## Six more tests are no longer expected to fail
@@ -1025,18 +1025,18 @@ It now waits until they have reached the active version, and fails if they do no
 
 ## `TestAFileGetsEveryAnswerThoughItsConnectionBreaks` is no longer expected to fail
 
-Only its mark was removed, since [the bug](bug-batch-loses-answers-at-a-failure.md) is fixed.
+Only its mark was removed, since [the bug](bugs/batch-loses-answers-at-a-failure.md) is fixed.
 **Review:** as strict. Its body is the same.
 
 ## A bulky call of a sequence is skipped
 
-`TestBulkyArgumentsHoldUpNoSequence` required that call to be answered as failed, which was [the bug](bug-bulky-failures-outlast-a-probation.md). It now requires the refusal `skipped`, and also checks the position after a snapshot. Its other checks are the same.
+`TestBulkyArgumentsHoldUpNoSequence` required that call to be answered as failed, which was [the bug](bugs/bulky-failures-outlast-a-probation.md). It now requires the refusal `skipped`, and also checks the position after a snapshot. Its other checks are the same.
 `TestEveryFailureOfASequenceCountsAgainstAProbation` lost only its mark. The scenarios print a position's new count only if it is not zero, so their files are unchanged.
 **Review:** as strict. `TestEveryFailureOfASequenceCountsAgainstAProbation` now ends at its first call, and would take any outcome but a failure. `TestBulkyArgumentsHoldUpNoSequence` pins that outcome and the tally. The scenarios still show any count but zero.
 
 ## A new layout is not scheduled behind a migration
 
-The end of `dry-run-paused.txtar` and the audit's `queue` required such a schedule to be taken. `queue` then had it wait past its time, which was [the bug](bug-schedule-waits-past-its-time.md).
+The end of `dry-run-paused.txtar` and the audit's `queue` required such a schedule to be taken. `queue` then had it wait past its time, which was [the bug](bugs/schedule-waits-past-its-time.md).
 At level 3, both now require a refusal while the migration is paused, and a schedule once it has ended. `queue` keeps its fault and its other checks.
 `TestAScheduleWaitsForNoVote` and `TestAScheduleWaitsForNoMigration` lost only their marks.
 **Review:** the old tests required the bug, and the new ones are as strict at level 3, where `queue` passed. The two unmarked tests take any refusal, but `TestAScheduleHoldsCallsUntilANewVoterHasVoted` and `queue` pin the codes.
@@ -1056,7 +1056,7 @@ The opening of a story is now a function of its own, for `TestResolves`. The pla
 
 ## Kafka's tests of large writes allow for pieces
 
-`TestAWriteOfAnySizeIsDeliveredWhole` asked for the whole write in one record's value, which the brokers' limit rules out. It now joins [the pieces](bug-kafka-shortens-a-large-write.md), and compares every byte of three large writes, where it counted the keys of one.
+`TestAWriteOfAnySizeIsDeliveredWhole` asked for the whole write in one record's value, which the brokers' limit rules out. It now joins [the pieces](bugs/kafka-shortens-a-large-write.md), and compares every byte of three large writes, where it counted the keys of one.
 `TestAWriteOfAnySizeIsDelivered` first drops records whose key, value, `id` and `order` repeat the one before. Their helper reads the topic to its end, and not one record for each write.
 `kafka-large-write.txtar` now also requires every line whole, and the command `delivered` joins pieces for it.
 **Review:** an independent reviewer found each as strict. The first now compares more, and could not pass as it stood. The second drops only exact repeats, so it would miss a small write that was sent twice, which delivery at least once allows.
@@ -1109,7 +1109,7 @@ The move at first lost the race detector, and the reviewer supplied that step.
 
 ## A planted bug was caught only by accident
 
-`chosen-replays-wrongly.txt` failed under `forget-own-answers` only because `resolve` was refused for another reason. That ended with [a fix](bug-sound-voter-waits-for-a-snapshot.md) to when a voter gives in.
+`chosen-replays-wrongly.txt` failed under `forget-own-answers` only because `resolve` was refused for another reason. That ended with [a fix](bugs/sound-voter-waits-for-a-snapshot.md) to when a voter gives in.
 The story has one more check: the voters that replay wrongly must find that out before any seal. Nothing was removed.
 **Review:** stricter, by an independent reviewer's reading: one check was added, which takes no time, so the rest of the story is the same. The reviewer's run of the planted bug was cut short.
 
@@ -1144,7 +1144,7 @@ An independent tester changed `examples/lanterna/model` from RULES.md alone, wit
 The model and the rules agreed at the first run. The model's own tests fail if any one of the four changes is taken out, but the history of `TestCreditControlAgreesWithTheModel` notices only the first two.
 The other two were compared with added sessions, in a run that is not kept. It agreed, and failed without either change.
 **Review:** as strict, says an independent reviewer. The four changes say what RULES.md says, and no comparison was loosened. The bound of 32 is still tested on a pooled account, and an event that is forgotten at once at 121 s.
-The model counts a stray report's spare as RULES.md does, so it cannot notice [the kilobyte that may go unpaid](bug-kilobyte-in-pieces.md#a-stray-report).
+The model counts a stray report's spare as RULES.md does, so it cannot notice [the kilobyte that may go unpaid](bugs/kilobyte-in-pieces.md#a-stray-report).
 
 ## The new `salvaged-behind/damaged.txtar` decides which snapshot each replica holds
 
@@ -1162,14 +1162,14 @@ Every claimed index must still restore, and every one from the end of that segme
 ## Two more stories that failed on a saturated machine
 
 - `kafka-after-a-restore.txtar` starts an archiver after a write, and waits for that write in the archive. Once, the replica had written its periodic snapshot in between, so the archive rightly began after it. That replica now writes none.
-- `rehearsal-failures.txtar` needs a rehearsal to meet a command that fails one time in 1,000. Once, a rehearsal [had only 299 calls](bug-rehearsal-after-a-large-batch-has-few-calls.md), and said so. The story has moved, unchanged, beside `rehearsal-traffic.txtar`, and like that it still depends on the machine's speed.
+- `rehearsal-failures.txtar` needs a rehearsal to meet a command that fails one time in 1,000. Once, a rehearsal [had only 299 calls](bugs/rehearsal-after-a-large-batch-has-few-calls.md), and said so. The story has moved, unchanged, beside `rehearsal-traffic.txtar`, and like that it still depends on the machine's speed.
 
 **Review:** the first was wrong, and is as strict, says an independent reviewer. The second assumed more than the documents promise, but the move does ease it, and the weakness is now an open bug.
 We also made CI run only six packages at a time. The reviewer found that an easing too, so it was undone.
 
 ## `kafka-after-a-restore.txtar` has one more check
 
-The exporter's error at `other_history` must now [tell what consumers have to do](bug-slow-clock-lowers-kafka-order.md). Nothing else in it changed.
+The exporter's error at `other_history` must now [tell what consumers have to do](bugs/slow-clock-lowers-kafka-order.md). Nothing else in it changed.
 
 **Review:** as strict, says an independent reviewer.
 
@@ -1231,7 +1231,7 @@ They now pause for 50 ms between tries. No script, limit or check has changed, a
 
 ## The feed's window knows batches
 
-For [a replaced result in the feed](bug-feed-keeps-a-replaced-result.md), `Window.Load`, `Window.Holds` and `recent.Snapshot` take a batch beside the index. The three tests of `recent` that use them, and one of `replay`, pass one, and want the same as before.
+For [a replaced result in the feed](bugs/feed-keeps-a-replaced-result.md), `Window.Load`, `Window.Holds` and `recent.Snapshot` take a batch beside the index. The three tests of `recent` that use them, and one of `replay`, pass one, and want the same as before.
 `TestABequestIsWholeOrUnused` also tries a later batch with the same index. The mutant `feed-hides-a-hole` plants the same bug in the new line.
 
 The simulator's `checkStatus` lets a status have no digest at all, but only while the replica has released nothing in the history that the status names. Any digest that is shown is checked as before.
@@ -1241,6 +1241,6 @@ It does not check that such a status never says `serving`. The tests of `recent`
 
 ## `TestAnEarlierCopyThatIsPutBackIsFilledUp` also checks the mark of the end
 
-It keeps all its checks, and gains one, which failed before [the archiver wrote that mark again](bug-archiver-misses-an-earlier-copy.md).
+It keeps all its checks, and gains one, which failed before [the archiver wrote that mark again](bugs/archiver-misses-an-earlier-copy.md).
 
 **Review:** stricter, by the reading of the test's author, who did not write this change. Three lines were added.

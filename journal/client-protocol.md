@@ -64,5 +64,5 @@ of unread replies, each further one shrinks to a refusal marked unknown, and a r
 
 Someone who had not written [the bypass](one-machine.md#past-grpc-on-its-own-connection) read both of its ends. They then sent 1,440,000 commands, 20,000 at a time, which is more than a stream's window,
 while connections were closed, answers held back and replicas cut off. Each was answered and ran once, and no goroutine was left over.
-The reading found [one bug](bugs.md), in the queue before it, and one cost that we keep: while a stream's window is full the replica reads nothing else on that connection,
+The reading found [one bug](bugs/first-release.md), in the queue before it, and one cost that we keep: while a stream's window is full the replica reads nothing else on that connection,
 so that client's pings and requests for status wait behind its commands. It still gets pulses, and other connections are not held up.

@@ -44,5 +44,5 @@ After an interruption they would have been neither unused nor usable, for good. 
 
 ## What is left
 
-- If a majority of the volumes is lost during the first start, the command cannot prove that the cluster never served. [The operator can begin again](bug-volumes-lost-during-bootstrap.md), with the same credentials.
+- If a majority of the volumes is lost during the first start, the command cannot prove that the cluster never served. [The operator can begin again](bugs/volumes-lost-during-bootstrap.md), with the same credentials.
 - A restored state goes to every voter from the operator's machine, and is written twice on each volume. We have only tried small ones.

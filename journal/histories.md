@@ -64,8 +64,8 @@ exactly 300,030 in under 3 s. `vouch` took 0.6 s. The three holders halted withi
 ## What is left
 
 - If a founding candidate is cut off in the instant after it raises its term, it brings that era with it when it returns. The name then changes late, or it halts until it is rejoined, or after a restart of all the cluster waits for another `vouch`. Nothing is lost.
-  Most of that has been mended since: see [the late change](bug-vain-override-changes-the-name.md), [the halt](bug-founder-returns-late.md) and [the wait](bug-override-cut-short.md).
-- Two rival overrides [draw the same era](bug-rival-overrides-share-an-era.md) with a chance of one in two million. From format level 3, a mark tells them apart.
+  Most of that has been mended since: see [the late change](bugs/vain-override-changes-the-name.md), [the halt](bugs/founder-returns-late.md) and [the wait](bugs/override-cut-short.md).
+- Two rival overrides [draw the same era](bugs/rival-overrides-share-an-era.md) with a chance of one in two million. From format level 3, a mark tells them apart.
 - [Spin](../internal/proof/spec/README.md#vouching) covers one override, but neither rival ones nor the rules by which a replica refuses a history.
 
 ## A vouch that began no history

@@ -96,7 +96,7 @@ So `vouch` itself now states this risk before it asks its question, where before
 ## What is left
 
 - We now parse Pebble's write-ahead format. The tests above fail if it changes.
-- A caller could put bytes that look like a record in a command, and a reused file could later show them past its end. That was worse than we thought, and [is mended](bug-caller-forges-log-records.md).
+- A caller could put bytes that look like a record in a command, and a reused file could later show them past its end. That was worse than we thought, and [is mended](bugs/caller-forges-log-records.md).
 
 ## Snapshots are discarded only on proof
 

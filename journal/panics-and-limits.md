@@ -7,7 +7,7 @@ The arguments below come from reading the code, unless they name a test.
 
 | Where | Panic | What reaches it |
 |---|---|---|
-| `pages/index.go` | Too many keys hash alike | [It is gone](bug-chosen-keys-crash-every-replica-for-good.md). The table refuses that one call, and the receipts' index overflows |
+| `pages/index.go` | Too many keys hash alike | [It is gone](bugs/chosen-keys-crash-every-replica-for-good.md). The table refuses that one call, and the receipts' index overflows |
 | `table/record.go` | A key or value is out of bounds | Nothing. `Put` and each conversion are checked against limits that genesis holds to at most the table's, and a rewind puts back only what was stored |
 | `machine/undo.go` | A rewind to where no batch begins | Nothing. The applier and the replay name only the end of a batch that they have not settled |
 | `pages/pool.go` | A pool is past 64 GiB | No call. See the quotas below, and the first of the open points |
@@ -30,16 +30,16 @@ The arguments below come from reading the code, unless they name a test.
 |---|---|
 | Keys, records, replies, records touched | That call fails |
 | Arguments, modules, chunks, relays, quotas, a receipt's life | That command is refused |
-| Fuel, 16 MiB of memory, the meter's stack, the arena | That call fails, or that record is stuck. [Bulky arguments](bug-caller-undoes-an-upgrade.md) are refused, and [what is stored can be read](bug-stored-record-can-never-be-read.md) |
-| The engine's stack: 50 MB compiled, 2,000 frames interpreted | The meter allows 1,500 frames, and [a module whose frames could pass 37 MB](bug-wide-calls-halt-every-replica.md) is refused, or interpreted if it is a version already |
+| Fuel, 16 MiB of memory, the meter's stack, the arena | That call fails, or that record is stuck. [Bulky arguments](bugs/caller-undoes-an-upgrade.md) are refused, and [what is stored can be read](bugs/stored-record-can-never-be-read.md) |
+| The engine's stack: 50 MB compiled, 2,000 frames interpreted | The meter allows 1,500 frames, and [a module whose frames could pass 37 MB](bugs/wide-calls-halt-every-replica.md) is refused, or interpreted if it is a version already |
 | The meter's and a description's limits | The module is refused |
 | 400 keys in a crowd | That call is refused |
 | A cell's size in 16 bits, a value's length in 24, a partition's bytes in 32 | A record takes at most 4,113 units, and a partition 400 records |
-| A slot's reference in 32 bits | It reaches all 64 GiB of a pool, [for receipts too](bug-receipt-references-wrap.md) |
+| A slot's reference in 32 bits | It reaches all 64 GiB of a pool, [for receipts too](bugs/receipt-references-wrap.md) |
 | A kept receipt of 1 MiB | A reply has at most 128 KiB, and a reason under 1 KiB |
 | The quota of records, at most 24 GiB | A call that would add bytes is refused. It counts 32 bytes more for each record, which is about what its cell and its slot take |
-| The quotas of receipts, at most 12 GiB each | Keyed calls are refused, and [expired receipts are cleared as fast](bug-expired-receipts-outgrow-their-quota.md) |
-| The undo logs | [Each record once in a batch, and 64 MiB in a turn](bug-undo-log-takes-gigabytes.md) |
+| The quotas of receipts, at most 12 GiB each | Keyed calls are refused, and [expired receipts are cleared as fast](bugs/expired-receipts-outgrow-their-quota.md) |
+| The undo logs | [Each record once in a batch, and 64 MiB in a turn](bugs/undo-log-takes-gigabytes.md) |
 | The workbench of 64 MiB, for exports and rehearsals | It places a record without spare capacity if need be, so it holds whatever a guest's arena can |
 | A deadline in six bytes, a life in 32 bits | Both are clamped as they are read, and a life over `LongLife` is refused |
 | Stuck keys, staged modules, free text | The list is cut short, the oldest module is evicted, and the text is clipped |
@@ -50,9 +50,9 @@ The arguments below come from reading the code, unless they name a test.
 
 ## What can still stop every replica
 
-- **A conversion that makes the records far larger, below level 3.** Those logs must replay as they did, so only [the rehearsal](bug-rewrite-outgrows-the-quota-unseen.md) guards against it. From level 3 the quota does (`TestAMigrationWaitsForRoom`).
+- **A conversion that makes the records far larger, below level 3.** Those logs must replay as they did, so only [the rehearsal](bugs/rewrite-outgrows-the-quota-unseen.md) guards against it. From level 3 the quota does (`TestAMigrationWaitsForRoom`).
 - **Quotas above the hosts' memory.** `rulebook quotas` refuses to raise them that far, but `init` cannot know the hosts, and a later host may be smaller. No result may depend on a host's memory, so the state cannot guard against it, and a test would have to exhaust a host.
   At the very highest quotas of receipts, a snapshot that stays open while all of them expire and are replaced could also fill their pool.
 - **One batch that replaces much of a large state.** Its undo log holds a copy of each record until the batch is released. `TestOneBatchHoldsLittleOfALargeState` is expected to fail.
 
-**Attack.** An independent reviewer closed a fourth way: a version with huge frames is now [interpreted](bug-wide-calls-halt-every-replica.md). The fuzzers of commands, snapshots and host calls ran only at level 1. They now run at level 3 too, and in about half a minute each found no panic.
+**Attack.** An independent reviewer closed a fourth way: a version with huge frames is now [interpreted](bugs/wide-calls-halt-every-replica.md). The fuzzers of commands, snapshots and host calls ran only at level 1. They now run at level 3 too, and in about half a minute each found no panic.

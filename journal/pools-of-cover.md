@@ -10,8 +10,8 @@ Five fixes to the way in which a Diameter report finds its cover each caused ano
 4. No more is reserved than the grants that may still be reported on.
 
 **The search.** `TestShortHistoriesKeepTheirCover` makes sessions of up to 15 requests. Grants and reports name any overlapping sets of services, go through either release's gateway, and arrive in any order, while grants expire and the peak begins.
-The network knows which grant each second was used under, and the four points are checked after every request. CI runs 1,500 histories of each kind, and `-histories` sets how many. 200,000 passed, and before this change each kind failed within 20. Since rule 8, about one in 9,000 histories of an upgrade meets [an open bug](bug-joined-session-bills-on-another-groups-terms.md).
-It counts seconds, and [another search](bug-kilobyte-in-pieces.md) counts octets. It leaves out [two things that the earlier gateway hides](bug-mixed-gateways-bill-a-bundle-in-money.md), and checks point 3 only for entries that are filed under their true group.
+The network knows which grant each second was used under, and the four points are checked after every request. CI runs 1,500 histories of each kind, and `-histories` sets how many. 200,000 passed, and before this change each kind failed within 20. Since rule 8, about one in 9,000 histories of an upgrade meets [an open bug](bugs/joined-session-bills-on-another-groups-terms.md).
+It counts seconds, and [another search](bugs/kilobyte-in-pieces.md) counts octets. It leaves out [two things that the earlier gateway hides](bugs/mixed-gateways-bill-a-bundle-in-money.md), and checks point 3 only for entries that are filed under their true group.
 
 **The mechanism** is the ten rules at the head of `tariff/cover.go`.
 
@@ -29,22 +29,22 @@ Simply lifting the bar would let a service that overruns its grant take its neig
 
 **Cost.**
 
-- Within a pool, the first to report gets the bundle. A service that was granted bundled units may then pay what its neighbour had set aside. It pays [no more than that neighbour would have](bug-exchange-bills-a-bundled-grant-at-the-world-price.md).
+- Within a pool, the first to report gets the bundle. A service that was granted bundled units may then pay what its neighbour had set aside. It pays [no more than that neighbour would have](bugs/exchange-bills-a-bundled-grant-at-the-world-price.md).
 - Cover that moves keeps its money, and its new holder gets the mean price.
-- The rest of the other gateway's grant [is no longer released](bug-idle-report-leaves-a-stale-grant.md). So that it takes no new grant's place, an account that is not pooled may hold 64 reservations during the upgrade, and so may a pooled account's session.
+- The rest of the other gateway's grant [is no longer released](bugs/idle-report-leaves-a-stale-grant.md). So that it takes no new grant's place, an account that is not pooled may hold 64 reservations during the upgrade, and so may a pooled account's session.
 - An account has one more field, `joined`.
-- For fuel, see [the longest request](bug-longest-request-runs-out-of-fuel.md).
+- For fuel, see [the longest request](bugs/longest-request-runs-out-of-fuel.md).
 
 ## Overshoots
 
-At first the account refilled a lender at once, on the lender's terms, if the borrower might have overshot. That [used cheap terms again and again](bug-an-overshoot-is-billed-on-a-neighbours-terms.md), and [did nothing on an empty account](bug-an-overshoot-lets-a-top-up-be-granted-twice.md).
+At first the account refilled a lender at once, on the lender's terms, if the borrower might have overshot. That [used cheap terms again and again](bugs/an-overshoot-is-billed-on-a-neighbours-terms.md), and [did nothing on an empty account](bugs/an-overshoot-lets-a-top-up-be-granted-twice.md).
 The search had no overshoots. Three more kinds of network now overshoot and roam, between top-ups. Each failed with the refill, and 36,000 such histories pass with rules 6 and 7:
 
 - The gateway marks a part that is one service, with a rating group too. Two such parts share nothing, so there an overshoot is certain, and borrows nothing.
 - Elsewhere the entry borrows, and the lender keeps a *margin*: the price of what it is owed. A margin counts against what is available even when the balance lacks it, and it buys nothing.
 
 **What failed.** A margin only on the reservation that gave to the overshoot. That one's own report then borrowed from a third, and the margin ended or expired first. So doubt belongs to the pool.
-Those histories lost no requests, and had no usage without a grant. [Both](bug-after-a-lost-request-an-overshoot-takes-its-neighbours-terms.md) [hid bugs](bug-joined-usage-with-no-grant-lets-money-be-granted-twice.md), and four more kinds of network now have them.
+Those histories lost no requests, and had no usage without a grant. [Both](bugs/after-a-lost-request-an-overshoot-takes-its-neighbours-terms.md) [hid bugs](bugs/joined-usage-with-no-grant-lets-money-be-granted-twice.md), and four more kinds of network now have them.
 
 **What no rule can tell apart.** A part does not list its services, so in each row the rules get the same commands. A and B are grants of 100 s to lists of services.
 
@@ -61,11 +61,11 @@ A margin is at the price of the session's last request, so it falls short if the
 
 ## Attack
 
-An independent tester ran about 7,000 random sessions on real processes against the first form of these rules, and an upgrade with kills and pauses, all clean. Directed cases showed four new bugs: [a top-up granted twice](bug-an-overshoot-lets-a-top-up-be-granted-twice.md), [a neighbour's terms](bug-an-overshoot-is-billed-on-a-neighbours-terms.md), [too little fuel](bug-longest-request-runs-out-of-fuel.md) and [4010 in the upgrade](bug-pooled-session-gets-4010-in-the-upgrade.md). Another tester attacked the corrections: about 3,500 random sessions were clean, but directed cases and a search for fuel showed six more bugs, which those four entries describe. Rollback, and the expiry of loans in real time, were not tried.
+An independent tester ran about 7,000 random sessions on real processes against the first form of these rules, and an upgrade with kills and pauses, all clean. Directed cases showed four new bugs: [a top-up granted twice](bugs/an-overshoot-lets-a-top-up-be-granted-twice.md), [a neighbour's terms](bugs/an-overshoot-is-billed-on-a-neighbours-terms.md), [too little fuel](bugs/longest-request-runs-out-of-fuel.md) and [4010 in the upgrade](bugs/pooled-session-gets-4010-in-the-upgrade.md). Another tester attacked the corrections: about 3,500 random sessions were clean, but directed cases and a search for fuel showed six more bugs, which those four entries describe. Rollback, and the expiry of loans in real time, were not tried.
 
-A third tester attacked the fixes of those six, and showed five bugs, whose entries say what is still open: [a late overshoot](bug-a-late-overshoot-takes-the-next-grants-terms.md), [another single service's terms](bug-a-single-service-takes-another-singles-terms.md), [a needless margin](bug-a-service-within-its-grant-leaves-a-margin.md), [an exchange that raises the bill](bug-exchange-bills-a-bundled-grant-at-the-world-price.md) and [4010 at the earlier gateway](bug-old-gateway-gets-4010-beside-moved-rating-groups.md).
+A third tester attacked the fixes of those six, and showed five bugs, whose entries say what is still open: [a late overshoot](bugs/a-late-overshoot-takes-the-next-grants-terms.md), [another single service's terms](bugs/a-single-service-takes-another-singles-terms.md), [a needless margin](bugs/a-service-within-its-grant-leaves-a-margin.md), [an exchange that raises the bill](bugs/exchange-bills-a-bundled-grant-at-the-world-price.md) and [4010 at the earlier gateway](bugs/old-gateway-gets-4010-beside-moved-rating-groups.md).
 
-After the fixes of those five, and of [an overtaken overshoot](bug-an-overshoot-takes-an-overtaken-reports-cover.md), 80,000 histories of each kind were searched. Nineteen failed, all in an upgrade, and the same seeds had failed before.
+After the fixes of those five, and of [an overtaken overshoot](bugs/an-overshoot-takes-an-overtaken-reports-cover.md), 80,000 histories of each kind were searched. Nineteen failed, all in an upgrade, and the same seeds had failed before.
 The fixes add up to 18,000 fuel to the long requests of the tests, and 17,000 more to an overtaken one whose session has 32 ended grants. The search for the costliest request was not repeated.
 
 ## Why the pools stay

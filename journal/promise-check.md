@@ -8,7 +8,7 @@
 
 **52 promises held, 23 are broken, and 14 were not checked.** These runs found no new bug, and no history had a lost write or a wrong answer.
 
-- The README's known issues break the 21 of [the check before](#the-check-at-a9152b7), and two more that it has since come to list: 63, for [a call in a lost encoding](bug-call-runs-in-a-lost-encoding.md), and 84, for [the earlier gateway's 2001](bug-refused-event-gets-2001.md). Those were assigned by reading.
+- The README's known issues break the 21 of [the check before](#the-check-at-a9152b7), and two more that it has since come to list: 63, for [a call in a lost encoding](bugs/call-runs-in-a-lost-encoding.md), and 84, for [the earlier gateway's 2001](bugs/refused-event-gets-2001.md). Those were assigned by reading.
 - No run was aimed at 20, nor at 29, 46, 47, 60, 65, 66, 68, 73, 74, 76, 83, 86 and 88, which held at a9152b7. The limits on 13 and 17 are as they were then.
 
 The runs had episodes that the fixes touch, and the 40 that the check before left out. `kafka`, `reboot` and `relapse` did not run again.
@@ -86,7 +86,7 @@ In 14002 two observers were late. Starvation is the likely cause there too, but 
 
 **65 promises held, 23 are broken, and one was not checked (20).** These runs found no new bug, and no history had a lost write or a wrong answer. They broke promise 25 in its two known ways, and several runs missed a time limit, as told below.
 
-- The README's known issues break 8, 11, 22, 23, 25, 27, 30, 33, 34, 40, 45, 48, 53, 57, 59, 64, 69, 72, 75, 79 and 87. Those were assigned by reading. 71 and 86 [hold again](bug-resolve-overtaken-keeps-its-snapshot.md).
+- The README's known issues break 8, 11, 22, 23, 25, 27, 30, 33, 34, 40, 45, 48, 53, 57, 59, 64, 69, 72, 75, 79 and 87. Those were assigned by reading. 71 and 86 [hold again](bugs/resolve-overtaken-keeps-its-snapshot.md).
 - Other testers broke 47, since the Go client drops the deadline of a read that has no id. They broke 63 and 22 with a resend in the last minute of a 25-hour key, whose method had been removed. Their later finds are not counted.
 
 This is not the whole audit. Of 141 episodes, 44 ended in a checked history, and so did `-changes`, with 1,211,967 commands in all.
@@ -250,12 +250,12 @@ Only these rows differ from [the table below](#the-verdicts-after-the-fixes-of-d
 | 24, 83 | Held: Z22, Z23. Not for the modules of `from110` |
 | 25 | **Open,** now also by `late-packet-voids-a-witness.txt` |
 | 29 | Held: Z18 |
-| 35 | Held. It counted as broken at 04cf7de, until [the salvaged feed was fixed](bug-salvage-feed-leaves-a-hole-after-the-archive.md) |
+| 35 | Held. It counted as broken at 04cf7de, until [the salvaged feed was fixed](bugs/salvage-feed-leaves-a-hole-after-the-archive.md) |
 | 38 | Held, since the calls run once and the counts are exact. But answers can be lost: `TestAFileGetsEveryAnswerThoughItsConnectionBreaks` |
 | 57 | **Open,** now also by `TestEveryFailureOfASequenceCountsAgainstAProbation` |
 | 59 | **Open,** now at level 3 too: `TestAScheduleWaitsForNoVote`, `TestAScheduleWaitsForNoMigration` |
 | 71, 86 | **Newly open:** `resolve-overtaken-looks-final.txt`, `resolve-overtaken-is-served.txt`. The second also breaks 8 and 30, now at level 3 too |
-| 79 | **Open,** now also by `TestAWriteOfAnySizeIsDeliveredWhole` ([since fixed](bug-kafka-shortens-a-large-write.md)) and `TestKeptResultsAreConfirmedOnceTheLogIsTrimmed` |
+| 79 | **Open,** now also by `TestAWriteOfAnySizeIsDeliveredWhole` ([since fixed](bugs/kafka-shortens-a-large-write.md)) and `TestKeptResultsAreConfirmedOnceTheLogIsTrimmed` |
 | 82 | Held, for revocations too: Z22 |
 
 ## The check at 04cf7de
@@ -346,10 +346,10 @@ The last two columns were assigned by reading, each to the promise that it touch
 
 | | Verdict | Tests that are expected to fail | Bugs recorded since 22f8ae3 |
 |--:|---|---|---|
-| 1 | Held: gamble (X1); blackout, crash (X5); amnesia (W6); sickdisk (W7) |  | [learner-forges-a-voters-parcels](bug-learner-forges-a-voters-parcels.md) |
+| 1 | Held: gamble (X1); blackout, crash (X5); amnesia (W6); sickdisk (W7) |  | [learner-forges-a-voters-parcels](bugs/learner-forges-a-voters-parcels.md) |
 | 2 | Held: every run |  |  |
-| 3 | Held: every run; probes (W7) |  | [describe-by-number-needs-no-majority](bug-describe-by-number-needs-no-majority.md) |
-| 4 | Held: partition, pause, thirds (X5); laggard (W5) |  | [describe-by-number-needs-no-majority](bug-describe-by-number-needs-no-majority.md) |
+| 3 | Held: every run; probes (W7) |  | [describe-by-number-needs-no-majority](bugs/describe-by-number-needs-no-majority.md) |
+| 4 | Held: partition, pause, thirds (X5); laggard (W5) |  | [describe-by-number-needs-no-majority](bugs/describe-by-number-needs-no-majority.md) |
 | 5 | Held: every run |  |  |
 | 6 | Held: every run |  |  |
 | 7 | Held: every run |  |  |
@@ -367,72 +367,72 @@ The last two columns were assigned by reading, each to the promise that it touch
 | 19 | Held: rewind (W5); behind (W7) |  |  |
 | 20 | Not checked: it needs many machines |  |  |
 | 21 | Held: `go build` makes it |  |  |
-| 22 | **Open.** Held: every run; lifetime (X4); overdue (X7) | `TestACopyGetsTheFirstAnswerWhateverTheOtherGatewayKeeps` | [empty-key-is-no-key](bug-empty-key-is-no-key.md) |
-| 23 | **Open.** Held: every run | `TestAGrantOfRelease110KeepsItsPrice`, `TestAKilobyteThatIsReportedInPiecesStaysCovered`, `TestAHiddenOvershootLeavesItsNeighbourCovered`, `TestAServiceInTwoJointGrantsLeavesTheLaterOneCovered`, `TestTheEarlierGatewayKeepsTwoServicesOfAGroupApart` | [grants-lose-cover-across-upgrade](bug-grants-lose-cover-across-upgrade.md), [an-overshoot-lets-a-top-up-be-granted-twice](bug-an-overshoot-lets-a-top-up-be-granted-twice.md), [joined-usage-with-no-grant-lets-money-be-granted-twice](bug-joined-usage-with-no-grant-lets-money-be-granted-twice.md) |
-| 24 | Not checked: X11 had an outdated model. It held in W14 |  | [grants-lose-cover-across-upgrade](bug-grants-lose-cover-across-upgrade.md) |
-| 25 | **Open.** Held: treacle (W2); tangle (W4); vanish (W6); figurehead, restarts (W10) | `four-connected-after-a-reboot.txt`, `excused-voter-returns-as-the-fourth.txt`, `TestEverySaveSyncsTheLogOnce`, `TestALostOrderDoesNotStopAVoterThatMissedTheOverride`, `TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters` | [last-term-through-an-empty-disk](bug-last-term-through-an-empty-disk.md), [learner-deposes-every-leader](bug-learner-deposes-every-leader.md), [learners-last-term-crashes-voters-for-good](bug-learners-last-term-crashes-voters-for-good.md), [learners-level-byte-halts-every-voter](bug-learners-level-byte-halts-every-voter.md), [observer-addresses-break-every-handshake](bug-observer-addresses-break-every-handshake.md), [revoked-signer-stops-a-majority](bug-revoked-signer-stops-a-majority.md), [reused-address-keeps-a-majority-apart](bug-reused-address-keeps-a-majority-apart.md) |
+| 22 | **Open.** Held: every run; lifetime (X4); overdue (X7) | `TestACopyGetsTheFirstAnswerWhateverTheOtherGatewayKeeps` | [empty-key-is-no-key](bugs/empty-key-is-no-key.md) |
+| 23 | **Open.** Held: every run | `TestAGrantOfRelease110KeepsItsPrice`, `TestAKilobyteThatIsReportedInPiecesStaysCovered`, `TestAHiddenOvershootLeavesItsNeighbourCovered`, `TestAServiceInTwoJointGrantsLeavesTheLaterOneCovered`, `TestTheEarlierGatewayKeepsTwoServicesOfAGroupApart` | [grants-lose-cover-across-upgrade](bugs/grants-lose-cover-across-upgrade.md), [an-overshoot-lets-a-top-up-be-granted-twice](bugs/an-overshoot-lets-a-top-up-be-granted-twice.md), [joined-usage-with-no-grant-lets-money-be-granted-twice](bugs/joined-usage-with-no-grant-lets-money-be-granted-twice.md) |
+| 24 | Not checked: X11 had an outdated model. It held in W14 |  | [grants-lose-cover-across-upgrade](bugs/grants-lose-cover-across-upgrade.md) |
+| 25 | **Open.** Held: treacle (W2); tangle (W4); vanish (W6); figurehead, restarts (W10) | `four-connected-after-a-reboot.txt`, `excused-voter-returns-as-the-fourth.txt`, `TestEverySaveSyncsTheLogOnce`, `TestALostOrderDoesNotStopAVoterThatMissedTheOverride`, `TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters` | [last-term-through-an-empty-disk](bugs/last-term-through-an-empty-disk.md), [learner-deposes-every-leader](bugs/learner-deposes-every-leader.md), [learners-last-term-crashes-voters-for-good](bugs/learners-last-term-crashes-voters-for-good.md), [learners-level-byte-halts-every-voter](bugs/learners-level-byte-halts-every-voter.md), [observer-addresses-break-every-handshake](bugs/observer-addresses-break-every-handshake.md), [revoked-signer-stops-a-majority](bugs/revoked-signer-stops-a-majority.md), [reused-address-keeps-a-majority-apart](bugs/reused-address-keeps-a-majority-apart.md) |
 | 26 | Held: stuck (X4); migration (W2); idle (W7) |  |  |
-| 27 | **Open.** Held: stuck (X4); hostile (W5); staging (W8) | `TestAnUpgradeKeepsNoFailedConversionAtLevel2` | [corrected-rules-keep-the-bad-conversion](bug-corrected-rules-keep-the-bad-conversion.md) |
+| 27 | **Open.** Held: stuck (X4); hostile (W5); staging (W8) | `TestAnUpgradeKeepsNoFailedConversionAtLevel2` | [corrected-rules-keep-the-bad-conversion](bugs/corrected-rules-keep-the-bad-conversion.md) |
 | 28 | Held: damage (W1); relay (W2); ghosts (W5); amnesia (W6) |  |  |
 | 29 | Held: X6, for 120 upgrades. X2 failed: see above |  |  |
-| 30 | **Open.** Held: wreck (W4); bitflip, perjury (W6); haste (W8) | As 8 | [moved-disk-from-1.1.0-needs-no-force](bug-moved-disk-from-1.1.0-needs-no-force.md), [vouch-and-salvage-miss-the-observers](bug-vouch-and-salvage-miss-the-observers.md), [second-vouch-passes-over-an-observer](bug-second-vouch-passes-over-an-observer.md), [salvage-understates-the-loss](bug-salvage-understates-the-loss.md) |
-| 31 | Held: overload (W10); bare, crush (W12) |  | [pace-debt-locks-a-name-out](bug-pace-debt-locks-a-name-out.md) |
+| 30 | **Open.** Held: wreck (W4); bitflip, perjury (W6); haste (W8) | As 8 | [moved-disk-from-1.1.0-needs-no-force](bugs/moved-disk-from-1.1.0-needs-no-force.md), [vouch-and-salvage-miss-the-observers](bugs/vouch-and-salvage-miss-the-observers.md), [second-vouch-passes-over-an-observer](bugs/second-vouch-passes-over-an-observer.md), [salvage-understates-the-loss](bugs/salvage-understates-the-loss.md) |
+| 31 | Held: overload (W10); bare, crush (W12) |  | [pace-debt-locks-a-name-out](bugs/pace-debt-locks-a-name-out.md) |
 | 32 | Held: X1 |  |  |
-| 33 | **Open.** Held: grants (W5); revoke, usurp (W7); outcast (W9) | `TestARevokedNameGetsNothingFromAReplicaThatReachesNobody`, `TestARevokedOperatorsKeyCannotPromoteALearner`, `TestALearnersKeyHasNoOperatorsRightsAtLevel2`, and the other known issues of stolen keys | [halted-observer-serves-revoked-names](bug-halted-observer-serves-revoked-names.md), [learner-proposes-any-batch](bug-learner-proposes-any-batch.md), [paused-observer-renews-its-lease](bug-paused-observer-renews-its-lease.md), [revoke-does-not-wait-for-a-cut-off-observer](bug-revoke-does-not-wait-for-a-cut-off-observer.md) |
-| 34 | **Open.** Held: diameter (X8); squall (X9) | As 23, and the other known issues of Diameter | [a-loan-bills-a-bundle-in-money](bug-a-loan-bills-a-bundle-in-money.md), [dated-event-charged-twice](bug-dated-event-charged-twice.md), [fast-clock-charges-twice-across-upgrade](bug-fast-clock-charges-twice-across-upgrade.md), [joint-report-takes-an-overtaken-reports-cover](bug-joint-report-takes-an-overtaken-reports-cover.md), [mixed-gateways-bill-a-bundle-in-money](bug-mixed-gateways-bill-a-bundle-in-money.md), [service-releases-a-rating-groups-grant](bug-service-releases-a-rating-groups-grant.md), [spent-grant-blocks-borrowing](bug-spent-grant-blocks-borrowing.md), [stale-grant-bills-a-bundle-in-money](bug-stale-grant-bills-a-bundle-in-money.md), [woken-gateway-grants-without-cover](bug-woken-gateway-grants-without-cover.md), [an-overshoot-is-billed-on-a-neighbours-terms](bug-an-overshoot-is-billed-on-a-neighbours-terms.md), [after-a-lost-request-an-overshoot-takes-its-neighbours-terms](bug-after-a-lost-request-an-overshoot-takes-its-neighbours-terms.md), [margins-hold-paid-usage-after-the-termination](bug-margins-hold-paid-usage-after-the-termination.md), [longest-request-runs-out-of-fuel](bug-longest-request-runs-out-of-fuel.md), [pooled-session-gets-4010-in-the-upgrade](bug-pooled-session-gets-4010-in-the-upgrade.md), [pooled-account-cuts-calls-in-the-upgrade](bug-pooled-account-cuts-calls-in-the-upgrade.md), [joined-session-bills-on-another-groups-terms](bug-joined-session-bills-on-another-groups-terms.md), [longest-request-still-runs-out-of-fuel](bug-longest-request-still-runs-out-of-fuel.md), [an-overshoot-takes-an-overtaken-reports-cover](bug-an-overshoot-takes-an-overtaken-reports-cover.md), [a-single-service-takes-another-singles-terms](bug-a-single-service-takes-another-singles-terms.md), [a-service-within-its-grant-leaves-a-margin](bug-a-service-within-its-grant-leaves-a-margin.md), [exchange-bills-a-bundled-grant-at-the-world-price](bug-exchange-bills-a-bundled-grant-at-the-world-price.md), [old-gateway-gets-4010-beside-moved-rating-groups](bug-old-gateway-gets-4010-beside-moved-rating-groups.md), [a-late-overshoot-takes-the-next-grants-terms](bug-a-late-overshoot-takes-the-next-grants-terms.md) |
-| 35 | Held: every run | | [kafka-delivers-another-historys-archive](bug-kafka-delivers-another-historys-archive.md), [stop-while-loading-loses-the-feed](bug-stop-while-loading-loses-the-feed.md), [archive-feed-ignores-until-now](bug-archive-feed-ignores-until-now.md), [unnamed-reader-misses-a-restore](bug-unnamed-reader-misses-a-restore.md), [salvaged-tail-reaches-no-reader](bug-salvaged-tail-reaches-no-reader.md), [salvage-feed-leaves-a-hole-after-the-archive](bug-salvage-feed-leaves-a-hole-after-the-archive.md) |
-| 36 | Held: bucket (X3); archive (X10); mildew (W3) |  | [archiver-makes-a-needless-gap](bug-archiver-makes-a-needless-gap.md), [restored-index-is-off-by-one](bug-restored-index-is-off-by-one.md), [store-clock-jump-prunes-archive](bug-store-clock-jump-prunes-archive.md), [one-404-makes-a-gap-in-the-archive](bug-one-404-makes-a-gap-in-the-archive.md), [new-disk-keeps-no-log-for-an-archive](bug-new-disk-keeps-no-log-for-an-archive.md), [second-archiver-breaks-the-chain-after-a-rewrite](bug-second-archiver-breaks-the-chain-after-a-rewrite.md), [damaged-last-segment-stops-a-running-archiver](bug-damaged-last-segment-stops-a-running-archiver.md), [killed-archiver-fills-its-disk](bug-killed-archiver-fills-its-disk.md), [failing-archiver-deletes-the-others-snapshots](bug-failing-archiver-deletes-the-others-snapshots.md), [own-abandoned-upload-blocks-every-snapshot](bug-own-abandoned-upload-blocks-every-snapshot.md) |
+| 33 | **Open.** Held: grants (W5); revoke, usurp (W7); outcast (W9) | `TestARevokedNameGetsNothingFromAReplicaThatReachesNobody`, `TestARevokedOperatorsKeyCannotPromoteALearner`, `TestALearnersKeyHasNoOperatorsRightsAtLevel2`, and the other known issues of stolen keys | [halted-observer-serves-revoked-names](bugs/halted-observer-serves-revoked-names.md), [learner-proposes-any-batch](bugs/learner-proposes-any-batch.md), [paused-observer-renews-its-lease](bugs/paused-observer-renews-its-lease.md), [revoke-does-not-wait-for-a-cut-off-observer](bugs/revoke-does-not-wait-for-a-cut-off-observer.md) |
+| 34 | **Open.** Held: diameter (X8); squall (X9) | As 23, and the other known issues of Diameter | [a-loan-bills-a-bundle-in-money](bugs/a-loan-bills-a-bundle-in-money.md), [dated-event-charged-twice](bugs/dated-event-charged-twice.md), [fast-clock-charges-twice-across-upgrade](bugs/fast-clock-charges-twice-across-upgrade.md), [joint-report-takes-an-overtaken-reports-cover](bugs/joint-report-takes-an-overtaken-reports-cover.md), [mixed-gateways-bill-a-bundle-in-money](bugs/mixed-gateways-bill-a-bundle-in-money.md), [service-releases-a-rating-groups-grant](bugs/service-releases-a-rating-groups-grant.md), [spent-grant-blocks-borrowing](bugs/spent-grant-blocks-borrowing.md), [stale-grant-bills-a-bundle-in-money](bugs/stale-grant-bills-a-bundle-in-money.md), [woken-gateway-grants-without-cover](bugs/woken-gateway-grants-without-cover.md), [an-overshoot-is-billed-on-a-neighbours-terms](bugs/an-overshoot-is-billed-on-a-neighbours-terms.md), [after-a-lost-request-an-overshoot-takes-its-neighbours-terms](bugs/after-a-lost-request-an-overshoot-takes-its-neighbours-terms.md), [margins-hold-paid-usage-after-the-termination](bugs/margins-hold-paid-usage-after-the-termination.md), [longest-request-runs-out-of-fuel](bugs/longest-request-runs-out-of-fuel.md), [pooled-session-gets-4010-in-the-upgrade](bugs/pooled-session-gets-4010-in-the-upgrade.md), [pooled-account-cuts-calls-in-the-upgrade](bugs/pooled-account-cuts-calls-in-the-upgrade.md), [joined-session-bills-on-another-groups-terms](bugs/joined-session-bills-on-another-groups-terms.md), [longest-request-still-runs-out-of-fuel](bugs/longest-request-still-runs-out-of-fuel.md), [an-overshoot-takes-an-overtaken-reports-cover](bugs/an-overshoot-takes-an-overtaken-reports-cover.md), [a-single-service-takes-another-singles-terms](bugs/a-single-service-takes-another-singles-terms.md), [a-service-within-its-grant-leaves-a-margin](bugs/a-service-within-its-grant-leaves-a-margin.md), [exchange-bills-a-bundled-grant-at-the-world-price](bugs/exchange-bills-a-bundled-grant-at-the-world-price.md), [old-gateway-gets-4010-beside-moved-rating-groups](bugs/old-gateway-gets-4010-beside-moved-rating-groups.md), [a-late-overshoot-takes-the-next-grants-terms](bugs/a-late-overshoot-takes-the-next-grants-terms.md) |
+| 35 | Held: every run | | [kafka-delivers-another-historys-archive](bugs/kafka-delivers-another-historys-archive.md), [stop-while-loading-loses-the-feed](bugs/stop-while-loading-loses-the-feed.md), [archive-feed-ignores-until-now](bugs/archive-feed-ignores-until-now.md), [unnamed-reader-misses-a-restore](bugs/unnamed-reader-misses-a-restore.md), [salvaged-tail-reaches-no-reader](bugs/salvaged-tail-reaches-no-reader.md), [salvage-feed-leaves-a-hole-after-the-archive](bugs/salvage-feed-leaves-a-hole-after-the-archive.md) |
+| 36 | Held: bucket (X3); archive (X10); mildew (W3) |  | [archiver-makes-a-needless-gap](bugs/archiver-makes-a-needless-gap.md), [restored-index-is-off-by-one](bugs/restored-index-is-off-by-one.md), [store-clock-jump-prunes-archive](bugs/store-clock-jump-prunes-archive.md), [one-404-makes-a-gap-in-the-archive](bugs/one-404-makes-a-gap-in-the-archive.md), [new-disk-keeps-no-log-for-an-archive](bugs/new-disk-keeps-no-log-for-an-archive.md), [second-archiver-breaks-the-chain-after-a-rewrite](bugs/second-archiver-breaks-the-chain-after-a-rewrite.md), [damaged-last-segment-stops-a-running-archiver](bugs/damaged-last-segment-stops-a-running-archiver.md), [killed-archiver-fills-its-disk](bugs/killed-archiver-fills-its-disk.md), [failing-archiver-deletes-the-others-snapshots](bugs/failing-archiver-deletes-the-others-snapshots.md), [own-abandoned-upload-blocks-every-snapshot](bugs/own-abandoned-upload-blocks-every-snapshot.md) |
 | 37 | Held: quotas (X3); lifetime (X4); overdue (X7) |  |  |
-| 38 | Held: batch (X3); sidedoor (W7) |  | [batch-stopped-by-its-credentials-runs-twice](bug-batch-stopped-by-its-credentials-runs-twice.md), [batch-loses-large-answers](bug-batch-loses-large-answers.md) |
+| 38 | Held: batch (X3); sidedoor (W7) |  | [batch-stopped-by-its-credentials-runs-twice](bugs/batch-stopped-by-its-credentials-runs-twice.md), [batch-loses-large-answers](bugs/batch-loses-large-answers.md) |
 | 39 | Held: levels (X1) |  |  |
-| 40 | **Open.** Held: apprentice, decay, interregnum, reshape (X1) | `TestARemovedVotersKeyCannotLeadAnOldDisk`, `TestAVoterCanBeMovedAnyNumberOfTimes`, `TestAChangeOfVotersReachesTheCallersFolder`, `removed-voter-outlives-its-witnesses-at-level-2.txt` | [learners-word-on-terms-and-snapshots](bug-learners-word-on-terms-and-snapshots.md), [move-of-the-only-voter-strands-the-archiver](bug-move-of-the-only-voter-strands-the-archiver.md), [learner-waits-for-a-removed-voter](bug-learner-waits-for-a-removed-voter.md), [move-says-that-nothing-was-changed](bug-move-says-that-nothing-was-changed.md), [voters-change-overtakes-itself](bug-voters-change-overtakes-itself.md), [next-change-planned-from-a-stale-list](bug-next-change-planned-from-a-stale-list.md) |
-| 41 | Held: levels (X1) |  | [raise-ignores-an-archive-known-by-hearsay](bug-raise-ignores-an-archive-known-by-hearsay.md) |
+| 40 | **Open.** Held: apprentice, decay, interregnum, reshape (X1) | `TestARemovedVotersKeyCannotLeadAnOldDisk`, `TestAVoterCanBeMovedAnyNumberOfTimes`, `TestAChangeOfVotersReachesTheCallersFolder`, `removed-voter-outlives-its-witnesses-at-level-2.txt` | [learners-word-on-terms-and-snapshots](bugs/learners-word-on-terms-and-snapshots.md), [move-of-the-only-voter-strands-the-archiver](bugs/move-of-the-only-voter-strands-the-archiver.md), [learner-waits-for-a-removed-voter](bugs/learner-waits-for-a-removed-voter.md), [move-says-that-nothing-was-changed](bugs/move-says-that-nothing-was-changed.md), [voters-change-overtakes-itself](bugs/voters-change-overtakes-itself.md), [next-change-planned-from-a-stale-list](bugs/next-change-planned-from-a-stale-list.md) |
+| 41 | Held: levels (X1) |  | [raise-ignores-an-archive-known-by-hearsay](bugs/raise-ignores-an-archive-known-by-hearsay.md) |
 | 42 | Held: every run |  |  |
 | 43 | Held: every run |  |  |
 | 44 | Held: detour (X1); laggard (W5) |  |  |
-| 45 | **Open.** Held: misuse (X4) | `TestAResendIsKnownInAnySpellingAtLevel2` | [command-line-merges-names-and-keys](bug-command-line-merges-names-and-keys.md), [protobuf-zero-makes-a-resend-id-reused](bug-protobuf-zero-makes-a-resend-id-reused.md) |
+| 45 | **Open.** Held: misuse (X4) | `TestAResendIsKnownInAnySpellingAtLevel2` | [command-line-merges-names-and-keys](bugs/command-line-merges-names-and-keys.md), [protobuf-zero-makes-a-resend-id-reused](bugs/protobuf-zero-makes-a-resend-id-reused.md) |
 | 46 | Held: grants (W5) |  |  |
 | 47 | Held: misuse (X4) |  |  |
 | 48 | **Open.** Held: lifetime (X4); skew (W3) | `TestKeptUntilCoversTheLongestLifetimesAtLevel2`, `TestAResendStatesWhatAnEarlierReleaseDid` |  |
 | 49 | Held: every run |  |  |
-| 50 | Held: every run |  | [command-line-merges-names-and-keys](bug-command-line-merges-names-and-keys.md), [go-client-drops-embedded-pointers](bug-go-client-drops-embedded-pointers.md) |
+| 50 | Held: every run |  | [command-line-merges-names-and-keys](bugs/command-line-merges-names-and-keys.md), [go-client-drops-embedded-pointers](bugs/go-client-drops-embedded-pointers.md) |
 | 51 | Held: every run; limp (W1); shed, standby (W9) |  |  |
 | 52 | Held: every run; skew (W3) |  |  |
-| 53 | **Open.** Held: bloat, heartbeat (W1); siege (W6); hoard (W8); collide (W18) | `TestTheStateNeverOutgrowsItsMachines`, `TestOneBatchHoldsLittleOfALargeState` | [http1-headers-escape-the-budget](bug-http1-headers-escape-the-budget.md), [slow-copy-fills-a-voters-disk](bug-slow-copy-fills-a-voters-disk.md) |
-| 54 | Held: quotas (X3) |  | [full-quota-refuses-reads](bug-full-quota-refuses-reads.md) |
+| 53 | **Open.** Held: bloat, heartbeat (W1); siege (W6); hoard (W8); collide (W18) | `TestTheStateNeverOutgrowsItsMachines`, `TestOneBatchHoldsLittleOfALargeState` | [http1-headers-escape-the-budget](bugs/http1-headers-escape-the-budget.md), [slow-copy-fills-a-voters-disk](bugs/slow-copy-fills-a-voters-disk.md) |
+| 54 | Held: quotas (X3) |  | [full-quota-refuses-reads](bugs/full-quota-refuses-reads.md) |
 | 55 | Held: namesake, retreat (W2); twins (W8); race (W10) |  |  |
 | 56 | Held: idle (W7); abandon (W8) |  |  |
-| 57 | **Open.** Held: probation (X4); echo (W6); phantom (W10) | `TestRulesThatMadeAMethodReadOnlyAreRolledBack` | [rolled-back-repair-goes-on-converting](bug-rolled-back-repair-goes-on-converting.md), [no-rollback-after-a-method-turns-read-only](bug-no-rollback-after-a-method-turns-read-only.md) |
-| 58 | Held: stepback (X4); retreat (W2); echo (W6) |  | [repair-cannot-be-rolled-back](bug-repair-cannot-be-rolled-back.md) |
-| 59 | **Open.** Held: schedule (X4); lapse (X7); crowd (W1) | `TestAScheduledRepairOutlastsItsMigrationAtLevel2` | [schedule-lapses-unannounced](bug-schedule-lapses-unannounced.md), [schedule-lapses-needlessly](bug-schedule-lapses-needlessly.md) |
+| 57 | **Open.** Held: probation (X4); echo (W6); phantom (W10) | `TestRulesThatMadeAMethodReadOnlyAreRolledBack` | [rolled-back-repair-goes-on-converting](bugs/rolled-back-repair-goes-on-converting.md), [no-rollback-after-a-method-turns-read-only](bugs/no-rollback-after-a-method-turns-read-only.md) |
+| 58 | Held: stepback (X4); retreat (W2); echo (W6) |  | [repair-cannot-be-rolled-back](bugs/repair-cannot-be-rolled-back.md) |
+| 59 | **Open.** Held: schedule (X4); lapse (X7); crowd (W1) | `TestAScheduledRepairOutlastsItsMigrationAtLevel2` | [schedule-lapses-unannounced](bugs/schedule-lapses-unannounced.md), [schedule-lapses-needlessly](bugs/schedule-lapses-needlessly.md) |
 | 60 | Held: mend, stuck (X4) |  |  |
 | 61 | Held: rehearse (W2); fright (W3) |  |  |
 | 62 | Held: every run |  |  |
 | 63 | Held: retire (W4); hostile (W5) |  |  |
-| 64 | **Open.** Held: gamble (X1); blackout (X5); restarts (W10) | `override-cut-short-loses-its-founder.txt` | [founder-gives-up-on-a-slow-disk](bug-founder-gives-up-on-a-slow-disk.md), [given-up-era-stops-the-cluster-after-a-power-cut](bug-given-up-era-stops-the-cluster-after-a-power-cut.md), [restarts-keep-the-log-for-ever](bug-restarts-keep-the-log-for-ever.md) |
+| 64 | **Open.** Held: gamble (X1); blackout (X5); restarts (W10) | `override-cut-short-loses-its-founder.txt` | [founder-gives-up-on-a-slow-disk](bugs/founder-gives-up-on-a-slow-disk.md), [given-up-era-stops-the-cluster-after-a-power-cut](bugs/given-up-era-stops-the-cluster-after-a-power-cut.md), [restarts-keep-the-log-for-ever](bugs/restarts-keep-the-log-for-ever.md) |
 | 65 | Held: stopwatch (W13) |  |  |
 | 66 | Held: handover (W10) |  |  |
-| 67 | Held: damage (W1); dawdle (W4); snatch (W8); bare (W12) |  | [open-files-still-halt-a-new-voter](bug-open-files-still-halt-a-new-voter.md) |
-| 68 | Held: diverge (W6); rot, taint (W8) |  | [spoilt-memory-reaches-lookup-and-feed](bug-spoilt-memory-reaches-lookup-and-feed.md) |
-| 69 | **Open.** Held: every run | `founder-is-cut-off-and-restarts.txt`, `founder-returns-while-a-voter-is-away.txt`, `founder-returns-after-a-removal.txt` | [proven-founder-renames-the-history](bug-proven-founder-renames-the-history.md), [proven-founders-first-request-still-renames](bug-proven-founders-first-request-still-renames.md) |
-| 70 | Held: encore (W5); bitflip, perjury (W6) |  | [lost-list-is-wrong-for-keys](bug-lost-list-is-wrong-for-keys.md), [lost-gives-a-refused-copys-index](bug-lost-gives-a-refused-copys-index.md) |
+| 67 | Held: damage (W1); dawdle (W4); snatch (W8); bare (W12) |  | [open-files-still-halt-a-new-voter](bugs/open-files-still-halt-a-new-voter.md) |
+| 68 | Held: diverge (W6); rot, taint (W8) |  | [spoilt-memory-reaches-lookup-and-feed](bugs/spoilt-memory-reaches-lookup-and-feed.md) |
+| 69 | **Open.** Held: every run | `founder-is-cut-off-and-restarts.txt`, `founder-returns-while-a-voter-is-away.txt`, `founder-returns-after-a-removal.txt` | [proven-founder-renames-the-history](bugs/proven-founder-renames-the-history.md), [proven-founders-first-request-still-renames](bugs/proven-founders-first-request-still-renames.md) |
+| 70 | Held: encore (W5); bitflip, perjury (W6) |  | [lost-list-is-wrong-for-keys](bugs/lost-list-is-wrong-for-keys.md), [lost-gives-a-refused-copys-index](bugs/lost-gives-a-refused-copys-index.md) |
 | 71 | Held: quarrel (X1); resolve (W9) |  |  |
-| 72 | **Open.** Held: every run; linchpin (W5); probes (W7); margin (W10) | `TestAReaderOfBackupsCannotInventAnArchive`, `TestTheWaitOfRelease1SeesANewerVoter` | [brief-status-reads-as-level-0](bug-brief-status-reads-as-level-0.md), [lost-raise-cannot-be-repeated](bug-lost-raise-cannot-be-repeated.md), [rejoin-keeps-a-lost-revocation](bug-rejoin-keeps-a-lost-revocation.md), [retired-archive-returns-through-a-learner](bug-retired-archive-returns-through-a-learner.md) |
+| 72 | **Open.** Held: every run; linchpin (W5); probes (W7); margin (W10) | `TestAReaderOfBackupsCannotInventAnArchive`, `TestTheWaitOfRelease1SeesANewerVoter` | [brief-status-reads-as-level-0](bugs/brief-status-reads-as-level-0.md), [lost-raise-cannot-be-repeated](bugs/lost-raise-cannot-be-repeated.md), [rejoin-keeps-a-lost-revocation](bugs/rejoin-keeps-a-lost-revocation.md), [retired-archive-returns-through-a-learner](bugs/retired-archive-returns-through-a-learner.md) |
 | 73 | Held: bootstrap (W9) |  |  |
-| 74 | Held: rotate (W5) |  | [reissued-voter-loses-its-promotion](bug-reissued-voter-loses-its-promotion.md), [rotation-trusts-a-stale-list](bug-rotation-trusts-a-stale-list.md) |
+| 74 | Held: rotate (W5) |  | [reissued-voter-loses-its-promotion](bugs/reissued-voter-loses-its-promotion.md), [rotation-trusts-a-stale-list](bugs/rotation-trusts-a-stale-list.md) |
 | 75 | **Open.** Held: every run; canopy (W3); orphans (W9) | `TestAnObserverThatKnowsAnothersBootCannotFailItsCalls` |  |
 | 76 | Held: spy (W8); relays (W10) |  |  |
 | 77 | Held: detour (X1) |  |  |
-| 78 | Held: every run |  | [halted-replica-lets-kafka-cross-an-override](bug-halted-replica-lets-kafka-cross-an-override.md), [first-lost-command-is-not-the-fork](bug-first-lost-command-is-not-the-fork.md) |
-| 79 | **Open.** Held: kafka (X3). The broker is a stand-in | `TestOrderRisesAcrossAnOverrideWithASlowClock` | [kafka-cannot-catch-up-across-an-override](bug-kafka-cannot-catch-up-across-an-override.md), [kafka-cannot-catch-up-after-a-lossy-override](bug-kafka-cannot-catch-up-after-a-lossy-override.md), [kafka-panics-while-filling-from-the-archive](bug-kafka-panics-while-filling-from-the-archive.md), [kafka-skips-its-backlog-after-a-restore](bug-kafka-skips-its-backlog-after-a-restore.md), [kafka-added-partitions-drop-charges](bug-kafka-added-partitions-drop-charges.md), [slow-clock-lowers-kafka-order](bug-slow-clock-lowers-kafka-order.md) |
-| 80 | Held: backup (X3); salvage (X10) |  | [salvage-prefers-an-abandoned-history](bug-salvage-prefers-an-abandoned-history.md) |
-| 81 | Held: bucket (X3); mildew (W3) |  | [before-version-activates-the-version](bug-before-version-activates-the-version.md), [padded-index-is-read-as-octal](bug-padded-index-is-read-as-octal.md), [rewritten-last-segment-makes-a-gap](bug-rewritten-last-segment-makes-a-gap.md) |
+| 78 | Held: every run |  | [halted-replica-lets-kafka-cross-an-override](bugs/halted-replica-lets-kafka-cross-an-override.md), [first-lost-command-is-not-the-fork](bugs/first-lost-command-is-not-the-fork.md) |
+| 79 | **Open.** Held: kafka (X3). The broker is a stand-in | `TestOrderRisesAcrossAnOverrideWithASlowClock` | [kafka-cannot-catch-up-across-an-override](bugs/kafka-cannot-catch-up-across-an-override.md), [kafka-cannot-catch-up-after-a-lossy-override](bugs/kafka-cannot-catch-up-after-a-lossy-override.md), [kafka-panics-while-filling-from-the-archive](bugs/kafka-panics-while-filling-from-the-archive.md), [kafka-skips-its-backlog-after-a-restore](bugs/kafka-skips-its-backlog-after-a-restore.md), [kafka-added-partitions-drop-charges](bugs/kafka-added-partitions-drop-charges.md), [slow-clock-lowers-kafka-order](bugs/slow-clock-lowers-kafka-order.md) |
+| 80 | Held: backup (X3); salvage (X10) |  | [salvage-prefers-an-abandoned-history](bugs/salvage-prefers-an-abandoned-history.md) |
+| 81 | Held: bucket (X3); mildew (W3) |  | [before-version-activates-the-version](bugs/before-version-activates-the-version.md), [padded-index-is-read-as-octal](bugs/padded-index-is-read-as-octal.md), [rewritten-last-segment-makes-a-gap](bugs/rewritten-last-segment-makes-a-gap.md) |
 | 82 | Held: backup (X3). Not for revocations |  |  |
 | 83 | Not checked: as 24 |  |  |
-| 84 | Held: diameter (X8); squall (X9) |  | [a-loan-piles-up-reservations-until-4010](bug-a-loan-piles-up-reservations-until-4010.md), [overtaken-report-gets-2001-uncharged](bug-overtaken-report-gets-2001-uncharged.md), [undated-event-makes-a-backlog-free](bug-undated-event-makes-a-backlog-free.md) |
+| 84 | Held: diameter (X8); squall (X9) |  | [a-loan-piles-up-reservations-until-4010](bugs/a-loan-piles-up-reservations-until-4010.md), [overtaken-report-gets-2001-uncharged](bugs/overtaken-report-gets-2001-uncharged.md), [undated-event-makes-a-backlog-free](bugs/undated-event-makes-a-backlog-free.md) |
 | 85 | Held: vouch (X3); survivors (X7) |  |  |
 | 86 | Held: rot, taint (W8) |  |  |
-| 87 | **Open.** Held: noreturn (X7); queue (W8) | `TestARepairConvertsNothingUnwanted` | [repair-unpauses-the-sweep](bug-repair-unpauses-the-sweep.md), [accepted-conversion-is-suspect-again](bug-accepted-conversion-is-suspect-again.md) |
+| 87 | **Open.** Held: noreturn (X7); queue (W8) | `TestARepairConvertsNothingUnwanted` | [repair-unpauses-the-sweep](bugs/repair-unpauses-the-sweep.md), [accepted-conversion-is-suspect-again](bugs/accepted-conversion-is-suspect-again.md) |
 | 88 | Held: duel (W9) |  |  |
 | 89 | Held: skew (W3); probes (W7) |  |  |
 
@@ -727,7 +727,7 @@ These ran side by side on a busy machine, most at 500 or 700 commands a second. 
 | 9e4c96c | 351 | bare, bystanders, deluded, downgrade, feeder, flap, idle, late | 227,553 | Passed |
 | 9e4c96c | 352 | crowd, mend, namesake, neighbours, oldhost, oldmajority, phantom, queue | 120,385 | Passed |
 | 9e4c96c | 353 | crush, quorum, relay, retreat, rewind, rolling, snapshot, stammer | 229,687 | Passed |
-| 9e4c96c | 354 | overload, stranded, sweep, tangle, tumult, unsweep, unwind, upgrade | 164,220 | **Failed** `minority` in unsweep, for four calls: [a voter that nobody heard](bug-cut-off-voter-answers.md) handed back its neighbour's answers |
+| 9e4c96c | 354 | overload, stranded, sweep, tangle, tumult, unsweep, unwind, upgrade | 164,220 | **Failed** `minority` in unsweep, for four calls: [a voter that nobody heard](bugs/cut-off-voter-answers.md) handed back its neighbour's answers |
 | c4c1423 | 354 | The same, after the fix | | Passed |
 | 9e4c96c | 1 | heartbeat | | Stopped: a later fix had given its keys the minute of grace, so it would have taken hours. It now asks for none |
 | f8aa3dd | 1 | heartbeat | | Passed. In both forms it crashes the replicas of 1ae3293 |
@@ -735,11 +735,11 @@ These ran side by side on a busy machine, most at 500 or 700 commands a second. 
 ### Earlier findings
 
 1. **Four connected voters do not always serve** (promise 25). With three voters lost, they gave no answer in 45 s after a fourth had rebooted, or had returned from being stopped for 10 s.
-   Both are open: see [one reboot](bug-one-reboot-stops-a-majority.md) and [the price of an excusal](bug-price-of-an-excusal.md).
+   Both are open: see [one reboot](bugs/one-reboot-stops-a-majority.md) and [the price of an excusal](bugs/price-of-an-excusal.md).
 2. **An observer that is cut off shows its status to a revoked name** (promise 33), 15 s after the revocation. It gave no feed, record, log or snapshot. A halted voter refused the status too, and so did one that was cut off only from its peer ports.
    The episode outcast logs this, and does not fail on it.
 3. **At level 2, a bulky call can still count against a probation.** One of 602 ran and failed, 152 commands after the activation, although it was sent after the upgrade had been answered.
-   We take it that its replica had not yet released the activation, but the record does not name the replica. If so, the window that [the fix](bug-caller-undoes-an-upgrade.md) admits lasts for as long as any replica lags.
+   We take it that its replica had not yet released the activation, but the record does not name the replica. If so, the window that [the fix](bugs/caller-undoes-an-upgrade.md) admits lasts for as long as any replica lags.
    The audit saw it only as a stray line in the feed, so garble now requires every such call to be refused. It did not happen at level 3.
 4. **SIGTERM ends a replica at once if it comes before the handler is installed.** Two voters got it 144 ms after their start, on saturated cores, and had logged nothing yet. They had taken no call, so no promise of the list is broken. The check [was replaced later](changed-tests.md#two-checks-of-the-audit).
 

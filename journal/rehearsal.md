@@ -16,7 +16,7 @@ reservation spent. We weighed three pairs that do belong together, and built onl
 
 So each replica copies its last 8 MiB of calls and undo logs (`past`): 15,000 to 33,000 of Lanterna's calls in our runs. That is the one
 cost on the way of a command: 2.8 to 7.3 µs for a batch of 60 (`BenchmarkRemember`, at a load average of 125 on 32 cores), or 1 to 2% of executing it.
-At first a batch that replaced over 128 KiB was not copied, to spare the top rates. That [left some rehearsals few calls](bug-rehearsal-after-a-large-batch-has-few-calls.md).
+At first a batch that replaced over 128 KiB was not copied, to spare the top rates. That [left some rehearsals few calls](bugs/rehearsal-after-a-large-batch-has-few-calls.md).
 
 The replay does not run in a `machine`, whose table would have to read through to a view. It keeps the machine's limits in a hundred lines of its own,
 and `TestReplayRepeatsHistory` requires that the active rules give the very answers that clients got, through resends, rewinds and a migration.

@@ -47,7 +47,7 @@ later, a replica that miscomputed it could be chosen.
 Some 7,000 seeds had passed, and then the long run found the last two bugs above. Both cost service, and neither an answer.
 With them mended, **seeds 100,000 to 200,799 passed at b96d6a3:** 14.8 million answers, 1.4 million crashes and 240,000 disks rolled back, in five minutes on 72 cores.
 
-At 6b34a58, 28,000 new seeds from 4000000 ran over six searches, and two failed, of which seed 4025218 of `TestOutages` found [a new bug, since fixed](bug-late-packet-voids-a-witness.md).
+At 6b34a58, 28,000 new seeds from 4000000 ran over six searches, and two failed, of which seed 4025218 of `TestOutages` found [a new bug, since fixed](bugs/late-packet-voids-a-witness.md).
 In the other, seed 4014131 of `TestChangesOfVoters`, a learner that was cut off is removed at level 2 while the cluster shrinks to one voter, which is the open bug of `removed-voter-outlives-its-witnesses-at-level-2.txt`.
 At dc91995, 14,400 more from 5000000 had two failures, 5009019 and 5009378 of that same search. By their logs, each is a member that was removed at level 2 and runs on.
 
@@ -132,4 +132,4 @@ An independent tester told the stories 30 times each. Two fail in other tellings
 `silent-site.txt` misses its 250 ms in 4 of 120. In the one that was read, the third voter to campaign won. It later missed in 10 of 400, and `TestASilentSiteCostsUnder250msInEveryTelling` is expected to fail.
 `deaf-leader.txt` fails in 4 of 100, and the system is at fault. The deaf leader hears no better voter, so it ranks itself first, and its successor gives way to its campaign. The election takes about 100 ms longer, and goes to a worse site.
 Ranking a voter last while it hears no majority passed 300 tellings of 300. That is not committed: with its timing, seed 163 of `TestChangesOfVoters` ends with a learner that was removed at level 2 and runs on, which is an open bug.
-The thirty tellings, and the attacks on [the challenge](bug-late-packet-voids-a-witness.md) and [the hand-over](bug-hand-over-lets-a-vain-era-spread.md), ran with that change.
+The thirty tellings, and the attacks on [the challenge](bugs/late-packet-voids-a-witness.md) and [the hand-over](bugs/hand-over-lets-a-vain-era-spread.md), ran with that change.

@@ -89,26 +89,26 @@ These came after fb73570, so only the third measurement includes them. Their ent
 
 **Formats.**
 
-- Results change at level 3 for [resends in another spelling](bug-protobuf-zero-makes-a-resend-id-reused.md), [reads at a full quota](bug-full-quota-refuses-reads.md), [the rollback of a repair](bug-repair-cannot-be-rolled-back.md), [a resume](bug-accepted-conversion-is-suspect-again.md), and schedules that [wait](bug-schedule-lapses-needlessly.md) or [outlast a failed probation](bug-schedule-lapses-unannounced.md).
-- Release 1.1.0 ignores [the voters' notes on archives](bug-new-disk-keeps-no-log-for-an-archive.md) and [an archive's folder of dates](bug-keep-follows-wrong-clocks.md). The status gains `seekers` and `heard_archives`.
-- Kafka's cursor [gains a header](bug-kafka-added-partitions-drop-charges.md), a restored cluster's id [gains a suffix](bug-unnamed-reader-misses-a-restore.md), and `salvage` writes [a second file](bug-salvaged-tail-reaches-no-reader.md), which is binary.
+- Results change at level 3 for [resends in another spelling](bugs/protobuf-zero-makes-a-resend-id-reused.md), [reads at a full quota](bugs/full-quota-refuses-reads.md), [the rollback of a repair](bugs/repair-cannot-be-rolled-back.md), [a resume](bugs/accepted-conversion-is-suspect-again.md), and schedules that [wait](bugs/schedule-lapses-needlessly.md) or [outlast a failed probation](bugs/schedule-lapses-unannounced.md).
+- Release 1.1.0 ignores [the voters' notes on archives](bugs/new-disk-keeps-no-log-for-an-archive.md) and [an archive's folder of dates](bugs/keep-follows-wrong-clocks.md). The status gains `seekers` and `heard_archives`.
+- Kafka's cursor [gains a header](bugs/kafka-added-partitions-drop-charges.md), a restored cluster's id [gains a suffix](bugs/unnamed-reader-misses-a-restore.md), and `salvage` writes [a second file](bugs/salvaged-tail-reaches-no-reader.md), which is binary.
 - Lanterna's accounts and reservations [gain fields](pools-of-cover.md).
 
 **Availability.**
 
 - After a repair is rolled back in mid-migration, calls that need an unconverted record are refused until another repair.
 - A schedule that waits for votes takes effect late.
-- An archive gives no results under a later history's name [until that history has sealed them](bug-archive-feed-names-a-replaced-result.md).
-- Once a voter has been removed, `revoke` [takes 13 s](bug-revoke-does-not-wait-for-a-removed-voter.md). With the cluster down, an archiver [takes 3 s longer](bug-stopped-archiver-gives-up-too-soon.md) to stop.
-- `salvage` [needs `--from`](bug-salvage-prefers-an-abandoned-history.md), and `vouch` [needs `--force`](bug-second-vouch-passes-over-an-observer.md), where histories contradict each other. `archive --retire` must reach the learners too.
+- An archive gives no results under a later history's name [until that history has sealed them](bugs/archive-feed-names-a-replaced-result.md).
+- Once a voter has been removed, `revoke` [takes 13 s](bugs/revoke-does-not-wait-for-a-removed-voter.md). With the cluster down, an archiver [takes 3 s longer](bugs/stopped-archiver-gives-up-too-soon.md) to stop.
+- `salvage` [needs `--from`](bugs/salvage-prefers-an-abandoned-history.md), and `vouch` [needs `--force`](bugs/second-vouch-passes-over-an-observer.md), where histories contradict each other. `archive --retire` must reach the learners too.
 - Partitions that are added to a Kafka topic get no keys, and a restored cluster refuses readers that resume without a history.
-- For up to 300 s, Lanterna may hold money that nobody will use, so a nearly empty account [gets 4012 early](bug-idle-report-leaves-a-stale-grant.md).
+- For up to 300 s, Lanterna may hold money that nobody will use, so a nearly empty account [gets 4012 early](bugs/idle-report-leaves-a-stale-grant.md).
 
 **Time and room.**
 
 - Finding a resend's canonical form took 3 ms for a list of 60,000 zeros. A flood of those raised another caller's median wait from 4 ms to between 167 and 315 ms.
-- A file of calls with replies of 60 KB [took 13 to 19 s](bug-batch-loses-large-answers.md), where it had taken 10 s. It stands still for 2.5 s if its replica freezes.
-- A Diameter request of a session that holds a reservation [takes 1,536 more fuel](bug-longest-request-runs-out-of-fuel.md) for its tables, and 24 KiB of the arena.
+- A file of calls with replies of 60 KB [took 13 to 19 s](bugs/batch-loses-large-answers.md), where it had taken 10 s. It stands still for 2.5 s if its replica freezes.
+- A Diameter request of a session that holds a reservation [takes 1,536 more fuel](bugs/longest-request-runs-out-of-fuel.md) for its tables, and 24 KiB of the arena.
 - An archive keeps more than `--keep`, by the time during which no archiver ran.
 
 ## Other costs
@@ -118,7 +118,7 @@ Other costs are in each bug's entry, and those that an operator meets are in [th
 ## The fixes after 1981128
 
 We compared commit 1981128, not 1.1.0, with c58b02c, in turn on one machine of 32 cores. Each run was `demo.json`, and then `call --batch --answers` against three replicas of `rulebook dev`,
-since they now [remember a sequence's latest answers](bug-batch-loses-answers-at-a-failure.md). The file opened 100,000 accounts and made 900,000 top-ups.
+since they now [remember a sequence's latest answers](bugs/batch-loses-answers-at-a-failure.md). The file opened 100,000 accounts and made 900,000 top-ups.
 These are all six runs. None had a violation or an unanswered command, and each file got its million answers.
 
 | | 1981128 | c58b02c |

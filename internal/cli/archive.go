@@ -23,7 +23,7 @@ type archiveCommand struct {
 	AlarmAfter    time.Duration `default:"10s" placeholder:"TIME" help:"The lag at which the replicas raise an alarm (default ${default})."`
 	SnapshotRate  quota         `default:"64MB" placeholder:"BYTES" help:"How much of a snapshot may be moved each second (default ${default})."`
 	// Retire frees the log, up to 4 GiB, that each replica keeps for an archive. It is off because that archive would get a gap if it went on.
-	// Set it once, when an archive is given up. Its gain was not measured. See journal/bug-power-cut-makes-a-gap-in-the-archive.md.
+	// Set it once, when an archive is given up. Its gain was not measured. See journal/bugs/power-cut-makes-a-gap-in-the-archive.md.
 	Retire bool `help:"Have the replicas forget the archive in that place, and keep no log for it. Its files stay. Stop its archivers first. It needs an operator."`
 	target
 }

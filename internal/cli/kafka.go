@@ -29,7 +29,7 @@ type kafkaCommand struct {
 	// Set it wherever both exist. Its gain was not measured at full size. See journal/feed.md.
 	Archive string `placeholder:"PLACE" help:"Fill in from this archive whatever the replicas no longer have. That takes as much memory as a replica, while it lasts."`
 	// Until delivers what an exporter had not reached when its history ended. It is off because the exporter then reads no replica, and ends.
-	// Set it for one run, before a reset that would skip writes. Its gain was not measured. See journal/bug-kafka-skips-its-backlog-after-a-restore.md.
+	// Set it for one run, before a reset that would skip writes. Its gain was not measured. See journal/bugs/kafka-skips-its-backlog-after-a-restore.md.
 	Until uint64 `placeholder:"INDEX" help:"Send only from --archive, through this index, and end. It is for the writes that a restore or an override has kept, and for a salvage's FILE.feed."`
 	// Reset gets past a cursor that can no longer be followed. It is off because it skips or repeats writes.
 	// Set it for one start, after a restore or an override, or once the writes are gone. Its gain was not measured. See journal/feed.md.

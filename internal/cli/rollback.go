@@ -17,7 +17,7 @@ type probation struct {
 	ProbationCalls   uint32  `default:"10000" placeholder:"N" help:"How many calls the probation lasts (default ${default})."`
 	ProbationPercent float64 `default:"1" placeholder:"P" help:"If more than this share of them fail, the previous rules return (default ${default})."`
 	// NoProbation keeps failing calls from undoing an upgrade. It is off because a faulty version would then stay until an operator acts.
-	// Set it if many calls fail under any version. Its gain was not measured. See journal/probation.md and journal/bug-caller-undoes-an-upgrade.md.
+	// Set it if many calls fail under any version. Its gain was not measured. See journal/probation.md and journal/bugs/caller-undoes-an-upgrade.md.
 	NoProbation bool `help:"Keep the new version however many calls fail."`
 }
 

@@ -15,7 +15,7 @@ type rotateCommand struct {
 	Step string `arg:"" enum:"trust,switch,retire" help:"trust, then switch, then retire."`
 	Dir  string `required:"" placeholder:"DIR" help:"The folder made by init, with cluster.json, authority/ and every credentials folder to keep."`
 	// Force ends a rotation although the cluster file lists a learner. It is off because that may have become a voter, and would lose the proof.
-	// Set it if `rulebook voters` shows a learner too, or the cluster is down. Its gain was not measured. See journal/bug-rotation-trusts-a-stale-list.md.
+	// Set it if `rulebook voters` shows a learner too, or the cluster is down. Its gain was not measured. See journal/bugs/rotation-trusts-a-stale-list.md.
 	Force bool `help:"Retire the old authority even if DIR/cluster.json lists a learner."`
 }
 

@@ -99,10 +99,12 @@ func TestTheDocumentsAreIndexed(t *testing.T) {
 }
 
 func TestTheJournalIsIndexed(t *testing.T) {
-	listed := append(links(t, "journal/README.md"), "README.md")
-	for _, document := range filesEnding(t, ".md") {
-		if entry, ok := strings.CutPrefix(document, "journal/"); ok && !slices.Contains(listed, entry) {
-			t.Errorf("add a line for %s to journal/README.md", entry)
+	for _, folder := range []string{"journal/", "journal/bugs/"} {
+		listed := append(links(t, folder+"README.md"), "README.md")
+		for _, document := range filesEnding(t, ".md") {
+			if in, entry := path.Split(document); in == folder && !slices.Contains(listed, entry) {
+				t.Errorf("add a line for %s to %sREADME.md", entry, folder)
+			}
 		}
 	}
 }
@@ -135,11 +137,10 @@ func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 			open = append(open, path.Base(name))
 		}
 	}
-	_, section, _ := strings.Cut(text(t, "README.md"), "\n## Known issues")
-	listed := matches(evidence, strings.Split(section, "\n## ")[0])
+	listed := matches(evidence, text(t, "docs/known-issues.md"))
 	for _, name := range slices.Concat(open, listed) {
 		if name != "cluster.json" && slices.Contains(open, name) != slices.Contains(listed, name) {
-			t.Errorf("%s must be both marked as an open bug and among the README's known issues, or neither", name)
+			t.Errorf("%s must be both marked as an open bug and listed in docs/known-issues.md, or neither", name)
 		}
 	}
 }

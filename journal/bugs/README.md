@@ -1,0 +1,351 @@
+# Notes on bugs
+
+Each note says what went wrong, why, what was tried, and which test holds the fix. A note describes the code of its own day:
+[Known issues](../../docs/known-issues.md) lists what is open now. The bugs that were found before release 1.1.0 are in [one table](first-release.md).
+
+- [In an overload, busier clients could keep another from getting any answer](a-client-starves-in-overload.md)
+- [One caller's flood of requests starved a replica, until it refused others with `no_majority`](a-flood-starves-a-replica.md)
+- [A late overshoot takes the next grant's terms](a-late-overshoot-takes-the-next-grants-terms.md)
+- [A loan bills a bundle in money](a-loan-bills-a-bundle-in-money.md)
+- [A loan piled up reservations until the session got 4010](a-loan-piles-up-reservations-until-4010.md)
+- [A save that begins a new file of the log takes three syncs, so a slow disk that the majority needs delays answers several times over](a-save-takes-three-syncs.md)
+- [A service within its grant leaves a margin](a-service-within-its-grant-leaves-a-margin.md)
+- [A single service takes another single service's terms](a-single-service-takes-another-singles-terms.md)
+- [Behind a proxy, a site's return stalled the cluster with handshakes that had been given up](abandoned-handshakes-stall-a-return.md)
+- [After a power cut, one halted voter of an abandoned history took the lead, and halted the other six](abandoned-history-after-a-power-cut.md)
+- [A conversion that had been accepted was suspect again at the next pause](accepted-conversion-is-suspect-again.md)
+- [`voters add` with one cluster's credentials and another's folder stopped that other cluster](add-with-wrong-folder-stops-other-cluster.md)
+- [After a lost request, an overshoot takes its neighbour's terms](after-a-lost-request-an-overshoot-takes-its-neighbours-terms.md)
+- [An overshoot is billed on a neighbour's terms](an-overshoot-is-billed-on-a-neighbours-terms.md)
+- [An overshoot lets a top-up be granted twice](an-overshoot-lets-a-top-up-be-granted-twice.md)
+- [An overshoot takes an overtaken report's cover](an-overshoot-takes-an-overtaken-reports-cover.md)
+- [`feed --archive --until now` ended wherever a stalled archive did](archive-feed-ignores-until-now.md)
+- [An archive's feed gave a replaced result under the new history's name](archive-feed-names-a-replaced-result.md)
+- [Any name that may read the archive can raise a false alarm, and hold the log](archive-reports-are-taken-on-trust.md)
+- [Slow snapshots left the archive's newest one further and further behind](archive-snapshots-fall-behind-for-ever.md)
+- [A running archiver went on in whichever archive appeared at its path](archiver-follows-a-swapped-disk.md)
+- [The archiver said "ready" for an index that could not be restored](archiver-is-ready-too-soon.md)
+- [A running archiver was silent about a damaged last segment](archiver-is-silent-about-a-damaged-last-segment.md)
+- [An archiver left a gap although most voters had kept the log for it](archiver-makes-a-needless-gap.md)
+- [A running archiver did not notice that its archive had gone back](archiver-misses-an-earlier-copy.md)
+- [The archiver removed the only snapshot beyond a flaw](archiver-prunes-the-snapshot-beyond-a-flaw.md)
+- [The first Ctrl-C did not stop a backup that was being verified](backup-ignores-an-interrupt.md)
+- [`backup` and `export` failed on one replica's fault, or hung on it, although the others could serve](backup-never-tries-another.md)
+- [When its file changed, `call --batch` said that repeating the command was safe](batch-advises-a-double-run.md)
+- [`call --batch` could not get lost answers from a distant voter](batch-cannot-ask-a-distant-voter.md)
+- [`call --batch` started a file with a line that was too large, and could never finish it](batch-check-misses-oversized-line.md)
+- [`call --batch` gave up on answers that a voter remembered](batch-gives-up-on-remembered-answers.md)
+- [`call --batch` lost the answers that were on their way when a replica failed](batch-loses-answers-at-a-failure.md)
+- [`call --batch` lost answers although nothing had failed](batch-loses-large-answers.md)
+- [A repeat of `call --batch` reported no lost answers, though `--answers` had holes](batch-repeat-hides-holes.md)
+- [After a restore, a repeat of `call --batch` left answers out](batch-skips-answers-after-a-restore.md)
+- [A batch that its credentials stopped advised running it twice](batch-stopped-by-its-credentials-runs-twice.md)
+- [A restore to before a version activated that version](before-version-activates-the-version.md)
+- [A blank replica's level passed for the cluster's](blank-replica-speaks-for-the-cluster.md)
+- [`bootstrap` failed on a healthy cluster once another operator had moved most of the voters](bootstrap-fails-after-moves.md)
+- [The commands took a withheld status for a true one](brief-status-reads-as-level-0.md)
+- [A version outlasted its 101st failure, if those were bulky calls of a file](bulky-failures-outlast-a-probation.md)
+- [`go test` could show a cached pass after a change to the SDK](cached-pass-after-a-change.md)
+- [A call ran in a new history with the encoding of the lost one](call-runs-in-a-lost-encoding.md)
+- [`rulebook call --key` ran twice if its replica stalled before the call began](call-waits-for-a-status-first.md)
+- [A caller could plant bytes that the next start took for damage, or replayed as the log](caller-forges-log-records.md)
+- [An ordinary caller could roll back sound rules, by the bulk of its arguments](caller-undoes-an-upgrade.md)
+- [`ccr --want 010` charged for eight](ccr-reads-a-padded-amount-as-octal.md)
+- [A change of voters waited for ever if the voter that it talked to could not reach the learner](change-waits-at-a-voter-that-misses-the-learner.md)
+- [A repeated change of voters waited for ever if its client talked to the learner itself](change-waits-for-ever-at-the-learner.md)
+- [Keys that hash alike ended every replica, at every restart](chosen-keys-crash-every-replica-for-good.md)
+- [After a clean stop, one flipped bit in the last write discarded the whole log](clean-stop-costs-the-whole-log.md)
+- [A client that was given an observer by its address took that observer's list of voters](client-believes-an-observer.md)
+- [The Go client kept the descriptions of a lost history's versions](client-keeps-lost-descriptions.md)
+- [Where observers outnumbered voters, the Go client never took a `not_relayed` call to a voter](client-never-takes-an-unlisted-call-to-a-voter.md)
+- [After an override, a client could follow a list of voters that the cluster had given up](client-takes-a-list-left-behind.md)
+- [The command line made one name or key of two that were not UTF-8](command-line-merges-names-and-keys.md)
+- [`rulebook console` gave any local user every record and the whole feed](console-filter-is-bypassed.md)
+- [A keyed call that waited for a frozen replica's handshake ran a second time](copy-waits-for-its-handshake.md)
+- [The documented recovery from a failed change of layout spoilt the remaining records](corrected-rules-keep-the-bad-conversion.md)
+- [A cut-off replica gave a revoked caller the feed and every record](cut-off-replica-gives-records-to-revoked.md)
+- [A voter that lagged answered calls while it was cut off from every other voter](cut-off-voter-answers.md)
+- [A running archiver stopped at a damaged last segment](damaged-last-segment-stops-a-running-archiver.md)
+- [A damaged salvaged feed was believed](damaged-salvaged-feed-is-believed.md)
+- [A dated request was charged twice across an upgrade, or a rise of `--keep-events`](dated-event-charged-twice.md)
+- [In two ways, a Diameter request with an Event-Timestamp was charged twice](dated-request-is-charged-twice.md)
+- [A stream's command with a deadline and no lifetime ran again, if a timely copy had a later deadline](deadline-alone-gets-no-grace.md)
+- [A leader that cannot hear may delay the election of the next](deaf-leader-delays-its-successor.md)
+- [A replica without a majority described a version by its number](describe-by-number-needs-no-majority.md)
+- [`upgrade --dry-run` passed upgrades that were then refused](dry-run-passes-a-refused-upgrade.md)
+- [An empty `Idempotency-Key` counted as none](empty-header-is-no-key.md)
+- [`call --key ''` ran with no key](empty-key-is-no-key.md)
+- [A voter whose process had ended was never excused, if the leader had started since](evidence-lost-in-a-restart.md)
+- [An exchange bills a bundled grant at the world's price](exchange-bills-a-bundled-grant-at-the-world-price.md)
+- [After a power cut, an excused voter that showed itself for a moment stopped the cluster](excused-voter-shows-up-after-a-power-cut.md)
+- [Expired receipts were freed by count, so their memory outgrew the quota](expired-receipts-outgrow-their-quota.md)
+- [An archiver that kept failing removed every upload of the other](failing-archiver-deletes-the-others-snapshots.md)
+- [A fast clock has a request charged twice across the upgrade from release 1.1.0](fast-clock-charges-twice-across-upgrade.md)
+- [A replica's feed and status kept a result that a `resolve` had replaced](feed-keeps-a-replaced-result.md)
+- [A reader of the feed did not hear of changes of voters, and lost the cluster](feed-reader-loses-the-cluster.md)
+- [After an outage, a reader of the feed stayed long with a silent replica](feed-reader-stays-patient.md)
+- [After an override, a halted replica gave new readers the lost writes](feed-serves-a-lost-history.md)
+- [One malformed call stopped the feed for good](feed-stopped-for-good-by-one-call.md)
+- [A fifth session of `usage` was granted the money that the first still held](fifth-usage-session-takes-the-firsts-money.md)
+- [Readers were sent to the wrong index after an override](first-lost-command-is-not-the-fork.md)
+- [A flipped bit between two saves lost the later ones in silence, or cost the whole log](flipped-padding-loses-saves.md)
+- [On slow disks, a founder gave up the override that the cluster needed](founder-gives-up-on-a-slow-disk.md)
+- [A leader that an earlier override had elected overtook a later `vouch`, so an answer was lost and the history kept its name](founder-overtakes-a-later-vouch.md)
+- [A voter whose override came to nothing halted when it returned, although it held nothing that was lost](founder-returns-late.md)
+- [`voters add` at the address of a former front door failed halfway, and could not be repeated](front-door-address-breaks-voters-add.md)
+- [A replica that stood still calls a sound request bad](frozen-replica-calls-a-body-late.md)
+- [A full quota refused reads in a migration](full-quota-refuses-reads.md)
+- [A founder gave up an era that another voter held, and the cluster did not recover from a later power cut](given-up-era-stops-the-cluster-after-a-power-cut.md)
+- [The Go client dropped the fields behind an embedded pointer](go-client-drops-embedded-pointers.md)
+- [Two errors of the Go client lacked the command's id, so the documented resend ran it again](go-error-loses-its-id.md)
+- [One replica's `gone` ended the exporter, although others had the writes](gone-while-a-replica-is-away.md)
+- [Grants lost their cover in the upgrade from release 1.1.0](grants-lose-cover-across-upgrade.md)
+- [In four ways, a grant of Lanterna's that was used in time went unpaid](grants-lose-their-cover.md)
+- [While the quota of long receipts was full, one event made the gateway refuse every session](gy-full-event-quota-refuses-all-sessions.md)
+- [A Diameter grant is charged in another unit](gy-grant-is-charged-in-another-unit.md)
+- [Two services of one rating group were granted the same money twice](gy-grants-exceed-balance-in-one-rating-group.md)
+- [A late grant prices the current one](gy-late-grant-prices-the-current-one.md)
+- [Three shapes of Diameter request got 2001 and the wrong charge](gy-misreads-three-shapes.md)
+- [One Diameter peer could shut out the others, and anyone who could connect could flood the gateway's log](gy-peers-share-one-limit.md)
+- [A session that was granted 17 rating groups could not be terminated, and its last usage was free](gy-seventeenth-group-makes-session-free.md)
+- [A halted leader that reached one voter more than the others kept the lead, and stopped the cluster](halted-leader-keeps-the-lead.md)
+- [`status`, `lost` and `rejoin` overlooked a learner that had halted](halted-learner-is-overlooked.md)
+- [A halted observer served revoked operators, monitors and observers](halted-observer-serves-revoked-names.md)
+- [One halted replica's `gone` hid the others' `other_history`](halted-replica-lets-kafka-cross-an-override.md)
+- [A halted replica never learned of a revocation, and gave the revoked name all later data](halted-replica-never-learns-of-revocations.md)
+- [A hand-over let an override that had come to nothing rename the history](hand-over-lets-a-vain-era-spread.md)
+- [Naming an answer's history raced with a change to the list of voters](history-named-in-a-race.md)
+- [HTTP/1 requests with thousands of headers took ten times the memory budget](http1-headers-escape-the-budget.md)
+- [Over HTTP/2, the feed and the answers to calls overwrote each other](http2-feed-and-answers-share-a-buffer.md)
+- [A report of nothing leaves the other gateway's grant reserved](idle-report-leaves-a-stale-grant.md)
+- [A joined session bills on another group's terms](joined-session-bills-on-another-groups-terms.md)
+- [Joined usage with no grant lets money be granted twice](joined-usage-with-no-grant-lets-money-be-granted-twice.md)
+- [A joint report takes the cover of one that it has overtaken](joint-report-takes-an-overtaken-reports-cover.md)
+- [A caller made a replica take 2.6 GB with 64 MiB of JSON](json-arguments-escape-the-budget.md)
+- [After a topic gained partitions, consumers dropped unread charges](kafka-added-partitions-drop-charges.md)
+- [An exporter that was behind at an override had to skip writes](kafka-cannot-catch-up-across-an-override.md)
+- [After an override that lost archived writes, the exporter could not fill in the kept ones](kafka-cannot-catch-up-after-a-lossy-override.md)
+- [`kafka --archive` delivered the writes of another cluster's archive](kafka-delivers-another-historys-archive.md)
+- [`rulebook kafka` exits if its brokers are away behind a proxy](kafka-exits-behind-a-proxy.md)
+- [After Kafka refused a batch, later writes overtook it](kafka-later-writes-overtake-refused-ones.md)
+- [`kafka --after now` skipped the writes that were made while it waited for the brokers](kafka-now-moves-while-it-waits.md)
+- [The exporter panicked when it was stopped while it read from the archive](kafka-panics-while-filling-from-the-archive.md)
+- [After an override, Kafka's documented consumer dropped the new history's writes](kafka-repeats-across-histories.md)
+- [The exporter sent a result that a `resolve` had replaced](kafka-sends-a-result-that-resolve-replaced.md)
+- [A write of over 900,000 bytes reached Kafka shortened](kafka-shortens-a-large-write.md)
+- [An exporter that was behind at a restore skipped confirmed writes](kafka-skips-its-backlog-after-a-restore.md)
+- [One declined call stopped `rulebook kafka` for good](kafka-stopped-for-good-by-one-call.md)
+- [`rulebook kafka` took a failure of the store for another cluster's archive](kafka-takes-a-store-error-for-another-cluster.md)
+- [After four clocks had jumped ahead, `archive --keep` removed what it must keep](keep-follows-wrong-clocks.md)
+- [A keyed call that waited in a frozen replica's socket ran a second time](keyed-call-runs-twice-after-a-freeze.md)
+- [A key that is no present voter's could halt or lead a replica that did not serve](keys-that-no-list-ends.md)
+- [A killed archiver's upload took the room of every later snapshot](killed-archiver-fills-its-disk.md)
+- [A kilobyte that was reported in pieces could go unpaid](kilobyte-in-pieces.md)
+- [Lanterna's modules could not replace those of release 1.1.0](lanterna-cannot-replace-its-last-release.md)
+- [Below format level 3, a copy that was sent just before `kept_until` could run again](last-minute-at-level-2.md)
+- [A learner's key could still crash every voter, through one on an empty disk](last-term-through-an-empty-disk.md)
+- [A snapshot of a lost history that landed after an override was shown and backed up as the new history's](late-copy-of-a-lost-history.md)
+- [A late copy of a Diameter request was charged again, and a late report was not charged at all](late-diameter-requests.md)
+- [A grant that was answered late stayed valid after its reservation had gone](late-grant-outlasts-its-cover.md)
+- [A late packet from a dead boot makes a good witness count for nothing](late-packet-voids-a-witness.md)
+- [After one slow batch, the leader ordered nothing for minutes or days](leader-sleeps-for-hours.md)
+- [A learner's key could depose every leader as soon as it was elected](learner-deposes-every-leader.md)
+- [A learner's key could make a voter answer its clients with other calls' receipts](learner-forges-a-voters-parcels.md)
+- [A learner could make every `resolve` lapse](learner-holds-up-every-resolve.md)
+- [A learner's key could write any batch to the log](learner-proposes-any-batch.md)
+- [A learner that had begun an override in vain waited for ever for a removed voter](learner-waits-for-a-removed-voter.md)
+- [One message with the last term crashed the voters at every start](learners-last-term-crashes-voters-for-good.md)
+- [A learner's key could halt every voter with one byte](learners-level-byte-halts-every-voter.md)
+- [A learner's key could give a voter its term or its snapshot](learners-word-on-terms-and-snapshots.md)
+- [One voter of an abandoned history stopped the serving cluster's newer voters](list-of-an-abandoned-history.md)
+- [In an existing data folder, every user of the machine could read the log](log-is-readable-by-all.md)
+- [The longest request runs out of fuel if it is overtaken](longest-overtaken-request-runs-out-of-fuel.md)
+- [The longest request runs out of fuel after an upgrade](longest-request-runs-out-of-fuel.md)
+- [The longest request still runs out of fuel](longest-request-still-runs-out-of-fuel.md)
+- [A look-up could show an old record while its replica rebuilt its state](look-up-during-a-replay.md)
+- [A voter whose admission was lost exited as removed, with the only copy of answered commands](lost-admission-hides-lost-commands.md)
+- [`lost` gave a call the index of a copy that was refused](lost-gives-a-refused-copys-index.md)
+- [Nothing showed that an archive's last segments had been deleted](lost-last-segments-go-unseen.md)
+- [`lost` listed a resend of a kept command, and left out a key that had run twice](lost-list-is-wrong-for-keys.md)
+- [After an override had lost a raise of the level, every status hid that](lost-raise-cannot-be-repeated.md)
+- [Margins hold paid usage after the termination](margins-hold-paid-usage-after-the-termination.md)
+- [`status --may-restart` approved a voter that every answer needed](may-restart-approves-a-needed-voter.md)
+- [A mended host's old word that it could not run a module failed the next upgrade](mended-hosts-old-refusal.md)
+- [Revoking a mistyped name succeeds](mistyped-name-is-revoked.md)
+- [Gateways of two releases billed a bundle in money](mixed-gateways-bill-a-bundle-in-money.md)
+- [Moving the only voter stopped the archive, with no alarm](move-of-the-only-voter-strands-the-archiver.md)
+- [Giving up on the newcomer of a move removed the voter that it was to replace](move-removes-voter-after-giving-up.md)
+- [`voters move` said that nothing was changed, after it had made a step](move-says-that-nothing-was-changed.md)
+- [A disk that had moved since it last ran 1.1.0 was vouched for without force](moved-disk-from-1.1.0-needs-no-force.md)
+- [A caller whose name was later given to a voter could never be revoked](name-that-can-never-be-revoked.md)
+- [A key that was reused for another command got the first one's answer, once in 2^32 times](narrow-fingerprint.md)
+- [A new disk kept no log for an archive whose archiver was down](new-disk-keeps-no-log-for-an-archive.md)
+- [A log in a newer format of Pebble was discarded as damaged](newer-pebble-format-counts-as-damage.md)
+- [A change of voters was refused for one that had just ended](next-change-planned-from-a-stale-list.md)
+- [A version that makes a method read-only is not rolled back](no-rollback-after-a-method-turns-read-only.md)
+- [Addresses of observers could make every greeting too large](observer-addresses-break-every-handshake.md)
+- [An observer whose disk hung filled its memory without bound](observer-with-a-hung-disk.md)
+- [Observers at more than six sites without a voter were never fed](observers-at-other-sites-are-never-fed.md)
+- [One observer's key made another answer `ok` for a call that never ran, or crashed it](observers-key-fakes-other-observers.md)
+- [In a new cluster, any observer's key could call any method in any name](observers-key-makes-money-by-default.md)
+- [One observer with too small a disk kept every new observer beneath it from serving](observers-wait-beneath-a-barren-parent.md)
+- [A change of voters does not reach a caller's folder, nor the wait of release 1.0.0](old-files-miss-new-voters.md)
+- [The earlier gateway gets 4010 beside rating groups that have moved](old-gateway-gets-4010-beside-moved-rating-groups.md)
+- [A leader from before an outage overtook a `vouch`, so answers were lost and the history kept its name](old-leader-overtakes-a-vouch.md)
+- [An idle archiver's old seal passed for a new history's](old-seal-passes-for-a-new-historys.md)
+- [The alarm for a stopped archiver blamed a trouble that had passed](old-trouble-hides-a-stopped-archiver.md)
+- [A vouched voter's old witness let two commands share one index of one history](old-witness-in-a-new-history.md)
+- [One 404 from a balancer made a gap in the archive](one-404-makes-a-gap-in-the-archive.md)
+- [In a migration, one call of hostile rules can hold every replica for seconds](one-call-converts-for-seconds.md)
+- [One caller could have everybody's writes refused, and held the long quota for thirty days after it was revoked](one-caller-fills-the-receipts.md)
+- [After one answered ping, the archiver could wait with no state for its snapshots](one-ping-leaves-the-keeper-waiting.md)
+- [With a site of three lost, one reboot stops the cluster, although four sound voters are connected](one-reboot-stops-a-majority.md)
+- [One service's report releases the earlier gateway's grant to several](one-service-releases-a-joint-old-grant.md)
+- [One voter's word revoked a name for good at a replica that did not serve](one-voters-word-revokes-for-good.md)
+- [Open HTTP calls alone could fill the budget, and have connections closed](open-calls-fill-the-budget.md)
+- [A shortage of open files still halted a voter that was new to its machine](open-files-still-halt-a-new-voter.md)
+- [A voter that ran out of open files halted until it was restarted](out-of-open-files-halts-a-voter.md)
+- [A power cut during an override stopped the cluster, even when every voter returned on its true disk](override-cut-short.md)
+- [A report that 65 requests had overtaken got 2001, and was not charged](overtaken-report-gets-2001-uncharged.md)
+- [An archiver's own abandoned upload took the room of every later snapshot](own-abandoned-upload-blocks-every-snapshot.md)
+- [A name that exceeded its pace got no answer at all, even after it had stopped](pace-debt-locks-a-name-out.md)
+- [An index with a leading zero was read as octal](padded-index-is-read-as-octal.md)
+- [A key with a space at its end ran twice](padded-key-runs-twice.md)
+- [A voter that had halted for a failed log panicked when its leader's connection closed](panic-after-a-failed-log.md)
+- [An override failed, or began a history every second, while one of its voters caught up](pardon-of-a-laggard.md)
+- [An observer that had been paused gave a revoked caller the feed for another ten seconds](paused-observer-renews-its-lease.md)
+- [A pooled account cuts calls in the upgrade](pooled-account-cuts-calls-in-the-upgrade.md)
+- [A pooled account's session gets 4010 in the upgrade](pooled-session-gets-4010-in-the-upgrade.md)
+- [Replicas forgot an archive at a restart, and an unmounted one was begun again](power-cut-makes-a-gap-in-the-archive.md)
+- [Removing an excused voter ended its excusal, so a power cut at that moment waited for it for ever](power-cut-while-removing-the-excused.md)
+- [Four connected voters did not serve, because one of them had been silent for five seconds](price-of-an-excusal.md)
+- [The leader gave a vote to a newcomer that had the log but no state, and the cluster stopped answering](promotion-of-a-loading-newcomer.md)
+- [A resend in another spelling was refused as `id_reused`](protobuf-zero-makes-a-resend-id-reused.md)
+- [A founder that had stayed up changed the history's name after its override had come to nothing](proven-founder-renames-the-history.md)
+- [A proven founder's first request for votes changed the history's name, if it came late](proven-founders-first-request-still-renames.md)
+- [A restore failed if the archiver pruned what it had chosen](pruning-overtakes-a-restore.md)
+- [Waiting for a pulse made a distant replica late](pulse-makes-a-distant-replica-late.md)
+- [Surveys that waited for a turn grew without bound, and blocked the operator](queued-surveys-grow-without-bound.md)
+- [A quiet cluster's archive refused `--until-time` for any time after its last command](quiet-archive-refuses-a-time.md)
+- [After a `resolve`, a quiet cluster's archive could not be restored for minutes](quiet-archive-stays-behind-a-resolve.md)
+- [A quiet spell hid the present traffic from a rehearsal](quiet-spell-hides-the-traffic.md)
+- [The quotas can allow more than the machines' memory holds](quotas-above-the-memory.md)
+- [`level --raise` did not check archivers](raise-does-not-check-archivers.md)
+- [A raise passed over an archiver that the voters had only heard of](raise-ignores-an-archive-known-by-hearsay.md)
+- [`level --raise` and `quotas` passed over an observer that nobody fed](raise-passes-an-unfed-observer.md)
+- [The Go client dropped the deadline of a read](read-ignores-its-deadline.md)
+- [`lost` and `salvage` could cost a replica its log](reading-a-log-sets-it-aside.md)
+- [`/readyz` could say "serving" just after a stall, when the replica did not](ready-after-a-stall.md)
+- [From 32 GiB of receipts, the index led to the wrong places](receipt-references-wrap.md)
+- [A refused call kept the encoding of a lost history](refused-call-keeps-a-lost-encoding.md)
+- [An event that paid nothing got 2001](refused-event-gets-2001.md)
+- [After one refused upgrade, the lead never moved again](refused-module-pins-the-leader.md)
+- [After a large batch, a rehearsal had only a few hundred calls](rehearsal-after-a-large-batch-has-few-calls.md)
+- [After a rotation, a voter on a new machine had no proof of its promotion](reissued-voter-loses-its-promotion.md)
+- [A replica kept a revocation that an override had lost](rejoin-keeps-a-lost-revocation.md)
+- [A founder that missed a removal renames the history](removed-voter-makes-a-founder-rename.md)
+- [A removed voter that knew only removed voters ran on for ever](removed-voter-runs-on.md)
+- [A removed voter's key made itself a voter's again, or stopped every voter](removed-voters-key-returns.md)
+- [A repair could not be rolled back by hand while its migration ran](repair-cannot-be-rolled-back.md)
+- [A repair lifted the pause of the sweep](repair-unpauses-the-sweep.md)
+- [Below level 3, a repair that was run twice defeated its probation](repeated-repair-defeats-rollback.md)
+- [Running an upgrade twice made its rollback return to the same rules](repeated-upgrade-defeats-rollback.md)
+- [An upgrade that was run again succeeded while its migration ran, or was stuck](repeated-upgrade-returns-early.md)
+- [A report on one service did not draw on a grant that was made to several](report-on-part-of-a-grant-is-uncovered.md)
+- [A resend of a removed method was refused in its key's last minute](resend-refused-in-a-keys-last-minute.md)
+- [`resolve` contradicted what a learner or an observer had released](resolve-contradicts-an-observer.md)
+- [`resolve` contradicted an answer that had been given](resolve-forgets-an-answer.md)
+- [The snapshot of a `resolve` that was overtaken passed as attested](resolve-overtaken-keeps-its-snapshot.md)
+- [A restart erased the only record of answered commands that an override lost](restart-forgets-the-dropped-commands.md)
+- [A replica that restarted often never trimmed its log](restarts-keep-the-log-for-ever.md)
+- [On slow cores, the drill's test of a restore hung](restore-drill-hangs-on-slow-cores.md)
+- [A restore let a scheduled upgrade lapse, and the cluster charged by the old rules](restore-drops-scheduled-upgrade.md)
+- [A restore left out the whole log if the archive's folder vanished while it loaded](restore-ends-early-in-silence.md)
+- [After a restore had cancelled a schedule, the feed could not be read from the restored index](restored-index-is-off-by-one.md)
+- [A retired archive came back through a learner](retired-archive-returns-through-a-learner.md)
+- [A voter that had slept kept dropping a newcomer at a reused address](reused-address-keeps-a-majority-apart.md)
+- [`revoke` did not wait for an observer that had just been cut off](revoke-does-not-wait-for-a-cut-off-observer.md)
+- [`revoke` did not wait for a learner that was cut off](revoke-does-not-wait-for-a-learner.md)
+- [`revoke` did not wait for a voter that was cut off, and then removed](revoke-does-not-wait-for-a-removed-voter.md)
+- [A replica that reached nobody answered revoked archivers and observers](revoked-archivers-and-observers-are-answered.md)
+- [A revoked caller made a replica take 2.8 GB, with gRPC requests that it may not make](revoked-caller-escapes-the-budget-by-grpc.md)
+- [A replica that reaches no voter still obeys a revoked name](revoked-name-at-a-replica-that-reaches-nobody.md)
+- [A majority did not serve once the operator who had promoted two of it was revoked](revoked-signer-stops-a-majority.md)
+- [A rewrite could grow the records to many times their quota, and its rehearsal passed](rewrite-outgrows-the-quota-unseen.md)
+- [Moving a damaged last segment away made a gap in the archive](rewritten-last-segment-makes-a-gap.md)
+- [Two rival overrides drew the same era once in two million times](rival-overrides-share-an-era.md)
+- [A roll by the runbook lost the feed for a reader that was behind](roll-loses-the-feed.md)
+- [The conversion of a repair that was rolled back went on rewriting records](rolled-back-repair-goes-on-converting.md)
+- [A rotation took a voter for a learner, by a file that nothing brought up to date](rotation-trusts-a-stale-list.md)
+- [A salvaged feed began after the archive had ended](salvage-feed-leaves-a-hole-after-the-archive.md)
+- [`salvage` said nothing of a survivor that had halted](salvage-hides-a-halted-survivor.md)
+- [`salvage` left out places that held more](salvage-hides-places-that-hold-more.md)
+- [`salvage` dropped answered writes that its archive held](salvage-ignores-a-longer-archive.md)
+- [`salvage` preferred the survivor of an abandoned history](salvage-prefers-an-abandoned-history.md)
+- [`salvage` passed over the survivor with the newest log](salvage-skips-newest-survivor.md)
+- [`salvage` stopped at a damaged segment whose commands the survivor held](salvage-stops-at-a-flaw-that-it-could-pass.md)
+- [`salvage` named too late an index for what may be lost](salvage-understates-the-loss.md)
+- [The last writes of a salvaged file reached no reader](salvaged-tail-reaches-no-reader.md)
+- [A schedule was refused for good, for a reason that did not matter or would pass](schedule-lapses-needlessly.md)
+- [A scheduled upgrade lapsed because the active version had failed its probation](schedule-lapses-unannounced.md)
+- [Calls ran the old version after the time of a scheduled upgrade](schedule-waits-past-its-time.md)
+- [An idle archiver chained on to a segment that had been replaced](second-archiver-breaks-the-chain-after-a-rewrite.md)
+- [A second `vouch` passed over an observer of the first history](second-vouch-passes-over-an-observer.md)
+- [`serve --data` on a folder that was no replica's moved its files away, and deleted the large ones](serve-destroys-a-foreign-folder.md)
+- [A service released the grant of the rating group with its number](service-releases-a-rating-groups-grant.md)
+- [A cluster can have only 63 voters in its life](sixty-three-voters.md)
+- [With a slow clock, a new history's writes may look like repeats in Kafka](slow-clock-lowers-kafka-order.md)
+- [After a restart with a slow clock, a keyed call ran twice](slow-clock-runs-a-key-twice.md)
+- [A copy of a snapshot was cut off although it was getting on](slow-copies-are-cut-off-for-ever.md)
+- [A slow copy of a snapshot let the log fill a voter's disk](slow-copy-fills-a-voters-disk.md)
+- [A voter that is slow to die is never excused](slow-death-is-never-excused.md)
+- [With slow disks the leader could never be removed, and that blocked every other change of voters](slow-disks-leader-cannot-leave.md)
+- [On a slow link, a reader of the feed dialled again and again, and fell behind](slow-feed-reader-falls-behind.md)
+- [Once four clocks had been ahead, no replica wrote a snapshot or trimmed its log](snapshots-stop-after-wrong-clocks.md)
+- [After two voters of three had miscomputed, the sound one waited for a snapshot](sound-voter-waits-for-a-snapshot.md)
+- [The remains of a grant kept a service from the one that it shared](spent-grant-blocks-borrowing.md)
+- [A flipped bit in one replica's memory reached a look-up, and the feed](spoilt-memory-reaches-lookup-and-feed.md)
+- [The rest of an old gateway's grant stayed reserved, and a bundle was billed in money](stale-grant-bills-a-bundle-in-money.md)
+- [The status advised `resolve` for a moment before it could be used](status-advises-resolve-too-soon.md)
+- [After an override had lost the first removal, commands kept the lost list of voters](status-wait-misses-a-voter-after-a-lost-removal.md)
+- [A stop waited for every module that was queued for the compiler](stop-waits-for-the-compiler.md)
+- [A clean stop during the load of the state lost the feed](stop-while-loading-loses-the-feed.md)
+- [An archiver that was stopped just after an outage did not catch up](stopped-archiver-gives-up-too-soon.md)
+- [One jump of the store's clock made an archive lose its past](store-clock-jump-prunes-archive.md)
+- [A write that was answered ok could leave a record that nothing could read, convert or delete](stored-record-can-never-be-read.md)
+- [A stranger made a replica take several times its budget, in unfinished handshakes](strangers-handshakes-escape-the-budget.md)
+- [A stranger with no credentials kept voters at different sites from connecting](strangers-keep-voters-apart.md)
+- [Some fault tests asked for less than is promised](tests-that-asked-too-little.md)
+- [A replica that had been frozen gave a revoked caller records as it thawed](thawed-replica-gives-records-to-revoked.md)
+- [A copy that was sent before `kept_until` ran again, if it reached the log after it](timely-resend-runs-twice.md)
+- [With `--keep 0`, the slower of two archivers could leave a snapshot without its log](two-archivers-race-with-retention.md)
+- [Two different names in a JSON call reached the rules as one](two-names-in-json-become-one-account.md)
+- [An undated event is forgotten at once after events from a fast clock](undated-event-is-forgotten-at-once.md)
+- [One undated event made a backlog free](undated-event-makes-a-backlog-free.md)
+- [The undo log kept a copy of a record for every write, so one burst took gigabytes](undo-log-takes-gigabytes.md)
+- [A reader that named no history missed a restore](unnamed-reader-misses-a-restore.md)
+- [A segment that gave an I/O error stopped all later snapshots](unreadable-segment-stops-snapshots.md)
+- [A restore to an index gave a state that the cluster never had](until-index-is-never-checked.md)
+- [`upgrade` said that the rules were not changed, and then a stray copy changed them](upgrade-forgets-a-stray-copy.md)
+- [A `usage` whose id equalled that of a session's reservations removed one in the tariff, and all in the model](usage-id-equals-a-sessions.md)
+- [An override that had come to nothing changed the history's name when its founder returned](vain-override-changes-the-name.md)
+- [An archive's folder that went during a write was made again](vanishing-folder-is-made-again.md)
+- [`verify` checked no links between segments after a flaw](verify-checks-no-links-after-a-flaw.md)
+- [`verify` reported flaws in a sound archive whose archiver was running](verify-fails-on-a-live-archive.md)
+- [After a `resolve`, `verify` stopped, and listed nothing that could be restored](verify-gives-up-after-a-resolve.md)
+- [`verify` left out a range that could be restored](verify-omits-a-restorable-range.md)
+- [`verify` passed a snapshot that was not of its log](verify-passes-a-foreign-snapshot.md)
+- [A caller's requests for vitals took memory far beyond the budget](vitals-escape-the-budget.md)
+- [Losing most volumes during `bootstrap` cost the cluster its credentials](volumes-lost-during-bootstrap.md)
+- [A vote that waited for a lease elected the candidate's next boot, and an answered command was lost](vote-for-an-earlier-boot.md)
+- [A change of voters could fail because its own first copy came first](voters-change-overtakes-itself.md)
+- [One flipped bit in `data/voters.json` spread to every replica](voters-file-bit-flip-spreads.md)
+- [`vouch` and `salvage` missed an observer that held answered writes](vouch-and-salvage-miss-the-observers.md)
+- [`vouch` took a failed question for nothing to lose](vouch-ignores-a-failed-question.md)
+- [`vouch` lost an answered write without asking for `--accept-loss`](vouch-loses-without-consent.md)
+- [`vouch` said that a cluster did not serve, while it did](vouch-says-a-serving-cluster-does-not.md)
+- [A witness that a vouched voter left on another machine could undo the override's answers](vouched-voter-left-a-witness.md)
+- [`status --wait` could succeed, and print that a voter does not serve](wait-succeeds-and-shows-a-missing-voter.md)
+- [A valid module of 3 KB halted every replica, and one of 41 KB took 1.6 GB to compile](wide-calls-halt-every-replica.md)
+- [A gateway that had stood still gave out a grant whose reservation had expired](woken-gateway-grants-without-cover.md)
+- [Arguments full of zeros held up the log](zeros-hold-up-the-log.md)
