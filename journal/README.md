@@ -95,6 +95,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Less to carry](less-to-carry.md): one rig for the drill and the audit, a plain protocol in place of the tunnel around gRPC, and the size of the code.
 - [Reading it afresh](reading-it-afresh.md): what a newcomer reshaped, and what stayed.
 - [Words for strangers](words.md): why the documents were rewritten, and which names changed or stayed.
+- [A faster CI](a-faster-ci.md): where the hour went, a cache for tests alone, and lanes on their own cores.
 - [The simulator](simulator.md): seeds, stories and planted bugs.
 - [One history, replayed every way](replay-and-its-figures.md): and what a command costs.
 - [An independent model](independent-model.md): Lanterna again, from its specification alone.

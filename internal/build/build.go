@@ -13,7 +13,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 )
+
+var flags = []string{"-buildmode=c-shared", "-trimpath", "-ldflags=-s -w -buildid="}
 
 // Module returns the module for rules, which is the folder of a Go main package or a .wasm file.
 func Module(ctx context.Context, rules string) ([]byte, error) {
@@ -22,7 +25,7 @@ func Module(ctx context.Context, rules string) ([]byte, error) {
 	case err != nil:
 		return nil, fmt.Errorf("rules must be a Go package folder or a .wasm file: %w", err)
 	case info.IsDir():
-		return compile(ctx, rules)
+		return fromFolder(ctx, rules)
 	case filepath.Ext(rules) == ".wasm":
 		return os.ReadFile(rules)
 	case filepath.Ext(rules) == ".go":
@@ -32,10 +35,19 @@ func Module(ctx context.Context, rules string) ([]byte, error) {
 	}
 }
 
-func compile(ctx context.Context, folder string) ([]byte, error) {
-	for _, p := range Sources(ctx, folder) {
+func fromFolder(ctx context.Context, folder string) ([]byte, error) {
+	sources := Sources(ctx, folder)
+	for _, p := range sources {
 		os.ReadDir(p.Dir) // In a test, the go command notices, and so drops its cached result when the folder changes.
 	}
+	t := findToolchain(ctx, folder)
+	if keptModules == nil || len(sources) == 0 {
+		return compile(ctx, t, folder)
+	}
+	return keptModules(recipe(t, sources), func() ([]byte, error) { return compile(ctx, t, folder) })
+}
+
+func compile(ctx context.Context, t toolchain, folder string) ([]byte, error) {
 	temp, err := os.MkdirTemp("", "rulebook-build-")
 	if err != nil {
 		return nil, err
@@ -43,7 +55,7 @@ func compile(ctx context.Context, folder string) ([]byte, error) {
 	defer os.RemoveAll(temp)
 
 	module := filepath.Join(temp, "rules.wasm")
-	t, err := findToolchain(ctx, folder).overlayable(temp)
+	t, err = t.overlayable(temp)
 	if err != nil {
 		return nil, err
 	}
@@ -51,8 +63,7 @@ func compile(ctx context.Context, folder string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	flags := []string{"build", "-o", module, "-buildmode=c-shared", "-trimpath", "-ldflags=-s -w -buildid="}
-	output, err := t.command(ctx, folder, append(flags, trim...)...).CombinedOutput()
+	output, err := t.command(ctx, folder, slices.Concat([]string{"build", "-o", module}, flags, trim)...).CombinedOutput()
 	switch {
 	case err == nil:
 		return os.ReadFile(module)

@@ -16,15 +16,18 @@ import (
 
 // A Package is one that rules are built from, outside the standard library.
 type Package struct {
-	Dir     string
-	GoFiles []string
-	Deps    []string            // all that it imports, however indirectly
-	Module  struct{ Main bool } // whether it is the author's own, and not a library's
+	Dir, ImportPath     string
+	GoFiles, EmbedFiles []string
+	Deps                []string // all that it imports, however indirectly
+	Module              struct {
+		Main  bool // whether it is the author's own, and not a library's
+		GoMod string
+	}
 }
 
 // Sources lists the packages of the rules in a folder. Of a .wasm file there are none.
 func Sources(ctx context.Context, rules string) (packages []Package) {
-	listed, _ := toolchain{}.command(ctx, rules, "list", "-deps", "-json=Dir,GoFiles,Deps,Module,Standard").Output() // the build explains any trouble
+	listed, _ := toolchain{}.command(ctx, rules, "list", "-deps", "-json=Dir,ImportPath,GoFiles,EmbedFiles,Deps,Module,Standard").Output() // the build explains any trouble
 	for decoder := json.NewDecoder(bytes.NewReader(listed)); ; {
 		var p struct {
 			Package

@@ -9,7 +9,7 @@ import (
 	"example.com/rulebook/internal/proof/story"
 )
 
-func TestMain(m *testing.M) { story.Main(m) }
+func TestMain(m *testing.M) { story.MainAsShipped(m) }
 
 func TestScripts(t *testing.T) {
 	story.Run(t, testscript.Params{Dir: "../testdata/scripts/pacing"})

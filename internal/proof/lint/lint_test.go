@@ -16,7 +16,7 @@ var layers = []string{
 	"internal/sandbox/meter", "internal/sandbox",
 	"internal/machine/crew", "internal/machine/pages", "internal/machine/table", "internal/machine/kept", "internal/machine",
 	"internal/rehearsal/past", "internal/rehearsal",
-	"internal/build", "sdk/sdktest", ".",
+	"internal/build", "internal/proof/cache", "sdk/sdktest", ".",
 	"internal/cluster", "internal/decimal", "internal/size", "internal/stall",
 	"internal/replica/consensus", "internal/replica/attest", "internal/replica/tree",
 	"internal/replica/loop", "internal/replica/wire", "internal/replica/govern", "internal/replica/members", "internal/replica/order",

@@ -1,6 +1,7 @@
 package lint
 
 import (
+	"bytes"
 	"go/ast"
 	"go/parser"
 	"go/token"
@@ -25,7 +26,7 @@ type file struct {
 	starts  bool     // it has a go statement
 }
 
-// read parses the source files of a tree, leaving out tests and their data.
+// read parses the source files of a tree, leaving out tests, their data, and what only their builds include.
 func read(t *testing.T, tree fs.FS) (files []file) {
 	t.Helper()
 	err := fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
@@ -38,7 +39,7 @@ func read(t *testing.T, tree fs.FS) (files []file) {
 			return nil
 		}
 		source, err := fs.ReadFile(tree, name)
-		if err != nil {
+		if err != nil || bytes.HasPrefix(source, []byte("//go:build cached\n")) {
 			return err
 		}
 		syntax, err := parser.ParseFile(token.NewFileSet(), name, source, parser.SkipObjectResolution)

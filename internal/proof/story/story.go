@@ -5,6 +5,7 @@
 package story
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -20,10 +22,14 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	_ "example.com/rulebook/internal/cli" // so that a change to the program drops a cached result
+	"example.com/rulebook/internal/proof/cache"
 )
 
-// bin holds the programs under test, built as a user would build them.
-var bin string
+var (
+	bin       string // holds the programs under test
+	asShipped bool   // they are built as a user would build them, with no cache of modules and machine code
+	racing    = os.Getenv("RULEBOOK_TEST_RACE") != ""
+)
 
 // root is the repository.
 var root = sync.OnceValues(func() (string, error) {
@@ -41,6 +47,12 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
+// MainAsShipped is like Main, for stories in which it matters that every module is really built and compiled.
+func MainAsShipped(m *testing.M) {
+	asShipped = true
+	Main(m)
+}
+
 // noteSources lists every folder of the repository. The go command notices, and so drops its
 // cached result when one changes. It cannot see what the programs and the rules are built from.
 func noteSources() {
@@ -55,14 +67,23 @@ func noteSources() {
 
 var buildPrograms = sync.OnceValue(func() error {
 	noteSources()
-	for name, tags := range map[string]string{"rulebook": "", "rulebook-faults": "faults"} {
-		build := exec.Command("go", "build", "-tags", tags, "-o", filepath.Join(bin, name), "example.com/rulebook/cmd/rulebook")
-		if output, err := build.CombinedOutput(); err != nil {
-			return fmt.Errorf("building %s: %w\n%s", name, err, output)
-		}
-	}
-	return nil
+	return errors.Join(
+		Build(filepath.Join(bin, "rulebook"), "./cmd/rulebook"),
+		Build(filepath.Join(bin, "rulebook-faults"), "./cmd/rulebook", "faults"),
+	)
 })
+
+// Build builds a program of this repository, with build tags. It has the race detector if $RULEBOOK_TEST_RACE is set.
+func Build(dest, pkg string, tags ...string) error {
+	top, err := root()
+	if err != nil {
+		return err
+	}
+	if !asShipped {
+		tags = append(tags, "cached")
+	}
+	return cache.Program(dest, top, pkg, "-tags="+strings.Join(tags, ","), fmt.Sprint("-race=", racing))
+}
 
 // Run runs the scripts that params name. They get this package's verbs and setting, before any that params add.
 func Run(t *testing.T, params testscript.Params) {
@@ -99,6 +120,10 @@ func setUp(env *testscript.Env) error {
 	env.Setenv("LANTERNA", filepath.Join(root, "examples/lanterna"))
 	env.Setenv("JARS", filepath.Join(root, "cmd/rulebook/testdata/jars"))
 
+	if racing {
+		reportRaces(env)
+	}
+
 	first, claim := claimPorts()
 	env.Defer(func() { claim.Close() })
 	for i := range scriptPorts {
@@ -115,6 +140,19 @@ func setUp(env *testscript.Env) error {
 	env.Values[processesKey{}] = running
 	env.Defer(running.killAll)
 	return nil
+}
+
+// reportRaces fails a script if one of its programs meets a data race, even one that is killed or is meant to fail.
+func reportRaces(env *testscript.Env) {
+	prefix := filepath.Join(env.WorkDir, "data-race")
+	env.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+prefix)
+	env.Defer(func() {
+		reports, _ := filepath.Glob(prefix + ".*")
+		for _, name := range reports {
+			report, _ := os.ReadFile(name)
+			env.T().Fatal(string(report))
+		}
+	})
 }
 
 const scriptPorts = 10

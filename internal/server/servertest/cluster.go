@@ -20,13 +20,13 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
+	_ "example.com/rulebook/internal/proof/cache"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/server"
 )
 
 // Module compiles each of the rules once. No replica must do that again while a test or a client waits for it.
-func init() { sandbox.KeepCode() }
 
 // Change is the arguments of every method of the test rules.
 type Change struct {
