@@ -17,7 +17,7 @@ func (m *Machine) activate(c *Command) error {
 	case !c.Repair && d.Layout == m.upgrades.layout() && m.Catalog().ConversionIsSuspect():
 		// One that was scheduled before the failure still comes, since nobody meant it as the cure.
 		m.refuse(protocol.RepairNeeded, "the rules of version %d failed their probation, and their conversion would go on under the new ones; upgrade with a repair, or first accept it by resuming the sweep", m.upgrades.migration.Version)
-	case (c.At == 0 || m.upgrades.level >= release.Mended) && !m.turnHasCome(d):
+	case (c.At == 0 || release.NoScheduleBehindMigration.At(m.upgrades.level)) && !m.turnHasCome(d):
 		// Nothing says that the migration ends before a schedule is due, and no later one can get in its way.
 	case c.At != 0:
 		m.schedule(c, d)
@@ -194,7 +194,7 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 		// The new conversion sees the old time, like the records converted before it.
 		g := u.migration
 		u.migration = &migration{Migration: Migration{
-			Version: next.Number, From: g.From, To: g.To, StartedAt: g.StartedAt, Total: g.Total, Left: m.unconverted(), Paused: g.Paused && u.level >= release.Mended,
+			Version: next.Number, From: g.From, To: g.To, StartedAt: g.StartedAt, Total: g.Total, Left: m.unconverted(), Paused: g.Paused && release.RepairKeepsPause.At(u.level),
 		}}
 	case d.Layout == u.layout():
 	case m.table.Len() == 0:

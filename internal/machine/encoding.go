@@ -128,7 +128,7 @@ func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
 
 // encodeWork encodes all but the versions: the voters, the limits, the relays, the staged modules, the migration and the schedule.
 func (u *upgrades) encodeWork(e *encoder) {
-	if u.level >= release.ChangingVoters {
+	if release.VotersInState.At(u.level) {
 		e.count(u.level)
 		e.voters(u.voters)
 	}
@@ -149,7 +149,7 @@ func (u *upgrades) encodeWork(e *encoder) {
 }
 
 func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
-	if u.level >= release.ChangingVoters {
+	if release.VotersInState.At(u.level) {
 		d.require(d.uint64() == uint64(u.level))
 		u.voters = d.voters()
 	}
@@ -166,7 +166,7 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
 	if d.flag() {
 		u.migration = decodeMigration(d)
 		d.require(u.migration.Version > 1 && int(u.migration.Version) <= len(u.versions))
-		d.require(!u.migration.repairNeeded || u.level >= release.Mended)
+		d.require(!u.migration.repairNeeded || release.DroppedRepairHolds.At(u.level))
 	}
 	if d.flag() {
 		u.schedule = decodeSchedule(d)

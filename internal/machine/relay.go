@@ -40,7 +40,7 @@ func newRelays(list []string, level int) (relays, error) {
 		}
 		r.methods[caller] = append(r.methods[caller], method)
 	}
-	if level >= release.Mended || !slices.Contains(r.methods[anything], anything) {
+	if release.ExplicitRelays.At(level) || !slices.Contains(r.methods[anything], anything) {
 		r.list = list
 	}
 	return r, nil
@@ -51,7 +51,7 @@ func (r *relays) allow(e *envelope, level int) bool {
 	if len(r.list) == 0 || e.Kind == Ping && e.ID == (ID{}) {
 		return true
 	}
-	if level >= release.Mended && string(e.by) == protocol.NoRelays { // which is nobody's name, but an observer can claim any
+	if release.ExplicitRelays.At(level) && string(e.by) == protocol.NoRelays { // which is nobody's name, but an observer can claim any
 		return false
 	}
 	covers := func(method string) bool { return method == anything || method == string(e.method) || e.Kind == Ping }

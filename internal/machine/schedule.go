@@ -48,7 +48,7 @@ func (c *Catalog) Due(time int64) bool {
 
 // ScheduleAwaitsVotes reports whether the schedule lacks a ready majority, which voters that have yet to say could still make.
 func (c *Catalog) ScheduleAwaitsVotes() bool {
-	if c.Level < release.Mended || !c.Schedule.Pending() {
+	if !release.ScheduleAwaitsVotes.At(c.Level) || !c.Schedule.Pending() {
 		return false
 	}
 	s := c.Find(c.Schedule.Module)
@@ -134,7 +134,7 @@ func (m *Machine) applyOnSchedule(o *order, r *result) error {
 func (m *Machine) keepSchedule() error {
 	s := m.upgrades.schedule
 	c := &Command{ID: s.Request, Module: s.Module, Replaces: s.Replaces, Repair: s.Repair, By: s.By, Rehearsal: s.Rehearsal, Probation: s.Probation}
-	if m.upgrades.migration == nil && m.upgrades.level >= release.Mended {
+	if m.upgrades.migration == nil && release.LateRepairUpgrades.At(m.upgrades.level) {
 		c.Repair = false // Nothing is left to convert, and its rules are still wanted.
 	}
 	d, err := m.judge(c)

@@ -145,7 +145,7 @@ func (tx *transaction) write(key, value []byte, present bool) error {
 	}
 	r := &tx.touched[i]
 	// From level 3 on, a call may replace or delete a stuck record that it has not read. It would have done the same to a converted one.
-	if r.stuck != nil && tx.worker.upgrades.level < release.Mended {
+	if r.stuck != nil && !release.ReplaceableStuckRecords.At(tx.worker.upgrades.level) {
 		return tx.refuseStuck(r.stuck)
 	}
 	tx.growth -= r.size()

@@ -5,7 +5,7 @@
 // run together, and can be rolled back, until an operator raises the level at one index.
 //
 // A released level never changes, and the fixtures in internal/proof/levels hold it to that. To change a format, add a
-// level here, and make the change depend on the level of the state. docs/levels.md has the steps.
+// level here, and a Behaviour that the change depends on. docs/levels.md has the steps.
 package release
 
 import (
@@ -15,7 +15,7 @@ import (
 )
 
 // Version is this release's number.
-const Version = "1.2.0"
+const Version = "1.3.0"
 
 // The levels.
 const (
@@ -27,20 +27,26 @@ const (
 	Mended = 3
 )
 
-// Lowest and Highest are the levels that this binary supports. A new cluster starts at the highest.
-const Lowest, Highest = First, Mended
+const (
+	// LowestRead is the lowest level of a disk, a backup or an archive that this binary opens and replays.
+	LowestRead = 1
+	// LowestServed is the lowest level at which it answers callers, or runs beside another release.
+	LowestServed = 3
+	// Highest is the highest level that it knows. A new cluster starts there.
+	Highest = 4
+)
 
-// Levels returns the range that this binary supports.
-func Levels() status.Levels { return status.Levels{Lowest: Lowest, Highest: Highest} }
+// Levels returns the range at which this binary serves.
+func Levels() status.Levels { return status.Levels{Lowest: LowestServed, Highest: Highest} }
 
-// Check says why this binary cannot work at a level, and what to do, or returns nil if it can.
+// Check says why this binary cannot read a level, and what to do, or returns nil if it can.
 // The message starts with the level, so that the caller can say what is at it.
 func Check(level int) error {
 	switch {
 	case level > Highest:
 		return fmt.Errorf("format level %d, and rulebook %s supports only %v. A level is never lowered: install a newer rulebook", level, Version, Levels())
-	case level < Lowest:
-		return fmt.Errorf("format level %d, and rulebook %s supports only %v. Raise the level with an older rulebook first", level, Version, Levels())
+	case level < LowestRead:
+		return fmt.Errorf("format level %d, which no release has written", level)
 	}
 	return nil
 }

@@ -90,7 +90,7 @@ func Create(fs vfs.FS, dir string, id Identity, meta consensus.SnapshotMeta, sta
 	if slices.ContainsFunc(names, func(name string) bool { return name != lockName && name != "lost+found" }) {
 		return fmt.Errorf("%s is not empty, and nothing in it was changed: choose a new folder", dir)
 	}
-	if err := writeLabel(root, label{id, max(meta.Level, release.Lowest)}); err != nil {
+	if err := writeLabel(root, label{id, max(meta.Level, release.LowestRead)}); err != nil {
 		return err
 	}
 	quiet := slog.New(slog.DiscardHandler)

@@ -15,7 +15,7 @@ func TestADiskOfAnUnknownLevelIsLeftAlone(t *testing.T) {
 	check(t, err)
 	defer d.Close()
 	check(t, d.RaiseLevel(release.Highest+1))
-	check(t, d.RaiseLevel(release.Lowest))
+	check(t, d.RaiseLevel(release.LowestRead))
 	if _, err := Open(fs.CrashClone(vfs.CrashCloneCfg{}), "/data", testID, nil); err == nil || !strings.Contains(err.Error(), "install a newer rulebook") {
 		t.Errorf("got %v", err)
 	}

@@ -28,14 +28,20 @@ import (
 
 var record = flag.Int("record", 0, "record the fixtures of this level, which must have none")
 
+// unreleased is the level that is being written, or 0.
+const unreleased = 4
+
 func TestMain(m *testing.M) { story.Main(m) }
 
 func TestReleasedLevelsAreUnchanged(t *testing.T) {
 	if *record != 0 {
 		recordDisk(t, *record)
 	}
-	for level := release.Lowest; level <= release.Highest; level++ {
+	for level := release.LowestRead; level <= release.Highest; level++ {
 		t.Run(fmt.Sprint(level), func(t *testing.T) {
+			if level == unreleased && level != *record {
+				t.Skip("this level may still change, so it has no fixtures yet")
+			}
 			compare(t, level, "digests.txt", replay(t, level))
 			compare(t, level, "packets.txt", packets(t, level))
 		})

@@ -59,7 +59,7 @@ func (h History) with(marks ...Mark) History {
 
 // marked gives the history's own era a mark, if the format level allows it. Earlier releases would give it another name.
 func (h History) marked(nonce uint64, level int) History {
-	if level < release.Mended {
+	if !release.MarkedEras.At(level) {
 		return h
 	}
 	return h.with(Mark{EraOf(h.Began), nonce})

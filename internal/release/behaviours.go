@@ -1,0 +1,72 @@
+package release
+
+// A Behaviour is something that depends on the format level. Its value is the first level that has it.
+//
+// Code asks for a behaviour by name, as in release.WideFingerprints.At(level), and compares no levels itself.
+// What a level lacks stays in the code for as long as that level is read, since its logs must replay as they ran.
+type Behaviour int
+
+// At reports whether a level has the behaviour.
+func (b Behaviour) At(level int) bool { return level >= int(b) }
+
+// Level 2.
+const (
+	// VotersInState keeps the list of voters in the state, and lets it change. Before, they were fixed for life.
+	VotersInState Behaviour = 2
+)
+
+// Level 3: voters and observers.
+const (
+	// SignedVoters keeps an operator's signed order for each promotion and removal.
+	SignedVoters Behaviour = 3
+	// MarkedEras gives an override's era a random mark, so that two overrides cannot get one name.
+	MarkedEras Behaviour = 3
+	// HiddenBoots names the parcels of an observer or a learner by a hash of its boot.
+	HiddenBoots Behaviour = 3
+	// ExplicitRelays keeps the entry `*` in the list of relays, and lets `-` allow nothing. An empty list is then an unset one.
+	ExplicitRelays Behaviour = 3
+)
+
+// Level 3: receipts and quotas.
+const (
+	// WideFingerprints keeps eight bytes of a command's hash in its receipt, and not four.
+	WideFingerprints Behaviour = 3
+	// CanonicalResends knows a resend however its arguments are spelt.
+	CanonicalResends Behaviour = 3
+	// ReceiptGrace lets a command ask that its receipt stay for a minute after its kept_until.
+	ReceiptGrace Behaviour = 3
+	// ReceiptOverdraft lets a caller that holds little of the quota of short receipts overdraw it.
+	ReceiptOverdraft Behaviour = 3
+	// WaivedSequences counts a revoked name's sequences only at the memory that they take.
+	WaivedSequences Behaviour = 3
+	// BoundedConversions lets conversions take the records only an eighth beyond their quota.
+	BoundedConversions Behaviour = 3
+)
+
+// Level 3: upgrades.
+const (
+	// RollbackSkipsRepeats has a rollback pass over earlier versions of the active module.
+	RollbackSkipsRepeats Behaviour = 3
+	// RepairKeepsPause leaves a paused sweep paused after a repair.
+	RepairKeepsPause Behaviour = 3
+	// DroppedRepairHolds converts no record after a repair is rolled back, until another repair.
+	DroppedRepairHolds Behaviour = 3
+	// SuspectConversions asks for a repair while a failed probation holds a migration.
+	SuspectConversions Behaviour = 3
+	// ReplaceableStuckRecords lets a call delete or replace a stuck record that it has not read.
+	ReplaceableStuckRecords Behaviour = 3
+	// NoScheduleBehindMigration refuses to schedule a change of layout while a migration runs.
+	NoScheduleBehindMigration Behaviour = 3
+	// ScheduleAwaitsVotes has a schedule that is due wait for votes that are still to come.
+	ScheduleAwaitsVotes Behaviour = 3
+	// LateRepairUpgrades turns a scheduled repair whose migration has ended into a plain upgrade.
+	LateRepairUpgrades Behaviour = 3
+)
+
+// Level 3: the sandbox.
+const (
+	// BulkyArgumentsRefused blames the caller, and not the rules, if large arguments leave a call too little memory or fuel.
+	BulkyArgumentsRefused Behaviour = 3
+	// ReadableRecords places a large record without spare capacity, and stores none that could not be read again.
+	ReadableRecords Behaviour = 3
+)
