@@ -16,15 +16,15 @@ func TestLosingTheLeaderInAChangeOfVotersCostsUnderASecond(t *testing.T) {
 	const step, changeTakes = 10 * time.Millisecond, 300 * time.Millisecond
 	for name, change := range map[string]string{
 		"a promotion":          "admit via r2\nwait 1s\npromote r8 via r2",
-		"a removal":            "raise\nremove r7 via r2",
-		"the leader's removal": "raise\nremove r1 via r2",
+		"a removal":            "changing\nremove r7 via r2",
+		"the leader's removal": "changing\nremove r1 via r2",
 	} {
 		for _, loss := range []string{"crash r1", "vanish r1", "vanish r1 r4 r7"} {
 			t.Run(name+", "+loss, func(t *testing.T) {
 				t.Parallel()
 				longest, ended := 0, 0
 				for after := time.Duration(0); after <= changeTakes; after += step {
-					s := &story{world: newWorld(atHighestLevel(rules(t)), rand.New(rand.NewPCG(uint64(after), 3)), 7, tracer())}
+					s := &story{world: newWorld(rules(t), rand.New(rand.NewPCG(uint64(after), 3)), 7, tracer())}
 					text := fmt.Sprintf("%s\nkeep-paying r3 for 2s\nwait %v\nnote-change\n%s\nwait 3s\nstart all", change, after, loss)
 					if err := s.tell(t.Name(), text); err != nil {
 						t.Fatalf("after %v, %s: %v", after, s.place, err)

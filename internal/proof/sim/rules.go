@@ -11,6 +11,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
 
@@ -19,12 +20,12 @@ const lastVersion = 6
 // Rules are the compiled versions of testdata/bank, shared by all runs.
 type Rules struct {
 	programs [lastVersion + 1]*sandbox.Program
-	level    int // the format level at which a run begins; 0 is the first
+	level    int // the format level at which a run begins
 }
 
 // BuildRules compiles the versions in the folder testdata.
 func BuildRules(testdata string) (*Rules, error) {
-	rules := new(Rules)
+	rules := &Rules{level: release.Highest}
 	var group errgroup.Group
 	for version := 1; version <= lastVersion; version++ {
 		group.Go(func() error {
@@ -37,6 +38,9 @@ func BuildRules(testdata string) (*Rules, error) {
 	}
 	return rules, group.Wait()
 }
+
+// atLevel returns the same rules for a run that begins at an earlier format level.
+func (r *Rules) atLevel(level int) *Rules { return &Rules{r.programs, level} }
 
 // module is what travels in place of a version's megabytes: its number,
 // repeated. One is long enough to be staged in two chunks.

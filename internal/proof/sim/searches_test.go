@@ -9,5 +9,3 @@ import "testing"
 func TestOutages(t *testing.T) { search(t, RunOutages) }
 
 func TestChangesOfVoters(t *testing.T) { search(t, RunChanges) }
-
-func TestSignedChangesOfVoters(t *testing.T) { search(t, RunSignedChanges) }

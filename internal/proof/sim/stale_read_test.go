@@ -51,7 +51,7 @@ func TestAnObserverCannotGiveAnothersClientsAStaleRead(t *testing.T) {
 	})
 }
 
-// Below level 3 the list of relays "-" takes that for a caller's name, so no voter may let the name in.
+// The name "-" stands for nobody in a list of relays, so no voter may let it in.
 func TestAnObserverCannotCallInNobodysName(t *testing.T) {
 	atRest(t, 1, func(w *world) {
 		call := w.newCall("balance", args{From: "2"})

@@ -11,7 +11,7 @@ import (
 // As TestRecklessVouchesNeverReuseAName, but all overrides from the same count draw the same era.
 func TestTwinHistoriesNeverShareAName(t *testing.T) {
 	search(t, func(r *Rules, seed uint64, trace io.Writer) (Stats, error) {
-		w := newWorld(atHighestLevel(r), rand.New(rand.NewPCG(seed, 2)), 7, trace)
+		w := newWorld(r, rand.New(rand.NewPCG(seed, 2)), 7, trace)
 		w.weather, w.mistaken, w.twins = fairWeather, true, true
 		return w.stats, w.play(w.pickSizes(), w.vouchRecklessly)
 	})

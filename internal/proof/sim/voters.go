@@ -10,7 +10,6 @@ import (
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
 )
 
@@ -23,15 +22,6 @@ type changes struct {
 // RunChanges is Run with an operator who keeps adding and removing voters, heedless of the storm.
 // Disks go old as far as rule 16 allows, and a removed voter may return on one that knows nothing of its removal.
 func RunChanges(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
-	return runChanges(rules, seed, release.ChangingVoters, trace)
-}
-
-// RunSignedChanges is RunChanges at the format level from which the operator signs them.
-func RunSignedChanges(rules *Rules, seed uint64, trace io.Writer) (Stats, error) {
-	return runChanges(rules, seed, release.Mended, trace)
-}
-
-func runChanges(rules *Rules, seed uint64, level uint32, trace io.Writer) (Stats, error) {
 	rng := rand.New(rand.NewPCG(seed, 2))
 	least := 1 + rng.IntN(5)
 	w := newWorld(rules, rng, least+rng.IntN(3), trace)
@@ -39,7 +29,7 @@ func runChanges(rules *Rules, seed uint64, level uint32, trace io.Writer) (Stats
 	sizes.Away = pick(w, 0, 300*time.Millisecond)
 	return w.stats, w.play(sizes, func() {
 		w.weather = fairWeather
-		w.allowChangesAt(level)
+		w.allowChanges()
 		w.brewStorm()
 		w.spares = pick(w, 0, .5)
 		w.keepStriking(pick(w, 30*time.Millisecond, 200*time.Millisecond), func() { w.changeAtRandom(least, least+2) })
@@ -55,17 +45,12 @@ func runChanges(rules *Rules, seed uint64, level uint32, trace io.Writer) (Stats
 // wrong clocks, wrong results, old hosts and damaged snapshots.
 func (w *world) fixedVoters() bool { return w.memberships == nil }
 
-func (w *world) allowChanges() { w.allowChangesAt(release.ChangingVoters) }
-
-// allowChangesAt raises the format level, and from then on plays the transport's part in telling who the voters are.
-func (w *world) allowChangesAt(level uint32) {
+// allowChanges plays the transport's part in telling who the voters are, from now on.
+func (w *world) allowChanges() {
 	if !w.fixedVoters() {
 		return
 	}
 	w.founders, w.memberships = w.file, []consensus.Set{votersOf(w.file.Voters())}
-	if w.rules.level < int(level) {
-		w.issue(&request{Command: machine.Command{Kind: machine.RaiseLevel, Level: level}}, false, func() {})
-	}
 	w.settle("before the first change of voters")
 	w.every(20*time.Millisecond, func() {
 		w.each(w.shakeHands)
@@ -191,7 +176,7 @@ func (w *world) change(b *boot, step voters.Step, voter int) bool {
 	if !slices.Contains(w.memberships, votersOf(next)) {
 		w.memberships = append(w.memberships, votersOf(next))
 	}
-	if c := b.replica.Catalog(); step != voters.Admit && c != nil && c.Level >= release.Mended {
+	if step != voters.Admit {
 		next = next.Ordered(voters.Order{Step: step, Name: name, Era: b.replica.File.Era})
 	}
 	command := machine.Command{Kind: machine.SetVoters, Voters: next}
