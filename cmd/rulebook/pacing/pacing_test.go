@@ -1,3 +1,5 @@
+//go:build drills
+
 // Package pacing holds the test of the stories that need thousands of calls a second, so CI runs them with the drills.
 package pacing
 

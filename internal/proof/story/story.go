@@ -159,10 +159,14 @@ const scriptPorts = 10
 
 // claimPorts finds a hundred ports below those that systems hand out by
 // themselves. Listening on the last keeps other scripts away from the rest.
-// More scripts may wait than there are hundreds, so it pauses to leave the cores to those that run.
+// So the hundreds are also the queue for the scripts of all packages. $RULEBOOK_TEST_SCRIPTS makes it narrower.
 func claimPorts() (first int, claim net.Listener) {
+	hundreds := 70
+	if most, _ := strconv.Atoi(os.Getenv("RULEBOOK_TEST_SCRIPTS")); most > 0 {
+		hundreds = min(hundreds, most)
+	}
 	for ; ; time.Sleep(50 * time.Millisecond) {
-		first = 10_000 + 100*rand.IntN(70)
+		first = 10_000 + 100*rand.IntN(hundreds)
 		claim, err := net.Listen("tcp", address(first+99))
 		if err != nil {
 			continue

@@ -1,3 +1,5 @@
+//go:build drills
+
 // Package trials puts real clusters through every fault that the drill can inject.
 //
 // These tests mostly wait on the clock. They are apart from the drill's own because

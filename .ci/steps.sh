@@ -1,0 +1,55 @@
+# shellcheck shell=bash
+# Runs checks side by side, each on the cores of its lane, and reports their times.
+
+cores=$(nproc)
+mapfile -t allowed < <(taskset -cp $$ | sed 's/.*: //' | tr , '\n' | while IFS=- read -r low high; do seq "$low" "${high:-$low}"; done)
+
+# side_by_side says whether there are enough cores to share out. With fewer, one step runs at a time, on them all.
+side_by_side() { ((cores >= 16)); }
+
+# start runs a command in the background. `wait` joins it.
+start() {
+	if side_by_side; then "$@" & else "$@"; fi
+}
+
+# on FROM TO COMMAND starts a command on a share of the cores, given in 32nds.
+on() { start pinned "$@"; }
+
+pinned() {
+	local first=$(($1 * cores / 32)) beyond=$(($2 * cores / 32))
+	if side_by_side; then
+		taskset -cp "$(IFS=, && echo "${allowed[*]:first:beyond-first}")" $BASHPID >/dev/null
+	fi
+	"${@:3}"
+	wait
+}
+
+# step NAME COMMAND runs one check, and prints its output when it ends. A failure stops no other check.
+step() {
+	local name=$1 began=$SECONDS verdict=ok log wall user system TIMEFORMAT='%0R %0U %0S'
+	[[ $name =~ ${STEPS:-.} ]] || return 0
+	log=$(mktemp -p "${work:?}")
+	{ time "${@:2}" >"$log" 2>&1; } 2>"$log.time" || verdict=FAILED
+	read -r wall user system <"$log.time"
+	{
+		flock 3
+		echo "=== $name: ${*:2}"
+		grep -v '\[no test files\]$' "$log" || true
+		printf '%-6s %-28s %7d %7d %11d\n' "$verdict" "$name" "$began" "$wall" $((user + system)) | tee -a "$work/steps"
+	} 3>>"$work/steps"
+}
+
+# report lists the steps, and fails if one did, or if fewer ended than the number given.
+report() {
+	printf '\n%-6s %-28s %7s %7s %11s\n' '' step 'began s' 'took s' 'processor s'
+	sort -k3,3n "$work/steps"
+	if grep -q ^FAILED "$work/steps"; then
+		echo "FAILED, after $SECONDS s"
+		return 1
+	fi
+	if [[ -z ${STEPS:-} ]] && (($(wc -l <"$work/steps") != $1)); then
+		echo "FAILED: not all of the $1 steps ended"
+		return 1
+	fi
+	echo "all passed, in $SECONDS s"
+}

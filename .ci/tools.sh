@@ -1,0 +1,51 @@
+# shellcheck shell=bash
+# Installs the outside programs that the checks use, if they are missing. It starts none of their services.
+
+PATH=$PATH:/usr/sbin:$(go env GOPATH)/bin:${work:?}/unpacked/usr/bin
+
+# packages_for has the Debian packages that bring each command.
+declare -A packages_for=(
+	[chromium]=chromium
+	[curl]=curl
+	[diameterc]='erlang-diameter erlang-examples erlang-dev erlang-syntax-tools'
+	[freeDiameterd]='freediameterd freediameter-extensions'
+	[grpc_python_plugin]='protobuf-compiler-grpc protobuf-compiler python3-grpcio python3-protobuf'
+	[kamailio]='kamailio kamailio-ims-modules'
+	[kcat]=kcat
+	[node]=nodejs
+	[openssl]=openssl
+	[qemu-aarch64]=qemu-user
+	[shellcheck]=shellcheck
+	[spin]=spin
+	[sqlite3]=sqlite3
+	[systemd-analyze]=systemd
+	[tshark]=tshark
+	[zstd]=zstd
+)
+
+apt_get() {
+	local as_root=()
+	((EUID == 0)) || as_root=(sudo)
+	"${as_root[@]}" env SYSTEMD_OFFLINE=1 DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@"
+}
+
+install_packages() {
+	local name missing=()
+	for name in "${!packages_for[@]}"; do
+		command -v "$name" || read -ra missing <<<"${missing[*]} ${packages_for[$name]}"
+	done
+	if ((${#missing[@]} == 0)) && command -v promtool; then
+		return
+	fi
+	apt_get update && apt_get install --no-install-recommends "${missing[@]}" && unpack_promtool
+}
+
+# unpack_promtool does not install the package, since that would start a server.
+unpack_promtool() {
+	command -v promtool || (cd "$work" && apt-get download -qq prometheus && dpkg-deb -x prometheus_*.deb unpacked)
+}
+
+# install_versitygw builds an S3 server, which Debian does not package.
+install_versitygw() {
+	command -v versitygw || CGO_ENABLED=0 go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
+}
