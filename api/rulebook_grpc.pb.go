@@ -106,7 +106,7 @@ type RulebookClient interface {
 	Cue(ctx context.Context, in *CueRequest, opts ...grpc.CallOption) (*CueReply, error)
 	// PostPlan leaves a rehearsal's plan at this replica, for GET /v1/rehearsal.
 	PostPlan(ctx context.Context, in *Plan, opts ...grpc.CallOption) (*PostPlanReply, error)
-	// ReadReleased returns the next batches that a majority has attested. It, ReportArchive and Backup need --read archive, or an operator.
+	// ReadReleased returns the next batches that a majority has attested. It and Backup need --read archive, and ReportArchive needs --archiver.
 	ReadReleased(ctx context.Context, in *ReleasedRequest, opts ...grpc.CallOption) (*ReleasedLog, error)
 	// ReportArchive has this replica show an archive's lag, and keep the log that it lacks. The reply has no batches.
 	ReportArchive(ctx context.Context, in *ArchiveReport, opts ...grpc.CallOption) (*ReleasedLog, error)
@@ -533,7 +533,7 @@ type RulebookServer interface {
 	Cue(context.Context, *CueRequest) (*CueReply, error)
 	// PostPlan leaves a rehearsal's plan at this replica, for GET /v1/rehearsal.
 	PostPlan(context.Context, *Plan) (*PostPlanReply, error)
-	// ReadReleased returns the next batches that a majority has attested. It, ReportArchive and Backup need --read archive, or an operator.
+	// ReadReleased returns the next batches that a majority has attested. It and Backup need --read archive, and ReportArchive needs --archiver.
 	ReadReleased(context.Context, *ReleasedRequest) (*ReleasedLog, error)
 	// ReportArchive has this replica show an archive's lag, and keep the log that it lacks. The reply has no batches.
 	ReportArchive(context.Context, *ArchiveReport) (*ReleasedLog, error)

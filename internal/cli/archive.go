@@ -31,7 +31,7 @@ type archiveCommand struct {
 func (*archiveCommand) Help() string {
 	return `It runs until it is stopped, and saves the cluster's log twice a second. It copies one snapshot from the cluster, and makes the later ones itself, so it needs as much memory as a replica. Run it apart from the voters. A line that starts with "ready" says that the archive can be restored.
 
-Killing it is safe, and so is running two. While it or the store is down, the replicas keep up to 4 GiB of log for it, and raise an alarm. They remember the archive until it is retired, and no other is begun in its place. It needs an operator's credentials, or a caller's made with --read archive,status.
+Killing it is safe, and so is running two. While it or the store is down, the replicas keep up to 4 GiB of log for it, and raise an alarm. They remember the archive until it is retired, and no other is begun in its place. It needs an operator's credentials, or a caller's made with --archiver.
 
 For S3, it reads $AWS_ACCESS_KEY_ID, $AWS_SECRET_ACCESS_KEY and $AWS_REGION, and $AWS_ENDPOINT_URL for a server other than Amazon's. The archive holds every record and command, unencrypted.
 

@@ -17,6 +17,9 @@ type credentialsCommand struct {
 	Role    string  `default:"caller" enum:"caller,operator,observer" placeholder:"ROLE" help:"caller, the default, may call methods; operator may also change the rules; observer is a replica without a vote."`
 	Methods *string `placeholder:"A,B" help:"The only methods that a caller may call, or * for all."`
 	Read    *string `placeholder:"WHAT" help:"What a caller may read, with commas between: status, which covers the versions, the metrics and the console; feed, which is every write; archive, which is the log and the snapshots."`
+	// Archiver lets a caller hold the replicas' log, and raise their alarm. It is off because backups and exports need neither.
+	// Set it for the credentials of `rulebook archive`. It has no gain to measure. See journal/bugs/archive-reports-are-taken-on-trust.md.
+	Archiver bool `help:"Let a caller run \"rulebook archive\". It includes --read archive,status."`
 	// FrontDoor lets an observer take clients' connections off the voters. It is off because an observer passes on nothing until `rulebook relays`
 	// allows it, and is then trusted for its callers' names. Set it for observers that you trust so. Its gain was not measured. See journal/observers.md.
 	FrontDoor bool   `help:"List the observer in DIR/caller and DIR/operator, so that clients with those files send it commands."`
@@ -24,11 +27,12 @@ type credentialsCommand struct {
 }
 
 func (*credentialsCommand) Help() string {
-	return `A caller may do only what --methods and --read name. With neither, it may call every method and read the status. The replicas need not be told, and ` + "`rulebook revoke`" + ` ends the credentials. A voter's name gives that voter's, for a new machine.
+	return `A caller may do only what --methods, --read and --archiver name. With none of them, it may call every method and read the status. The replicas need not be told, and ` + "`rulebook revoke`" + ` ends the credentials. A voter's name gives that voter's, for a new machine.
 
 	rulebook credentials shop --methods topup,balance --dir prod
 	rulebook credentials grafana --read status --dir prod
 	rulebook credentials billing --read feed --dir prod
+	rulebook credentials archiver --archiver --dir prod
 	rulebook credentials maria --role operator --dir prod
 	rulebook credentials o1@A=10.0.1.9:7100:7200 --role observer --dir prod`
 }
@@ -84,19 +88,24 @@ func (c *credentialsCommand) Run(ctx context.Context, out *output) error {
 
 func (c *credentialsCommand) issue(authority *cluster.Authority, file cluster.File) (*cluster.Credentials, error) {
 	role := cluster.Role(c.Role)
-	if c.Methods == nil && c.Read == nil {
+	if c.Methods == nil && c.Read == nil && !c.Archiver {
 		return authority.Issue(file, c.Name, role)
 	}
 	if role != cluster.Caller {
-		return nil, fmt.Errorf("--methods and --read limit only a caller, and %s would have the role %s", c.Name, role)
+		return nil, fmt.Errorf("--archiver, --methods and --read limit only a caller, and %s would have the role %s", c.Name, role)
 	}
 	var grant cluster.Grant
+	if c.Archiver {
+		grant = cluster.Grant{Reads: []cluster.Topic{cluster.Status, cluster.Archive}, Archiver: true}
+	}
 	if c.Methods != nil {
 		grant.Methods = strings.Split(*c.Methods, ",")
 	}
 	if c.Read != nil {
 		for topic := range strings.SplitSeq(*c.Read, ",") {
-			grant.Reads = append(grant.Reads, cluster.Topic(topic))
+			if !grant.MayRead(cluster.Topic(topic)) {
+				grant.Reads = append(grant.Reads, cluster.Topic(topic))
+			}
 		}
 	}
 	return authority.IssueCaller(file, c.Name, grant)

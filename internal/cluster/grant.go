@@ -15,6 +15,8 @@ import (
 type Grant struct {
 	Methods []string `json:"methods"` // of the rules, or AllMethods
 	Reads   []Topic  `json:"reads"`
+	// Archiver allows reports on an archive, which hold the replicas' log and can raise an alarm.
+	Archiver bool `json:"archiver,omitempty"`
 }
 
 // AllMethods stands for every method, those of later versions included.
@@ -36,10 +38,12 @@ const Archive Topic = "archive"
 var topics = []Topic{Status, Feed, Archive}
 
 // FullGrant allows every method, and reading the status.
-func FullGrant() Grant { return Grant{[]string{AllMethods}, []Topic{Status}} }
+func FullGrant() Grant { return Grant{Methods: []string{AllMethods}, Reads: []Topic{Status}} }
 
-// OperatorGrant allows every method, and reading everything.
-func OperatorGrant() Grant { return Grant{[]string{AllMethods}, slices.Clone(topics)} }
+// OperatorGrant allows everything that a grant can.
+func OperatorGrant() Grant {
+	return Grant{Methods: []string{AllMethods}, Reads: slices.Clone(topics), Archiver: true}
+}
 
 // MayCall reports whether the grant covers a method.
 func (g Grant) MayCall(method string) bool {
@@ -69,6 +73,9 @@ func (g Grant) String() string {
 			text += ", and may not read the " + string(topic)
 		}
 	}
+	if g.Archiver {
+		text += ", and may run an archiver"
+	}
 	return text
 }
 
@@ -95,7 +102,7 @@ func (g Grant) check() error {
 	return nil
 }
 
-const grantScheme, callPrefix, readPrefix = "rulebook", "call:", "read:"
+const grantScheme, callPrefix, readPrefix, archiverURI = "rulebook", "call:", "read:", "report:archive"
 
 func (g Grant) uris() (uris []*url.URL) {
 	for _, method := range g.Methods {
@@ -103,6 +110,9 @@ func (g Grant) uris() (uris []*url.URL) {
 	}
 	for _, topic := range g.Reads {
 		uris = append(uris, &url.URL{Scheme: grantScheme, Opaque: readPrefix + string(topic)})
+	}
+	if g.Archiver {
+		uris = append(uris, &url.URL{Scheme: grantScheme, Opaque: archiverURI})
 	}
 	return uris
 }
@@ -124,6 +134,8 @@ func GrantOf(role Role, cert *x509.Certificate) (g Grant) {
 			g.Methods = append(g.Methods, method)
 		} else if topic, ok := strings.CutPrefix(uri.Opaque, readPrefix); ok {
 			g.Reads = append(g.Reads, Topic(topic))
+		} else if uri.Opaque == archiverURI {
+			g.Archiver = true
 		}
 	}
 	return g

@@ -30,6 +30,7 @@ const (
 	needStatus
 	needFeed
 	needArchive
+	needArchiver
 	needMember // what a client must have in order to call at all
 )
 
@@ -42,8 +43,10 @@ func rpcNeed(method string) need {
 		return needStatus
 	case api.Rulebook_Feed_FullMethodName:
 		return needFeed
-	case api.Rulebook_ReadReleased_FullMethodName, api.Rulebook_ReportArchive_FullMethodName, api.Rulebook_Backup_FullMethodName:
+	case api.Rulebook_ReadReleased_FullMethodName, api.Rulebook_Backup_FullMethodName:
 		return needArchive
+	case api.Rulebook_ReportArchive_FullMethodName:
+		return needArchiver
 	}
 	if strings.HasPrefix(method, "/grpc.health.") || strings.HasPrefix(method, "/grpc.reflection.") {
 		return needMember
@@ -138,6 +141,9 @@ func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
 		return refuse(api.CodeForbidden, "%s may not read the feed: that needs credentials made with --read feed", name)
 	case n == needArchive && !c.grant.MayRead(cluster.Archive):
 		return refuse(api.CodeForbidden, "%s may not copy the log or the state: that needs an operator's credentials, or some made with --read archive,status", name)
+	case n == needArchiver && !c.grant.Archiver:
+		return refuse(api.CodeForbidden, "%s may not run an archiver: make its credentials again, with `rulebook credentials %[1]s --archiver --dir DIR -o NEW`, and start it with those. "+
+			"Meanwhile the replicas keep up to 4 GiB of log for an archive that they know", name)
 	case n == needEverything && !c.grant.MayCall(cluster.AllMethods):
 		return refuse(api.CodeForbidden, "%s needs credentials that may call every method, and %s may %v", request, name, c.grant)
 	case n == needFeed, n == needReplica && c.member.Role == cluster.Observer:

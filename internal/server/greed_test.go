@@ -18,7 +18,7 @@ import (
 func withGreedyReader(t *testing.T) *servertest.Cluster {
 	t.Parallel()
 	c := servertest.Start(t, true, "a")
-	c.Admit(t, "greedy", cluster.Grant{Reads: []cluster.Topic{cluster.Feed, cluster.Archive}})
+	c.Admit(t, "greedy", cluster.Grant{Reads: []cluster.Topic{cluster.Feed, cluster.Archive}, Archiver: true})
 	curlAs(t, c, "caller").want(t, `200 `, "POST /v1/call/add", `{"account": "ann", "amount": 5}`)
 	return c
 }

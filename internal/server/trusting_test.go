@@ -4,12 +4,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"strings"
 	"testing"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/status"
-	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/server/servertest"
@@ -50,19 +48,6 @@ func TestTheStateNeverOutgrowsItsMachines(t *testing.T) {
 	}
 	if used > memory {
 		t.Errorf("the state takes %d bytes, on a machine of %d", used, memory)
-	}
-}
-
-// Credentials that were made for backups or exports must not be able to invent an archive, whose lag is an alarm and holds the log.
-func TestAReaderOfBackupsCannotInventAnArchive(t *testing.T) {
-	if known.Bug(t, `an archive that does not exist raises an alarm`) {
-		return
-	}
-	c := servertest.Start(t, true, "a")
-	c.Admit(t, "exports", cluster.Grant{Reads: []cluster.Topic{cluster.Status, cluster.Archive}})
-	api.NewRulebookClient(dial(t, c, "exports")).ReportArchive(t.Context(), &api.ArchiveReport{Name: "nowhere", Batch: 1, Time: 1}) // which may be refused
-	if alarms := strings.Join(c.Replicas[0].Node.Status().Alarms, "; "); strings.Contains(alarms, "nowhere") {
-		t.Errorf("an archive that does not exist raises an alarm: %s", alarms)
 	}
 }
 

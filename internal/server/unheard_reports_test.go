@@ -19,7 +19,7 @@ import (
 func TestRevokedArchiversAndObserversGetNothingFromAReplicaThatReachesNobody(t *testing.T) {
 	t.Parallel()
 	c := servertest.Start(t, true, "a", "b", "c")
-	c.Admit(t, "archiver", cluster.Grant{Reads: []cluster.Topic{cluster.Status, cluster.Archive}})
+	c.Admit(t, "archiver", cluster.Grant{Reads: []cluster.Topic{cluster.Status, cluster.Archive}, Archiver: true})
 	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
 	must(t, err)
 	file := c.File

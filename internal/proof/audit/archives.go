@@ -33,7 +33,7 @@ func (a *audit) startArchive() *shelf { return a.startArchiveAt(must(os.MkdirTem
 
 func (a *audit) startArchiveAt(place string) *shelf {
 	s := &shelf{folder: place}
-	_, credentials := a.admit("--read", "archive,status")
+	_, credentials := a.admit("--archiver")
 	for n := range 2 {
 		p := a.Program(fmt.Sprint(credentials, ".archiver", n), a.Binary, "archive", "--to", s.folder, "--snapshot-every", "15s", "--credentials", credentials)
 		check(p.Start(2))
