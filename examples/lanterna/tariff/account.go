@@ -133,9 +133,12 @@ func entry(bundles *[]Bundle, offer uint8) *Bundle {
 
 // tidy removes what has expired, and rolls over what was left of it where the layout allows.
 func (a *account) tidy() {
+	var spare int64
 	for len(a.Reservations) > 0 && a.Reservations[0].Expires <= a.now {
+		spare += max(a.Reservations[0].Spare, 0)
 		a.Reservations = a.Reservations[1:]
 	}
+	a.addSpare(spare)
 	if anyExpired(a.Bundles, a.now) {
 		a.expire(&a.Bundles, a.rollover)
 	}

@@ -21,7 +21,7 @@ type visit struct {
 }
 
 var quotas = [...]tariff.ServiceUse{
-	{Group: 1, Service: "data"}, {Group: 2, Part: 1, Service: "data"}, {Group: 2, Part: 2, Service: "data"}, {Group: 2, Service: "data"},
+	{Group: 1, Service: "data"}, {Group: 2, Part: single(1), Service: "data"}, {Group: 2, Part: single(2), Service: "data"}, {Group: 2, Service: "data"},
 	{Group: 3, Service: "voice"}, {Group: 4, Service: "sms"},
 }
 
@@ -39,7 +39,7 @@ var zones = []string{"", "", "europe", "world"}
 func (v *visit) report(random *rand.Rand, now int) flight {
 	v.number++
 	f := flight{visit: v, arrives: now + random.IntN(40)}
-	f.request = tariff.CreditRequest{Account: "ada", Kind: "update", Session: v.id, Number: v.number, Zone: zones[random.IntN(4)]}
+	f.request = tariff.CreditRequest{Account: "ada", Kind: "update", Session: v.id, Number: v.number, Zone: zones[random.IntN(4)], Kept: 300}
 	if v.over = random.IntN(12) == 0; v.over {
 		f.request.Kind = "termination"
 	}

@@ -1,28 +1,12 @@
 package tariff_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
-	"example.com/rulebook/sdk/sdktest"
 )
-
-func ask(book *sdktest.Book, kind string, session uint64, number uint32, services ...tariff.ServiceUse) sdktest.Answer {
-	return book.Call("credit_control", tariff.CreditRequest{Account: "ada", Kind: kind, Session: session, Number: number, Services: services})
-}
-
-func seconds(used, want int64) tariff.ServiceUse {
-	return tariff.ServiceUse{Group: 100, Service: "voice", Used: used, Want: want}
-}
-
-func octets(used, want int64) tariff.ServiceUse {
-	return tariff.ServiceUse{Group: 1, Service: "data", Used: used, Want: want}
-}
-
-func credit(charged, balance int64, grants ...tariff.Grant) tariff.Credit {
-	return tariff.Credit{Grants: grants, ValidFor: 150, Charged: charged, Balance: balance}
-}
 
 func TestASessionOfTwoServicesRunsOutOfMoney(t *testing.T) {
 	book := withAda(t, "v1", 100_000)
@@ -62,7 +46,7 @@ func TestEachNumberIsChargedOnceInAnyOrder(t *testing.T) {
 	ask(book, "update", 7, 1, seconds(2, 10)).Declined("repeated")
 	ask(book, "update", 7, 3, seconds(1, 10)).OK(credit(0, 995_500, tariff.Grant{Units: 10}))
 	ask(book, "termination", 7, 4, seconds(4, 0)).OK(nil)
-	ask(book, "update", 7, 2, seconds(8, 10)).OK(credit(12_000, 977_500, tariff.Grant{}))
+	ask(book, "update", 7, 2, seconds(8, 10)).OK(credit(12_000, 977_500, tariff.Grant{Refusal: "session_closed"}))
 	ask(book, "termination", 7, 4, seconds(4, 0)).OK(credit(0, 977_500, tariff.Grant{}))
 	book.Advance(day)
 	ask(book, "termination", 7, 4, seconds(4, 0)).OK(credit(0, 977_500, tariff.Grant{}))
@@ -98,20 +82,37 @@ func TestAnEventIsPaidWhollyOrNotAtAll(t *testing.T) {
 	ask(book, "event", 7, 0, text, octets(0, 1)).OK(`{"grants": [{"units": 1}, {"units": 1}], "charged": 40010, "balance": 990}`)
 }
 
-func TestTheLargestRequestOfTheFullestAccountHasFuelToSpare(t *testing.T) {
-	book := sdktest.Start(t, "../v5")
-	book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
-	request := tariff.CreditRequest{Account: "1", Kind: "initial", Services: []tariff.ServiceUse{octets(0, 1)}}
-	for request.Session = 1; request.Session < 256; request.Session++ {
-		if request.Session > 240 {
-			request.Services = nil
-		}
-		book.Call("credit_control", request).OK(nil)
+func TestAnEntryThatCannotBeRatedDiscardsNoOthersUsage(t *testing.T) {
+	for refusal, entry := range map[string]tariff.ServiceUse{
+		"unknown_service": {Group: 2, Service: "fax", Used: 1},
+		"bad_units":       {Group: 2, Service: "voice", Used: 1e9 + 1, Want: 1},
+	} {
+		book := withAda(t, "v1", 100*1500)
+		ask(book, "initial", 7, 0, entry).Declined(refusal)
+		ask(book, "event", 8, 0, oneText, entry).Declined(refusal)
+		ask(book, "initial", 7, 0, seconds(0, 10)).OK(nil)
+		ask(book, "update", 7, 1, entry, seconds(10, 10)).OK(credit(10*1500, 90*1500, tariff.Grant{Refusal: refusal}, tariff.Grant{Units: 10}))
 	}
-	for range 16 {
-		request.Services = append(request.Services, octets(5000, 5000))
+}
+
+func TestARequestWithNoLifeForItsReceiptIsChargedAndGrantedNothing(t *testing.T) {
+	n := withSeconds(t, 100)
+	n.send(undated(n.request("initial", 7, 0, seconds(0, 10)))).Declined("kept_required")
+	n.send(n.request("initial", 7, 0, seconds(0, 10))).OK(nil)
+	n.send(undated(n.request("update", 7, 1, seconds(10, 10)))).OK(credit(10*1500, 90*1500, tariff.Grant{Refusal: "kept_required"}))
+	same(t, "reservations", ada(n.Book).Reservations)
+}
+
+// The account holds all the reservations that it may, of sessions and of `usage`.
+func TestAFullAccountRenewsItsGrantsAndRefusesMore(t *testing.T) {
+	book := withAda(t, "v1", 1_000_000)
+	var groups []tariff.ServiceUse
+	for group := range uint32(32) {
+		groups = append(groups, tariff.ServiceUse{Group: group, Service: "voice", Want: 1})
 	}
-	if fuel := book.Call("credit_control", request).OK(nil).Fuel; fuel > 700_000 {
-		t.Errorf("it took %d fuel", fuel)
-	}
+	talk(book, 1, 0, 1).OK(nil)
+	granted := slices.Repeat([]tariff.Grant{{Units: 1}}, 32)
+	ask(book, "initial", 7, 0, groups...).OK(credit(0, 1_000_000, granted...))
+	ask(book, "initial", 8, 0, seconds(0, 1)).Declined("too_many_reservations")
+	ask(book, "update", 7, 1, append(groups, seconds(0, 1))...).OK(credit(0, 1_000_000, append(granted, tariff.Grant{Refusal: "too_many_reservations"})...))
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
-	"example.com/rulebook/internal/proof/known"
 )
 
 // browse pays for so many events that are no messages.
@@ -55,15 +54,15 @@ func TestAnUndatedEventIsKnownAfterFifteenLaterOnes(t *testing.T) {
 	n.send(event).Declined("too_late")
 }
 
-func TestAStoredEventIsChargedAfterAnyNumberOfLaterOnes(t *testing.T) {
-	if known.Bug(t, "got declined too_late") {
-		return
-	}
+// An account's memory is bounded, so nothing tells this event from a copy of one that it has forgotten.
+func TestAStoredEventIsRefusedAndNotChargedAfterSixteenLaterOnes(t *testing.T) {
 	n := newNetwork(t)
 	stored := n.request("event", 1, 0, oneText)
 	n.wait(time.Hour)
 	n.browse(16)
-	n.send(stored).OK(nil)
+	before := n.Record("ada").String()
+	n.send(stored).Declined("too_late")
+	n.Record("ada").Is(before)
 }
 
 // Clocks are fast and slow, and events with no date come between. Each receipt lasts as a gateway has it last.

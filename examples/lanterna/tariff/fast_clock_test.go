@@ -5,19 +5,12 @@ import (
 	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
-	"example.com/rulebook/internal/proof/known"
 )
 
-// Requests from a fast clock that the gateway of release 1.1.0 passed on without their date.
+// Requests from a fast clock that first came without their date.
 
 // firstUndated has an account run a request without its date, and then forget it. It returns the dated copy.
 var firstUndated = map[string]func(t *testing.T, fast uint32) (*network, tariff.CreditRequest){
-	"an event under release 1.1.0": func(t *testing.T, fast uint32) (*network, tariff.CreditRequest) {
-		n := onRelease110(t, "v1", 5_000_000)
-		event := n.sendUndated(n.request("event", 1, 0, oneText), fast)
-		n.Upgrade("../from110/v1")
-		return n, event
-	},
 	"an event": func(t *testing.T, fast uint32) (*network, tariff.CreditRequest) {
 		n := newNetwork(t)
 		event := n.sendUndated(n.request("event", 1, 0, oneText), fast)
@@ -70,31 +63,4 @@ func TestARememberedEventIsKnownHoweverFastTheClock(t *testing.T) {
 	event := n.sendUndated(n.request("event", 1, 0, oneText), 3600)
 	n.wait(5 * time.Minute)
 	n.send(event).Declined("too_late")
-}
-
-func TestAForgottenEventFromAVeryFastClockIsChargedOnce(t *testing.T) {
-	n, event := firstUndated["an event under release 1.1.0"](t, 300)
-	if known.Bug(t, "1 message was charged as 2") {
-		return
-	}
-	n.wait(5 * time.Minute)
-	n.send(event)
-	if got := ada(n.Book).SMSUsed; got != 1 {
-		t.Errorf("1 message was charged as %d", got)
-	}
-}
-
-func TestAForgottenEventWhoseCopyLosesItsDateIsChargedOnce(t *testing.T) {
-	n := newNetwork(t)
-	if known.Bug(t, "1 message was charged as 2") {
-		return
-	}
-	event := n.request("event", 1, 0, oneText)
-	n.send(event).OK(nil)
-	n.browse(16)
-	n.wait(5 * time.Minute)
-	n.send(undated(event))
-	if got := ada(n.Book).SMSUsed; got != 1 {
-		t.Errorf("1 message was charged as %d", got)
-	}
 }

@@ -1,8 +1,9 @@
 // Package tariff is Lanterna's rules: every version of them, as ../RULES.md defines them.
 //
 // This file is the tariff's history, and most changes are an entry in it. The arithmetic on one
-// account is in account.go, usage.go, credit.go, cover.go, sessions.go and events.go, and knows nothing of how accounts are
-// stored. methods.go offers it to clients, and layouts.go and earlier.go hold the stored forms and their conversions.
+// account is in account.go and usage.go, and for credit control in credit.go and the files that it calls on: sessions.go, events.go,
+// quota.go, report.go and grant.go. It knows nothing of how accounts are stored. methods.go offers it to clients,
+// and layouts.go holds the stored forms and their conversions.
 //
 // All money is integers, and the limits on arguments and totals keep every product below 2^63.
 // Only provisioning touches the heap.
@@ -12,7 +13,6 @@ package tariff
 type Tariff struct {
 	label  string
 	layout uint32
-	raised uint32 // by how much the cluster's number for the layout is higher: see earlier.go
 	rates  [services]rates
 	prices [len(offers)]int64 // of each offer, in millionths; 0: not sold
 	bonus  bool               // large top-ups earn extra

@@ -5,42 +5,12 @@ import (
 	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
-	"example.com/rulebook/internal/proof/known"
-	"example.com/rulebook/sdk/sdktest"
 )
 
 // No request here has a receipt, as if each copy came after the first one's had gone.
 
-// A network dates its requests, unless it is undated.
-type network struct {
-	*sdktest.Book
-	now     int64
-	undated bool
-}
-
-func newNetwork(t *testing.T) *network {
-	return &network{Book: withAda(t, "v1", 5_000_000), now: start}
-}
-
-func (n *network) wait(d time.Duration) {
-	n.Advance(d)
-	n.now += int64(d / time.Second)
-}
-
-func (n *network) request(kind string, session uint64, number uint32, services ...tariff.ServiceUse) tariff.CreditRequest {
-	r := tariff.CreditRequest{Account: "ada", Kind: kind, Session: session, Number: number, Services: services}
-	if !n.undated {
-		r.Made, r.Kept = uint32(n.now), 300
-	}
-	return r
-}
-
-func (n *network) send(r tariff.CreditRequest) sdktest.Answer { return n.Call("credit_control", r) }
-
-var oneText = tariff.ServiceUse{Service: "sms", Want: 1}
-
-// replay sends an event and a whole call, and both again once the account has forgotten them.
-func (n *network) replay(t *testing.T) {
+// replay sends an event and a whole call, and both again once the account has forgotten them. Each must have been charged so many times.
+func (n *network) replay(t *testing.T, times int64) {
 	requests := []tariff.CreditRequest{
 		n.request("event", 1, 0, oneText), n.request("initial", 2, 0, seconds(0, 10)), n.request("termination", 2, 1, seconds(10, 0)),
 	}
@@ -56,27 +26,22 @@ func (n *network) replay(t *testing.T) {
 	for _, r := range requests {
 		n.send(r)
 	}
-	if a := ada(n.Book); a.SMSUsed != 1 || a.VoiceUsed != 10 {
+	if a := ada(n.Book); a.SMSUsed != times || a.VoiceUsed != 10*times {
 		t.Errorf("1 message and 10 s were charged as %d and %d", a.SMSUsed, a.VoiceUsed)
 	}
 }
 
-// crowdOut reports on a session whose place has been given to another.
-func (n *network) crowdOut(t *testing.T) tariff.CreditRequest {
+// crowdOut makes a report on a session whose place has been given to another.
+func (n *network) crowdOut() tariff.CreditRequest {
 	n.send(n.request("initial", 0, 0, seconds(0, 10))).OK(nil)
 	n.wait(5 * time.Minute)
 	for session := range uint64(32) {
 		n.send(n.request("initial", 1+session, 0)).OK(nil)
 	}
-	report := n.request("update", 0, 1, seconds(10, 10))
-	n.send(report)
-	if got := ada(n.Book).VoiceUsed; got != 10 {
-		t.Errorf("a late report of 10 s was charged as %d", got)
-	}
-	return report
+	return n.request("update", 0, 1, seconds(10, 10))
 }
 
-func TestADatedRequestIsNotChargedAgainHoweverLate(t *testing.T) { newNetwork(t).replay(t) }
+func TestADatedRequestIsNotChargedAgainHoweverLate(t *testing.T) { newNetwork(t).replay(t, 1) }
 
 func TestAStoredEventThatCannotBeACopyIsCharged(t *testing.T) {
 	n := newNetwork(t)
@@ -100,29 +65,12 @@ func TestAReportIsChargedAfterAnySilence(t *testing.T) {
 
 func TestADatedReportOfAForgottenSessionIsChargedOnce(t *testing.T) {
 	n := newNetwork(t)
-	report := n.crowdOut(t)
+	report := n.crowdOut()
+	n.send(report).OK(credit(15_000, 4_985_000, tariff.Grant{Refusal: "unknown_session"}))
 	n.wait(5 * time.Minute)
 	n.send(report).Declined("too_late")
 	n.send(n.request("update", 0, 2, seconds(1, 10))).OK(credit(1500, 4_983_500, tariff.Grant{Refusal: "unknown_session"}))
 	n.send(n.request("update", 0, 3, seconds(0, 10))).Declined("unknown_session")
-}
-
-func TestAnUndatedRequestIsNotChargedAgainHoweverLate(t *testing.T) {
-	if known.Bug(t, "1 message and 10 s were charged as 2 and 20") {
-		return
-	}
-	n := newNetwork(t)
-	n.undated = true
-	n.replay(t)
-}
-
-func TestAnUndatedReportOfAForgottenSessionIsCharged(t *testing.T) {
-	if known.Bug(t, "a late report of 10 s was charged as 0") {
-		return
-	}
-	n := newNetwork(t)
-	n.undated = true
-	n.crowdOut(t)
 }
 
 func TestAStoredEventIsChargedAfterALaterOne(t *testing.T) {
@@ -131,4 +79,20 @@ func TestAStoredEventIsChargedAfterALaterOne(t *testing.T) {
 	n.wait(time.Hour)
 	n.send(n.request("event", 2, 0, oneText)).OK(nil)
 	n.send(stored).OK(nil)
+}
+
+// That is why a gateway refuses such events and sessions, unless it is told to accept them.
+func TestOnlyADateGivesAwayACopyOfWhatIsForgotten(t *testing.T) {
+	n := newNetwork(t)
+	n.undated = true
+	n.replay(t, 2)
+}
+
+func TestAnUndatedReportOfAForgottenSessionIsRefusedAndNotCharged(t *testing.T) {
+	n := newNetwork(t)
+	n.undated = true
+	report := n.crowdOut()
+	before := n.Record("ada").String()
+	n.send(report).Declined("unknown_session")
+	n.Record("ada").Is(before)
 }

@@ -4,6 +4,7 @@ import "example.com/rulebook/sdk"
 
 // layout1 is an account as it was stored at launch, with money in millionths. Fields after the
 // fifteenth take a byte more, so the lists come early and those that are mostly zero come last.
+// Fields that are unused stay, since a record type can change only with its layout.
 type layout1 struct {
 	Balance      int64         // Credited + Received + Refunded - Spent - Sent
 	Bundles      []Bundle      // lowest offer first
@@ -19,12 +20,12 @@ type layout1 struct {
 	Events                       []PaidEvent // the latest, lowest At first
 	Kept                         uint32      // the life of the last event's receipt
 	Brief                        uint32      // no event whose receipt had a shorter life is later than this
-	Inherited                    uint32      // nor is any that ran under release 1.1.0, which remembered none
-	Earlier                      uint32      // that release's gateway asked for no reservation later than this
+	Inherited                    uint32      // unused
+	Earlier                      uint32      // when a session's request last came without the life of its receipt, and so perhaps without its date
 	Undated                      uint32      // no forgotten event that had no date ran later than this
-	Joined                       uint32      // when a request last had the groups of its session joined
+	Joined                       uint32      // unused
 	Unordered                    []PaidEvent // the last to run of those that were not put last in Events, which may forget them early
-	Remainders                   []Session   // forgotten sessions whose reservations overstated their Spare. Prior is what Dated then was
+	Remainders                   []Session   // the sum of their Spare is the account's spare octets
 }
 
 // layout2 keeps all money in billionths, and adds what was left of expired bundles.
@@ -77,9 +78,9 @@ type Reservation struct {
 	Part    uint64
 	Number  uint32 // of the request that it was granted to
 	Ended   bool   // it is kept only for a report that may have been overtaken
-	Lent    int64  // the units that it gave to reports which may have meant another grant, and has not got back. For data, in octets
-	Margin  int64  // money beside Held that nobody is granted, in case what it lent went to a service that had overshot its grant
-	Spare   int64  // the octets that it covers beside its kilobytes. It is negative while it keeps some of those for its whole session
+	Lent    int64  // unused
+	Margin  int64  // unused
+	Spare   int64  // the octets that it covers beside its kilobytes
 	EndedBy uint32 // the lowest number of a request that ended it
 }
 

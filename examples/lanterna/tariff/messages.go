@@ -35,11 +35,9 @@ type CreditRequest struct {
 	Number   uint32 // within the session
 	Zone     string
 	Services []ServiceUse
-	Made     uint32 // when the network made it, or 0 if it does not say
-	Kept     uint32 // for how many seconds its receipt answers a copy
-	// Former has, for the entry at each place, the group under which the gateway of release 1.1.0 filed it, if that was another.
-	// It may end early. The rules find that gateway's grants by it, and the gateway that release's receipts.
-	Former []uint32
+	Made     uint32   // when the network made it, or 0 if it does not say
+	Kept     uint32   // for how many seconds its receipt answers a copy. Without it, a session is granted nothing
+	Former   []uint32 // ignored. Gateways send it, so that a copy has the same arguments at each of them
 }
 
 // A ServiceUse is what a rating group has used since its last report, and what it wants next.
@@ -47,7 +45,7 @@ type ServiceUse struct {
 	Group      uint32
 	Service    string
 	Used, Want int64
-	Part       uint64 // which of the group's services, or 0 for all of it
+	Part       uint64 // 0 for the whole group, or 2³² plus the identifier of one of its services
 }
 
 // Credit answers a CreditRequest.

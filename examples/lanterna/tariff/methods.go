@@ -39,7 +39,7 @@ func register[R any](t *Tariff, accountOf func(*R) account, convert sdk.Conversi
 		methods = append(methods, sdk.Read("quote", "Returns what a charge would cost.", b.quote))
 	}
 	totals := []sdk.Total[R]{sdk.Sum("money", b.money)}
-	sdk.Register(sdk.Rules[R]{Name: "lanterna", Label: t.label, Layout: t.layout + t.raised, Methods: methods, Convert: convert, Totals: totals})
+	sdk.Register(sdk.Rules[R]{Name: "lanterna", Label: t.label, Layout: t.layout, Methods: methods, Convert: convert, Totals: totals})
 }
 
 // money is all that an account holds, in millionths.

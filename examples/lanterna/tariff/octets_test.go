@@ -1,10 +1,7 @@
 package tariff_test
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,110 +9,128 @@ import (
 	"example.com/rulebook/sdk/sdktest"
 )
 
-// The search of TestShortHistoriesKeepTheirCover, for grants of a few kilobytes that are reported on in octets.
-// Nothing may go unpaid, the session's octets are rounded once, and no more is reserved than the grants that may still be reported on.
-func TestShortHistoriesInOctetsKeepTheirCover(t *testing.T) {
-	ofAGroup := []label{{1, 0b011}, {1, 0b001}, {1, 0b010}, {1, 0b100}, {1, 0b110}, {1, 0}, bystander}
-	for name, labels := range map[string][]label{
-		"rating groups":          {{1, 0}, {2, 0}, bystander},
-		"services of a group":    ofAGroup,
-		"services of two groups": {{1, 0}, {1, 0b01}, {1, 0b10}, {2, 0}, {2, 0b01}, {2, 0b10}, bystander},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var book *sdktest.Book
-			for seed := range *histories {
-				if seed%1000 == 0 {
-					book = sdktest.Start(t, []string{"../v2", "../v4"}[seed/1000%2])
-				}
-				h := history{Book: book, random: rand.New(rand.NewPCG(seed, 3)), account: fmt.Sprint(seed), labels: labels}
-				if err := h.runInOctets(); err != nil {
-					t.Fatalf("seed %d: %v, after\n%s", seed, err, strings.Join(h.story, "\n"))
-				}
-			}
-		})
+// A kilobyte is paid for once, at its first octet.
+
+// The account has money for two kilobytes. One goes to the group of services 1 and 2, and between their reports another group reports.
+func TestAKilobyteThatIsReportedInPiecesStaysCovered(t *testing.T) {
+	book := withAda(t, "v1", 20)
+	entry := func(group uint32, part uint64, used, want int64) tariff.ServiceUse {
+		return tariff.ServiceUse{Group: group, Part: part, Service: "data", Used: used, Want: want}
+	}
+	ask(book, "initial", 7, 0, entry(1, 0, 0, 1000), entry(2, 0, 0, 1000)).OK(nil)
+	ask(book, "update", 7, 1, entry(1, single(1), 1, 0)).OK(nil)
+	granted := grantOf(ask(book, "update", 7, 2, entry(2, 0, 999, 1000)))
+	ask(book, "termination", 7, 3, entry(1, single(2), 999, 0), entry(2, 0, granted, 0)).OK(nil)
+	requirePaid(t, book)
+}
+
+// The account has money for one kilobyte, which services 1 and 2 share. The termination overtakes the report
+// of service 2. Then four more sessions end with a request missing, so the account forgets the first.
+func TestAStrayReportPaysForNoKilobyteAgain(t *testing.T) {
+	n := &network{Book: withAda(t, "v1", 10), now: start}
+	entry := func(part uint64, used, want int64) tariff.ServiceUse {
+		return tariff.ServiceUse{Group: 1, Part: part, Service: "data", Used: used, Want: want}
+	}
+	n.send(n.request("initial", 7, 0, entry(0, 0, 1000))).OK(nil)
+	n.send(n.request("update", 7, 1, entry(single(1), 1, 0))).OK(nil)
+	n.send(n.request("termination", 7, 3)).OK(nil)
+	for session := range uint64(4) {
+		n.send(n.request("initial", session, 0)).OK(nil)
+		n.send(n.request("termination", session, 2)).OK(nil)
+	}
+	n.send(n.request("update", 7, 2, entry(single(2), 999, 0))).OK(nil)
+	requirePaid(t, n.Book)
+}
+
+// Nothing is left of the session when the rest of its kilobyte is reported.
+func TestAStrayReportWithNoReservationPaysForNoKilobyteAgain(t *testing.T) {
+	n := newNetwork(t)
+	n.send(n.request("initial", 7, 0, octets(0, 1000))).OK(nil)
+	n.send(n.request("update", 7, 1, octets(1, 0))).OK(nil)
+	n.send(n.request("termination", 7, 3)).OK(nil)
+	for session := range uint64(4) {
+		n.send(n.request("initial", session, 0)).OK(nil)
+		n.send(n.request("termination", session, 2)).OK(nil)
+	}
+	n.send(n.request("update", 7, 2, octets(999, 0))).OK(nil)
+	if used := ada(n.Book).DataUsed; used != 1 {
+		t.Errorf("1000 octets were counted as %d kilobytes", used)
 	}
 }
 
-// runInOctets begins with a few kilobytes of a bundle and a little money, just before the peak.
-func (h *history) runInOctets() error {
-	h.Advance(h.Now().Truncate(day).Add(day + 8*time.Hour - time.Minute).Sub(h.Now()))
-	h.Call("open", tariff.Lookup{Account: h.account}).OK(nil)
-	h.Call("topup", tariff.Payment{Account: h.account, Amount: 1_000_000}).OK(nil)
-	h.Call("buy", tariff.Order{Account: h.account, Offer: "data-day"}).OK(nil)
-	h.Call("charge", tariff.Event{Account: h.account, Service: "data", Units: 500_000 - h.random.Int64N(4)}).OK(nil)
-	h.Call("open", tariff.Lookup{Account: "rest"})
-	h.Call("transfer", tariff.Transfer{Account: h.account, To: "rest", Amount: max(1, h.statement().Balance)})
-	h.Call("topup", tariff.Payment{Account: h.account, Amount: 1 + h.random.Int64N(60)}).OK(nil)
-	h.first = h.statement()
-	steps := 4 + h.random.IntN(12)
-	for step := range steps {
-		h.send(false)
-		for i := range h.requests[step].Services {
-			s := &h.requests[step].Services[i]
-			s.Service, s.Want = "data", s.Want*250
-		}
-		pause := time.Duration(h.random.IntN(4)/3*h.random.IntN(200)) * time.Second
-		for len(h.flying) > 0 && (step == 0 || step == steps-1 || pause > 0 || h.random.IntN(3) > 0) {
-			if err := h.deliverOctets(h.random.IntN(len(h.flying))); err != nil {
-				return err
-			}
-		}
-		h.Advance(pause)
+// Rating group 2 has no grant, and reports beside a kilobyte that group 1 has begun.
+func TestAStrayReportGetsNoOctetsThatAnotherEntryHasUsed(t *testing.T) {
+	n := newNetwork(t)
+	entry := func(group uint32, part uint64, used, want int64) tariff.ServiceUse {
+		return tariff.ServiceUse{Group: group, Part: part, Service: "data", Used: used, Want: want}
 	}
-	return nil
+	n.send(n.request("initial", 7, 0, entry(1, 0, 0, 1000))).OK(nil)
+	n.send(n.request("update", 7, 1, entry(1, single(1), 1, 0), entry(2, 0, 999, 0))).OK(nil)
+	n.send(n.request("termination", 7, 3)).OK(nil)
+	for session := range uint64(4) {
+		n.send(n.request("initial", session, 0)).OK(nil)
+		n.send(n.request("termination", session, 2)).OK(nil)
+	}
+	n.send(n.request("update", 7, 2, entry(1, single(2), 999, 0))).OK(nil)
+	if used := ada(n.Book).DataUsed; used != 2 {
+		t.Errorf("1999 octets were counted as %d kilobytes", used)
+	}
 }
 
-func (h *history) deliverOctets(i int) error {
-	r, reply := h.requests[h.flying[i]], tariff.Credit{}
-	h.flying = slices.Delete(h.flying, i, i+1)
-	answer := h.Call("credit_control", r)
-	if r.Number == 0 && answer.Reason == "insufficient_funds" {
-		r.Services = nil
-		answer = h.Call("credit_control", r)
-	}
-	answer.OK(nil).Reply.Decode(&reply)
-	for _, q := range h.quotas {
-		q.reported = q.reported || h.filedAgain(q, r.Number)
-	}
-	for i, s := range r.Services {
-		h.used += s.Used
-		if units := reply.Grants[i].Units; units > 0 {
-			q := &quota{label: h.sent[r.Number][i], filing: filing{s.Group, s.Part}, number: r.Number, units: units, until: h.Now().Add(300 * time.Second)}
-			if !h.ended(q) {
-				q.left = units
-			}
-			h.quotas = append(h.quotas, q)
+// requireRoundedOnce ends so many sessions like that of the last test, waits, and ends one more. That one then sends three stray reports.
+// The kilobytes that the account has paid for must be the octets reported and its spare ones.
+func requireRoundedOnce(t *testing.T, others uint64, wait time.Duration) {
+	n := newNetwork(t)
+	end := func(sessions, from uint64, entries ...tariff.ServiceUse) {
+		for session := from; session < from+sessions; session++ {
+			n.send(n.request("initial", session, 0, tariff.ServiceUse{Group: 1, Service: "data", Want: 1000})).OK(nil)
+			n.send(n.request("update", session, 1, entries...)).OK(nil)
+			n.send(n.request("termination", session, 5)).OK(nil)
 		}
 	}
-	now := h.statement()
-	h.story = append(h.story, fmt.Sprintf("%s request %d, %v %v: %+v\n\t%v %v", h.Now().Format(time.TimeOnly), r.Number, h.sent[r.Number], r.Services, reply, now.Reservations, now.Sessions))
-	var held, bundled, reserved, open int64
-	for _, r := range now.Reservations {
-		held, bundled, reserved = held+r.Held, bundled+r.Bundled, reserved+r.Bundled+r.Bought
-	}
-	for _, q := range h.quotas {
-		if h.Now().Before(q.until) && h.awaited(q) {
-			open += (q.units + 999) / 1000
+	shared := []tariff.ServiceUse{{Group: 1, Part: single(1), Service: "data", Used: 1}, {Group: 2, Service: "data", Used: 999}}
+	end(others, 100, shared...)
+	end(4, 200)
+	n.wait(wait)
+	end(1, 7, shared...)
+	end(4, 300)
+	total := 1000 * int64(others+1)
+	for i, used := range []int64{999, 1, 1} {
+		n.send(n.request("update", 7, 2+uint32(i), octets(used, 0))).OK(nil)
+		total += used
+		if paid, spare := ada(n.Book).DataUsed, spareOctets(n.Book, "ada"); paid*1000 != total+spare {
+			t.Fatalf("%d octets were counted as %d kilobytes, with %d spare", total, paid, spare)
 		}
 	}
-	_, due := h.outstanding()
-	switch {
-	case now.Overrun > 0 || held > now.Balance || bundled > now.Bundles[0].Units:
-		return fmt.Errorf("%d is unpaid, and %d and %d kB are held of %d and %d kB", now.Overrun, held, bundled, now.Balance, now.Bundles[0].Units)
-	case reserved*1000+now.Sessions[0].Spare < due:
-		return fmt.Errorf("%d kB are reserved, and %d octets may still be reported", reserved, due)
-	case now.DataUsed-h.first.DataUsed != (h.used+999)/1000:
-		return fmt.Errorf("%d octets were counted as %d kB", h.used, now.DataUsed-h.first.DataUsed)
-	case reserved > open:
-		return fmt.Errorf("%d kB are reserved for grants of %d kB", reserved, open)
+}
+
+func TestStrayReportsShareWhatIsLeftOfAKilobyte(t *testing.T) {
+	requireRoundedOnce(t, 15, 0)
+	requireRoundedOnce(t, 16, 5*time.Minute)
+}
+
+func TestASeventeenthSessionsStrayReportGetsNoUsedOctets(t *testing.T) {
+	requireRoundedOnce(t, 16, 0)
+}
+
+// The first session ends, and the second's grant expires, each in the middle of a kilobyte.
+func TestSpareOctetsPassToTheAccount(t *testing.T) {
+	n := newNetwork(t)
+	n.send(n.request("initial", 7, 0, octets(0, 5000))).OK(nil)
+	n.send(n.request("initial", 8, 0, octets(0, 5000))).OK(nil)
+	n.send(n.request("update", 8, 1, tariff.ServiceUse{Group: 1, Part: single(1), Service: "data", Used: 100})).OK(nil)
+	n.send(n.request("termination", 7, 1, octets(200, 0))).OK(nil)
+	n.wait(5 * time.Minute)
+	n.send(n.request("update", 8, 2, octets(1700, 0))).OK(credit(0, 5_000_000-20, tariff.Grant{}))
+	n.send(n.request("update", 8, 3, octets(1, 0))).OK(credit(10, 5_000_000-30, tariff.Grant{}))
+}
+
+// spareOctets returns those that an account has paid for and not used, wherever they are stored.
+func spareOctets(book *sdktest.Book, account string) (octets int64) {
+	var record struct{ Remainders, Reservations []struct{ Spare int64 } }
+	book.Record(account).Decode(&record)
+	for _, holder := range slices.Concat(record.Remainders, record.Reservations) {
+		octets += holder.Spare
 	}
-	if h.random.IntN(3) == 0 {
-		var rest tariff.Granted
-		h.Call("usage", tariff.Report{Account: h.account, Service: "data", Want: 1e9}).Reply.Decode(&rest)
-		h.Call("usage", tariff.Report{Account: h.account, Service: "data", Used: rest.Granted}).OK(nil)
-		h.used += rest.Granted * 1000
-		h.Call("topup", tariff.Payment{Account: h.account, Amount: 1 + h.random.Int64N(2)*h.random.Int64N(40)}).OK(nil)
-		h.story = append(h.story, fmt.Sprintf("another session uses %d kB", rest.Granted))
-	}
-	return nil
+	return octets
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/rulebook/examples/lanterna/tariff"
-	"example.com/rulebook/sdk/sdktest"
 )
 
 func TestAGrantKeepsItsTermsThroughADearerVersionAndZone(t *testing.T) {
@@ -19,6 +18,34 @@ func TestAGrantKeepsItsTermsThroughADearerVersionAndZone(t *testing.T) {
 	abroad := tariff.CreditRequest{Account: "ada", Kind: "termination", Session: 7, Number: 1, Zone: "world", Services: []tariff.ServiceUse{seconds(30, 0)}}
 	book.Call("credit_control", abroad).OK(credit(40_000, 40_000, tariff.Grant{}))
 	requirePaid(t, book)
+}
+
+// A request that names no serving network counts as from home.
+func TestAMinuteThatWasGrantedAbroadCostsItsPriceWhereverItIsReported(t *testing.T) {
+	n := withSeconds(t, 1000)
+	n.send(inWorld(n.request("initial", 7, 0, seconds(0, 60)))).OK(nil)
+	n.send(n.request("termination", 7, 1, seconds(60, 0))).OK(credit(720_000, 780_000, tariff.Grant{}))
+}
+
+func TestAPriceCutAndANewBundleTakeEffectAtTheNextGrant(t *testing.T) {
+	book := withAda(t, "v1", 6_000_000)
+	ask(book, "initial", 7, 0, seconds(0, 60)).OK(nil)
+	book.Upgrade("../v2")
+	ask(book, "update", 7, 1, seconds(60, 60)).OK(credit(90_000, 5_910_000, tariff.Grant{Units: 60}))
+	book.Call("buy", `{"account": "ada", "offer": "talk-month"}`).OK(nil)
+	ask(book, "update", 7, 2, seconds(60, 60)).OK(credit(80_000, 830_000, tariff.Grant{Units: 60}))
+	ask(book, "termination", 7, 3, seconds(60, 0)).OK(credit(0, 830_000, tariff.Grant{}))
+}
+
+// Service 2 is granted a bundle's last 300 s at home, and reports from the world. Service 1 is granted 300 s in the world, and reports at home.
+func TestBundledUnitsStayWithTheServiceThatReservedThem(t *testing.T) {
+	n := withSeconds(t, 12_000)
+	n.Call("buy", `{"account": "ada", "offer": "talk-month"}`).OK(nil)
+	charge(n.Book, "voice", 11_700, "").OK(nil)
+	n.send(n.request("initial", 7, 0, inGroup(single(2), 0, 300))).OK(nil)
+	n.send(inWorld(n.request("update", 7, 1, inGroup(single(1), 0, 300)))).OK(nil)
+	n.send(n.request("update", 7, 2, inGroup(single(1), 300, 0))).OK(credit(300*12_000, 8_400_000, tariff.Grant{}))
+	n.send(inWorld(n.request("termination", 7, 3, inGroup(single(2), 300, 0)))).OK(credit(0, 8_400_000, tariff.Grant{}))
 }
 
 func TestUsageLeavesTheReservationsOfASessionAlone(t *testing.T) {
@@ -33,7 +60,7 @@ func TestAReportOnOneServiceDrawsOnTheGrantToItsGroup(t *testing.T) {
 	book := withAda(t, "v1", 3_000_000)
 	book.Call("buy", `{"account": "ada", "offer": "data-week"}`).OK(nil)
 	ask(book, "initial", 7, 0, octets(0, 1_000_000_000)).OK(nil)
-	ask(book, "update", 7, 1, tariff.ServiceUse{Group: 1, Part: 5, Service: "data", Used: 1_000_000_000}).OK(nil)
+	ask(book, "update", 7, 1, tariff.ServiceUse{Group: 1, Part: single(5), Service: "data", Used: 1_000_000_000}).OK(nil)
 	requirePaid(t, book)
 }
 
@@ -63,7 +90,7 @@ func TestWhatWasGrantedIsAlwaysPaid(t *testing.T) {
 			session uint64
 			entry   int
 		}
-		entries := []tariff.ServiceUse{{Group: 1, Service: "data"}, {Group: 2, Part: 1, Service: "data"}, {Group: 2, Part: 2, Service: "data"}, {Group: 3, Service: "voice"}}
+		entries := []tariff.ServiceUse{{Group: 1, Service: "data"}, {Group: 2, Part: single(1), Service: "data"}, {Group: 2, Part: single(2), Service: "data"}, {Group: 3, Service: "voice"}}
 		left, numbers := map[quota]int64{}, map[uint64]uint32{}
 		var flying []tariff.CreditRequest
 		deliver := func(i int) {
@@ -88,7 +115,7 @@ func TestWhatWasGrantedIsAlwaysPaid(t *testing.T) {
 			use.Used, use.Want = left[q]>>random.IntN(2), 1+random.Int64N(map[string]int64{"data": 1e8, "voice": 300}[use.Service])
 			left[q] = 0
 			zone := []string{"", "", "europe", "world"}[random.IntN(4)]
-			flying = append(flying, tariff.CreditRequest{Account: "ada", Kind: "update", Session: q.session, Number: numbers[q.session], Zone: zone, Services: []tariff.ServiceUse{use}})
+			flying = append(flying, tariff.CreditRequest{Account: "ada", Kind: "update", Session: q.session, Number: numbers[q.session], Zone: zone, Services: []tariff.ServiceUse{use}, Kept: 300})
 			numbers[q.session]++
 			for len(flying) > random.IntN(5) {
 				deliver(random.IntN(len(flying)))
@@ -96,35 +123,6 @@ func TestWhatWasGrantedIsAlwaysPaid(t *testing.T) {
 		}
 		if unpaid := ada(book).Overrun; unpaid > 0 {
 			t.Errorf("seed %d: %d is unpaid", seed, unpaid)
-		}
-	}
-}
-
-// The account has all the sessions and reservations that it may, and the request has all the entries.
-func TestTheLongestReportOfTheFullestAccountHasFuelToSpare(t *testing.T) {
-	for name, entry := range map[string]tariff.ServiceUse{
-		"its own grants": {Group: 1, Part: 1, Service: "data", Used: 1000, Want: 1000},
-		"its group's":    {Group: 1, Service: "data", Used: 1000, Want: 1000},
-		"spent grants":   {Group: 1, Service: "data", Used: 1e10, Want: 1000},
-	} {
-		book := sdktest.Start(t, "../v5")
-		book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
-		request := tariff.CreditRequest{Account: "1", Kind: "initial", Zone: "europe"}
-		request.Services = slices.Repeat([]tariff.ServiceUse{{Group: 1, Part: 1, Service: "data", Want: 1e9}}, 33)
-		for session := range uint64(256) {
-			if request.Session = session; session == 8 {
-				request.Services = nil
-			}
-			book.Call("credit_control", request).OK(nil)
-		}
-		for id := range uint64(64) {
-			book.Call("usage", tariff.Report{Account: "1", ID: id, Service: "data", Want: 1}).OK(nil)
-		}
-		request.Kind, request.Session, request.Number, request.Services = "update", 0, 1, slices.Repeat([]tariff.ServiceUse{entry}, 64)
-		if fuel := book.Call("credit_control", request).OK(nil).Fuel; fuel > 700_000 {
-			t.Errorf("a report on %s took %d fuel", name, fuel)
-		} else {
-			t.Logf("a report on %s took %d fuel", name, fuel)
 		}
 	}
 }

@@ -21,38 +21,6 @@ func TestAReportOfMoreThan64EntriesIsCharged(t *testing.T) {
 	}
 }
 
-// The grant is to two Service-Identifiers together, and the report names each alone, so the three have different parts.
-func TestAReportOnOneServiceDrawsOnTheGrantToSeveral(t *testing.T) {
-	book := withAda(t, "v1", 3_000_000)
-	book.Call("buy", `{"account": "ada", "offer": "data-week"}`).OK(nil)
-	ask(book, "initial", 7, 0, tariff.ServiceUse{Group: 1, Part: 12, Service: "data", Want: 1e9}).OK(nil)
-	ask(book, "update", 7, 1, tariff.ServiceUse{Group: 1, Part: 1, Service: "data", Used: 5e8}, tariff.ServiceUse{Group: 1, Part: 2, Service: "data", Used: 5e8}).OK(nil)
-	requirePaid(t, book)
-}
-
-// Beside that grant, a third service has one of its own, which it reports on with the others, or later.
-func shareAGroup(t *testing.T, together bool) {
-	book := withAda(t, "v1", 3_000_000)
-	book.Call("buy", `{"account": "ada", "offer": "data-week"}`).OK(nil)
-	entry := func(part uint64, used, want int64) tariff.ServiceUse {
-		return tariff.ServiceUse{Group: 1, Part: part, Service: "data", Used: used, Want: want}
-	}
-	ask(book, "initial", 7, 0, entry(12, 0, 5e8), entry(3, 0, 5e8)).OK(nil)
-	if together {
-		ask(book, "update", 7, 1, entry(1, 5e8, 0), entry(3, 5e8, 0)).OK(nil)
-	} else {
-		ask(book, "update", 7, 1, entry(1, 5e8, 0)).OK(nil)
-		ask(book, "update", 7, 2, entry(3, 5e8, 0)).OK(nil)
-	}
-	requirePaid(t, book)
-}
-
-func TestAReportOnOneServiceLeavesAnotherEntrysGrantAlone(t *testing.T) { shareAGroup(t, true) }
-
-func TestAReportOnOneServiceLeavesASilentServicesGrantAlone(t *testing.T) {
-	shareAGroup(t, false)
-}
-
 // A network that goes on without an answer can report before its initial request arrives.
 func TestADatedReportThatOvertookItsInitialRequestIsChargedOnce(t *testing.T) {
 	n := newNetwork(t)

@@ -1,0 +1,95 @@
+package tariff
+
+import (
+	"math/bits"
+
+	"example.com/rulebook/sdk"
+)
+
+// A session has one quota for each name: a whole rating group, or one service of it. This file finds a name's grants.
+
+// isList reports whether an entry names several services. They may overlap any others, so they are granted nothing.
+func (s *ServiceUse) isList() bool { return s.Part != 0 && s.Part>>32 != 1 }
+
+// cover is how much a grant has left, in the caller's units.
+func (r *Reservation) cover(size int64) int64 { return (r.Bundled+r.Bought)*size + r.Spare }
+
+// end notes that no request with a higher number reports on a grant.
+func (r *Reservation) end(number uint32) {
+	if !r.Ended || number < r.EndedBy {
+		r.Ended, r.EndedBy = true, number
+	}
+}
+
+// A set has bit i for grant i of a session. These rules let a session hold 32, and no stored one has over 64.
+type set uint64
+
+// A table finds the grants that have a 32-bit key. It lists them under each byte of it, so the fuel does not depend on the keys.
+// Searching the grants for each entry would take more fuel than the longest request has.
+type table [256][4]set
+
+func (t *table) add(key uint32, grant set) {
+	t[byte(key)][0] |= grant
+	t[byte(key>>8)][1] |= grant
+	t[byte(key>>16)][2] |= grant
+	t[key>>24][3] |= grant
+}
+
+func (t *table) find(key uint32) set {
+	return t[byte(key)][0] & t[byte(key>>8)][1] & t[byte(key>>16)][2] & t[key>>24][3]
+}
+
+// quotas are the grants of one session, as one request sees them.
+type quotas struct {
+	all    []*Reservation // oldest first
+	number uint32         // of the request
+
+	group, lowPart, highPart table
+	wholeGroup               set
+	inForce                  [services]set // when the network made the request
+	inForceLater             set           // for some request with a higher number
+}
+
+func (a *account) quotasOf(r *CreditRequest) *quotas {
+	q := &sdk.Slice[quotas](1)[:1][0]
+	q.all, q.number = sdk.Slice[*Reservation](2*sessionHolds), r.Number
+	all := a.Reservations
+	for i := range all {
+		if g := &all[i]; g.ID == r.Session && g.Session {
+			q.add(g)
+		}
+	}
+	return q
+}
+
+func (q *quotas) add(g *Reservation) {
+	g.Spare = max(g.Spare, 0) // release 1.2.0 may have stored less
+	grant := set(1) << len(q.all)
+	q.all = append(q.all, g)
+	q.group.add(g.Group, grant)
+	q.lowPart.add(uint32(g.Part), grant)
+	q.highPart.add(uint32(g.Part>>32), grant)
+	if g.Part == 0 {
+		q.wholeGroup |= grant
+	}
+	if g.Number <= q.number && (!g.Ended || q.number <= g.EndedBy) {
+		q.inForce[g.Service%services] |= grant
+	}
+	if !g.Ended || q.number < g.EndedBy {
+		q.inForceLater |= grant
+	}
+}
+
+// named returns the grants of an entry's rating group, and those of them that have its very name.
+func (q *quotas) named(s *ServiceUse) (ofGroup, own set) {
+	ofGroup = q.group.find(s.Group)
+	return ofGroup, ofGroup & q.lowPart.find(uint32(s.Part)) & q.highPart.find(uint32(s.Part>>32))
+}
+
+// newest returns nil for an empty set.
+func (q *quotas) newest(grants set) *Reservation {
+	if grants == 0 {
+		return nil
+	}
+	return q.all[bits.Len64(uint64(grants))-1]
+}
