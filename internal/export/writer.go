@@ -62,22 +62,14 @@ func newWriter(r *rules, compression Compression) (w *writer, err error) {
 		w.compressor, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	}
 	if err == nil {
-		w.counter, err = r.start(r.active)
+		w.counter, err = r.active.InstanceAt(r.Level)
 	}
 	if err == nil && r.converter != nil {
-		if w.converter, err = r.start(r.converter); err != nil {
+		if w.converter, err = r.converter.InstanceAt(r.Level); err != nil {
 			w.close()
 		}
 	}
 	return w, err
-}
-
-func (r *rules) start(program *sandbox.Program) (*sandbox.Instance, error) {
-	instance, err := program.NewInstance()
-	if err == nil {
-		instance.SetLevel(r.Level)
-	}
-	return instance, err
 }
 
 func (w *writer) close() {

@@ -55,7 +55,7 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 
 func (ps *programs) compile(h protocol.Hash, p *program, wasm []byte) {
 	// One worker is this goroutine, on which a panic of the compiler is an error. On any other it would end the process.
-	options := sandbox.Options{Screened: true, Spares: workers(), Workers: 1}
+	options := sandbox.Options{Screened: true, Spares: workers(), Workers: 1, Beside: ps.beside}
 	beside(options.Workers, func() { p.Program, p.err = ps.load(wasm, options) })
 	ps.mu.Lock()
 	if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
@@ -66,6 +66,21 @@ func (ps *programs) compile(h protocol.Hash, p *program, wasm []byte) {
 	ps.mu.Unlock()
 	if closed {
 		ps.Keep(nil)
+	}
+}
+
+// beside runs a further compilation of a program as Load runs the first.
+func (ps *programs) beside(compile func()) error {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		beside(1, compile)
+	}()
+	select {
+	case <-done:
+		return nil
+	case <-ps.stopped:
+		return errClosed
 	}
 }
 

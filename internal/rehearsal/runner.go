@@ -48,9 +48,8 @@ func (j *job) runners() int { return min(max(int(coreShare*float64(j.host.Cores)
 
 // start returns an instance that lasts until close.
 func (p *runner) start(program *sandbox.Program) (*sandbox.Instance, error) {
-	instance, err := program.NewInstance()
+	instance, err := program.InstanceAt(p.level)
 	if err == nil {
-		instance.SetLevel(p.level)
 		p.instances = append(p.instances, instance)
 	}
 	return instance, err

@@ -70,3 +70,9 @@ const (
 	// ReadableRecords places a large record without spare capacity, and stores none that could not be read again.
 	ReadableRecords Behaviour = 3
 )
+
+// Level 4: the sandbox.
+const (
+	// EngineDetours has the meter replace the instructions that the engine's compiler can get wrong.
+	EngineDetours Behaviour = 4
+)

@@ -39,13 +39,13 @@ func must[T any](value T, err error) func(testing.TB) T {
 var loaded = map[loadedKey]*Program{}
 
 type loadedKey struct {
-	wasm *byte
-	Options
+	wasm                        *byte
+	interpreter, profile, plain bool
 }
 
 func startInstance(t testing.TB, wasm []byte, o Options) *Instance {
 	t.Helper()
-	key := loadedKey{&wasm[0], o}
+	key := loadedKey{&wasm[0], o.Interpreter, o.Profile, o.plain}
 	if loaded[key] == nil {
 		loaded[key] = must(Load(wasm, o))(t)
 	}
@@ -127,8 +127,12 @@ func traffic(t testing.TB, in *Instance, n int) (requests []request) {
 	return requests
 }
 
-func BenchmarkLanternaCommand(b *testing.B) {
-	in := startInstance(b, lanternaV1(b), Options{})
+func BenchmarkLanternaCommand(b *testing.B) { benchmarkCommand(b, Options{}) }
+
+func BenchmarkLanternaCommandWithoutDetours(b *testing.B) { benchmarkCommand(b, Options{plain: true}) }
+
+func benchmarkCommand(b *testing.B, o Options) {
+	in := startInstance(b, lanternaV1(b), o)
 	s, requests := provision(b, in), traffic(b, in, 1000)
 	s.frozen = true
 	var fuel int64

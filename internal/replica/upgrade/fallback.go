@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/loop"
 )
 
@@ -20,7 +21,7 @@ func (c *Compiler) warmFallback() {
 	c.warmed = v.Module
 	c.warming++
 	c.Loop.Do(loop.CompileLane, func() func() {
-		if _, err := c.Programs.Load(v.Module, catalog.Module(v.Number)); err != nil {
+		if _, err := machine.LoadAt(c.Programs, catalog.Level, v.Module, catalog.Module(v.Number)); err != nil {
 			c.Loop.Log.Warn("cannot run the previous rules, and would halt at a rollback", "version", v.Number, "error", err)
 		}
 		return func() { c.warming-- }

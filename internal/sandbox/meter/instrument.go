@@ -31,18 +31,26 @@ func (w *instrumenter) rewrite(to *share, body []byte, signature Signature) {
 	f.code, w.spare = straighten(w.spare[:0], f), f.code
 	f.code, w.spare = unroll(w.spare[:0], f), f.code
 	to.effort += effort(f, len(w.validator.globals))
-	if w.instrument(f); len(w.body) > maxRewrittenFunction {
+	if w.instrument(f, false); len(w.body) > maxRewrittenFunction {
 		refuse("a function is too long once it is metered: split it")
 	}
 	to.hazard = cmp.Or(to.hazard, hazard(w.validator.values(f), frameSize(f, w.costs)))
-	to.code.sized(w.body)
+	to.plain.sized(w.body)
 	to.check()
+	if needsDetours(f) {
+		w.instrument(f, true)
+	}
+	to.code.sized(w.body)
 }
 
-func (w *instrumenter) instrument(f *function) {
+func (w *instrumenter) instrument(f *function, detours bool) {
 	w.body = w.body[:0]
 	b, s := &w.body, scratch(len(f.locals))
-	declare(b, append(f.locals[f.params:], scratchTypes...))
+	locals := append(f.locals[f.params:], scratchTypes...)
+	if detours {
+		locals = append(locals, detourTypes...)
+	}
+	declare(b, locals)
 	w.costs = charges(f, w.costs)
 	plans := w.planner.plan(f)
 	for i := range f.code {
@@ -61,6 +69,8 @@ func (w *instrumenter) instrument(f *function) {
 			plans = plans[1:]
 		} else if in.op == opBrTable {
 			encodeTable(b, f.labels(in))
+		} else if detour := detourFor(f.code[i:]); detours && detour != nil {
+			detour(b, s, in)
 		} else {
 			w.instruction(b, s, in)
 		}
@@ -141,14 +151,19 @@ func (w *instrumenter) instruction(b *buf, s scratch, in *instr) {
 	}
 }
 
+// The NaNs that have no payload.
+const nan32, nan64 = 0x7fc0_0000, 0x7ff8_0000_0000_0000
+
 // canonicalise replaces any NaN on top of the operand stack with the one that has no payload.
 func canonicalise(b *buf, s scratch, typ byte) {
 	x := s.value(typ)
 	b.idx(opLocalTee, x)
 	if typ == f32 {
-		b.op(opF32Const, 0, 0, 0xc0, 0x7f).get(x).get(x).op(opF32Eq, opSelect)
+		encode(b, &instr{op: opF32Const, value: nan32})
+		b.get(x).get(x).op(opF32Eq, opSelect)
 	} else {
-		b.op(opF64Const, 0, 0, 0, 0, 0, 0, 0xf8, 0x7f).get(x).get(x).op(opF64Eq, opSelect)
+		encode(b, &instr{op: opF64Const, value: nan64})
+		b.get(x).get(x).op(opF64Eq, opSelect)
 	}
 }
 

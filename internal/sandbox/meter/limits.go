@@ -130,12 +130,13 @@ func hazard(values, frame int64) error {
 // A share is the rewritten code of some functions.
 type share struct {
 	code   buf
+	plain  buf // the same without detours
 	effort int64
 	hazard error // the first
 }
 
 func (s *share) check() {
-	if len(s.code) > maxRewrittenCode {
+	if len(s.plain) > maxRewrittenCode {
 		refuse("its code is too long once it is metered: the limit is %d bytes", maxRewrittenCode)
 	}
 	if s.effort > maxEffort {

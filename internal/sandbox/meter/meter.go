@@ -51,6 +51,7 @@ const (
 // A Module is a rewritten module, and what a host needs in order to run and reset it.
 type Module struct {
 	Wasm     []byte
+	Plain    []byte // Wasm without its detours, which an engine may compile wrongly; old logs hold what it then computed
 	Memory   []byte // the guest's initial memory, which the host must copy to Base
 	Base     uint32
 	MaxPages uint32 // the most that the guest's memory can grow to

@@ -26,7 +26,14 @@ const (
 	opI32Add, opI32Sub, opI32And, opI32Or, opI32ShrU    = 0x6a, 0x6b, 0x71, 0x72, 0x76
 	opI64Add, opI64Sub, opI64Mul, opI64Or               = 0x7c, 0x7d, 0x7e, 0x84
 	opI32Wrap, opI64ExtendU                             = 0xa7, 0xad
+	opI32RemS, opI32RemU, opI64RemS, opI64RemU          = 0x6f, 0x70, 0x81, 0x82
+	opI32LtS, opI64GeU                                  = 0x48, 0x5a
+	opI32Popcnt, opI64Popcnt, opI64And                  = 0x69, 0x7b, 0x83
+	opF32Copysign, opF64Copysign                        = 0x98, 0xa6
+	opF32ConvertI64U, opF64ConvertI64U                  = 0xb5, 0xba
 	opPrefix                                            = 0xfc
+
+	remainderToDivision = 2 // how far the opcode of each division lies before that of its remainder
 
 	// Instructions behind opPrefix are given codes that no allowed instruction has.
 	prefixed                   = 0xe0
@@ -38,7 +45,7 @@ type instr struct {
 	op           byte
 	pops, pushes uint8  // operands taken and left, except by instructions of control
 	index        uint32 // a local, global, function, type, label or br_table; or a static offset
-	value        int64  // the bits of a constant, or a block's type
+	value        int64  // the bits of a constant, or the type of a block or a select
 }
 
 func isLoad(op byte) bool  { return op >= opI32Load && op <= opLastLoad }

@@ -177,7 +177,9 @@ func (v *validator) choice() {
 		typ, v.in.op = v.r.valueType(), opSelect
 	}
 	v.pop(i32)
-	v.push(v.pop(v.pop(typ)))
+	typ = v.pop(v.pop(typ))
+	v.in.value = int64(typ)
+	v.push(typ)
 }
 
 func (v *validator) variable() {

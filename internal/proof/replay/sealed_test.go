@@ -1,0 +1,152 @@
+package replay
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/sandbox"
+)
+
+// miscompiledRules charge a fee of 100 if 0 < flags&4. Without the meter's detours, both processors find that false.
+// They are written by hand, so that their digests do not depend on Go's compiler.
+//
+// The arguments are the flags, which are also the key. Method book stores the fee, and show reads it.
+// In layout 2, the conversion works out the fee again.
+func miscompiledRules(layout int) []byte {
+	const (
+		i32, i64, getLocal, call, ifTrue, orElse, end = 0x7f, 0x7e, 0x20, 0x10, 0x04, 0x05, 0x0b
+		describe, get, put, fee                       = 0, 1, 2, 6 // functions
+		record, answer                                = 2048, 3072 // addresses
+	)
+	join := slices.Concat[[]byte]
+	sized := func(b []byte) []byte { return append(binary.AppendUvarint(nil, uint64(len(b))), b...) }
+	section := func(id byte, entries ...[]byte) []byte {
+		return join([]byte{id}, sized(join([]byte{byte(len(entries))}, join(entries...))))
+	}
+	number := func(n int) []byte { return []byte{0x41, byte(n) | 0x80, byte(n >> 7)} }
+	body := func(code ...[]byte) []byte { return sized(join([]byte{0}, join(code...), []byte{end})) }
+	function := func(name string, index byte) []byte { return join(sized([]byte(name)), []byte{0, index}) }
+	load, store, host := []byte{0x28, 0, 0}, []byte{0x36, 0, 0}, sized([]byte("rulebook"))
+
+	const one = `{"kind": "struct", "size": 4, "fields": [{"name": "n", "offset": 0, "type": {"kind": "uint32"}}]}`
+	previous := map[int]string{2: `"previous": ` + one + `,`}[layout]
+	description := fmt.Appendf(nil, `{"name": "fees", "layout": %d, %s "record": %[3]s, "methods": [
+		{"name": "book", "args": %[3]s, "reply": %[3]s}, {"name": "show", "args": %[3]s, "reply": %[3]s}]}`, layout, previous, one)
+	key := join([]byte{getLocal, 1}, number(4))
+	return join([]byte("\x00asm\x01\x00\x00\x00"),
+		section(1, []byte{0x60, 4, i32, i32, i32, i32, 0}, []byte{0x60, 2, i32, i32, 1, i32}, []byte{0x60, 3, i32, i32, i32, 0}, []byte{0x60, 0, 0},
+			[]byte{0x60, 3, i32, i32, i64, 1, i32}, []byte{0x60, 4, i32, i32, i32, i64, 1, i32}, []byte{0x60, 1, i32, 1, i32}),
+		section(2, join(host, function("describe", 0)), join(host, function("get", 1)), join(host, function("put", 2))),
+		section(3, []byte{3}, []byte{4}, []byte{5}, []byte{6}),
+		section(5, []byte{0, 1}),
+		section(7, function("rulebook_level_1", 3), function("rulebook_call", 4), function("rulebook_convert", 5)),
+		section(10,
+			body(number(0), number(len(description)), number(4096), number(4096), []byte{call, describe}),
+			body(number(answer), []byte{getLocal, 0, ifTrue, i32},
+				key, []byte{call, get}, number(1), []byte{0x6b, orElse}, // less the bit that says that it was found
+				key, []byte{getLocal, 1, call, fee, call, put}, number(record), []byte{end}, store, number(answer)),
+			body([]byte{getLocal, 0, call, fee}),
+			body(number(record), number(0), []byte{getLocal, 0}, load, number(4), []byte{0x71, 0x48, ifTrue, i32}, // and, then less than
+				number(100), []byte{orElse}, number(0), []byte{end}, store, number(record))),
+		section(11, join([]byte{0}, number(0), []byte{end}, sized(description))))
+}
+
+const feeRecords = 200
+
+// feeCall is a call whose flags ask for the fee.
+func feeCall(method string, n int) machine.Command {
+	return machine.Command{Kind: machine.Call, Method: method, Args: binary.AppendUvarint([]byte{8}, uint64(8*n+4))}
+}
+
+// sealedLog books every record, changes the layout, and converts 50 records.
+func sealedLog() (log []machine.Command) {
+	for n := range feeRecords {
+		log = append(log, feeCall("book", n))
+	}
+	next := miscompiledRules(2)
+	hash := protocol.HashOf(next)
+	return append(log,
+		machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(next)), Chunk: next},
+		machine.Command{Kind: machine.Ready, Module: hash, Voter: 1},
+		machine.Command{Kind: machine.Activate, Module: hash, Replaces: 1},
+		machine.Command{Kind: machine.Sweep, Records: 50},
+		feeCall("book", feeRecords))
+}
+
+// feesPaid applies one batch, and counts its replies that hold a fee.
+func feesPaid(t *testing.T, m *machine.Machine, commands ...machine.Command) (paid int) {
+	t.Helper()
+	var batch [][]byte
+	for _, c := range commands {
+		batch = append(batch, c.Append(nil))
+	}
+	check(t, m.Apply(0, batch, func(i int, r *machine.Receipt) {
+		if r.Outcome != machine.OK {
+			t.Errorf("%v: %+v", commands[i].Kind, r)
+		}
+		if bytes.Equal(r.Reply, []byte{8, 100}) {
+			paid++
+		}
+	}))
+	return paid
+}
+
+// A wrong result that level 3 has sealed must replay as it ran, and every result from the raise on must be right.
+func TestAMiscompiledResultReplaysAndEndsAtTheRaise(t *testing.T) {
+	const sealedByRelease120 = "bc5589fdd20c0a0dcc0cc3ac0fa474c0"
+	raise := machine.Command{Kind: machine.RaiseLevel, Level: 4}
+	afterwards := []machine.Command{raise, {Kind: machine.Sweep, Records: 100}}
+	for n := range feeRecords {
+		afterwards = append(afterwards, feeCall("show", n))
+	}
+	afterwards = append(afterwards, feeCall("book", 0))
+
+	chains := map[[16]byte]bool{}
+	for _, workers := range []int{1, 4} { // The others convert ahead of the sweep.
+		options := machine.Options{Loader: &loader{options: sandbox.Options{Spares: 1}}, Workers: workers, Grain: 1}
+		m := must(machine.New(machine.Genesis{Seed: 1, Voters: 1, Level: 3, Module: miscompiledRules(1)}, options))(t)
+		defer m.Close()
+		if paid := feesPaid(t, m, sealedLog()...); paid != 0 || fmt.Sprintf("%x", m.Chain()) != sealedByRelease120 {
+			t.Fatalf("level 3 charged %d fees, and its chain is %x", paid, m.Chain())
+		}
+		m.Settle(m.Index())
+		sealed, restored := m.Index(), copyOf(t, m, options)
+
+		if feesPaid(t, m, raise, feeCall("book", 0)) != 1 {
+			t.Error("the command after the raise was miscompiled")
+		}
+		if m.Rewind(sealed); feesPaid(t, m, feeCall("book", 0)) != 0 {
+			t.Error("a raise that was undone changed a result")
+		}
+		m.Rewind(sealed)
+
+		for _, m := range []*machine.Machine{m, restored} {
+			// The 50 records that level 3 converted stay wrong. The rest, and the new booking, are right.
+			if paid, want := feesPaid(t, m, afterwards...), feeRecords-50+1; paid != want {
+				t.Errorf("with %d workers, %d replies hold a fee, not %d", workers, paid, want)
+			}
+			chains[m.Chain()] = true
+		}
+		if m.Settle(m.Index()); feesPaid(t, copyOf(t, m, options), feeCall("book", 1)) != 1 {
+			t.Error("a snapshot of level 4 was miscompiled")
+		}
+	}
+	if len(chains) != 1 {
+		t.Errorf("the replicas end with %d chains", len(chains))
+	}
+}
+
+func copyOf(t *testing.T, m *machine.Machine, o machine.Options) *machine.Machine {
+	var saved bytes.Buffer
+	view := m.Snapshot()
+	defer view.Close()
+	must(view.WriteTo(&saved))(t)
+	restored := must(machine.Restore(&saved, o))(t)
+	t.Cleanup(restored.Close)
+	return restored
+}

@@ -1,0 +1,125 @@
+package meter
+
+import (
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tetratelabs/wazero"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 0, "the seed of the first crowded module")
+	rounds    = flag.Int("rounds", 5, "how many crowded modules to compare the engines on, for each instruction")
+)
+
+// An ending is all that a call of a crowded module leaves behind.
+type ending struct {
+	trapped bool
+	fuel    int64
+	globals string
+	memory  [sha256.Size]byte
+}
+
+func endingOf(t *testing.T, config wazero.RuntimeConfig, m Module, wasm []byte) ending {
+	runtime := wazero.NewRuntimeWithConfig(ctx, config)
+	defer runtime.Close(ctx)
+	m.Wasm = wasm
+	g := newGuest(t, runtime, &m)
+	_, err := g.call(t, "run", 1_000_000, 12345)
+	end := ending{trapped: err != nil, fuel: g.fuel(), memory: sha256.Sum256(g.memory())}
+	for _, name := range m.Globals {
+		end.globals += fmt.Sprint(g.counter(name).Get(), " ")
+	}
+	return end
+}
+
+// checkCrowded compares the compiler, with detours, to the interpreter without. It returns what the interpreter did.
+func checkCrowded(t *testing.T, seed uint64) (*Module, ending) {
+	m, err := Rewrite(crowded(seed), 2)
+	if err != nil {
+		t.Fatalf("seed %d: %v", seed, err)
+	}
+	want := endingOf(t, wazero.NewRuntimeConfigInterpreter(), *m, m.Plain)
+	if got := endingOf(t, wazero.NewRuntimeConfigCompiler(), *m, m.Wasm); got != want {
+		t.Errorf("seed %d, on instruction %#x: the compiler leaves\n%v, and the interpreter\n%v", seed, subjectOf(seed).op, got, want)
+	}
+	return m, want
+}
+
+func TestTheEnginesAgreeOnCrowdedModules(t *testing.T) {
+	modules, traps := uint64(*rounds*len(subjects)), uint64(0)
+	if testing.Short() {
+		modules = uint64(len(subjects))
+	}
+	for i := range modules {
+		if _, end := checkCrowded(t, *firstSeed+i); end.trapped {
+			traps++
+		}
+	}
+	if traps > modules/4 {
+		t.Errorf("%d of %d modules trapped, and so compared little", traps, modules)
+	}
+}
+
+// Each fault of the engine shows in a crowded module that lacks the detours. If one no longer does after
+// an upgrade of the engine, then logs below format level 4 may no longer replay.
+func TestTheEngineNeedsEachDetour(t *testing.T) {
+	for _, fault := range []struct {
+		name, processors string
+		op, typ          byte
+		round            int // in which it shows on a recent processor
+	}{
+		{"select", "amd64", opSelect, f64, 20},
+		{"copysign", "amd64", opF32Copysign, f32, 30},
+		{"unsigned conversion", "amd64", opF64ConvertI64U, f64, 688},
+		{"order of an and", "amd64 arm64", opI64LtS, i32, 30},
+		{"remainder", "arm64", opI32RemU, i32, 0},
+		{"popcnt", "arm64", opI32Popcnt, i32, 11},
+	} {
+		if !strings.Contains(fault.processors, runtime.GOARCH) {
+			continue
+		}
+		first := slices.IndexFunc(subjects, func(s subject) bool { return s.op == fault.op && s.to == fault.typ })
+		shows := func(round int) bool {
+			m, want := checkCrowded(t, uint64(first+round*len(subjects)))
+			return endingOf(t, wazero.NewRuntimeConfigCompiler(), *m, m.Plain) != want
+		}
+		round := fault.round
+		for !shows(round) {
+			if round++; round == fault.round+5000 {
+				t.Fatalf("%s: the compiler is right without the detour", fault.name)
+			}
+		}
+		t.Logf("%s is wrong without its detour in round %d", fault.name, round)
+	}
+}
+
+// The engine's faults depend on every instruction, so old logs replay only if the plain code stays exactly as it was.
+func TestThePlainCodeIsThatOfRelease120(t *testing.T) {
+	paths, _ := filepath.Glob(filepath.Join(specFolder(t, "v2"), "*.wasm"))
+	sum := sha256.New()
+	for _, path := range paths {
+		wasm, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if m, err := Rewrite(wasm, 4); err == nil {
+			sum.Write(m.Plain)
+		}
+	}
+	for seed := range uint64(100) {
+		if m, err := Rewrite(generate(randomBytes(seed)), 2); err == nil {
+			sum.Write(m.Plain)
+		}
+	}
+	if got := fmt.Sprintf("%x", sum.Sum(nil)[:16]); got != "9a881e6386a8f8254a98792621b8453e" {
+		t.Errorf("the plain code has changed: its hash is %s", got)
+	}
+}
