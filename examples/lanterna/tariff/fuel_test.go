@@ -1,0 +1,146 @@
+package tariff_test
+
+import (
+	"flag"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/sdk/sdktest"
+)
+
+// A request that runs out of fuel loses its usage. So this searches for the costliest one, on the fullest account that there can be.
+
+var fuelTries = flag.Int("fuel-tries", 20, "how many changes to try in the search for the costliest request")
+
+// A trial is an account and a request. Each field chooses one of the values that its use lists, so any number will do.
+type trial struct {
+	Upgrade, Bundles, Holds, Layout, Usages, Empty, Wait, Spare int        // the account
+	Kind, Number, Session, Zone, Split                          int        // the request
+	Entries                                                     [2]entries // before the split, and after it
+}
+
+type entries struct{ Names, Service, Used, Want int }
+
+// costliest is the best that three searches of 1,500 tries found. Its entries draw on 32 grants, and renew them all.
+var costliest = trial{Upgrade: 1, Bundles: 2, Split: 3, Entries: [2]entries{{Used: 1, Want: 1}, {Service: 2}}}
+
+func pick[T any](choice int, values ...T) T { return values[choice%len(values)] }
+
+// changed returns a trial with a few other choices.
+func (c trial) changed(random *rand.Rand) trial {
+	choices := []*int{&c.Upgrade, &c.Bundles, &c.Holds, &c.Layout, &c.Usages, &c.Empty, &c.Wait, &c.Spare, &c.Kind, &c.Number, &c.Session, &c.Zone, &c.Split}
+	for i := range c.Entries {
+		e := &c.Entries[i]
+		choices = append(choices, &e.Names, &e.Service, &e.Used, &e.Want)
+	}
+	for range 1 + random.IntN(4) {
+		*choices[random.IntN(len(choices))] = random.IntN(60)
+	}
+	return c
+}
+
+func TestNoRequestRunsOutOfFuel(t *testing.T) {
+	random := rand.New(rand.NewPCG(uint64(*fuelTries), 0))
+	best, most := costliest, costliest.fuel(t)
+	for range *fuelTries {
+		next := best.changed(random)
+		if fuel := next.fuel(t); fuel >= most {
+			best, most = next, fuel
+		}
+	}
+	t.Logf("%+v took %d fuel", best, most)
+	if most > 950_000 {
+		t.Error("that leaves under a twentieth to spare")
+	}
+}
+
+// wideRequest has numbers that take the most bytes, as a gateway's hashes do.
+func wideRequest(kind string, session uint64, number uint32, entries ...tariff.ServiceUse) tariff.CreditRequest {
+	return tariff.CreditRequest{
+		Account: "1", Kind: kind, Session: math.MaxUint64 - session, Number: 1<<31 + number, Services: entries, Made: math.MaxUint32 - 9999, Kept: 3600,
+	}
+}
+
+func wideEntry(service int, used, want int64) tariff.ServiceUse {
+	return tariff.ServiceUse{Group: math.MaxUint32, Part: single(math.MaxUint32 - uint64(service)), Service: "data", Used: used, Want: want}
+}
+
+// fuel runs the request as the first to touch the record after an upgrade, so it may also have to convert it.
+func (c trial) fuel(t *testing.T) (fuel int64) {
+	t.Run("", func(t *testing.T) { // which frees the book
+		versions := pick(c.Upgrade, [2]string{"v2", "v3"}, [2]string{"v4", "v5"}, [2]string{"v1", "v2"}, [2]string{"v3", "v4"})
+		book := sdktest.Start(t, "../"+versions[0])
+		book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
+		c.buyBundles(book)
+		c.fill(book)
+		book.Advance(pick(c.Wait, 0, 200*time.Second, 250*time.Second, 300*time.Second))
+		if err := book.Activate("../" + versions[1]); err != nil {
+			t.Fatal(err)
+		}
+		answer := book.Call("credit_control", c.request())
+		if answer.Outcome != "ok" && answer.Outcome != "declined" {
+			t.Fatalf("%+v %s: %s %s", c, answer.Outcome, answer.Reason, answer.Detail)
+		}
+		book.Call("account", `{"account": "1"}`).OK(nil)
+		fuel = answer.Fuel
+	})
+	return fuel
+}
+
+// buyBundles may leave every offer in the rollover too, and the monthly ones about to expire.
+func (c trial) buyBundles(book *sdktest.Book) {
+	for _, wait := range pick(c.Bundles, nil, []time.Duration{0}, []time.Duration{30 * day, 0}, []time.Duration{30 * day, 30*day - 101*time.Second}) {
+		for _, offer := range []string{"data-day", "data-week", "data-month", "talk-month", "text-month"} {
+			book.Call("buy", tariff.Order{Account: "1", Offer: offer})
+		}
+		book.Advance(wait)
+	}
+}
+
+// fill gives the account all the sessions and events that it may have. Seven sessions hold 32 grants each, and session 0 up to 32.
+func (c trial) fill(book *sdktest.Book) {
+	for i := range uint64(260) {
+		book.Call("credit_control", wideRequest("initial", 259-i, 0)).OK(nil)
+		if i < 4 {
+			book.Call("credit_control", wideRequest("termination", 259-i, 65)).OK(nil)
+		}
+	}
+	for i := range 256 {
+		if i == 128 {
+			book.Advance(100 * time.Second)
+		}
+		place := pick(c.Layout, [2]int{i / 32, i % 32}, [2]int{7 - i/32, i % 32}, [2]int{i % 8, i / 8})
+		session, service := uint64(place[0]), place[1]
+		entry := wideEntry(service, 0, 1e9)
+		if session > 0 || service < pick(c.Holds, 32, 31, 16, 1, 0) {
+			book.Call("credit_control", wideRequest("update", session, uint32(66+service), entry)).OK(nil)
+		}
+	}
+	book.Call("credit_control", wideRequest("update", 0, 98, wideEntry(999, pick(c.Spare, int64(1), 0), 0))).OK(nil)
+	for session := range uint64(32) {
+		event := wideRequest("event", 1000+session, 0, wideEntry(0, 0, 1))
+		event.Made -= uint32(session)
+		book.Call("credit_control", event).OK(nil)
+	}
+	for id := range pick(c.Usages, uint64(64), 0) {
+		book.Call("usage", tariff.Report{Account: "1", ID: math.MaxUint64 - id, Service: "data", Want: 1e5}).OK(nil)
+	}
+	book.Call("usage", tariff.Report{Account: "1", Service: "sms", Used: pick(c.Empty, int64(0), 1e9)}).OK(nil)
+}
+
+// request is the newest of its session, or repeats the last, or was overtaken by all that got grants.
+func (c trial) request() tariff.CreditRequest {
+	session := pick(c.Session, uint64(0), 255, 999, 1031)
+	r := wideRequest(pick(c.Kind, "update", "termination", "initial", "event"), session, pick(c.Number, uint32(99), 100, 98, 65, 0))
+	r.Zone, r.Former = pick(c.Zone, "europe", "", "world"), make([]uint32, tariff.MaxServices)
+	for i := range tariff.MaxServices {
+		e := c.Entries[min(1, i/pick(c.Split, 32, 16, 172, 203))]
+		entry := wideEntry(pick(e.Names, i%32, i, 32+i, 0), pick(e.Used, int64(1001), 1e9, 1e12, 1, 0), pick(e.Want, int64(1000), 1e9, 0))
+		entry.Service = pick(e.Service, "data", "voice", "sms", "fax")
+		r.Services = append(r.Services, entry)
+	}
+	return r
+}

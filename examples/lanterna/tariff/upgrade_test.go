@@ -1,0 +1,103 @@
+package tariff_test
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/internal/proof/cache"
+	"example.com/rulebook/sdk/sdktest"
+)
+
+// Accounts that the rules of release 1.2.0 wrote go on under these, and under those again after a rollback.
+
+// release120 returns the folder of that release's Lanterna.
+func release120(t *testing.T) string {
+	const commit = "27c786c7a00de1bf316b1ee544230b87406400ce"
+	if exec.Command("git", "cat-file", "-e", commit+":go.mod").Run() != nil {
+		t.Skip("this copy of the source lacks that commit")
+	}
+	source, err := cache.Source("../../..", commit)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return filepath.Join(source, "examples", "lanterna")
+}
+
+// Activate refuses another record type under the same layout.
+func TestEachVersionReplacesThatOfRelease120AndIsRolledBack(t *testing.T) {
+	for _, version := range []string{"v1", "v3", "v5"} {
+		earlier := filepath.Join(release120(t), version)
+		book := sdktest.Start(t, earlier)
+		book.Call("provision", `{"first": 1, "count": 1}`).OK(nil)
+		before := book.Record("1")
+		for _, rules := range []string{"../" + version, earlier} {
+			book.Upgrade(rules)
+			if after := book.Record("1"); after.Layout != before.Layout || after.String() != before.String() {
+				t.Errorf("%s changed %v to %v", rules, before, after)
+			}
+		}
+	}
+}
+
+// Release 1.2.0 granted a list, a group beside its service, and one name twice.
+func TestOverlappingGrantsOfRelease120AnswerToTheirOwnNames(t *testing.T) {
+	book := sdktest.Start(t, filepath.Join(release120(t), "v1"))
+	book.Call("open", `{"account": "ada"}`).OK(nil)
+	book.Call("topup", tariff.Payment{Account: "ada", Amount: 50 * 1500}).OK(nil)
+	ask(book, "initial", 7, 0, inGroup(12, 0, 10), inGroup(0, 0, 10), inGroup(single(3), 0, 10), seconds(0, 10), seconds(0, 10)).OK(nil)
+	book.Upgrade("../v1")
+	ask(book, "update", 7, 1, inGroup(12, 5, 5)).OK(credit(5*1500, 45*1500, ambiguous))
+	ask(book, "update", 7, 2, inGroup(single(3), 5, 5)).OK(credit(5*1500, 40*1500, ambiguous))
+	ask(book, "update", 7, 3, inGroup(0, 5, 5), seconds(5, 100)).OK(credit(10*1500, 30*1500, tariff.Grant{Units: 5}, tariff.Grant{Units: 25, Final: true}))
+}
+
+func TestASessionOfRelease120KeepsItsSpareOctets(t *testing.T) {
+	book := sdktest.Start(t, filepath.Join(release120(t), "v1"))
+	book.Call("open", `{"account": "ada"}`).OK(nil)
+	book.Call("topup", `{"account": "ada", "amount": 100}`).OK(nil)
+	ask(book, "initial", 7, 0, octets(1, 0)).OK(credit(10, 90, tariff.Grant{}))
+	book.Upgrade("../v1")
+	ask(book, "update", 7, 1, octets(999, 0)).OK(credit(0, 90, tariff.Grant{}))
+	ask(book, "update", 7, 2, octets(1, 0)).OK(credit(10, 80, tariff.Grant{}))
+}
+
+// Each network keeps to its grants, and to one scope for each rating group. The rules change twice with its requests on their way.
+func TestRandomHistoriesOutlastAnUpgradeFromRelease120AndARollback(t *testing.T) {
+	names := []name{{1, single(1)}, {1, single(2)}, {2, 0}}
+	for _, version := range []string{"v1", "v3"} {
+		earlier := filepath.Join(release120(t), version)
+		book := sdktest.Start(t, earlier)
+		var all []*history
+		for seed := range 2 * *histories {
+			kind := habits{service: []string{"voice", "data"}[seed%2], bundles: seed%4 > 1, names: names}
+			all = append(all, newHistory(book, version, kind, seed))
+		}
+		for _, rules := range []string{earlier, "../" + version, earlier} {
+			book.Upgrade(rules)
+			for _, h := range all {
+				h.tell("the rules are %s", rules)
+				if err := h.runAcrossReleases(); err != nil {
+					t.Fatal(h.failure(err))
+				}
+			}
+		}
+	}
+}
+
+func (h *history) runAcrossReleases() error {
+	for range 25 {
+		if err := h.step(); err != nil {
+			return err
+		}
+	}
+	// The releases keep spare octets in different places. So each change may count the rest of a kilobyte twice or not at all, for each session and grant.
+	slack := (h.size() - 1) * 2 * int64(len(h.sessions)*len(h.names))
+	now := statement(h.Book, h.account)
+	if counted := h.counted(now); now.Overrun > 0 || counted < h.used-slack || counted > h.used+slack {
+		return fmt.Errorf("%d is unpaid, and %d units were counted as %d", now.Overrun, h.used, counted)
+	}
+	return nil
+}
