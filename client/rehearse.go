@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/plan"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 )
 
@@ -37,7 +39,7 @@ type Plan = plan.Plan
 // index. That changes no record and no version. It calls report as Upgrade does.
 //
 // To go ahead with a plan that has no Blocks, call Upgrade with Replaces set to its
-// Active.Version, and Rehearsal to its Verdict. Any error is an *Error, and one
+// Active.Version, Rehearsal to its Verdict, and KeepSchedule. Any error is an *Error, and one
 // that an activation would have met has the same code.
 func (c *Client) Rehearse(ctx context.Context, module []byte, options UpgradeOptions, report func(Progress)) (*Plan, error) {
 	u := c.newUpgrade(module, options, report)
@@ -115,6 +117,9 @@ func (u *upgrade) rehearse(ctx context.Context) (*Plan, error) {
 		return nil, &Error{Code: CodeNotRehearsed, Message: message, Retryable: true}
 	}
 	plan := g.judge()
+	if terms := u.options.Probation; plan.NoWayBack != "" && (terms == nil || terms.Window > 0) {
+		return nil, &Error{Code: protocol.CannotRollBack, Message: protocol.NoWayBack(plan.Active.Version, plan.NoWayBack)}
+	}
 	plan.Seconds = time.Since(began).Seconds()
 	u.client.post(ctx, candidates, plan)
 	return plan, nil
@@ -226,7 +231,7 @@ func (g *rehearsalGroup) judge() *Plan {
 	}
 	p := plan.Judge(accounts)
 	for _, why := range g.dropped {
-		p.Warnings = append(p.Warnings, "the rehearsal went on without "+why)
+		p.Warn("the rehearsal went on without " + why)
 	}
 	g.Converted, g.Total = p.Records.Sampled, p.Records.Sampled
 	g.enter(Rehearsing)
@@ -260,6 +265,7 @@ func (g *rehearsalGroup) each(step func(*rehearser) error) {
 func (r *rehearser) join(ctx context.Context, cue ID) (err error) {
 	silence := time.AfterFunc(reportWithin, func() { r.conn.Close() })
 	defer silence.Stop()
+	ctx = metadata.AppendToOutgoingContext(ctx, plan.FormHeader, plan.Form)
 	if r.stream, err = api.NewRulebookClient(r.conn).Rehearse(ctx); err == nil {
 		r.stream.Send(&api.Direction{Cue: cue[:]}) // If this fails, receive says why.
 		_, err = r.receive()

@@ -33,7 +33,7 @@ func TestRehearsalThroughTrouble(t *testing.T) {
 
 	plan, err := c.Rehearse(t.Context(), module, client.UpgradeOptions{}, onceRehearsing(cluster.Named("c3").Stop))
 	must(t, err)
-	if len(plan.Replicas) != 2 || len(plan.Blocks) > 0 || !strings.Contains(plan.Warnings[len(plan.Warnings)-1], "without c3") {
+	if len(plan.Replicas) != 2 || len(plan.Blocks) != 1 || plan.Blocks[0].Code != "method_broken" || !strings.Contains(plan.Warnings[len(plan.Warnings)-1], "without c3") {
 		t.Errorf("got %+v", plan)
 	}
 	if m := plan.Commands.Methods; len(m) != 1 || m[0].NewFailures != 1 || m[0].Examples[0].New.Reason != "unknown_method" {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 )
@@ -42,6 +43,9 @@ type UpgradeOptions struct {
 	// At, unless zero, only schedules the activation, for this time on the cluster's clock.
 	// If the time passes before the module is compiled, the upgrade fails with time_passed.
 	At time.Time
+	// KeepSchedule fails the upgrade with schedule_voided, rather than leave a scheduled one that can never come. It is off because Upgrade
+	// is the bare step, with no rehearsal either. Set it unless someone has chosen to give the schedule up. See journal/what-a-rehearsal-compares.md.
+	KeepSchedule bool
 	// Grace is how long to wait for the other serving voters once a majority has
 	// compiled the module. One that is late delays its own clients. It is also how long
 	// hosts get to take back an earlier word that they cannot run it. The default is 15 s.
@@ -167,6 +171,9 @@ func (u *upgrade) approach(ctx context.Context) error {
 	if refusal := votedDown(state.Staged.Votes); refusal != nil && state.Active.GetNumber() == u.options.Replaces {
 		return refusal
 	}
+	if s := state.Schedule; u.options.KeepSchedule && u.voids(s) {
+		return &Error{Code: plan.ScheduleVoided, Message: plan.Schedule{Name: s.Name, Label: s.Label, At: api.Time(s.At)}.Voided()}
+	}
 	err = u.activate(ctx)
 	refusal, ok := errors.AsType[*Error](err)
 	final := ok && slices.Contains(finalRefusals, refusal.Code)
@@ -191,6 +198,11 @@ func (u *upgrade) approach(ctx context.Context) error {
 	}
 	u.astray = u.astray && !final // No earlier attempt has taken effect, and now none can.
 	return refusal
+}
+
+// voids reports whether the activation would take a schedule's turn. One of the same module only brings it forward.
+func (u *upgrade) voids(s *api.Schedule) bool {
+	return s != nil && s.Lapsed == "" && s.Replaces == u.options.Replaces && s.Module != u.Module && u.options.At.IsZero() && !u.astray
 }
 
 func (u *upgrade) look(ctx context.Context) (state *api.ProgressReply, err error) {

@@ -1,12 +1,12 @@
 package plan
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 )
 
@@ -19,7 +19,8 @@ const (
 
 // Judge makes one plan out of several replicas' accounts of the same rehearsal.
 func Judge(accounts []*Plan) *Plan {
-	p := *accounts[0]
+	fullest := slices.IndexFunc(accounts, func(a *Plan) bool { return a.Commands.Writes != nil })
+	p := *accounts[max(fullest, 0)]
 	p.Replicas, p.Blocks, p.Warnings = nil, []Block{}, []string{}
 	for _, a := range accounts {
 		p.Replicas = append(p.Replicas, a.Replicas...)
@@ -28,15 +29,17 @@ func Judge(accounts []*Plan) *Plan {
 		p.Commands.New.Microseconds = min(p.Commands.New.Microseconds, a.Commands.New.Microseconds)
 		p.Commands.Load = min(p.Commands.Load, a.Commands.Load)
 		p.Records.MigrationSeconds = min(p.Records.MigrationSeconds, a.Records.MigrationSeconds)
-		p.Records.Quota = cmp.Or(p.Records.Quota, a.Records.Quota) // an older replica gives none
-		p.NoWayBack = cmp.Or(p.NoWayBack, a.NoWayBack)
+		p.Commands.Forgotten = p.Commands.Forgotten || a.Commands.Forgotten
+		p.Commands.Swamped = p.Commands.Swamped || a.Commands.Swamped
 	}
 	p.judgeAgreement()
 	p.Records.measure()
 	p.judgeRecords()
 	p.judgeGrowth()
 	p.judgeFields()
-	p.judgeCommands()
+	p.judgeSpeed()
+	p.judgeCalls()
+	p.judgeVersions()
 	p.Outcome = p.outcome()
 	return &p
 }
@@ -93,10 +96,14 @@ func (p *Plan) warn(format string, args ...any) {
 	p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
 }
 
+// Warn adds warnings to a plan that has been judged, which has then no longer passed.
+func (p *Plan) Warn(warnings ...string) {
+	p.Warnings = append(p.Warnings, warnings...)
+	p.Outcome = p.outcome()
+}
+
 func (p *Plan) judgeAgreement() {
-	var digests []string
 	for _, r := range p.Replicas {
-		digests = append(digests, fmt.Sprintf("%s got %.8s", r.Name, r.Digest))
 		if r.Interpreted != nil && r.Interpreted.Differs != "" {
 			p.block(Disagreement, "the compiler and the interpreter disagree on %s, at %s", r.Name, r.Interpreted.Differs)
 		}
@@ -104,9 +111,26 @@ func (p *Plan) judgeAgreement() {
 	if !slices.ContainsFunc(p.Replicas, func(r Replica) bool { return r.Interpreted != nil }) {
 		p.warn("no replica checked a sample in the interpreter")
 	}
-	if slices.ContainsFunc(p.Replicas, func(r Replica) bool { return r.Digest != p.Replicas[0].Digest }) {
-		p.block(Disagreement, "the replicas disagree: %s. Check their binaries and their hardware", strings.Join(digests, ", "))
+	if !p.compareDigests(func(r Replica) protocol.Digest { return r.Digest }) {
+		return
 	}
+	p.compareDigests(func(r Replica) protocol.Digest { return r.WritesDigest })
+}
+
+// compareDigests blocks unless the replicas that give a digest all give the same.
+func (p *Plan) compareDigests(of func(Replica) protocol.Digest) (agreed bool) {
+	var said []string
+	var digests []protocol.Digest
+	for _, r := range p.Replicas {
+		if digest := of(r); digest != (protocol.Digest{}) {
+			said = append(said, fmt.Sprintf("%s got %.8s", r.Name, digest))
+			digests = append(digests, digest)
+		}
+	}
+	if agreed = len(slices.Compact(digests)) <= 1; !agreed {
+		p.block(Disagreement, "the replicas disagree: %s. Check their binaries and their hardware", strings.Join(said, ", "))
+	}
+	return agreed
 }
 
 func (p *Plan) judgeRecords() {
@@ -157,26 +181,21 @@ func (p *Plan) judgeFields() {
 	}
 }
 
-func (p *Plan) judgeCommands() {
-	if p.NoWayBack != "" {
-		p.warn("neither a failed probation nor a rollback could bring back version %d, since that would be refused as an upgrade (%s)", p.Active.Version, p.NoWayBack)
+func (p *Plan) judgeVersions() {
+	if p.Voids != nil {
+		p.block(ScheduleVoided, "%s", p.Voids.Voided())
 	}
+	if p.NoWayBack != "" {
+		p.warn("%s", protocol.NoWayBack(p.Active.Version, p.NoWayBack))
+	}
+}
+
+func (p *Plan) judgeSpeed() {
 	c := &p.Commands
 	if c.Load > MostLoad && float64(c.New.Fuel) > heavier*float64(c.Old.Fuel) {
 		p.block(TooSlow, "at %.0f µs a command, the present %.0f commands a second would take %.0f%% of a replica's time, and the limit is %.0f%%",
 			c.New.Microseconds, c.PerSecond, 100*c.Load, 100*MostLoad)
 	}
-	if _, failures := c.Differences(); failures > 0 {
-		p.warn("%d of %d commands would newly fail. A command that fails changes nothing", failures, c.Replayed)
-	}
-}
-
-// Differences adds up the methods' counts.
-func (c *Commands) Differences() (differ, newFailures int) {
-	for _, m := range c.Methods {
-		differ, newFailures = differ+m.Differ, newFailures+m.NewFailures
-	}
-	return differ, newFailures
 }
 
 // Verdict is the plan in a line, for the list of versions of an upgrade that goes ahead.
@@ -198,5 +217,9 @@ func (p *Plan) Verdict() string {
 	if p.Commands.Replayed == 0 {
 		return verdict + "; no call replayed"
 	}
-	return verdict + fmt.Sprintf("; %d of %d answers differ, %d fail", differ, p.Commands.Replayed, failures)
+	verdict += fmt.Sprintf("; %d of %d answers differ, %d fail", differ, p.Commands.Replayed, failures)
+	if w := p.Commands.Writes; w != nil {
+		verdict += fmt.Sprintf("; %d of %d calls write differently", w.Differ, w.Compared)
+	}
+	return verdict
 }

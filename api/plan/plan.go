@@ -6,7 +6,9 @@ package plan
 
 import (
 	"encoding/json"
+	"fmt"
 	"math/big"
+	"slices"
 	"time"
 
 	"example.com/rulebook/api/protocol"
@@ -21,6 +23,8 @@ type Plan struct {
 	Waits bool `json:"waits"`
 	// NoWayBack says why the active rules could not return, although the layout stays.
 	NoWayBack string `json:"no_way_back,omitempty"`
+	// Voids is the scheduled upgrade that could no longer happen, since it is to replace the active version.
+	Voids *Schedule `json:"voids,omitempty"`
 
 	// Index and Time are those of the state that was rehearsed on.
 	Index uint64    `json:"index"`
@@ -35,6 +39,19 @@ type Plan struct {
 	Blocks   []Block  `json:"blocks"`
 	Warnings []string `json:"warnings"`
 	Seconds  float64  `json:"seconds"` // that the rehearsal took
+}
+
+// Schedule is an upgrade that waits for its time.
+type Schedule struct {
+	Name  string    `json:"name"`
+	Label string    `json:"label"`
+	At    time.Time `json:"at"`
+}
+
+// Voided says what another version does to the schedule.
+func (s Schedule) Voided() string {
+	return fmt.Sprintf("%s %s is scheduled for %s UTC, and would never come, since it is to replace the active version. "+
+		"Drop it with `rulebook cancel`, and schedule it again afterwards", s.Name, s.Label, s.At.UTC().Format(time.DateTime))
 }
 
 // Outcome sums up a plan.
@@ -108,11 +125,12 @@ type Total struct {
 
 // Field is what a conversion does to one field of the sampled records.
 type Field struct {
-	Name string    `json:"name"` // such as balance or address.city; a list counts as one field
+	Name string    `json:"name"` // such as balance, address.city, vouchers or vouchers[].worth
 	Kind FieldKind `json:"kind"`
 	// Changed counts the records in which it differs. A field that a layout lacks counts as empty there.
 	Changed uint64 `json:"changed"`
 	// Emptied counts those of them in which a kept field had a value, and becomes zero or empty.
+	// Inside a list, it counts those in which fewer elements have a value there.
 	Emptied  uint64   `json:"emptied"`
 	Examples []Change `json:"examples"`
 }
@@ -141,12 +159,57 @@ type Commands struct {
 	FirstIndex uint64   `json:"first_index"`
 	LastIndex  uint64   `json:"last_index"`
 	Methods    []Method `json:"methods"` // by name
+	// Writes is nil if only replicas of release 1.2.0 rehearsed. They also leave out the methods' moves and declines, and the next three fields.
+	Writes *Writes `json:"writes,omitempty"`
+
+	// Remembered is the number of calls that the replicas had. Forgotten says that the active version may have run others before those.
+	Remembered int  `json:"remembered"`
+	Forgotten  bool `json:"forgotten,omitempty"`
+	// Swamped says that one large batch made the replicas forget them.
+	Swamped bool `json:"swamped,omitempty"`
 
 	PerSecond float64 `json:"per_second"` // the present traffic
 	Old       Cost    `json:"old_cost"`
 	New       Cost    `json:"new_cost"`
 	// Load is the share of a replica's time that this traffic would take under the next rules.
 	Load float64 `json:"load"`
+}
+
+// Writes compares the records that each call leaves under the two versions.
+// If the layout changes, those that the active rules leave are converted first.
+type Writes struct {
+	Compared int `json:"compared"` // the first so many of the calls
+	Differ   int `json:"differ"`   // of them
+	// Fields count a record once for each call that writes it. A change is from the active rules' value to the next rules'.
+	Fields     []Field `json:"fields"`
+	MoreFields int     `json:"more_fields,omitempty"`
+	// Examples are of records that only one version has, or can read.
+	Examples []Mishap `json:"examples"`
+}
+
+// Flow is how far some calls move a total, under the active rules and under the next.
+type Flow struct {
+	Name string   `json:"name"`
+	Old  *big.Int `json:"old"`
+	New  *big.Int `json:"new"`
+	// Differ counts the calls that move it by another amount, so a loss cannot hide behind a gain.
+	Differ int `json:"differ"`
+}
+
+// AddFlow adds to the list's flow of the same name. A total that never moves gets none.
+func AddFlow(list []Flow, more Flow) []Flow {
+	if more.Old == nil || more.New == nil || more.Old.Sign() == 0 && more.New.Sign() == 0 && more.Differ == 0 {
+		return list
+	}
+	i := slices.IndexFunc(list, func(f Flow) bool { return f.Name == more.Name })
+	if i < 0 {
+		i = len(list)
+		list = append(list, Flow{Name: more.Name, Old: new(big.Int), New: new(big.Int)})
+	}
+	list[i].Old.Add(list[i].Old, more.Old)
+	list[i].New.Add(list[i].New, more.New)
+	list[i].Differ += more.Differ
+	return list
 }
 
 // Cost is that of an average command.
@@ -161,8 +224,25 @@ type Method struct {
 	Calls  int    `json:"calls"`
 	Differ int    `json:"differ"` // the new failures included
 	// NewFailures are calls that the active rules answer, and the next would fail or refuse.
-	NewFailures int       `json:"new_failures"`
-	Examples    []Example `json:"examples"`
+	NewFailures int `json:"new_failures"`
+	// NewDeclines are calls that are ok under the active rules, and that the next would decline.
+	NewDeclines int `json:"new_declines"`
+	// WereOK under the active rules. StayOK of those under the next.
+	WereOK   int       `json:"were_ok"`
+	StayOK   int       `json:"stay_ok"`
+	Moves    []Move    `json:"moves,omitempty"` // the commonest few
+	Examples []Example `json:"examples"`
+
+	WritesDiffer int    `json:"writes_differ"`    // calls that leave some record different
+	Totals       []Flow `json:"totals,omitempty"` // those that its calls move
+}
+
+// Move counts the calls that go from one outcome to another, or to another reason.
+type Move struct {
+	From   string `json:"from"`
+	To     string `json:"to"`
+	Reason string `json:"reason,omitempty"` // under the next rules
+	Calls  int    `json:"calls"`
 }
 
 // Example is a call whose answer would differ.
@@ -185,8 +265,10 @@ type Answer struct {
 type Replica struct {
 	Name string `json:"name"`
 	// Digest sums up every answer, write, conversion and share.
-	Digest      protocol.Digest `json:"digest"`
-	Interpreted *Interpreted    `json:"interpreted,omitempty"`
+	Digest protocol.Digest `json:"digest"`
+	// WritesDigest sums up the comparison of the writes. Release 1.2.0 gives none.
+	WritesDigest protocol.Digest `json:"writes_digest,omitzero"`
+	Interpreted  *Interpreted    `json:"interpreted,omitempty"`
 }
 
 // Interpreted is the sample that a replica also ran in the interpreter.
@@ -204,9 +286,12 @@ type Block struct {
 
 // The codes of blocks.
 const (
-	TotalChanged = "total_changed"
-	RecordsStuck = "records_stuck"
-	Disagreement = "disagreement"
-	TooSlow      = "too_slow"
-	OverQuota    = "over_quota"
+	TotalChanged   = "total_changed"
+	RecordsStuck   = "records_stuck"
+	Disagreement   = "disagreement"
+	TooSlow        = "too_slow"
+	OverQuota      = "over_quota"
+	MethodBroken   = "method_broken"
+	ScheduleVoided = "schedule_voided"
+	CallsForgotten = "calls_forgotten"
 )

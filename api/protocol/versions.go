@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Version is a module and the range of indexes that it ruled, as callers see them.
 type Version struct {
@@ -71,4 +74,9 @@ type Probation struct {
 	Verdict Verdict `json:"verdict"`
 	Terms
 	Tally // in a list of versions, zero until the verdict
+}
+
+// NoWayBack says that the active version could not return after an upgrade, and why. Such an upgrade can have no probation.
+func NoWayBack(active uint32, reason string) string {
+	return fmt.Sprintf("neither a failed probation nor a rollback could bring back version %d, since that would be refused as an upgrade (%s)", active, reason)
 }

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
+	"example.com/rulebook/api/plan"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
@@ -34,6 +36,9 @@ func (p probation) terms() (*client.Terms, error) {
 
 type rollbackCommand struct {
 	Replaces uint32 `placeholder:"N" help:"Go ahead only if version N is active."`
+	// Force lets a rollback take the turn of a scheduled upgrade. It is off because that upgrade would then never come.
+	// Set it when the rollback cannot wait for `rulebook cancel`. See journal/what-a-rehearsal-compares.md.
+	Force bool `help:"Go ahead even if a scheduled upgrade would then never come."`
 	consent
 	target
 }
@@ -41,7 +46,7 @@ type rollbackCommand struct {
 func (*rollbackCommand) Help() string {
 	return `The previous rules become a new version, at one index, while the cluster serves. Nothing is undone: the commands that ran meanwhile stay as they were answered. A second rollback goes one step further back. To return to any other rules, download them and upgrade.
 
-Rules cannot return across a change of layout, since they could not read the records. Then rollback says so, and exits with 1.
+Rules cannot return across a change of layout, since they could not read the records. Then rollback says so, and exits with 1. So it does, without --force, if a scheduled upgrade would never come.
 
 	rulebook rollback
 	rulebook rollback --replaces 7 --yes`
@@ -66,6 +71,9 @@ func (c *rollbackCommand) Run(ctx context.Context, out *output) error {
 		}
 		return &client.Error{Code: protocol.CannotRollBack, Message: message}
 	}
+	if err := c.spareSchedule(o); err != nil {
+		return err
+	}
 	next, old := o.Active.Number+1, o.Fallback
 	out.say("Active  version %d: %s %s, module %.12s", o.Active.Number, o.Active.Name, o.Active.Label, o.Active.Module)
 	out.say("Next    version %d: %s %s, module %.12s, as in version %d", next, old.Name, old.Label, old.Module, old.Number)
@@ -83,6 +91,10 @@ func (c *rollbackCommand) Run(ctx context.Context, out *output) error {
 	if err := c.confirm(ctx, "Roll back?"); err != nil {
 		return err
 	}
+	now, err := cluster.Outlook(ctx) // One may have been scheduled while the operator read.
+	if err = cmp.Or(err, c.spareSchedule(now)); err != nil {
+		return err
+	}
 	index, err := cluster.Rollback(ctx, o.Active.Number)
 	if err != nil {
 		return err
@@ -90,6 +102,16 @@ func (c *rollbackCommand) Run(ctx context.Context, out *output) error {
 	return out.result(map[string]any{"version": next, "index": index, "restores": old.Number, "module": old.Module}, func(w io.Writer) {
 		fmt.Fprintf(w, "Version %d is active from index %s, with the rules of version %d.\n", next, count(index+1), old.Number)
 	})
+}
+
+// spareSchedule fails if another version would void a scheduled upgrade, unless that is forced.
+func (c *rollbackCommand) spareSchedule(o client.Outlook) error {
+	s := o.Schedule
+	if c.Force || s == nil || s.Lapsed != "" || s.Replaces != o.Active.Number {
+		return nil
+	}
+	voided := plan.Schedule{Name: s.Name, Label: s.Label, At: s.At}.Voided()
+	return &client.Error{Code: plan.ScheduleVoided, Message: voided + ".\nNothing was changed. Pass --force to go ahead all the same."}
 }
 
 // showProbation tells how the active version's is going.

@@ -17,6 +17,7 @@ func (m *Machine) activate(c *Command) error {
 	case !c.Repair && d.Layout == m.upgrades.layout() && m.Catalog().ConversionIsSuspect():
 		// One that was scheduled before the failure still comes, since nobody meant it as the cure.
 		m.refuse(protocol.RepairNeeded, "the rules of version %d failed their probation, and their conversion would go on under the new ones; upgrade with a repair, or first accept it by resuming the sweep", m.upgrades.migration.Version)
+	case !m.probationCanAct(c, d):
 	case (c.At == 0 || release.NoScheduleBehindMigration.At(m.upgrades.level)) && !m.turnHasCome(d):
 		// Nothing says that the migration ends before a schedule is due, and no later one can get in its way.
 	case c.At != 0:
@@ -159,6 +160,19 @@ func (m *Machine) argumentsFit(d *schema.Description) bool {
 		}
 	}
 	return true
+}
+
+// probationCanAct refuses rules that keep the layout, and so seem safe to try, if the active ones could never return.
+func (m *Machine) probationCanAct(c *Command, d *schema.Description) bool {
+	active := m.upgrades.active()
+	if !release.ProbationNeedsAWayBack.At(m.upgrades.level) || c.Probation.Window == 0 || d.Layout != active.Description.Layout {
+		return true
+	}
+	err := schema.KeepsArguments(d, active.Description)
+	if err != nil {
+		m.refuse(protocol.CannotRollBack, "%s", protocol.NoWayBack(active.Number, err.Error()))
+	}
+	return err == nil
 }
 
 // turnHasCome is checked last, so that nobody waits for a turn that ends in a refusal.

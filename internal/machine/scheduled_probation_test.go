@@ -47,16 +47,16 @@ func TestAConversionThatWasAcceptedStaysSo(t *testing.T) {
 	}
 }
 
-// Promise 57. But reads are resent without an id, so the previous rules could run one twice, as a write.
-func TestRulesThatMadeAMethodReadOnlyAreRolledBack(t *testing.T) {
-	if known.Bug(t, `the rules that failed are still active`) {
-		return
+// Promise 57. Reads are resent without an id, so the previous rules could run one twice, as a write. They can never return.
+func TestRulesThatMakeAMethodReadOnlyGetNoProbation(t *testing.T) {
+	for _, when := range []string{"", " at=1s"} {
+		c, said := played(t, "start whole level=4\nupgrade looking window=5 allowed=0"+when)
+		if c.Active().Number != 1 || c.Schedule != nil || !strings.Contains(said, "refused "+protocol.CannotRollBack) {
+			t.Errorf("with a probation, the upgrade was not refused:%s", said)
+		}
 	}
-	c, said := played(t, `start whole level=3
-		upgrade looking window=5 allowed=0
-		call add key=ada`)
-	if c.Active().Probation.Verdict == protocol.ProbationFailed {
-		t.Errorf("the rules that failed are still active:%s", said)
+	if c, said := played(t, "start whole level=4\nupgrade looking window=0"); c.Active().Number != 2 {
+		t.Errorf("without a probation, the upgrade did not happen:%s", said)
 	}
 }
 

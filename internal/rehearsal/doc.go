@@ -2,7 +2,8 @@
 //
 // Several replicas rehearse at once, each through a [Participant]. They all start from the same
 // scene: the state at one attested index, and the calls that led up to it. Each replays those calls
-// under the active rules and under the next, converts the records, and compares their totals.
+// under the active rules and under the next, and compares what they answer and what they write.
+// Then it converts the records, and compares their fields and their totals.
 // All of that is a pure function of the scene, even where it stops early, so the replicas must agree.
 // Package plan merges their reports, and says what blocks the upgrade.
 //

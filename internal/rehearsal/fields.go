@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -24,29 +25,97 @@ type comparer struct {
 	pairs     []pair
 }
 
-// A pair is one field in the old record and in the next. Either is nil if that layout lacks it.
+// A pair is one place in the old record and in the next: a field, or a column inside a list that both have.
 type pair struct {
 	name      string
-	old, next *schema.Value
+	old, next place       // nil if that layout lacks it
 	match     func() bool // if both have it
+	list      *list       // if it is a list in both
+}
+
+// A place is a field, or a column.
+type place interface {
+	JSON() []byte
+	// filled counts its values that are not zero.
+	filled() int
+}
+
+type field struct{ *schema.Value }
+
+func (f field) filled() int {
+	if f.Empty() {
+		return 0
+	}
+	return 1
+}
+
+type column struct{ *schema.Column }
+
+func (c column) filled() int { return c.Filled }
+
+// A list is a field whose columns are compared too. Their pairs follow its own.
+type list struct {
+	old, next               *schema.Value
+	oldColumns, nextColumns []schema.Column
+	pairs                   int
 }
 
 func newComparer(old, next *schema.Type) *comparer {
 	c := &comparer{old: schema.NewRecord(old), next: schema.NewRecord(next)}
-	position := map[string]int{}
-	for i := range c.old.Values {
-		v := &c.old.Values[i]
-		position[v.Name], c.pairs = i, append(c.pairs, pair{name: v.Name, old: v})
-	}
-	for i := range c.next.Values {
-		v := &c.next.Values[i]
-		if at, kept := position[v.Name]; kept {
-			c.pairs[at].next, c.pairs[at].match = v, schema.Matcher(c.pairs[at].old, v)
-		} else {
-			c.pairs = append(c.pairs, pair{name: v.Name, next: v})
+	for a, b := range byName(c.old.Values, c.next.Values, func(v *schema.Value) string { return v.Name }) {
+		switch {
+		case b == nil:
+			c.pairs = append(c.pairs, pair{name: a.Name, old: field{a}})
+		case a == nil:
+			c.pairs = append(c.pairs, pair{name: b.Name, next: field{b}})
+		default:
+			l, inside := newList(a, b)
+			c.pairs = append(c.pairs, pair{name: a.Name, old: field{a}, next: field{b}, match: schema.Matcher(a, b), list: l})
+			c.pairs = append(c.pairs, inside...)
 		}
 	}
 	return c
+}
+
+// newList returns nil unless both values are lists.
+func newList(old, next *schema.Value) (l *list, inside []pair) {
+	l = &list{old: old, next: next, oldColumns: old.Columns(), nextColumns: next.Columns()}
+	if l.oldColumns == nil || l.nextColumns == nil {
+		return nil, nil
+	}
+	for a, b := range byName(l.oldColumns, l.nextColumns, func(c *schema.Column) string { return c.Name }) {
+		switch {
+		case b == nil:
+			inside = append(inside, pair{name: a.Name, old: column{a}})
+		case a == nil:
+			inside = append(inside, pair{name: b.Name, next: column{b}})
+		default:
+			inside = append(inside, pair{name: a.Name, old: column{a}, next: column{b}, match: func() bool { return a.Matches(b) }})
+		}
+	}
+	l.pairs = len(inside)
+	return l, inside
+}
+
+// byName yields each of the old with its namesake among the next, or nil, and then the rest of the next.
+func byName[T any](old, next []T, name func(*T) string) iter.Seq2[*T, *T] {
+	return func(yield func(*T, *T) bool) {
+		unpaired := map[string]*T{}
+		for i := range next {
+			unpaired[name(&next[i])] = &next[i]
+		}
+		for i := range old {
+			if !yield(&old[i], unpaired[name(&old[i])]) {
+				return
+			}
+			delete(unpaired, name(&old[i]))
+		}
+		for i := range next {
+			if unpaired[name(&next[i])] != nil && !yield(nil, &next[i]) {
+				return
+			}
+		}
+	}
 }
 
 // A fieldTally counts the records in which a field changes, apart from those in which it loses its value.
@@ -70,25 +139,49 @@ func (c *comparer) compare(key, old, next []byte, tallies []fieldTally) error {
 	if err := cmp.Or(c.old.Decode(old), c.next.Decode(next)); err != nil {
 		return fmt.Errorf("the record %q: %w", key, err)
 	}
-	for i, p := range c.pairs {
-		if empty(p.old) && empty(p.next) || p.match != nil && p.match() {
+	for i := 0; i < len(c.pairs); i++ {
+		p := &c.pairs[i]
+		differs := p.differs()
+		if differs {
+			tallies[i].count(key, p)
+		}
+		if l := p.list; l == nil {
 			continue
-		}
-		like := &tallies[i].altered
-		if p.next != nil && p.next.Empty() {
-			like = &tallies[i].emptied
-		}
-		if like.records++; len(like.examples) < fieldExamples {
-			before, after := excerpts(textOf(p.old), textOf(p.next))
-			like.examples = append(like.examples, plan.Change{Key: string(key), Before: before, After: after})
+		} else if !differs || l.next.Empty() { // There is no more to say of its columns.
+			i += l.pairs
+		} else if err := cmp.Or(l.old.Fill(l.oldColumns), l.next.Fill(l.nextColumns)); err != nil {
+			return fmt.Errorf("the record %q: %w", key, err)
 		}
 	}
 	return nil
 }
 
-func empty(v *schema.Value) bool { return v == nil || v.Empty() }
+func (p *pair) differs() bool {
+	if filled(p.old)+filled(p.next) == 0 {
+		return false
+	}
+	return p.match == nil || !p.match()
+}
 
-func textOf(v *schema.Value) []byte {
+func (t *fieldTally) count(key []byte, p *pair) {
+	like := &t.altered
+	if p.next != nil && filled(p.next) < filled(p.old) {
+		like = &t.emptied
+	}
+	if like.records++; len(like.examples) < fieldExamples {
+		before, after := excerpts(textOf(p.old), textOf(p.next))
+		like.examples = append(like.examples, plan.Change{Key: string(key), Before: before, After: after})
+	}
+}
+
+func filled(p place) int {
+	if p == nil {
+		return 0
+	}
+	return p.filled()
+}
+
+func textOf(v place) []byte {
 	if v == nil {
 		return nil
 	}

@@ -81,6 +81,9 @@ func (j *job) perform() (*plan.Plan, error) {
 	if err := schema.KeepsArguments(j.next.Description(), active.Description); err != nil && p.Next.Layout == p.Active.Layout {
 		p.NoWayBack = err.Error()
 	}
+	if s := j.catalog.Schedule; !j.request.Scheduled && s.Pending() && s.Replaces == active.Number && s.Module != j.request.Module {
+		p.Voids = &plan.Schedule{Name: s.Name, Label: s.Label, At: time.Unix(0, s.At).UTC()}
+	}
 	p.Repair, p.Index, p.Time = j.request.Repair, j.scene.Index(), time.Unix(0, j.scene.Time()).UTC()
 	fmt.Fprintln(j.digest, p.Index, j.request.Since)
 	if err := j.replay(); err != nil {
@@ -89,7 +92,7 @@ func (j *job) perform() (*plan.Plan, error) {
 	if err := j.scan(); err != nil {
 		return nil, err
 	}
-	p.Replicas = []plan.Replica{{Name: j.host.Name, Digest: j.digest.Sum128().Bytes()}}
+	p.Replicas = []plan.Replica{{Name: j.host.Name, Digest: j.digest.Sum128().Bytes(), WritesDigest: j.writesDigest()}}
 	if j.interpreted != nil {
 		p.Replicas[0].Interpreted = &j.checked
 	}

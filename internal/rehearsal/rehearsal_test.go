@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -37,10 +38,10 @@ func once[T any](memory *sync.Map, key any, f func() (T, error)) (T, error) {
 
 var modules, programs sync.Map
 
-func lanterna(version string) []byte {
-	return must(once(&modules, version, func() ([]byte, error) {
-		return build.Module(context.Background(), "../../examples/lanterna/"+version)
-	}))
+func lanterna(version string) []byte { return moduleIn("../../examples/lanterna/" + version) }
+
+func moduleIn(folder string) []byte {
+	return must(once(&modules, folder, func() ([]byte, error) { return build.Module(context.Background(), folder) }))
 }
 
 type loader struct{}
@@ -57,14 +58,19 @@ type ledger struct {
 	receipts map[uint64]machine.Receipt // of commands that ran, by index
 }
 
-func newLedger(t *testing.T, version string, partitionBits, memoryBytes int) *ledger {
-	genesis := machine.Genesis{Seed: 1, Voters: 1, Time: 1.8e18, Module: lanterna(version)}
+func emptyLedger(t *testing.T, genesis machine.Genesis, options machine.Options, memoryBytes int) *ledger {
+	genesis.Seed, genesis.Voters, genesis.Time, options.Loader = 1, 1, 1.8e18, loader{}
 	l := &ledger{
-		Machine: must(machine.New(genesis, machine.Options{Loader: loader{}, PartitionBits: partitionBits})),
+		Machine: must(machine.New(genesis, options)),
 		memory:  past.Memory{Size: memoryBytes}, rand: rand.New(rand.NewPCG(1, 2)), receipts: map[uint64]machine.Receipt{},
 	}
 	t.Cleanup(l.Close)
 	l.memory.Forget(l.Machine)
+	return l
+}
+
+func newLedger(t *testing.T, version string, partitionBits, memoryBytes int) *ledger {
+	l := emptyLedger(t, machine.Genesis{Module: lanterna(version)}, machine.Options{PartitionBits: partitionBits}, memoryBytes)
 	for first := 0; first < accounts; first += 32 {
 		l.apply(l.call("provision", `{"first": %d, "count": 32, "seed": 1, "pooled_every": 1000}`, 1e11+first))
 	}
@@ -91,8 +97,9 @@ func (l *ledger) apply(commands ...machine.Command) {
 	l.memory.Note(l.Machine, encoded)
 }
 
-func (l *ledger) stage(version string) protocol.Hash {
-	module := lanterna(version)
+func (l *ledger) stage(version string) protocol.Hash { return l.stageModule(lanterna(version)) }
+
+func (l *ledger) stageModule(module []byte) protocol.Hash {
 	hash := protocol.HashOf(module)
 	for at := 0; at < len(module); at += protocol.ChunkSize {
 		l.apply(machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(module)), Offset: uint32(at), Chunk: module[at:min(at+protocol.ChunkSize, len(module))]})
@@ -183,7 +190,9 @@ func TestReplicasAgreeAndChangeNothing(t *testing.T) {
 			judged := plan.Judge([]*plan.Plan{first, must(participants[1].Run(request))})
 
 			r, checked := judged.Records, judged.Replicas[1].Interpreted
-			if len(judged.Blocks)+len(judged.Warnings) > 0 || judged.Waits != (next == "v5") || r.Sampled != records || r.BytesAfter <= r.BytesBefore ||
+			// Prices differ between these versions, and the smaller memory holds few calls. Nothing else may be found.
+			unmeant := slices.DeleteFunc(judged.Warnings, func(w string) bool { return strings.Contains(w, " calls") })
+			if len(judged.Blocks)+len(unmeant) > 0 || judged.Waits != (next == "v5") || r.Sampled != records || r.BytesAfter <= r.BytesBefore ||
 				r.Totals[0].Before.Sign() <= 0 || judged.Commands.Replayed == 0 || checked.Commands == 0 || checked.Records == 0 {
 				t.Errorf("got %+v", judged)
 			}

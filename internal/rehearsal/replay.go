@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -9,8 +10,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/machine"
@@ -28,9 +27,10 @@ const (
 )
 
 const (
-	examplesEach = 2 // of a method's differences, and of its new failures
+	examplesEach = 2 // of a method's new failures, of its new declines, and of its other differences
 	exampleBytes = 2 << 10
 	mostExamples = 64
+	mostMoves    = 8 // of a method
 )
 
 // A take is one version's answers to the first calls of a stretch.
@@ -43,7 +43,10 @@ type take struct {
 func (j *job) replay() error {
 	stretch := j.scene.After(j.request.Since)
 	calls, found := stretch.Calls[:min(len(stretch.Calls), mostCalls)], &j.plan.Commands
-	if found.Methods = []plan.Method{}; len(calls) == 0 {
+	found.Methods, found.Remembered = []plan.Method{}, len(stretch.Calls)
+	found.Forgotten, found.Swamped = j.scene.Forgotten || j.request.Since > j.scene.Since, j.scene.Swamped
+	if len(calls) == 0 {
+		found.Writes = &plan.Writes{Fields: []plan.Field{}, Examples: []plan.Mishap{}}
 		return nil
 	}
 	old, err := j.take(j.active, false, stretch, calls, replayFuel)
@@ -56,6 +59,9 @@ func (j *job) replay() error {
 	}
 	calls = calls[:len(next.answers)]
 	if err := j.compare(calls, old.answers, next.answers); err != nil {
+		return err
+	}
+	if err := j.compareWrites(stretch, calls); err != nil {
 		return err
 	}
 
@@ -91,19 +97,10 @@ func presentRate(calls []past.Call, now int64) float64 {
 }
 
 func (j *job) take(rules *sandbox.Program, next bool, stretch *past.Stretch, calls []past.Call, fuel int64) (t take, err error) {
-	w := &world{
-		runner: j.newRunner(), description: rules.Description(), conversions: j.conversions(rules, next, calls[0].Time),
-		stretch: stretch, records: map[string][]byte{}, touched: map[string][]byte{}, writes: xxh3.New(),
-	}
+	w := j.newWorld(rules, next, stretch, calls[0].Time)
 	defer w.close()
-	if w.rules, err = w.start(rules); err != nil {
+	if err := w.open(rules); err != nil {
 		return t, err
-	}
-	// Starting an instance takes as long as a thousand calls, and must not count as one's cost.
-	for i := range w.conversions {
-		if w.conversions[i].instance, err = w.start(w.conversions[i].program); err != nil {
-			return t, err
-		}
 	}
 	t.answers = make([]answer, 0, len(calls))
 	t.took = processorTime(func() {
@@ -145,7 +142,7 @@ func (j *job) compare(calls []past.Call, old, next []answer) error {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(methods)) {
-		found.Methods = append(found.Methods, methods[name].Method)
+		found.Methods = append(found.Methods, methods[name].report())
 	}
 	return nil
 }
@@ -155,10 +152,25 @@ type comparison struct {
 	plan.Method
 	old, next schema.Method // zero if that version lacks it
 	sameReply bool
+	moves     map[plan.Move]int // the keys count no calls
+}
+
+// report lists the commonest moves first.
+func (m *comparison) report() plan.Method {
+	for move, calls := range m.moves {
+		move.Calls = calls
+		m.Moves = append(m.Moves, move)
+	}
+	slices.SortFunc(m.Moves, func(a, b plan.Move) int {
+		return cmp.Or(cmp.Compare(b.Calls, a.Calls), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Reason, b.Reason))
+	})
+	m.Moves = m.Moves[:min(len(m.Moves), mostMoves)]
+	return m.Method
 }
 
 func (j *job) newComparison(name string) *comparison {
 	m := &comparison{Method: plan.Method{Name: name, Examples: []plan.Example{}}, old: methodOf(j.active, name), next: methodOf(j.next, name)}
+	m.moves = map[plan.Move]int{}
 	m.sameReply = m.old.Reply != nil && m.next.Reply != nil && schema.SameRecord(m.old.Reply, m.next.Reply) == nil
 	return m
 }
@@ -173,14 +185,28 @@ func methodOf(p *sandbox.Program, name string) schema.Method {
 // count counts a call. If its answers differ, it returns how many have differed in that way.
 func (m *comparison) count(old, next *answer) int {
 	m.Calls++
+	if old.outcome == machine.OK {
+		m.WereOK++
+	}
+	if old.outcome == machine.OK && next.outcome == machine.OK {
+		m.StayOK++
+	}
 	if m.same(old, next) {
 		return 0
 	}
-	if m.Differ++; old.answered() && !next.answered() {
+	m.Differ++
+	if old.outcome != next.outcome || old.reason != next.reason {
+		m.moves[plan.Move{From: old.outcome.String(), To: next.outcome.String(), Reason: firstLine([]byte(next.reason))}]++
+	}
+	switch {
+	case old.answered() && !next.answered():
 		m.NewFailures++
 		return m.NewFailures
+	case old.outcome == machine.OK && next.outcome == machine.Declined:
+		m.NewDeclines++
+		return m.NewDeclines
 	}
-	return m.Differ - m.NewFailures
+	return m.Differ - m.NewFailures - m.NewDeclines
 }
 
 func (m *comparison) same(old, next *answer) bool {

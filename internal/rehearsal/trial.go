@@ -11,6 +11,7 @@ import (
 	"example.com/rulebook/api/plan"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/schema"
 )
 
 // A tally is what came of some records.
@@ -30,15 +31,17 @@ type tally struct {
 
 func (j *job) newTally() tally {
 	t := tally{stuckExamples: []plan.Mishap{}, totals: []plan.Total{}}
-	for _, name := range j.before.Description().Totals {
-		if slices.Contains(j.next.Description().Totals, name) {
-			t.totals = append(t.totals, plan.Total{Name: name, Before: new(big.Int), After: new(big.Int), Examples: []plan.Mishap{}})
-		}
+	for _, name := range sharedTotals(j.before.Description(), j.next.Description()) {
+		t.totals = append(t.totals, plan.Total{Name: name, Before: new(big.Int), After: new(big.Int), Examples: []plan.Mishap{}})
 	}
 	if j.fields != nil {
 		t.fields = make([]fieldTally, len(j.fields.pairs))
 	}
 	return t
+}
+
+func sharedTotals(old, next *schema.Description) []string {
+	return slices.DeleteFunc(slices.Clone(old.Totals), func(name string) bool { return !slices.Contains(next.Totals, name) })
 }
 
 func (t *tally) add(u *tally) {
@@ -172,16 +175,16 @@ func (t *trial) compareShares(key, old, converted []byte, into *tally) error {
 }
 
 // count fills in a counter's shares, which are zero if it fails.
-func (t *trial) count(c *counter, record []byte) (result sandbox.Result, err error) {
+func (p *runner) count(c *counter, record []byte) (result sandbox.Result, err error) {
 	if c.instance == nil {
-		if c.instance, err = t.start(c.program); err != nil {
+		if c.instance, err = p.start(c.program); err != nil {
 			return result, err
 		}
 		c.shares = make([]int64, len(c.program.Description().Totals))
 	}
 	clear(c.shares)
 	result, err = c.instance.Shares(c.shares, record)
-	t.fuel += result.Fuel
+	p.fuel += result.Fuel
 	return result, err
 }
 

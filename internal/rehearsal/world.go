@@ -30,6 +30,30 @@ type world struct {
 	// Of the call in hand.
 	touched map[string][]byte
 	writes  *xxh3.Hasher
+	changes []change // once it has ended, in no order
+}
+
+// A change is what a call did to one record. Either value is nil if there was no record.
+type change struct {
+	key           string
+	before, after []byte
+}
+
+// newWorld returns one that must be opened, and then closed.
+func (j *job) newWorld(rules *sandbox.Program, next bool, stretch *past.Stretch, activated int64) *world {
+	return &world{
+		runner: j.newRunner(), description: rules.Description(), conversions: j.conversions(rules, next, activated),
+		stretch: stretch, records: map[string][]byte{}, touched: map[string][]byte{}, writes: xxh3.New(),
+	}
+}
+
+// open starts every instance beforehand, since one takes as long as a thousand calls, and must not count as one's cost.
+func (w *world) open(rules *sandbox.Program) (err error) {
+	w.rules, err = w.start(rules)
+	for i := 0; i < len(w.conversions) && err == nil; i++ {
+		w.conversions[i].instance, err = w.start(w.conversions[i].program)
+	}
+	return err
 }
 
 // An answer is what a call came to.
@@ -52,6 +76,7 @@ func (i *interruption) Error() string { return i.reason }
 func (w *world) call(c *past.Call) (answer, error) {
 	clear(w.touched)
 	w.writes.Reset()
+	w.changes = w.changes[:0]
 	a, err := w.run(c)
 	if stop, ok := errors.AsType[*interruption](err); ok {
 		const forfeit = 1_000_000 // what it had burnt is unknown
@@ -64,6 +89,9 @@ func (w *world) call(c *past.Call) (answer, error) {
 	}
 	if a.outcome == machine.OK {
 		for key, value := range w.touched {
+			if before := w.records[key]; !sameRecord(before, value) {
+				w.changes = append(w.changes, change{key, before, value})
+			}
 			w.keep(key, value)
 		}
 	}
@@ -71,6 +99,21 @@ func (w *world) call(c *past.Call) (answer, error) {
 	w.writes.Write(binary.AppendVarint([]byte{byte(a.outcome)}, a.fuel))
 	a.hash, w.fuel, w.bytes = w.writes.Sum64(), w.fuel+a.fuel, w.bytes+len(a.reply)
 	return a, w.pace()
+}
+
+// sameRecord tells a record of no bytes from none at all.
+func sameRecord(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
+
+// current returns a record as it is between calls.
+func (w *world) current(key string) (value []byte, stuck bool, err error) {
+	if value, ok := w.records[key]; ok {
+		return value, false, nil
+	}
+	value, err = w.load([]byte(key))
+	if _, stuck = errors.AsType[*interruption](err); stuck {
+		err = nil
+	}
+	return value, stuck, err
 }
 
 func (w *world) run(c *past.Call) (answer, error) {

@@ -76,3 +76,9 @@ const (
 	// EngineDetours has the meter replace the instructions that the engine's compiler can get wrong.
 	EngineDetours Behaviour = 4
 )
+
+// Level 4: upgrades.
+const (
+	// ProbationNeedsAWayBack refuses a probation for rules that keep the layout and make a method read-only, since it could undo nothing.
+	ProbationNeedsAWayBack Behaviour = 4
+)

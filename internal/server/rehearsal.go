@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/plan"
@@ -90,6 +92,11 @@ func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStr
 	})
 	if err != nil {
 		return err
+	}
+	judgesAll := len(metadata.ValueFromIncomingContext(stream.Context(), plan.FormHeader)) > 0
+	if finding := plan.Overlooked(account); !judgesAll && finding != "" {
+		detail := fmt.Sprintf("the rehearsal found what this caller cannot show: %s. Repeat it with a rulebook of release 1.3.0 or later", finding)
+		return &rehearsal.Refused{Receipt: machine.Receipt{Index: index, Outcome: machine.Refused, Reason: api.CodeBadRequest, Detail: detail}}
 	}
 	text, err := json.Marshal(account)
 	if err != nil {

@@ -13,7 +13,8 @@ type Scene struct {
 	*machine.Pin
 	Cue machine.ID
 	// Since is the index after which it knows every call. It is the end of a batch, and differs between replicas.
-	Since   uint64
+	Since uint64
+	Gap
 	batches []batch
 }
 

@@ -100,6 +100,7 @@ export function showRehearsal(plan) {
     row("Answers that differ", commands.replayed ? `${count(sum(methods, (m) => m.differ))} of ${count(commands.replayed)}` : toned("warn", "unknown: no call was replayed")),
     differing.slice(0, mostMethods).map((m) => h("div.row.within.faint", h("code", m.name), h("span", `${count(m.differ)} of ${count(m.calls)}`))),
     commands.replayed > 0 && row("New failures", failures ? toned("warn", count(failures)) : "none"),
+    commands.writes?.compared > 0 && row("Calls that write differently", `${count(commands.writes.differ)} of ${count(commands.writes.compared)}`),
     row("Rehearsed on", [(plan.replicas ?? []).map((r) => r.name).join(", "), !agree && toned("bad", ", which disagree")]),
     blocks.map((block) => h("p.remark.toned.bad", sentence(block.message))),
     (plan.warnings ?? []).map((warning) => h("p.remark.toned.warn", sentence(warning))));

@@ -1,0 +1,95 @@
+package plan
+
+import "slices"
+
+const (
+	// EnoughCalls is how many a rehearsal needs in place of those that are forgotten.
+	// Rules that fail as often as a probation allows, one call in a hundred, get through so many once in 20,000 tries.
+	EnoughCalls = 1000
+	// So many calls that were ok speak for their method, however many others were declined.
+	enoughOK = 20
+)
+
+// judgeCalls warns of every difference, since only the operator knows which are meant. A new price is one.
+func (p *Plan) judgeCalls() {
+	c := &p.Commands
+	p.judgeMemory()
+	for _, m := range c.Methods {
+		if m.broken() {
+			p.block(MethodBroken, "of %d calls of %s, %d would newly be declined, and %d would newly fail%s", m.Calls, m.Name, m.NewDeclines, m.NewFailures, m.commonestReason())
+		} else if m.NewDeclines > 0 {
+			p.warn("%d of %d calls of %s would newly be declined", m.NewDeclines, m.Calls, m.Name)
+		}
+	}
+	differ, failures := c.Differences()
+	if failures > 0 {
+		p.warn("%d of %d commands would newly fail. A command that fails changes nothing", failures, c.Replayed)
+	}
+	if differ > failures {
+		p.warn("%d of %d calls would get another answer", differ, c.Replayed)
+	}
+	p.judgeWrites()
+}
+
+// judgeMemory does not let a few calls stand for the many that the replicas have lost.
+func (p *Plan) judgeMemory() {
+	switch c := &p.Commands; {
+	case c.Remembered >= EnoughCalls:
+	case c.Swamped:
+		p.block(CallsForgotten, "one large batch made the replicas forget their calls, and they have seen only %d since. Rehearse again once there are %d", c.Remembered, EnoughCalls)
+	case c.Forgotten && c.Remembered > 0:
+		p.warn("the replicas remember only the last %d of the active version's calls", c.Remembered)
+	}
+}
+
+func (p *Plan) judgeWrites() {
+	w := p.Commands.Writes
+	if w == nil {
+		p.warn("the replicas that rehearsed are of release 1.2.0, which does not compare writes or declines, or look inside lists. Rehearse again once they are upgraded")
+		return
+	}
+	if w.Compared < p.Commands.Replayed {
+		p.warn("the writes of only %d of %d calls were compared", w.Compared, p.Commands.Replayed)
+	}
+	if w.Differ > 0 {
+		p.warn("%d of %d calls would leave other records than they did", w.Differ, w.Compared)
+	}
+	for _, f := range p.Commands.Flows() {
+		if f.Old.Cmp(f.New) != 0 {
+			p.warn("the calls would move the total %q by %+d, where they moved it by %+d", f.Name, f.New, f.Old)
+		} else if f.Differ > 0 {
+			p.warn("%d calls would move the total %q by other amounts, though by %+d in all as before", f.Differ, f.Name, f.Old)
+		}
+	}
+}
+
+// broken reports whether most of the method's calls would newly be declined or fail, or most of those that were ok.
+func (m *Method) broken() bool {
+	return 2*(m.NewDeclines+m.NewFailures) > m.Calls || m.WereOK >= enoughOK && 2*m.StayOK < m.WereOK
+}
+
+func (m *Method) commonestReason() string {
+	i := slices.IndexFunc(m.Moves, func(move Move) bool { return move.Reason != "" })
+	if i < 0 {
+		return ""
+	}
+	return " (" + m.Moves[i].Reason + ")"
+}
+
+// Differences adds up the methods' counts.
+func (c *Commands) Differences() (differ, newFailures int) {
+	for _, m := range c.Methods {
+		differ, newFailures = differ+m.Differ, newFailures+m.NewFailures
+	}
+	return differ, newFailures
+}
+
+// Flows adds up how the methods move the totals.
+func (c *Commands) Flows() (flows []Flow) {
+	for _, m := range c.Methods {
+		for _, f := range m.Totals {
+			flows = AddFlow(flows, f)
+		}
+	}
+	return flows
+}

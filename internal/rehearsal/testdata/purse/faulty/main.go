@@ -1,0 +1,10 @@
+package main
+
+import (
+	"example.com/rulebook/internal/rehearsal/testdata/purse"
+	"example.com/rulebook/sdk"
+)
+
+func init() { sdk.Register(purse.Rules(true)) }
+
+func main() {}
