@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/text"
 )
 
 type callCommand struct {
@@ -121,17 +123,20 @@ func lead(code string) string {
 }
 
 func (c *callCommand) arguments() (json.RawMessage, error) {
-	text := []byte(c.Arguments)
+	arguments := []byte(c.Arguments)
 	if c.Arguments == "-" {
 		var err error
-		if text, err = io.ReadAll(os.Stdin); err != nil {
+		if arguments, err = io.ReadAll(text.NewReader(os.Stdin)); err != nil {
 			return nil, err
 		}
 	}
-	if err := json.Unmarshal(text, new(map[string]json.RawMessage)); err != nil {
+	if err := text.Check(arguments); err != nil {
+		return nil, fmt.Errorf("the text of the arguments %w", err)
+	}
+	if err := cmp.Or(text.Syntax(arguments), json.Unmarshal(arguments, new(map[string]json.RawMessage))); err != nil {
 		return nil, fmt.Errorf(`the arguments are not a JSON object (%w): quote them for the shell, as in '{"name": "value"}'`, err)
 	}
-	return text, nil
+	return arguments, nil
 }
 
 func (a answerReport) show(w io.Writer) {

@@ -11,9 +11,10 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"time"
+
+	"example.com/rulebook/internal/text"
 )
 
 // Certificates hold for ten years either side of their issue, so that a
@@ -52,13 +53,13 @@ func LoadAuthority(folder string) (*Authority, error) {
 	if step == Switch {
 		signer, other = other, signer
 	}
-	pair, err := tls.LoadX509KeyPair(filepath.Join(signer, AuthorityFile), filepath.Join(signer, KeyFile))
+	pair, err := text.ReadKeyPair(filepath.Join(signer, AuthorityFile), filepath.Join(signer, KeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("%s does not hold a cluster's authority: %w", folder, err)
 	}
 	a := &Authority{cert: pair.Leaf, key: pair.PrivateKey}
 	if step != Retire {
-		a.others, err = readCertificates(filepath.Join(other, AuthorityFile))
+		a.others, err = text.ReadCertificates(filepath.Join(other, AuthorityFile))
 	}
 	return a, err
 }
@@ -159,20 +160,4 @@ func writeCertificates(path string, certs ...*x509.Certificate) error {
 		data = append(data, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw})...)
 	}
 	return WriteFile(path, data, 0o644)
-}
-
-// readCertificates returns at least one.
-func readCertificates(path string) ([]*x509.Certificate, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	var der []byte
-	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
-		der = append(der, block.Bytes...)
-	}
-	if len(der) == 0 {
-		return nil, fmt.Errorf("%s holds no certificate", path)
-	}
-	return x509.ParseCertificates(der)
 }

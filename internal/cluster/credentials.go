@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"example.com/rulebook/internal/text"
 )
 
 // Role says what a certificate's holder may do.
@@ -51,8 +53,8 @@ type Credentials struct {
 func LoadCredentials(folder string) (*Credentials, error) {
 	defer lockFolder(folder, false)()
 	f, fileErr := Load(filepath.Join(folder, FileName))
-	authorities, authorityErr := readCertificates(filepath.Join(folder, AuthorityFile))
-	pair, pairErr := tls.LoadX509KeyPair(filepath.Join(folder, CertificateFile), filepath.Join(folder, KeyFile))
+	authorities, authorityErr := text.ReadCertificates(filepath.Join(folder, AuthorityFile))
+	pair, pairErr := text.ReadKeyPair(filepath.Join(folder, CertificateFile), filepath.Join(folder, KeyFile))
 	if err := cmp.Or(fileErr, authorityErr, pairErr); err != nil {
 		return nil, fmt.Errorf("%s is not a credentials folder from `rulebook init`: %w", folder, err)
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/voters"
+	"example.com/rulebook/internal/text"
 )
 
 // FuzzFile reads its input as a cluster file, as certificates and as a --replica.
@@ -22,7 +23,7 @@ func FuzzFile(f *testing.F) {
 	path := filepath.Join(f.TempDir(), FileName)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		check(t, os.WriteFile(path, input, 0o600))
-		readCertificates(path)
+		text.ReadCertificates(path)
 		file, err := Load(path)
 		if err != nil {
 			if file, err = parse(string(input)); err != nil {

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"example.com/rulebook/internal/text"
 )
 
 // Step is one of the three steps that replace a cluster's authority. Whoever
@@ -131,7 +133,7 @@ func findHolders(dir string, cluster File) (holders []holder, err error) {
 		if !exists(h.folder, CertificateFile) {
 			continue
 		}
-		certificates, err := readCertificates(filepath.Join(h.folder, CertificateFile))
+		certificates, err := text.ReadCertificates(filepath.Join(h.folder, CertificateFile))
 		if err != nil {
 			return nil, err
 		}

@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"strconv"
 	"time"
 
@@ -138,10 +137,8 @@ func (s *Server) postCall(r *http.Request) (any, *api.Refusal) {
 	arguments, err := io.ReadAll(r.Body)
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return nil, refuse(api.CodeTooLarge, "a body takes at most %d bytes", api.MaxMessageBytes)
-	} else if errors.Is(err, os.ErrDeadlineExceeded) { // also if this replica stood still after the headers
-		return nil, &api.Refusal{Code: api.CodeTimeout, Retryable: true, Message: fmt.Sprintf("the body was not read within %v", requestWithin)}
-	} else if err != nil {
-		return nil, refuse(api.CodeBadRequest, "the body must arrive whole: %v", err)
+	} else if err != nil { // Nothing ran. The cause may be that this replica stood still, which Go's server does not always tell.
+		return nil, &api.Refusal{Code: api.CodeTimeout, Retryable: true, Message: fmt.Sprintf("the body did not arrive whole within %v: %v", requestWithin, err)}
 	}
 	quoted, refusal := wantsQuoted(r.URL)
 	if refusal != nil {

@@ -53,6 +53,9 @@ func TestJSONOverEitherVersionOfHTTP(t *testing.T) {
 			all.Wait()
 			c.want(t, `200 ..."outcome":"ok"`, "POST /v1/call/pad", `{"amount": 100000}`+strings.Repeat(" ", 900_000))
 			c.want(t, `404 {"code":"unknown_method"`, "POST /v1/call/nope", ``)
+			c.want(t, `400 ...byte order mark of UTF-8`, "POST /v1/call/add", "\uFEFF{}")
+			c.want(t, `400 ...byte order mark of UTF-16`, "POST /v1/call/add", "\xff\xfe{\x00}\x00")
+			c.want(t, `400 ...0xeb, which is not UTF-8`, "POST /v1/call/add", "{\"account\": \"zo\xeb\"}")
 			c.want(t, `200 ...<title>Rulebook`, "GET /", ``)
 		}
 	}

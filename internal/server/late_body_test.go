@@ -9,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
-
-	"example.com/rulebook/internal/proof/known"
 )
 
 // The time for reading a body also runs out if the replica stands still after the headers. The call is sound all the same.
@@ -23,9 +21,6 @@ func TestABodyThatIsNotReadInTimeMayBeSentAgain(t *testing.T) {
 
 // Go's server reports the same delay before a chunked body's last line as an unexpected end.
 func TestAChunkedBodyWhoseLastLineIsLateMayBeSentAgain(t *testing.T) {
-	if known.Bug(t, `refused for good, as bad_request`) {
-		return
-	}
 	sent := strings.NewReader("POST /v1/call/topup HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n")
 	request, err := http.ReadRequest(bufio.NewReader(io.MultiReader(sent, iotest.ErrReader(os.ErrDeadlineExceeded))))
 	if err != nil {

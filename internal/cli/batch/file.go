@@ -17,11 +17,11 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"math"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/schema"
+	"example.com/rulebook/internal/text"
 )
 
 // markEvery is how many calls lie between the places from which a file can be read.
@@ -32,12 +32,13 @@ type File struct {
 	ID    client.ID
 	Calls uint64
 
-	text   io.ReaderAt
-	method string  // of every line, if the lines are only arguments
-	marks  []place // of calls 1, 1+markEvery, ...
+	source   io.ReaderAt
+	method   string  // of every line, if the lines are only arguments
+	marks    []place // of calls 1, 1+markEvery, ...
+	lastLine uint64  // that holds a call
 }
 
-// place is where a line starts.
+// place is where a line starts, in the text as UTF-8.
 type place struct {
 	offset int64
 	line   uint64
@@ -51,9 +52,10 @@ type entry struct {
 }
 
 // Open counts a file's calls and works out its id, which a key makes another.
+// It is of the calls as text, so the encoding, the line ends and blank lines make no difference.
 // With a method each line is its arguments, and otherwise {"method": ..., "args": ...}.
-func Open(ctx context.Context, text io.ReaderAt, method, key string) (*File, error) {
-	f := &File{text: &pinned{file: text, hashes: map[int64]uint64{}}, method: method, marks: []place{{line: 1}}}
+func Open(ctx context.Context, source io.ReaderAt, method, key string) (*File, error) {
+	f := &File{source: &pinned{file: source, hashes: map[int64]uint64{}}, method: method, marks: []place{{line: 1}}}
 	sum := sha256.New()
 	fmt.Fprintf(sum, "%q %q\n", method, key)
 	for e, err := range f.after(ctx, 0) {
@@ -63,6 +65,7 @@ func Open(ctx context.Context, text io.ReaderAt, method, key string) (*File, err
 		if f.Calls = e.number; e.number > 1 && e.number%markEvery == 1 {
 			f.marks = append(f.marks, e.place)
 		}
+		f.lastLine = e.line
 		sum.Write(e.text)
 		sum.Write([]byte{'\n'})
 	}
@@ -75,11 +78,16 @@ func (f *File) after(ctx context.Context, calls uint64) iter.Seq2[entry, error] 
 	return func(yield func(entry, error) bool) {
 		mark := min(calls/markEvery, uint64(len(f.marks)-1))
 		e := entry{place: f.marks[mark], number: mark * markEvery}
-		lines := bufio.NewReaderSize(io.NewSectionReader(f.text, e.offset, math.MaxInt64-e.offset), api.MaxMessageBytes)
+		rest, err := text.ReadFrom(f.source, e.offset)
+		if err != nil {
+			yield(entry{}, err)
+			return
+		}
+		lines := bufio.NewReaderSize(rest, api.MaxMessageBytes)
 		for {
-			text, err := lines.ReadSlice('\n')
+			line, err := lines.ReadSlice('\n')
 			if errors.Is(err, bufio.ErrBufferFull) {
-				err = fmt.Errorf("line %d is longer than %d bytes", e.line, api.MaxMessageBytes)
+				err = cmp.Or(strayReturn(e.line, line), fmt.Errorf("line %d is longer than %d bytes", e.line, api.MaxMessageBytes))
 			}
 			if ctx.Err() != nil {
 				err = ctx.Err()
@@ -88,7 +96,7 @@ func (f *File) after(ctx context.Context, calls uint64) iter.Seq2[entry, error] 
 				yield(entry{}, err)
 				return
 			}
-			if e.text = bytes.TrimSpace(text); len(e.text) > 0 {
+			if e.text = bytes.TrimSpace(line); len(e.text) > 0 {
 				if e.number++; e.number > calls && !yield(e, nil) {
 					return
 				}
@@ -96,7 +104,7 @@ func (f *File) after(ctx context.Context, calls uint64) iter.Seq2[entry, error] 
 			if err == io.EOF {
 				return
 			}
-			e.offset, e.line = e.offset+int64(len(text)), e.line+1
+			e.offset, e.line = e.offset+int64(len(line)), e.line+1
 		}
 	}
 }
@@ -137,6 +145,24 @@ func repeatsAName(line []byte, hasArgs bool) bool {
 	return names > 2 || names == 2 && !hasArgs
 }
 
+// notJSON returns the cause, if a line that was refused is not even JSON. An editor may show no sign of it.
+func notJSON(e entry) error {
+	if err := text.Check(e.text); err != nil {
+		return fmt.Errorf("line %d %w", e.line, err)
+	}
+	if err := text.Syntax(e.text); err != nil {
+		return cmp.Or(strayReturn(e.line, e.text), fmt.Errorf("line %d is not one whole call in JSON: %w", e.line, err))
+	}
+	return nil
+}
+
+func strayReturn(number uint64, line []byte) error {
+	if bytes.IndexByte(line, '\r') < 0 {
+		return nil
+	}
+	return fmt.Errorf("line %d holds a carriage return that ends no line: save the file with lines that end in LF or CRLF", number)
+}
+
 // check finds the first line, after a position, that the cluster would not take.
 func (f *File) check(ctx context.Context, at client.Position, rules *client.Description) error {
 	const usualLimit = 64 << 10
@@ -148,14 +174,14 @@ func (f *File) check(ctx context.Context, at client.Position, rules *client.Desc
 		}
 		name, args, err := f.parse(e)
 		if err != nil {
-			return err
+			return cmp.Or(notJSON(e), err)
 		}
 		method := rules.Find(name)
 		if method == nil {
 			return fmt.Errorf("line %d calls %.64q, which is not one of the methods that `rulebook describe` lists", e.line, name)
 		}
 		if wire, err = method.Args.FromJSON(wire[:0], args); err != nil {
-			return fmt.Errorf("line %d does not fit %s, which takes %v: %w", e.line, name, method.Args, err)
+			return cmp.Or(notJSON(e), fmt.Errorf("line %d does not fit %s, which takes %v: %w", e.line, name, method.Args, err))
 		}
 		if len(wire) > limit {
 			return fmt.Errorf("line %d has arguments that take %d bytes, and the limit is %d", e.line, len(wire), limit)

@@ -17,7 +17,7 @@ var layers = []string{
 	"internal/machine/crew", "internal/machine/pages", "internal/machine/table", "internal/machine/kept", "internal/machine",
 	"internal/rehearsal/past", "internal/rehearsal",
 	"internal/build", "internal/proof/cache", "sdk/sdktest", ".",
-	"internal/cluster", "internal/decimal", "internal/size", "internal/stall",
+	"internal/text", "internal/cluster", "internal/decimal", "internal/size", "internal/stall",
 	"internal/replica/consensus", "internal/replica/attest", "internal/replica/tree",
 	"internal/replica/loop", "internal/replica/wire", "internal/replica/govern", "internal/replica/members", "internal/replica/order",
 	"internal/replica/recent", "internal/replica/apply", "internal/replica/upgrade", "internal/replica/state", "internal/replica",
@@ -200,7 +200,7 @@ func rulebookKnowsNoRules(files []file) (faults []string) {
 
 // clientIsLight keeps the replica, and all that it needs, out of a caller's binary.
 func clientIsLight(files []file) (faults []string) {
-	allowed := []string{"api", "internal/framed", "internal/schema", "internal/cluster", "google.golang.org", "golang.org/x/sync"}
+	allowed := []string{"api", "internal/framed", "internal/schema", "internal/cluster", "internal/text", "google.golang.org", "golang.org/x/sync", "golang.org/x/text"}
 	reached := reach(files, "client")
 	for _, f := range files {
 		for _, pkg := range f.imports {

@@ -41,6 +41,8 @@ func TestTheExampleWorkloadsAreValid(t *testing.T) {
 func TestMistakesAreNamed(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{`"clients"`, `"client"`, `unknown field "client"`},
+		{`"events"`, `"events": [], "Events"`, `"Events" is given twice`},
+		{`"all"}]}`, `"all"}]}, "seed": 2}`, "after top-level value"},
 		{`"accounts": 100000`, `"accounts": 0`, "accounts must"},
 		{`"v3"`, `"v5"`, "layouts in order"},
 		{`"v3"`, `"v9"`, "not one of"},
