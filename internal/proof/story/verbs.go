@@ -141,7 +141,7 @@ func until(ts *testscript.TestScript, _ bool, args []string) {
 	Eventually(ts, args[0], func() string {
 		cmd := exec.Command(filepath.Join(bin, args[1]), args[2:]...)
 		cmd.Dir = ts.MkAbs(".")
-		cmd.Env = []string{"RULEBOOK_ADDR=" + ts.Getenv("RULEBOOK_ADDR"), "RULEBOOK_CREDENTIALS=" + ts.Getenv("RULEBOOK_CREDENTIALS")}
+		cmd.Env = append(cmd.Environ(), "RULEBOOK_ADDR="+ts.Getenv("RULEBOOK_ADDR"), "RULEBOOK_CREDENTIALS="+ts.Getenv("RULEBOOK_CREDENTIALS"))
 		output, _ := cmd.CombinedOutput() // failing may be what is awaited
 		return string(output)
 	})
