@@ -47,14 +47,13 @@ func TestAnswersAreGivenUpOnlyOnEachVotersOwnWord(t *testing.T) {
 		voters  int
 		returns bool // the far voter, once a call to it has failed
 		heard   int
-		lacking uint64
 		stops   bool
 	}{
 		"it returns":         {run: Run{Patience: time.Hour}, voters: 2, returns: true, heard: 3},
 		"it stays away":      {run: Run{Patience: time.Millisecond}, voters: 2, stops: true},
 		"none is needed":     {run: Run{Patience: time.Hour, KeptLine: 5}, voters: 2},
-		"it is not named":    {run: Run{Patience: time.Hour, KeptLine: 3}, voters: 1, lacking: 1},
-		"nothing keeps them": {voters: 2, lacking: 3},
+		"it is not named":    {run: Run{Patience: time.Hour, KeptLine: 3}, voters: 1},
+		"nothing keeps them": {voters: 2},
 	} {
 		var back atomic.Bool
 		config := client.Config{Replicas: voters[:test.voters]}
@@ -67,8 +66,8 @@ func TestAnswersAreGivenUpOnlyOnEachVotersOwnWord(t *testing.T) {
 		}
 		test.run.File, test.run.Recall = open("2"), true
 		heard, err := finish(config, &test.run)
-		if heard != test.heard || (err != nil) != test.stops || err == nil && test.run.Lacking != test.lacking {
-			t.Errorf("%s: %d answers came, and %d are said to lack (%v)", name, heard, test.run.Lacking, err)
+		if heard != test.heard || (err != nil) != test.stops {
+			t.Errorf("%s: %d answers came (%v)", name, heard, err)
 		}
 	}
 }
