@@ -80,6 +80,8 @@ type Status struct {
 	MissedOverride bool `json:"missed_override,omitempty"`
 	// LeftWitness names the machine from which its disk has moved, until it has caught up. A witness there may still count.
 	LeftWitness string `json:"left_witness,omitempty"`
+	// SnapshotOnlyAt names the learners that have the snapshot which it needs, if no voter in reach has. It copies one only after a vouch.
+	SnapshotOnlyAt []string `json:"snapshot_only_at,omitempty"`
 
 	Index     uint64     `json:"index"`
 	Version   uint32     `json:"version"`
@@ -122,10 +124,20 @@ type Status struct {
 	Authorities []string `json:"authorities,omitempty"`
 	// Revoked are the names that it turns away, and would after a restart.
 	Revoked []string `json:"revoked,omitempty"`
+	// Orders are the signed promotions and removals in its state.
+	Orders []Order `json:"orders,omitempty"`
 	// Relays are the calls that observers may pass on. It is empty in an old cluster that has no list, where they may pass on any.
 	Relays []string `json:"relays,omitempty"`
-	// Connections counts those of its clients and observers, by the name in their credentials.
+	// Connections counts those of its clients and observers, by the name in their credentials. It has every name that has connected since it started.
 	Connections map[string]int `json:"connections,omitempty"`
+}
+
+// Order is a voters.Order, with the name of the operator in place of the signature.
+type Order struct {
+	Step voters.Step `json:"step"`
+	Name string      `json:"name"`
+	Era  uint64      `json:"era,omitempty"`
+	By   string      `json:"by"`
 }
 
 // Doubt says that a voter's disk may have lost commands that it had saved. It ends

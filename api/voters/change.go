@@ -17,6 +17,9 @@ const (
 	Remove  Step = "remove"  // a voter or a learner
 )
 
+// Renew is no step of any member. It names the request that puts new signatures on standing orders.
+const Renew Step = "renew"
+
 // Change is one step for one member. Only Admit needs more of the member than its name.
 type Change struct {
 	Step   Step
@@ -91,6 +94,19 @@ func (l List) admit(m Member) (List, error) {
 		return l, fmt.Errorf("a cluster can have %d voters in its life, and this one has had them. One that is restored from its backup counts afresh", Most)
 	}
 	return l.with(len(l.Members)+1, m, Learner), nil
+}
+
+// littleRoom is enough admissions to move each of seven voters twice.
+const littleRoom = 14
+
+// RoomWarning is a sentence once the cluster can admit only a few more members, and otherwise empty.
+func (l List) RoomWarning() string {
+	left := Most - len(l.Members)
+	if left > littleRoom {
+		return ""
+	}
+	return fmt.Sprintf("A cluster can have %d voters in its life, and this one has room for %d more. Each add or move uses one. "+
+		"Replacing a machine under its host name uses none, and a cluster that is restored from a backup counts afresh.", Most, left)
 }
 
 func (m Member) listensAt(address string) bool { return m.Client == address || m.Peer == address }

@@ -2,17 +2,17 @@ package voters
 
 import (
 	"fmt"
+	"strings"
 	"testing"
-
-	"example.com/rulebook/internal/proof/known"
 )
 
-func TestAVoterCanBeMovedAnyNumberOfTimes(t *testing.T) {
-	if known.Bug(t, "a cluster can have 63 voters in its life") {
-		return
-	}
+func TestTheLastMovesAreWarnedOfAndTheNextIsRefused(t *testing.T) {
 	l := listOf("a0")
-	for i := range 100 {
+	for i := range Most - 1 {
+		left := Most - 1 - i
+		if warning := l.RoomWarning(); strings.Contains(warning, fmt.Sprintf("room for %d more", left)) != (left <= 14) {
+			t.Errorf("with room for %d, the warning is %q", left, warning)
+		}
 		old, heir := member(fmt.Sprint("a", i)), member(fmt.Sprint("a", i+1))
 		for _, c := range []Change{{Step: Admit, Member: heir}, {Step: Promote, Member: heir}, {Step: Remove, Member: old}} {
 			var err error
@@ -23,5 +23,12 @@ func TestAVoterCanBeMovedAnyNumberOfTimes(t *testing.T) {
 				l = l.Settled()
 			}
 		}
+	}
+	after, err := l.Apply(Change{Step: Admit, Member: member("a63")})
+	if err == nil || !strings.Contains(err.Error(), "a cluster can have 63 voters in its life") {
+		t.Errorf("one more admission: %v", err)
+	}
+	if voting := after.Voting(); after.Revision != l.Revision || len(voting) != 1 || voting[0].Name != "a62" {
+		t.Errorf("the refusal leaves %+v", after)
 	}
 }

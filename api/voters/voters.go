@@ -88,6 +88,19 @@ func (l List) Ordered(o Order) List {
 	return l
 }
 
+// Renewed returns the next list, in which each order has given way to the one that says the same among those given, if any.
+func (l List) Renewed(orders []Order) List {
+	l.Changes++
+	l.Orders = slices.Clone(l.Orders)
+	for i, old := range l.Orders {
+		at := slices.IndexFunc(orders, func(o Order) bool { return o.Step == old.Step && o.Name == old.Name && o.Era == old.Era })
+		if at >= 0 {
+			l.Orders[i] = orders[at]
+		}
+	}
+	return l
+}
+
 // Find returns the named member and its number, or zeros.
 func (l List) Find(name string) (m Member, number int) {
 	if at := slices.IndexFunc(l.Members, func(m Member) bool { return m.Name == name }); at >= 0 {

@@ -70,6 +70,9 @@ func (c *credentialsCommand) Run(ctx context.Context, out *output) error {
 	if err := makeFolder(ctx, c.Output, credentials.Save); err != nil {
 		return err
 	}
+	if err := cluster.NoteIssued(c.Dir, c.Name); err != nil { // an authority may be kept where nothing can be written
+		out.say("The name could not be noted, so `rulebook revoke` may need --force for it: %v", err)
+	}
 	if c.FrontDoor {
 		if err := cluster.ListFrontDoor(c.Dir, observer); err != nil {
 			return err

@@ -12,7 +12,6 @@ import (
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/release"
 )
 
 // resize adds or removes a dev cluster's voters until it has as many as are wanted. It also finishes what an earlier run left half done.
@@ -34,9 +33,6 @@ func (s *supervisor) resize(ctx context.Context) error {
 		return err
 	}
 	list, err := c.awaitSettled(ctx, s.file.Voters())
-	if err == nil {
-		err = s.allowChanges(ctx, c.cluster)
-	}
 	for err == nil {
 		if err := s.follow(ctx, list); err != nil {
 			return err
@@ -50,17 +46,6 @@ func (s *supervisor) resize(ctx context.Context) error {
 			list, err = s.file.Voters(), pause(ctx, pollEvery)
 		}
 	}
-	return err
-}
-
-// allowChanges raises a cluster that an earlier release made. All its replicas run this binary.
-func (s *supervisor) allowChanges(ctx context.Context, c *client.Client) error {
-	own, err := c.Status(ctx, c.Current())
-	if err != nil || own.Level >= release.ChangingVoters {
-		return err
-	}
-	s.out.say("raising the format level to %d, so that the voters can change", release.ChangingVoters)
-	_, err = c.RaiseLevel(ctx, release.ChangingVoters)
 	return err
 }
 

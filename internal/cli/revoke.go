@@ -1,15 +1,19 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/client"
+	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/server"
 )
 
@@ -18,11 +22,15 @@ const noticesWithin = 3 * time.Second
 
 type revokeCommand struct {
 	Name string `arg:"" help:"The name in a caller's, an operator's or an observer's credentials."`
+	Dir  string `placeholder:"DIR" help:"The folder made by init, which knows the names that were issued (default: the one that holds the credentials)."`
+	// Force ends a name of which there is no trace. It is off because that is usually a typo, and the key that was meant would go on working.
+	// Set it if the name is right, and its folder is out of reach. Its gain was not measured. See journal/bugs/mistyped-name-is-revoked.md.
+	Force bool `help:"Revoke the name even if no replica has seen it, and DIR has no record of it."`
 	target
 }
 
 func (*revokeCommand) Help() string {
-	return `From one index on, the cluster refuses every command in that name, and each replica closes its connections. It is permanent, so give the holder new credentials under another name. An upgrade that it had scheduled will not happen. An operator cannot revoke itself, so one is always left. A voter's key is replaced with ` + "`rulebook rotate`" + `.
+	return `From one index on, the cluster refuses every command in that name, and each replica closes its connections. It is permanent, so give the holder new credentials under another name. An upgrade that it had scheduled will not happen, and the changes of voters that it signed are first signed again by you. A name that no replica has seen, and that was not issued from DIR, is refused as a likely typo. An operator cannot revoke itself, so one is always left. A voter's key is replaced with ` + "`rulebook rotate`" + `.
 
 	rulebook revoke shop --credentials prod/operator`
 }
@@ -30,23 +38,26 @@ func (*revokeCommand) Help() string {
 type revokeReport struct {
 	Name  string `json:"name"`
 	Index uint64 `json:"index"`
-	// Connections is how many it had just before. None may mean that the name was mistyped.
+	// Connections is how many it had just before.
 	Connections int `json:"connections"`
 	// Pending are the replicas that have not confirmed it.
 	Pending []string `json:"pending"`
 }
 
 func (c *revokeCommand) Run(ctx context.Context, out *output) error {
-	cluster, _, err := c.connect(ctx)
+	connection, _, err := c.connect(ctx)
 	if err != nil {
 		return err
 	}
-	defer cluster.Close()
+	defer connection.Close()
 	config, members, err := c.survey(ctx)
 	if err == nil {
 		members, err = c.withFollowers(ctx, config, members)
 	}
 	if err != nil {
+		return err
+	}
+	if err := c.checkName(config, members); err != nil {
 		return err
 	}
 	report := revokeReport{Name: c.Name}
@@ -57,7 +68,7 @@ func (c *revokeCommand) Run(ctx context.Context, out *output) error {
 			seen = max(seen, m.Status.ObserversSeen)
 		}
 	}
-	if report.Index, err = cluster.Revoke(ctx, c.Name); err != nil {
+	if report.Index, err = connection.Revoke(ctx, c.Name); err != nil {
 		return err
 	}
 	answered := time.Now()
@@ -76,6 +87,38 @@ func (c *revokeCommand) Run(ctx context.Context, out *output) error {
 		_ = pause(ctx, server.RecordsLease+noticesWithin-time.Since(answered)) // the revocation stands anyway
 	}
 	return out.result(report, report.show)
+}
+
+// checkName refuses a name of which there is no trace. In development none is issued.
+func (c *revokeCommand) checkName(config client.Config, members roster) error {
+	if c.Force || config.Credentials == nil || slices.ContainsFunc(members, c.isKnownTo) {
+		return nil
+	}
+	dir := cmp.Or(c.Dir, filepath.Join(c.Credentials, ".."))
+	issued, err := cluster.WasIssued(dir, config.Credentials.File.ID, c.Name)
+	if issued {
+		return nil
+	}
+	finding := fmt.Sprintf("%s has no record of it", dir)
+	if err != nil {
+		finding = fmt.Sprintf("the names that were issued cannot be read: %v", err)
+	}
+	return fmt.Errorf("nothing was revoked, since no replica has seen the name %s, and %s\n"+
+		"Check its spelling. If that is right, pass --dir with the folder that issued it, or --force", c.Name, finding)
+}
+
+// isKnownTo reports whether a replica has met the name since it started, or has it in its state.
+func (c *revokeCommand) isKnownTo(m member) bool {
+	if m.Name == c.Name {
+		return true
+	}
+	if m.Status == nil {
+		return false
+	}
+	_, connected := m.Status.Connections[c.Name]
+	_, voter := m.Status.Voters.Find(c.Name)
+	signed := slices.ContainsFunc(m.Status.Orders, func(o status.Order) bool { return o.By == c.Name })
+	return connected || voter != 0 || signed || slices.Contains(m.Status.Revoked, c.Name)
 }
 
 // unconfirmed waits for the replicas that serve to turn the name away, and returns all that do not yet.
@@ -101,7 +144,7 @@ func (c *revokeCommand) unconfirmed(ctx context.Context, config client.Config, m
 func (r revokeReport) show(w io.Writer) {
 	fmt.Fprintf(w, "Revoked %s at index %s.", r.Name, count(r.Index))
 	if r.Connections == 0 {
-		fmt.Fprintln(w, " It had no connection, so check that the name is spelled as in its credentials.")
+		fmt.Fprintln(w, " It had no connection.")
 	} else {
 		fmt.Fprintf(w, " Connections closed: %d.\n", r.Connections)
 	}

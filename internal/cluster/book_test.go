@@ -16,7 +16,6 @@ func TestALearnerGainsNoRightsByItsRemoval(t *testing.T) {
 	check(t, err)
 	b := NewBook(f)
 	b.Follow(admitted)
-	b.ExpectOrders()
 	if b.Hear("b1", Word{Voters: &removed}); b.Entitled("d1") {
 		t.Error("it is entitled by a voter's list")
 	}

@@ -39,8 +39,7 @@ type File struct {
 	// Once the voters have changed, Founded says how many there were at first, and Revision how late this copy is.
 	Founded int `json:"founders,omitempty"`
 	voters.Revision
-	// Signed says that every later promotion or removal has an order. Orders are those that its holder has released.
-	Signed bool           `json:"signed,omitempty"`
+	// Orders are those that its holder has released.
 	Orders []voters.Order `json:"orders,omitempty"`
 	// Observers are those that the holder of this copy knows of: an observer's
 	// own entry, or a client's front doors. Voters need know of none.

@@ -57,7 +57,7 @@ func FuzzNews(f *testing.F) {
 		first, err := parse("a1@A=h:1:2")
 		check(t, err)
 		book := NewBook(first)
-		book.Hear("b1", Word{&list, new("")})
+		book.Hear("b1", Word{Voters: &list, Serves: new("")})
 		later := book.File()
 		if n := len(later.Replicas); later.Revision != first.Revision || !later.Lists(1, "a1") || len(book.Own().Replicas) != 1 || n == 0 || n > MaxVoters || len(later.FirstVoters().Members) != 1 {
 			t.Fatalf("the book holds %+v", later)

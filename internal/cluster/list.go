@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -76,6 +77,18 @@ func FollowSaved(path, id string, l voters.List) error {
 		return err
 	}
 	return f.Adopting(l).Save(path)
+}
+
+// FollowInClients is FollowSaved for each caller's and operator's folder in a cluster's. Replicas keep their own lists.
+func FollowInClients(dir, id string, l voters.List) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		folder := filepath.Join(dir, entry.Name())
+		if c, unreadable := LoadCredentials(folder); unreadable == nil && !c.Role.IsReplica() {
+			err = errors.Join(err, FollowSaved(filepath.Join(folder, FileName), id, l))
+		}
+	}
+	return err
 }
 
 // SaveSealed is Save with a checksum, for a copy that nobody edits. Load ignores the checksum.

@@ -22,6 +22,7 @@ type Revocations struct {
 	mu      sync.RWMutex
 	revoked map[string]bool
 	heard   map[string][]string         // by speaker: the latest
+	seen    map[string]bool             // every name that has had a connection since the start
 	open    map[string]map[*func()]bool // how to close each connection, by the name at its other end
 
 	saving sync.Mutex
@@ -33,13 +34,6 @@ func (r *Revocations) Has(name string) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.has(name)
-}
-
-// Knows is Has without what others say.
-func (r *Revocations) Knows(name string) bool {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.revoked[name]
 }
 
 func (r *Revocations) has(name string) bool {
@@ -60,8 +54,9 @@ func (r *Revocations) Track(name string, end func()) (forget func(), ok bool) {
 		return func() {}, false
 	}
 	if r.open == nil {
-		r.open = map[string]map[*func()]bool{}
+		r.open, r.seen = map[string]map[*func()]bool{}, map[string]bool{}
 	}
+	r.seen[name] = true
 	if r.open[name] == nil {
 		r.open[name] = map[*func()]bool{}
 	}
@@ -75,13 +70,13 @@ func (r *Revocations) Track(name string, end func()) (forget func(), ok bool) {
 	}, true
 }
 
-// Connections counts those that are tracked, by name.
+// Connections counts those that are tracked, by name. A name whose connections have all ended has a count of 0.
 func (r *Revocations) Connections() map[string]int {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	counts := map[string]int{}
-	for name, open := range r.open {
-		counts[name] = len(open)
+	for name := range r.seen {
+		counts[name] = len(r.open[name])
 	}
 	return counts
 }

@@ -37,10 +37,11 @@ func (n *Node) keepSightings(ctx context.Context, folder string) {
 		case <-ctx.Done():
 		}
 		if seen := n.book.Observers.All(); !maps.Equal(seen, saved) {
-			saved = seen
 			text, _ := json.Marshal(seen) // plain data cannot fail
 			if err := cluster.WriteFile(path, text, 0o644); err != nil {
 				n.log.Error("cannot save where observers were seen, so after a restart that must be learned again from the others", "error", err)
+			} else {
+				saved = seen
 			}
 		}
 	}

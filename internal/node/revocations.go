@@ -1,9 +1,13 @@
 package node
 
 import (
+	"crypto/x509"
+	"fmt"
 	"path/filepath"
 	"sync"
 
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 )
@@ -46,11 +50,26 @@ func (n *Node) followRevocations(catalog *machine.Catalog) {
 		}
 	}
 	r.saving.Go(func() {
-		if err := n.disk.Await(func() error { return r.Save(r.path) }); err != nil {
-			n.log.Error("cannot save which credentials are revoked, so after a restart that is unknown until this replica serves", "error", err)
-		}
+		n.saveUntilDone("cannot save which credentials are revoked, so after a restart that is unknown until this replica serves", func() error { return r.Save(r.path) })
 	})
 }
 
 // Revocations returns the names that this replica knows to be revoked.
 func (n *Node) Revocations() *cluster.Revocations { return &n.revoked.Revocations }
+
+// describeOrders says who signed the state's orders, whose signatures were checked before they were logged.
+// It raises an alarm for a promotion that a revocation has made void.
+func describeOrders(s *status.Status, catalog *machine.Catalog) {
+	for _, o := range catalog.Voters.Orders {
+		certificate, err := x509.ParseCertificate(o.Certificate)
+		if err != nil {
+			continue // in development, nobody signs
+		}
+		by := certificate.Subject.CommonName
+		s.Orders = append(s.Orders, status.Order{Step: o.Step, Name: o.Name, Era: o.Era, By: by})
+		if _, revoked := catalog.Revoked[by]; revoked && o.Step == voters.Promote && s.State == status.Serving {
+			s.Alarms = append(s.Alarms, fmt.Sprintf("the promotion of %s was signed by %s, who is revoked, so a voter that missed it may not believe it. "+
+				"To sign it anew, run `rulebook voters --dir DIR`, and then `rulebook revoke %[2]s` again", o.Name, by))
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"fmt"
+	"strings"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/rulebook/api/protocol"
@@ -21,7 +24,7 @@ func (r *voting) withinRights(p Packet) (Packet, bool) {
 	if !entitled && !wire.ValidParcels(p.Parcels.Data, func(_ uint64, command []byte) bool { return mayComeFromLearner(p.From, command) }) {
 		p.Parcels = wire.Parcels{}
 	}
-	if r.wouldFollow(p.From) && !r.warnedOf(p.From) {
+	if r.wouldFollow(p.From) {
 		return p, true
 	}
 	if p.Level > release.Highest {
@@ -40,7 +43,8 @@ func (r *voting) withinRights(p Packet) (Packet, bool) {
 }
 
 // fromFollower returns as much of a message as one who may not lead needs to be able to say, or nil. It may answer
-// this voter, and own up to an override. No term is taken from it, since a term is saved and passed on, and there is a last one.
+// this voter. Only a voter may own up to an override, since that begins a history in an operator's place.
+// No term is taken from it, since a term is saved and passed on, and there is a last one.
 func (r *voting) fromFollower(m *raftpb.Message, entitled bool) *raftpb.Message {
 	kind, term, own := m.GetType(), m.GetTerm(), r.raft.Term()
 	answersLeader := kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp
@@ -52,7 +56,7 @@ func (r *voting) fromFollower(m *raftpb.Message, entitled bool) *raftpb.Message 
 		return &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: m.From, To: m.To, Term: new(own + 1)}
 	case kind == raftpb.MsgPreVoteResp && !m.GetReject() && entitled: // it names the term that was asked for
 		return m
-	case term <= own && (consensus.OwnsUp(m) || entitled && (kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp)):
+	case term <= own && entitled && (consensus.OwnsUp(m) || kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp):
 		return m
 	}
 	return nil
@@ -78,13 +82,17 @@ func (r *voting) entitled(member int) bool {
 	return r.raft.Quorum().Voters().Has(member) || r.Book.Entitled(r.roster.Name(member))
 }
 
-func (r *voting) wouldFollow(member int) bool { return member == r.raft.Leader() || r.mayLead(member) }
-
-// warnedOf covers a disk that is no longer blank, and has yet to release the state that says that changes are signed.
-// It takes any member for a voter, so it heeds the voters that know better. It does not report that, or two might keep each other in doubt.
-func (r *voting) warnedOf(member int) bool {
-	return !r.File.Signed && member != r.raft.Leader() && !r.raft.Quorum().Voters().Has(member) && r.roster.Opposed(member) && !r.roster.Seconded(member)
+// unconfirmedAlarm is for a replica that has missed promotions whose orders are void, or were never signed, as below format level 3.
+func (r *Replica) unconfirmedAlarm() string {
+	names := r.Book.Unconfirmed()
+	if r.Self == 0 || names == nil {
+		return ""
+	}
+	return fmt.Sprintf("it will not follow %s, whose promotion neither a voter that it knows nor a valid order confirms. "+
+		"If `rulebook voters` lists them as voters, give this replica a current cluster.json, and start it again", strings.Join(names, ", "))
 }
+
+func (r *voting) wouldFollow(member int) bool { return member == r.raft.Leader() || r.mayLead(member) }
 
 // mayLead is more than entitled on a blank disk, whose list may name voters that were removed long ago. No quorum elects a leader
 // without a second disk that is not blank, so it waits for one that would follow this member. An override goes to any member's log.
@@ -98,7 +106,7 @@ func (r *voting) mayLead(member int) bool {
 	return r.entitled(member)
 }
 
-// mayHaveOneVoter reports whether there may be nobody to second a leader. Until changes are signed, a learner has no means to tell.
+// mayHaveOneVoter reports whether there may be nobody to second a leader.
 func (r *voting) mayHaveOneVoter() bool {
 	others := 0
 	for i, m := range r.File.Replicas {
@@ -106,7 +114,7 @@ func (r *voting) mayHaveOneVoter() bool {
 			others++
 		}
 	}
-	return others <= 1 || r.learning() && !r.File.Signed
+	return others <= 1
 }
 
 func (r *Replica) learning() bool { return r.Self != 0 && r.File.Voter(r.Self).Stage == voters.Learner }
@@ -118,7 +126,7 @@ func mayComeFromLearner(learner int, command []byte) bool {
 
 // beyondRights refuses at a learner what the leader would not take from it.
 func (r *Replica) beyondRights(command []byte) *Unserved {
-	if !r.File.Signed || !r.learning() || mayComeFromLearner(r.Self, command) {
+	if !r.learning() || mayComeFromLearner(r.Self, command) {
 		return nil
 	}
 	return r.unserved(protocol.Joining, "is a learner, and passes on no operator's command; try a voter")

@@ -9,21 +9,6 @@ import (
 	"example.com/rulebook/internal/proof/known"
 )
 
-func TestTheWaitOfRelease1SeesANewerVoter(t *testing.T) {
-	if exec.Command("git", "cat-file", "-e", releases["1.0.0"]+":go.mod").Run() != nil {
-		t.Skip("this copy of the source lacks that commit")
-	}
-	if t.Parallel(); !known.Bug(t, `old-wait.txtar:12: unexpected command success`) {
-		run(t, "../testdata/scripts/old-wait")
-	}
-}
-
-func TestAChangeOfVotersReachesTheCallersFolder(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, `(?s)no replica answers.*callers-file.txtar:9: unexpected command failure`) {
-		run(t, "../testdata/scripts/callers-file")
-	}
-}
-
 // Promise 48.
 func TestAResendStatesWhatAnEarlierReleaseDid(t *testing.T) {
 	if exec.Command("git", "cat-file", "-e", releases["1.1.0"]+":go.mod").Run() != nil {

@@ -13,7 +13,6 @@ func TestOnlyAnOperatorsOrderEntitlesAKey(t *testing.T) {
 	one, key := w.start(1), w.credentials("r2", cluster.Voter)
 	book, promotion := one.config.Book, voters.Order{Step: voters.Promote, Name: "r2"}
 	book.Follow(w.stages(1, voters.Voter, voters.Learner))
-	book.ExpectOrders()
 	one.config.Revoked.Add("olga")
 	sign := func(by *cluster.Credentials, o voters.Order) voters.Order {
 		o, err := by.Sign(o)

@@ -45,7 +45,6 @@ func TestOnlyAVoterTellsOfObservers(t *testing.T) {
 		w := newWorld(t, 2, true)
 		book := w.start(1).config.Book
 		book.Follow(w.stages(1, voters.Voter, stage))
-		book.ExpectOrders()
 		if w.tellOfObservers(map[string]string{"o1": "[fe80::1%eth0]:1"}); len(book.Observers.All()) != want {
 			t.Errorf("the word of a %s left the observers %v", stage, book.Observers.All())
 		}

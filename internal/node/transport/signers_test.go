@@ -6,24 +6,22 @@ import (
 
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/proof/known"
 )
 
 // showOrder has r2 knock at r1, whose list has it as a learner, and reports whether r1 then takes it for a voter.
 func (w *world) showOrder(one *voter, key *cluster.Credentials, o voters.Order) bool {
 	one.config.Book.Follow(w.stages(1, voters.Voter, voters.Learner))
-	one.config.Book.ExpectOrders()
 	list := w.stages(2).Ordered(o)
 	_, err := w.introduce(key, introduction{greeting{protocol, w.file.ID, 2, 1, knockPurpose}, &list}, 1)
 	check(w.t, err)
 	return one.config.Book.Entitled("r2")
 }
 
-// r1 slept through the promotion, and through the revocation that came after it.
+// r1 slept through the promotion, and through the revocation that came after it. The revoker has signed the order again.
 func TestAPromotionOutlastsItsOperator(t *testing.T) {
 	w := newWorld(t, 2, true)
 	one := w.start(1)
-	order, err := w.credentials("olga", cluster.Operator).Sign(voters.Order{Step: voters.Promote, Name: "r2"})
+	order, err := w.credentials("maria", cluster.Operator).Sign(voters.Order{Step: voters.Promote, Name: "r2"})
 	check(t, err)
 	one.config.Revoked.Hear("r2", []string{"olga"})
 	if !w.showOrder(one, w.credentials("r2", cluster.Voter), order) {
@@ -31,11 +29,8 @@ func TestAPromotionOutlastsItsOperator(t *testing.T) {
 	}
 }
 
-// Here r2 was never promoted, and the order was signed after the revocation. An order has no date, so r1 sees just what it saw above.
+// Here r2 was never promoted, and the order was signed after the revocation, of which r1 has only heard.
 func TestARevokedOperatorsKeyCannotPromoteALearner(t *testing.T) {
-	if known.Bug(t, "r1 would let the learner lead") {
-		return
-	}
 	w := newWorld(t, 2, true)
 	one := w.start(1)
 	one.config.Revoked.Hear("r2", []string{"olga"})
@@ -43,6 +38,21 @@ func TestARevokedOperatorsKeyCannotPromoteALearner(t *testing.T) {
 	check(t, err)
 	if w.showOrder(one, w.credentials("r2", cluster.Voter), order) {
 		t.Error("r1 would let the learner lead")
+	}
+}
+
+// A replica that has not heard of the revocation cannot tell the order from a true one. A thief would not shake hands again.
+func TestAnOrderEndsAsSoonAsItsSignersRevocationIsHeard(t *testing.T) {
+	w := newWorld(t, 2, true)
+	one := w.start(1)
+	order, err := w.credentials("olga", cluster.Operator).Sign(voters.Order{Step: voters.Promote, Name: "r2"})
+	check(t, err)
+	if !w.showOrder(one, w.credentials("r2", cluster.Voter), order) {
+		t.Fatal("the order does not count even before the revocation")
+	}
+	one.config.Revoked.Hear("r3", []string{"olga"})
+	if one.config.Book.Entitled("r2") {
+		t.Error("r1 would still let the learner lead")
 	}
 }
 

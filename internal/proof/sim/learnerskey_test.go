@@ -11,14 +11,13 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/replica/state"
 )
 
-var withALearner = signed("admit via r1", `until r4 say "serving"`, "pay 3", "wait 1s")
+var withALearner = []string{"admit via r1", `until r4 say "serving"`, "pay 3", "wait 1s"}
 
 // overhear returns a packet that a host sends.
 func (s *story) overhear(h *host) (heard replica.Packet) {
@@ -132,12 +131,12 @@ func TestALearnersKeyCannotHaltAVoterByALevel(t *testing.T) {
 
 func TestARemovedVotersKeyGivesAnEmptyDiskNoTermAndNoLevel(t *testing.T) {
 	t.Parallel()
-	withThreeVoters(t, []string{"remove r3 via r1", "settled 2", "crash r2", "wipe r1"}, func(s *story) {
+	withThreeVotersAt(t, release.LowestServed, []string{"remove r3 via r1", "settled 2", "crash r2", "wipe r1"}, func(s *story) {
 		r1 := s.machines[1]
 		s.impersonate(3, r1, func(p *replica.Packet) {
-			p.Level, p.Raft = release.Mended, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: new(uint64(1 << 62))}
+			p.Level, p.Raft = release.Highest, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: new(uint64(1 << 62))}
 		})
-		if p := s.overhear(r1); p.Term == 1<<62 || p.Level == release.Mended {
+		if p := s.overhear(r1); p.Term == 1<<62 || p.Level == release.Highest {
 			t.Errorf("r1 passes on the term %d and the level %d", p.Term, p.Level)
 		}
 	})
@@ -192,11 +191,9 @@ func TestAVoterCopiesNoSnapshotFromALearnerAfterAPowerCut(t *testing.T) {
 	})
 }
 
-// If the learner's snapshot is the only one, nothing can check it.
+// While r3 is down the learner's snapshot is the only one, and nothing can check it.
 func TestAVoterCopiesNoSnapshotOnALearnersWordAlone(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "r1 has copied the learner's snapshot") {
-		return
-	}
+	t.Parallel()
 	withThreeVoters(t, withALearner, func(s *story) {
 		copied := s.forgeSnapshots()
 		for _, s.place = range []string{"snapshot all", "crash r1 r2 r3", "damage-snapshot r1 r2", "start r1 r2", "wait 3s", "start r3", `until r1 say "serving"`} {
@@ -205,6 +202,25 @@ func TestAVoterCopiesNoSnapshotOnALearnersWordAlone(t *testing.T) {
 		if copied() {
 			t.Error("r1 has copied the learner's snapshot")
 		}
+	})
+}
+
+func TestALearnersSnapshotIsCopiedOnAnOperatorsWord(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, withALearner, func(s *story) {
+		var trace strings.Builder
+		s.trace = &trace
+		for _, s.place = range []string{
+			"snapshot all", "crash r1 r2 r3", "damage-snapshot r1 r2 r3", "start r1 r2 r3", `until r1 r2 r3 say "only the learner r4 has one"`, "wait 10s",
+		} {
+			s.do(s.place)
+		}
+		if strings.Contains(trace.String(), "from r4") {
+			t.Fatal("a voter has copied the learner's snapshot unasked")
+		}
+		s.do("vouch r1 r2 r3")
+		s.do(`until r1 r2 r3 say "serving"`)
+		s.mustAnswer(s.machines[1])
 	})
 }
 
@@ -230,9 +246,7 @@ func TestALearnersKeyGivesNoTermToAVoterThatStartsOver(t *testing.T) {
 
 // As in lost-history-looks-cut-short.txt, the voters must wait for an operator, since the lost history may have answered.
 func TestALearnersKeyCannotSayThatAnOverrideWasCutShort(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the voters have begun a history with no operator") {
-		return
-	}
+	t.Parallel()
 	opening := append(slices.Clone(withALearner), "crash all", "back-up r3", "nominate r1", "drop appends to r2", "start r1 r2 r3", "vouch r1 r2 r3", "pay 3",
 		"crash all", "heal", "wipe r1", "roll-back r3", "start r2", "wait 5s", `until r2 say "waits for an operator"`, "write-off 3", "mark")
 	withThreeVoters(t, opening, func(s *story) {
@@ -245,7 +259,7 @@ func TestALearnersKeyCannotSayThatAnOverrideWasCutShort(t *testing.T) {
 	})
 }
 
-// A founder's cluster file does not say that changes are signed, so an empty disk learns from the other voters who may lead.
+// A founder's cluster file does not list the learner.
 func TestALearnersKeyGivesAnEmptyDiskNoTerm(t *testing.T) {
 	t.Parallel()
 	for name, hindrance := range map[string]string{"with no log": "drop appends from r2 r3 to r1", "with no state": "slow-machine r1 1s"} {
@@ -292,10 +306,8 @@ func TestALearnersKeyCannotDeposeEveryLeaderAtOnce(t *testing.T) {
 }
 
 func TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "r1 takes r4 for its leader") {
-		return
-	}
-	withThreeVoters(t, signed("remove r3 via r1", "settled 2", "admit via r1", `until r4 say "serving"`), func(s *story) {
+	t.Parallel()
+	withThreeVoters(t, []string{"remove r3 via r1", "settled 2", "admit via r1", `until r4 say "serving"`}, func(s *story) {
 		r1 := s.machines[1]
 		r1.told = r1.boot.replica.File.Voters() // as `rulebook credentials` writes it
 		s.do("crash r1 r2 r4")
@@ -312,6 +324,7 @@ func TestALearnersKeyCannotSayThatAVoterHasEnded(t *testing.T) {
 		withThreeVoters(t, withALearner, func(s *story) {
 			boot := s.overhear(s.machines[3]).FromBoot
 			s.do("vanish r3")
+			s.do("wait 100ms") // or a packet from r3 that is still on its way shows r1 that it lives
 			s.do("relaunch r1")
 			var passedOn bool
 			s.censor = func(p *replica.Packet) bool {
@@ -353,11 +366,9 @@ func TestALearnersKeyCannotFloodAVoterWithInquiries(t *testing.T) {
 	})
 }
 
-// Until a new disk has released the state that says that changes are signed, only the voters in its reach can warn it of a learner.
+// The new disk is proven, has yet to release any state, and reaches no voter that could warn it.
 func TestALearnersKeyCannotLeadANewDiskThatLosesTouch(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "r1 passes on the term") {
-		return
-	}
+	t.Parallel()
 	withThreeVoters(t, append(slices.Clone(withALearner), "wipe r1", "slow-machine r1 10s", "wait 1s"), func(s *story) {
 		if standing := s.overhear(s.machines[1]).Standing; standing != consensus.Proven {
 			t.Fatalf("the standing of r1 is %v", standing)

@@ -105,7 +105,7 @@ func (w *world) followFile(h *host) {
 		return
 	}
 	list := h.boot.replica.File.Voters()
-	h.disk.voters, h.disk.signed, h.disk.orders = list, h.boot.replica.File.Signed, h.boot.replica.File.Orders
+	h.disk.voters, h.disk.orders = list, h.boot.replica.File.Orders
 	if h.boot.replica.Removed() {
 		w.note("stopped, being removed", h.voter)
 		h.disk.removed = true
@@ -115,7 +115,7 @@ func (w *world) followFile(h *host) {
 	for w.file = w.file.Following(list); len(w.machines) <= len(w.file.Replicas); {
 		voter := len(w.machines)
 		blank := image{blank: true}
-		joined := &host{w: w, voter: voter, home: voter, who: w.file.Voter(voter), told: w.file.Voters(), toldSigned: h.disk.signed, disk: blank, images: []image{blank}, sizes: h.sizes}
+		joined := &host{w: w, voter: voter, home: voter, who: w.file.Voter(voter), told: w.file.Voters(), disk: blank, images: []image{blank}, sizes: h.sizes}
 		w.machines, w.cut, w.byName[joined.who.Name] = append(w.machines, joined), append(w.cut, w.cut[0]), joined
 		w.note("newcomer", voter)
 		joined.start()
@@ -128,7 +128,7 @@ func (h *host) ownFile() cluster.File {
 		return h.w.file
 	}
 	f := h.w.founders.Following(h.told).Following(h.disk.voters)
-	f.Signed, f.Orders = h.toldSigned || h.disk.signed, h.disk.orders
+	f.Orders = h.disk.orders
 	return f
 }
 

@@ -353,16 +353,6 @@ func (r *Roster) Seconded(member int) bool {
 	return false
 }
 
-// Opposed reports whether a voter within reach, whose disk is not blank, would not let a member lead.
-func (r *Roster) Opposed(member int) bool {
-	for _, p := range r.InReach() {
-		if p.Voice.Standing > consensus.Blank && p.Report.MayNotLead.Has(member) {
-			return true
-		}
-	}
-	return false
-}
-
 // OutOfAction names the voters within reach that cannot attest, and reports
 // whether a fork is the reason for any.
 func (r *Roster) OutOfAction() (names []string, split bool) {
