@@ -42,7 +42,7 @@ const (
 	CodeForbidden      = "forbidden"
 	CodeGone           = "gone" // the replica no longer has that part of the feed
 	CodeNotFound       = "not_found"
-	CodeOtherHistory   = "other_history" // a reader's index counts in another history
+	CodeOtherHistory   = "other_history" // a reader's index, or a call's encoding, belongs to another history
 	CodeTooLarge       = protocol.TooLarge
 	CodeUnknownVersion = "unknown_version"
 

@@ -490,7 +490,10 @@ type Commands struct {
 	// Asks for a pulse at once, which tells a silent replica from a slow cluster.
 	WantPulse bool `protobuf:"varint,2,opt,name=want_pulse,json=wantPulse,proto3" json:"want_pulse,omitempty"`
 	// Unless it is 0, this asks for what Ping does, and is the tag of the pong. At most 64 may be unanswered.
-	Ping          uint64 `protobuf:"varint,3,opt,name=ping,proto3" json:"ping,omitempty"`
+	Ping uint64 `protobuf:"varint,3,opt,name=ping,proto3" json:"ping,omitempty"`
+	// The history whose rules encoded these commands' arguments, as Answers last named it. If the replica's is another, it refuses
+	// each as other_history, and a ping tells the cluster's. If it is empty, any will do.
+	History       string `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +547,13 @@ func (x *Commands) GetPing() uint64 {
 		return x.Ping
 	}
 	return 0
+}
+
+func (x *Commands) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
 }
 
 type Answers struct {
@@ -800,7 +810,7 @@ type PositionReply struct {
 	Failed   uint64 `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
 	// Thirty days or more after its latest call.
 	KeptUntil int64 `protobuf:"fixed64,4,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
-	// The most that a call's arguments may take. Replicas before 1.2.0 leave it out.
+	// The most that a call's arguments may take.
 	MaxArgumentBytes uint32 `protobuf:"varint,5,opt,name=max_argument_bytes,json=maxArgumentBytes,proto3" json:"max_argument_bytes,omitempty"`
 	// Those that were refused as skipped. They also count in failed, for older clients.
 	Skipped       uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
@@ -5005,12 +5015,13 @@ const file_rulebook_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\x18\n" +
 	"\aunknown\x18\x04 \x01(\bR\aunknown\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"o\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\"\x89\x01\n" +
 	"\bCommands\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.rulebook.v1.CommandR\bcommands\x12\x1d\n" +
 	"\n" +
 	"want_pulse\x18\x02 \x01(\bR\twantPulse\x12\x12\n" +
-	"\x04ping\x18\x03 \x01(\x04R\x04ping\"\xe5\x03\n" +
+	"\x04ping\x18\x03 \x01(\x04R\x04ping\x12\x18\n" +
+	"\ahistory\x18\x0f \x01(\tR\ahistory\"\xe5\x03\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.rulebook.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12J\n" +

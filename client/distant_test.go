@@ -58,7 +58,7 @@ func TestTheWaitForAPulseDoesNotMakeANamedReplicaLate(t *testing.T) {
 					if !test.answered {
 						call() // Later calls wait for pulses too, which must not put off the end.
 					}
-					d.hear(far, &api.Answers{Pulse: new(api.Pulse)})
+					d.hear(far, &api.Answers{Pulse: new(api.Pulse), History: "h"})
 					far.fill(new(api.Commands))
 				}
 				d.mu.Lock()

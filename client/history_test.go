@@ -7,10 +7,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/server/servertest"
@@ -59,23 +55,11 @@ func TestAClientForgetsTheVersionsOfALostHistory(t *testing.T) {
 		t.Error("a call was encoded by the lost rules")
 	}
 
-	// This client has had no answer in the new history, and without TLS a ping names none.
-	awaitHealth(t, replicas[1])
+	// This client has had no answer in the new history.
 	_, err = idle.LatestIndex(t.Context())
 	must(t, err)
 	_, err = idle.Call(t.Context(), "new", change{Account: "bob", Amount: 1}, nil)
 	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != protocol.UnknownMethod || refusal.Index != 0 {
 		t.Errorf("the first call in the new history was encoded by the lost rules: %#v", err)
 	}
-}
-
-// awaitHealth waits until a replica's server has noticed that it serves.
-func awaitHealth(t *testing.T, r *servertest.Replica) {
-	conn, err := grpc.NewClient(r.Client, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	must(t, err)
-	defer conn.Close()
-	servertest.Eventually(t, "the replica is healthy", func() bool {
-		reply, _ := healthpb.NewHealthClient(conn).Check(t.Context(), &healthpb.HealthCheckRequest{})
-		return reply.GetStatus() == healthpb.HealthCheckResponse_SERVING
-	})
 }

@@ -10,7 +10,6 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/proof/known"
 )
 
 // enter is an answer in a history whose version 1 takes two arguments, in the given order.
@@ -102,7 +101,6 @@ func TestALinkThatHasNotDescribedTheRulesIsAskedForItsHistory(t *testing.T) {
 	}{
 		"another history":  {enter("new", "to", "from"), true},
 		"the same history": {&api.Answers{History: "lost"}, false},
-		"no history":       {&api.Answers{}, false}, // The replica does not serve, or is of release 1.1.0.
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			d := newDesk(t)
@@ -131,40 +129,55 @@ func TestALinkThatHasNotDescribedTheRulesIsAskedForItsHistory(t *testing.T) {
 	}
 }
 
-// The replica is of release 1.1.0, which names its history only with answers. A later one does so until it has noticed that it serves.
+// A replica's pulse names no history until it has noticed that it serves. The call then goes by the pong.
 func TestNoCallLeavesInALostEncodingAfterAPulseThatNamesNoHistory(t *testing.T) {
-	if known.Bug(t, `the arguments left as the lost rules take them`) {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		d := newDesk(t)
-		d.preferred = []Replica{d.link.replica}
-		d.link.ctx, d.link.wake, d.link.pings = t.Context(), make(chan struct{}, 1), map[uint64]*ping{}
-		var left [][]byte
-		go d.write(d.link, func(m *api.Commands) error {
-			for _, command := range m.Commands {
-				left = append(left, command.Arguments)
+	lost, anew := []byte{1 << 3, 2, 2 << 3, 4}, []byte{1 << 3, 4, 2 << 3, 2}
+	for name, test := range map[string]struct {
+		pong    *api.Answer
+		rules   *api.Answers // that come with it
+		leaves  []byte
+		failure string
+		ends    error // the link
+	}{
+		"another history":   {pong: &api.Answer{History: "new"}, rules: enter("new", "to", "from"), leaves: anew},
+		"the same history":  {pong: &api.Answer{History: "lost"}, leaves: lost},
+		"it does not serve": {pong: &api.Answer{Refusal: &api.Refusal{Code: protocol.Joining, Retryable: true}}, failure: protocol.Joining},
+		"no history at all": {pong: &api.Answer{}, rules: enter("new", "to", "from"), ends: errNoHistory},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDesk(t)
+			d.preferred = []Replica{d.link.replica}
+			d.link.ctx, d.link.wake, d.link.pings = t.Context(), make(chan struct{}, 1), map[uint64]*ping{}
+			var left []*api.Command
+			var ended error
+			var failure string
+			go d.write(d.link, func(m *api.Commands) error {
+				if left = append(left, m.Commands...); len(m.Commands) > 0 && m.History != test.pong.History {
+					t.Errorf("%s: the call left in the name of history %q", name, m.History)
+				}
+				if m.WantPulse {
+					d.hear(d.link, &api.Answers{Pulse: &api.Pulse{InMajority: true}})
+				}
+				if m.Ping != 0 && failure == "" {
+					test.pong.Tag, test.pong.Version, test.pong.Time = m.Ping, 1, 1
+					ended = d.hear(d.link, &api.Answers{Pong: test.pong, Descriptions: test.rules.GetDescriptions()})
+				}
+				return ended
+			})
+			if err := d.hear(new(link), enter("lost", "from", "to")); err != nil {
+				t.Fatal(err)
 			}
-			if m.WantPulse {
-				d.hear(d.link, &api.Answers{Pulse: &api.Pulse{InMajority: true}})
+			d.Go(Command{Method: "pay", Args: json.RawMessage(`{"from": 1, "to": 2}`), Once: true}, func(_ Answer, err error) { failure = err.(*Error).Code })
+			synctest.Wait()
+			var arguments []byte
+			for _, command := range left {
+				arguments = append(arguments, command.Arguments...)
 			}
-			if m.Ping != 0 {
-				d.hear(d.link, &api.Answers{Pong: &api.Answer{Tag: m.Ping, Version: 1, Time: 1}, Descriptions: enter("new", "to", "from").Descriptions})
+			if !bytes.Equal(arguments, test.leaves) || failure != test.failure || ended != test.ends {
+				t.Errorf("%s: the arguments left as %x, the call failed with %q, and the link with %v", name, arguments, failure, ended)
 			}
-			return nil
 		})
-		if err := d.hear(new(link), enter("lost", "from", "to")); err != nil {
-			t.Fatal(err)
-		}
-		d.Go(Command{Method: "pay", Args: json.RawMessage(`{"from": 1, "to": 2}`)}, func(Answer, error) {})
-		synctest.Wait()
-		if len(left) != 1 {
-			t.Fatalf("%d calls left", len(left))
-		}
-		if lost := []byte{1 << 3, 2, 2 << 3, 4}; bytes.Equal(left[0], lost) {
-			t.Errorf("the arguments left as the lost rules take them: %x", left[0])
-		}
-	})
+	}
 }
 
 // A writer that saw a new history's rules before its name would take the calls in its queue for rightly encoded.

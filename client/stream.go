@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/framed"
@@ -15,7 +16,7 @@ import (
 
 const connectWithin = 20 * time.Second // as gRPC allows
 
-// errNotFramed is for a dev cluster, which has no TLS to choose a protocol by, and for a replica of release 1.0.
+// errNotFramed is for a dev cluster, which has no TLS to choose a protocol by, and for a proxy that speaks only gRPC.
 var errNotFramed = errors.New("the replica does not offer the framed protocol")
 
 // run keeps a link's stream until it fails.
@@ -23,7 +24,6 @@ func (c *Client) run(l *link, conn *grpc.ClientConn) {
 	defer conn.Close()
 	err := c.runFramed(l)
 	if errors.Is(err, errNotFramed) {
-		close(l.unframed)
 		err = c.runGRPC(l)
 	}
 	c.mu.Lock()
@@ -88,29 +88,23 @@ type ping struct {
 }
 
 // linkRPC makes a link's requests. gRPC dials only at its first request, and pings
-// go by the framed stream. So a client that only sends commands needs one connection.
+// go by the stream. So a client that only sends commands needs one connection.
 type linkRPC struct {
 	api.RulebookClient
 	client *Client
 	link   *link
 }
 
-func (r linkRPC) Ping(ctx context.Context, request *api.PingRequest, _ ...grpc.CallOption) (*api.PingReply, error) {
+func (r linkRPC) Ping(ctx context.Context, _ *api.PingRequest, _ ...grpc.CallOption) (*api.PingReply, error) {
 	l := r.link
 	r.client.mu.Lock()
-	if l.nextPing == nil {
-		l.nextPing = &ping{done: make(chan struct{})}
-	}
-	p := l.nextPing
-	l.signal()
+	p := l.wantPing()
 	r.client.mu.Unlock()
 	select {
-	case <-l.unframed:
-		return r.RulebookClient.Ping(ctx, request)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-l.ctx.Done():
-		return nil, l.ctx.Err()
+		return nil, status.FromContextError(l.ctx.Err()).Err()
 	case <-p.done:
 	}
 	if p.pong.Refusal != nil {
@@ -119,22 +113,33 @@ func (r linkRPC) Ping(ctx context.Context, request *api.PingRequest, _ ...grpc.C
 	return &api.PingReply{Index: p.pong.Index, Version: p.pong.Version, Time: p.pong.Time}, nil
 }
 
+// wantPing has the writer send a ping, and returns it.
+func (l *link) wantPing() *ping {
+	if l.nextPing == nil {
+		l.nextPing = &ping{done: make(chan struct{})}
+	}
+	l.signal()
+	return l.nextPing
+}
+
+// askForHistory sees to it that a pong will come. It names the cluster's history, or says why the replica does not serve.
+func (l *link) askForHistory() {
+	if len(l.pings) == 0 {
+		l.wantPing()
+	}
+}
+
 // takePing returns the tag of the ping to send now, or 0.
 func (l *link) takePing() uint64 {
 	if l.nextPing == nil || len(l.pings) >= api.MaxPings {
 		return 0
-	}
-	select {
-	case <-l.unframed:
-		return 0
-	default:
 	}
 	l.lastPing++
 	l.pings[l.lastPing], l.nextPing = l.nextPing, nil
 	return l.lastPing
 }
 
-func (l *link) hearPong(pong *api.Answer) {
+func (l *link) endPing(pong *api.Answer) {
 	if p := l.pings[pong.Tag]; p != nil {
 		delete(l.pings, pong.Tag)
 		p.pong = pong

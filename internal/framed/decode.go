@@ -42,9 +42,12 @@ func DecodeCommands(b []byte, most int, use func(*api.Commands)) error {
 	*m = api.Commands{Commands: m.Commands[:0]}
 	defer reset(&m.Commands)
 	for r := (fields{rest: b}); len(m.Commands) < most && r.next(); {
-		if r.tag == 1<<3|sized {
+		switch r.tag {
+		case 1<<3 | sized:
 			r.err = d.command(r.bytes, extend(&m.Commands))
-		} else {
+		case 15<<3 | sized:
+			m.History = d.word(&r, m)
+		default:
 			r.leaveTo(m)
 		}
 		if r.err != nil {

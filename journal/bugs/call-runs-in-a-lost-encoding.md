@@ -16,9 +16,13 @@ A call that may have run is encoded again too. If the bytes are the same, it is 
 
 **Cost.** One round trip before commands leave on such a stream, until an answer or a pong there has described the version. A pulse is 18 bytes longer.
 
-**Open.** At a replica of release 1.1.0, neither a pulse nor a pong names the history, so the first calls there are still misread. A later replica's pulse names none until it has noticed that it serves, which may take a quarter of a second.
-A call that moves there on a pulse, or names that replica, is then at risk too. `TestNoCallLeavesInALostEncodingAfterAPulseThatNamesNoHistory` is expected to fail.
-A remedy would follow such a pulse with a ping, and at release 1.1.0 compare the descriptions. It was not built.
+**A pulse that names no history.** A replica's pulse names none until it has noticed that it serves, which may take a quarter of a second, and the client took any pulse as leave to send. That stayed open in 1.2.0.
+Now only a named history unblocks a link. After a pulse without one, the client pings. A pong names the history, and a refused ping is passed on to the waiting calls as their own refusal, so they move or fail as quickly as before.
+A pong with no history ends the link, since only a release before 1.2.0 sends one. Pings now go by the stream on gRPC too, where the method `Ping` had named no history.
+
+As a backstop, each message of commands names the history in which it was encoded, and a replica in another refuses them, retryably, as `other_history`. That refusal does not name the replica's history: it may be the lost one, and the client would then adopt it. The client pings.
+It costs 18 bytes for each message, and an atomic load for each command. A replica of 1.2.0 ignores the field, so there the client's rule stands alone.
+`TestNoCallLeavesInALostEncodingAfterAPulseThatNamesNoHistory` and `TestACallThatWasEncodedInAnotherHistoryDoesNotRun` show the two halves.
 
 **Tests.** `TestNoCallLeavesInTheEncodingOfALostHistory`, `TestALinkThatHasNotDescribedTheRulesIsAskedForItsHistory` and the last part of `TestAClientForgetsTheVersionsOfALostHistory`. Each failed without the fix.
 The last uses two real replicas inside the test.
