@@ -3,13 +3,11 @@ package size
 
 import (
 	"math"
-	"os"
 	"runtime"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 )
 
@@ -34,10 +32,10 @@ func Files() int {
 // Unknown is the memory of a machine that does not say.
 const Unknown = math.MaxInt64
 
-// Memory returns the bytes that this process may use: its machine's, or fewer in a container.
+// Memory returns the bytes that this process may use: its machine's, or fewer in a control group.
 func Memory() int64 { return memory() }
 
-var memory = sync.OnceValue(func() int64 { return min(machineMemory(), containerMemory()) })
+var memory = sync.OnceValue(func() int64 { return min(machineMemory(), groupMemory()) })
 
 func machineMemory() int64 {
 	fs, err := procfs.NewDefaultFS()
@@ -51,11 +49,11 @@ func machineMemory() int64 {
 	return int64(*info.MemTotalBytes)
 }
 
-func containerMemory() int64 {
-	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
-	limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+// groupMemory is the limit of this process's control group, such as a container's or systemd's MemoryMax.
+func groupMemory() int64 {
+	limit, err := memlimit.FromCgroup()
 	if err != nil {
-		return Unknown // It says "max", or is not there.
+		return Unknown // There is no limit, or no such group.
 	}
-	return limit
+	return int64(min(limit, Unknown))
 }
