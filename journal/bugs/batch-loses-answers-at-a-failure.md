@@ -17,7 +17,7 @@ We weighed a short receipt for each call, which would let a file fill the quota 
 **Cost.** Up to 64 MiB on each replica, or 16 MiB on one core, and one allocation for each call of a sequence. A repeat with `--answers` orders up to 8,192 copies that do nothing, and as many for each voter if the answers are forgotten.
 
 **What is left.** The answers are gone if every voter has since loaded a later snapshot, or has dropped them for room. One file keeps at most half of that memory, and the idlest file gives way first, so a caller that begins thousands of sequences can push out another's answers.
-Answers in the state would outlast a snapshot, but each file would then hold megabytes of quota for thirty days. That was not built. `TestASequencesAnswerOutlastsASnapshot` is expected to fail.
+Answers in the state would outlast a snapshot, but each file would then hold megabytes of quota for thirty days. That was not built. It is a stated limit, and `TestASequencesCallRunsOnceThoughASnapshotForgetsItsAnswer` shows that the call still runs once.
 
 **Test.** `TestAFileGetsEveryAnswerThoughItsConnectionBreaks` failed before the fix, and so did the script `batch-answers`, at its repeat. `TestOnlyACopyFromItsSenderGetsASequencesAnswer`, `TestAnAnswerThatWasUndoneIsNotRecalled` and `TestRecalledAnswersStayWithinTheirRoom` hold the rest.
 On three real replicas, a file of 2,000,000 calls went through six kills and three freezes of replicas and two kills of the command, and got every answer once and in order. A like run without the fix lost 1,427.

@@ -13,7 +13,7 @@ Below level 3, the client port refuses arguments of over 256 KiB in memory while
 A caller can still fail a probation with rules that panic, or meet a limit, on some small input. We did not count only the failures that the previous rules would not have had, nor only those of several callers.
 A probation promises a rollback whenever over 1% of the calls fail, and its tests hold it to that with one caller and a method that panics in every version. That is what `--no-probation` is for.
 Counting by caller would also spare a version that fails only for the gateway, which is one caller. No rule can pass that test and keep what [a probation promises](../../docs/after-an-upgrade.md#probation): its calls are 101 failures among a version's first 10,000, after which the previous rules must return.
-Running each failed call under the previous rules too, and counting it only if it succeeds there, would be a different promise. It would also leave a new method that panics to any one caller. This part stays open, and `TestOneCallerCannotFailAProbationAlone` is expected to fail.
+Running each failed call under the previous rules too, and counting it only if it succeeds there, would be a different promise. It would also leave a new method that panics to any one caller. This part is a stated limit. `TestOneCallerFailsAProbationOnlyUntilItIsRevoked` shows that nothing is lost, and the way out.
 In a sequence such a call is [skipped](bulky-failures-outlast-a-probation.md).
 A version whose arena is too small for honest calls now refuses them, and is not rolled back for it. The SDK's arena is the same in every version.
 

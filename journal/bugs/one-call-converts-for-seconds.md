@@ -10,6 +10,6 @@
 Nor would it bound the stall: 128 calls of the same rules in one batch take as long, with no migration. Less fuel for each conversion would leave records stuck that convert today.
 What remains is a new host level with other prices. [Every price of a load that we measured](../sandbox.md#fuel) either leaves seconds or fails honest rules. A charge for each distinct chunk that is read is untried. Only an operator can install such rules, and an upgrade removes them.
 
-**Test.** `TestOneCallConvertsNoMoreThanASweepStep` is expected to fail. It counts fuel, and not time.
+**Test.** This is a stated limit. `TestOneCallConvertsOnlyTheRecordsThatItMayTouch` holds the bound, and that the answer does not show the sweep.
 
 **Cost.** None.

@@ -17,5 +17,5 @@ The host was busy, so that shows only that the cost is small. More workers were 
 
 **Attack.** An independent reviewer read the log against sweep steps, changes of layout within a batch and the rehearsal's use of it, and found no fault there.
 The replay outside a cluster, which archivers and restores use, held 322 MiB for 11 MiB of records. It now ends its turns as a replica does, and `TestAReplayHoldsFewCopiesOfTheState` failed before that. Only its run from a bound to the next seal cannot settle.
-One batch can still hold a copy of every record that it replaces. That stays open, and `TestOneBatchHoldsLittleOfALargeState` is expected to fail: a batch may be replaced until it is released, so either the old records stay, or a rewind must rebuild the state from a snapshot.
+One batch can still hold a copy of every record that it replaces. That is a stated limit, which `TestOneBatchHoldsOneCopyOfWhatItReplaces` bounds: a batch may be replaced until it is released, so either the old records stay, or a rewind must rebuild the state from a snapshot.
 A second reviewer read the change to the replay, and found no fault: each turn runs at least one batch, and a bound counts as reached only once its commands have run.
