@@ -27,7 +27,7 @@ func TestTheLimitOfAServiceCounts(t *testing.T) {
 		write(t, "/proc/self/mountinfo", "36 27 0:32 / "+root+" rw - "+v.mount)
 		write(t, filepath.Join(root, service, v.file), limit)
 		if Memory() != limit {
-			t.Errorf("the process may use %d bytes, not %d", limit, Memory())
+			t.Errorf("the process may use %d bytes, not %d", Memory(), limit)
 		}
 		return
 	}
