@@ -27,7 +27,7 @@ func killAfter(ts *testscript.TestScript, _ bool, args []string) {
 	n, err := strconv.Atoi(args[0])
 	ts.Check(err)
 	cmd := exec.Command(filepath.Join(bin, args[1]), args[2:]...)
-	cmd.Dir, cmd.Env = ts.MkAbs("."), []string{"RULEBOOK_ADDR=" + ts.Getenv("RULEBOOK_ADDR")}
+	cmd.Dir, cmd.Env = ts.MkAbs("."), append(cmd.Environ(), "RULEBOOK_ADDR="+ts.Getenv("RULEBOOK_ADDR"), "RULEBOOK_CREDENTIALS=")
 	output, err := cmd.StdoutPipe()
 	ts.Check(err)
 	ts.Check(cmd.Start())
