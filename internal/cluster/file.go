@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,6 +22,7 @@ import (
 	"unicode/utf8"
 
 	"example.com/rulebook/api/voters"
+	"example.com/rulebook/internal/text"
 )
 
 // FileName is the cluster file's name in every folder that holds one.
@@ -73,12 +73,12 @@ func IsRestored(id string) bool { return strings.HasSuffix(id, RestoredSuffix) }
 
 // Load reads and validates a cluster file. It ignores the fields that later releases add.
 func Load(path string) (File, error) {
-	data, err := os.ReadFile(path)
+	data, err := text.ReadFile(path)
 	if err != nil {
 		return File{}, fmt.Errorf("read the cluster file: %w", err)
 	}
 	var f File
-	if err := cmp.Or(json.Unmarshal(data, &f), checkSpelling(data)); err != nil {
+	if err := cmp.Or(text.CheckJSON(data), json.Unmarshal(data, &f), checkSpelling(data)); err != nil {
 		return File{}, fmt.Errorf("%s is not a cluster file: %w", path, err)
 	}
 	if err := f.Validate(); err != nil {

@@ -28,3 +28,15 @@ func TestALaterReleasesFieldsAreIgnoredAndTyposAreNot(t *testing.T) {
 		mustMention(t, err, `unknown field "`+c.typo+`": did you mean "`+c.meant+`"?`)
 	}
 }
+
+func TestAClusterFileMayHaveAMarkButNoNameTwice(t *testing.T) {
+	const file = "\uFEFF" + `{"id": "c", "replicas": [{"name": "a1", "site": "A", "client": "h:1", "peer": "h:2"}]}`
+	path := filepath.Join(t.TempDir(), FileName)
+	check(t, os.WriteFile(path, []byte(file), 0o600))
+	if f, err := Load(path); err != nil || f.Voter(1).Client != "h:1" {
+		t.Errorf("got %+v, %v", f, err)
+	}
+	check(t, os.WriteFile(path, []byte(strings.Replace(file, `"peer"`, `"client": "h:3", "peer"`, 1)), 0o600))
+	_, err := Load(path)
+	mustMention(t, err, `line 1: "client" is given twice`)
+}
