@@ -156,14 +156,9 @@ func (h *history) topUp() {
 
 // drain gives away all the money that the rules let go, so that usage with no cover goes unpaid.
 func (h *history) drain() {
-	s := statement(h.Book, h.account)
-	for _, r := range s.Reservations {
-		if r.Expires > h.Now().Unix() {
-			s.Balance -= r.Held
-		}
-	}
-	if h.Call("transfer", tariff.Transfer{Account: h.account, To: "rest", Amount: s.Balance}).Outcome == "ok" {
-		h.tell("%d is taken away", s.Balance)
+	free := h.freeMoney() / 1000
+	if h.Call("transfer", tariff.Transfer{Account: h.account, To: "rest", Amount: free}).Outcome == "ok" {
+		h.tell("%d is taken away", free)
 	}
 }
 

@@ -177,11 +177,26 @@ func (h *history) counted(now tariff.Statement) int64 {
 	return now.VoiceUsed - h.first.VoiceUsed + (now.DataUsed-h.first.DataUsed)*1000
 }
 
+// freeMoney is in billionths. It reads the record, since a reply rounds what is held.
+func (h *history) freeMoney() int64 {
+	var record struct {
+		Balance      int64
+		Reservations []struct{ Held int64 }
+	}
+	h.Record(h.account).Decode(&record)
+	for _, r := range record.Reservations {
+		record.Balance -= r.Held
+	}
+	if h.version == "v1" {
+		return record.Balance * 1000
+	}
+	return record.Balance
+}
+
 // checkAnswers requires that each entry that asks gets units that nobody else has, or a refusal that is true.
 func (h *history) checkAnswers(d *delivery) error {
-	money, bundle := d.after.Balance, bundleOf(d.after)
+	money, bundle := h.freeMoney(), bundleOf(d.after)
 	for _, r := range d.after.Reservations {
-		money -= r.Held
 		bundle -= r.Bundled
 	}
 	for i, use := range d.Services {
@@ -197,7 +212,7 @@ func (h *history) checkAnswers(d *delivery) error {
 		case grant.Refusal == "ambiguous_quota":
 			right = use.Part == 12 || len(rivals) > 0
 		case grant.Refusal == "insufficient_funds":
-			right = money*1000 < h.price(d.Zone) && (bundle <= 0 || d.Zone == "world")
+			right = money/1000*1000 < h.price(d.Zone) && (bundle <= 0 || d.Zone == "world")
 		case grant.Units > 0 && grant.Units <= use.Want && use.Part != 12 && len(rivals) > 0:
 			r := rivals[len(rivals)-1]
 			isFree := (r.Held == 0 || money >= 0) && (r.Bundled == 0 || bundle >= 0)

@@ -64,6 +64,14 @@ func TestASessionOfRelease120KeepsItsSpareOctets(t *testing.T) {
 	ask(book, "update", 7, 2, octets(1, 0)).OK(credit(10, 80, tariff.Grant{}))
 }
 
+func TestARollbackToRelease120PaysOnceMoreForABegunKilobyte(t *testing.T) {
+	book := withAda(t, "v1", 100)
+	ask(book, "initial", 7, 0, octets(1, 0)).OK(credit(10, 90, tariff.Grant{}))
+	book.Upgrade(filepath.Join(release120(t), "v1"))
+	ask(book, "update", 7, 1, octets(999, 0)).OK(credit(10, 80, tariff.Grant{}))
+	ask(book, "update", 7, 2, octets(1, 0)).OK(credit(0, 80, tariff.Grant{}))
+}
+
 // Each network keeps to its grants, and to one scope for each rating group. The rules change twice with its requests on their way.
 func TestRandomHistoriesOutlastAnUpgradeFromRelease120AndARollback(t *testing.T) {
 	names := []name{{1, single(1)}, {1, single(2)}, {2, 0}}
@@ -75,11 +83,11 @@ func TestRandomHistoriesOutlastAnUpgradeFromRelease120AndARollback(t *testing.T)
 			kind := habits{service: []string{"voice", "data"}[seed%2], bundles: seed%4 > 1, names: names}
 			all = append(all, newHistory(book, version, kind, seed))
 		}
-		for _, rules := range []string{earlier, "../" + version, earlier} {
+		for change, rules := range []string{earlier, "../" + version, earlier} {
 			book.Upgrade(rules)
 			for _, h := range all {
 				h.tell("the rules are %s", rules)
-				if err := h.runAcrossReleases(); err != nil {
+				if err := h.runAcrossReleases(change == 2); err != nil {
 					t.Fatal(h.failure(err))
 				}
 			}
@@ -87,7 +95,7 @@ func TestRandomHistoriesOutlastAnUpgradeFromRelease120AndARollback(t *testing.T)
 	}
 }
 
-func (h *history) runAcrossReleases() error {
+func (h *history) runAcrossReleases(rolledBack bool) error {
 	for range 25 {
 		if err := h.step(); err != nil {
 			return err
@@ -95,8 +103,12 @@ func (h *history) runAcrossReleases() error {
 	}
 	// The releases keep spare octets in different places. So each change may count the rest of a kilobyte twice or not at all, for each session and grant.
 	slack := (h.size() - 1) * 2 * int64(len(h.sessions)*len(h.names))
+	var unpaid int64
+	if rolledBack && h.service == "data" { // each grant may pay again for a kilobyte that it had begun
+		unpaid = int64(len(h.sessions)*len(h.names)) * (h.price("world")/1000 + 1)
+	}
 	now := statement(h.Book, h.account)
-	if counted := h.counted(now); now.Overrun > 0 || counted < h.used-slack || counted > h.used+slack {
+	if counted := h.counted(now); now.Overrun > unpaid || counted < h.used-slack || counted > h.used+slack {
 		return fmt.Errorf("%d is unpaid, and %d units were counted as %d", now.Overrun, h.used, counted)
 	}
 	return nil
