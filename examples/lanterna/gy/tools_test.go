@@ -25,8 +25,10 @@ import (
 
 // TestTools puts the gateway before Diameter software that we did not write. .ci/run installs it.
 func TestTools(t *testing.T) {
+	var board switchboard
 	tell(t, testscript.Params{Dir: "testdata/tools", Cmds: map[string]func(*testscript.TestScript, bool, []string){
 		"subscribe": subscribe, "charged": charged, "capture": capture,
+		"kamailio": kamailio, "dial": board.dial, "hang-up": board.hangUp, "cut-off": board.cutOff, "billed": board.billed,
 	}})
 }
 
