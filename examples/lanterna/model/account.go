@@ -10,8 +10,8 @@ type account struct {
 	figures
 	origin       *origin // where its subscriber comes from; nil if it was opened empty
 	reservations []reservation
-	remembered   *sessionLog // nil if it never had one; a slice here would make every account 32 bytes larger
-	paid         *eventLog   // likewise
+	remembered   *sessions // nil if it never had one; a slice here would make every account 32 bytes larger
+	paid         *eventLog // likewise
 }
 
 // figures are the parts of an account that == can compare.
@@ -21,11 +21,11 @@ type figures struct {
 	used                 [3]int64 // by service code, less one
 	openedAt, toppedUpAt int64
 	points, dated        int64
+	spare                int64 // octets that are paid for, beside those of the reservations
 	bundles, rollover    shelf
 	layout               uint8
 	pooled               bool
-	earlier              uint32 // when a request of a session last came from the gateway of release 1.1.0
-	joined               uint32 // when a request of a session was last joined
+	earlier              uint32 // when a request of a session last came with no kept
 }
 
 // A shelf is a list of bundles, with a place for each of the offers.
@@ -42,7 +42,7 @@ type reservation Reservation
 func (a *account) equal(b *account) bool {
 	sameSubscriber := a.origin == b.origin || a.origin != nil && b.origin != nil && a.origin.Seed == b.origin.Seed
 	return sameSubscriber && a.figures == b.figures && slices.Equal(a.reservations, b.reservations) &&
-		slices.Equal(a.sessions(), b.sessions()) && slices.Equal(a.remainders(), b.remainders()) && a.events().equal(b.events())
+		slices.Equal(a.sessions(), b.sessions()) && a.events().equal(b.events())
 }
 
 // An eventLog is what an account remembers of its events.
@@ -65,24 +65,11 @@ func (a *account) events() eventLog {
 	return *a.paid
 }
 
-// A sessionLog is what an account remembers of its sessions.
-type sessionLog struct {
-	list       sessions
-	remainders remainders
-}
-
 func (a *account) sessions() sessions {
 	if a.remembered == nil {
 		return nil
 	}
-	return a.remembered.list
-}
-
-func (a *account) remainders() remainders {
-	if a.remembered == nil {
-		return nil
-	}
-	return a.remembered.remainders
+	return *a.remembered
 }
 
 // reserve covers up to n units, in a reservation that has the identity of r, and returns how many.
@@ -96,11 +83,8 @@ func (a *account) reserve(r reservation, t terms, n, now int64) (granted int64) 
 	return granted
 }
 
-// units is how many whole ones a reservation still has.
-func (r *reservation) units() int64 { return r.Bundled + r.Bought }
-
 // cover is how much usage a reservation still covers, in octets if it is of data.
-func (r *reservation) cover() int64 { return r.units()*size(r.Service) + r.Spare }
+func (r *reservation) cover() int64 { return (r.Bundled+r.Bought)*size(r.Service) + r.Spare }
 
 // end marks a reservation as reported on by the request of this number.
 func (r *reservation) end(number uint32) {
@@ -109,66 +93,19 @@ func (r *reservation) end(number uint32) {
 	}
 }
 
-// give adds m bought units at a price, with the money that is set aside for them.
-func (r *reservation) give(m, price, money int64) {
-	if m > 0 {
-		r.Rate = (r.Bought*r.Rate + m*price) / (r.Bought + m)
-		r.Bought, r.Held = r.Bought+m, r.Held+money
-	}
+// take removes up to n units from a reservation, and returns how many of each sort.
+func (r *reservation) take(n int64) (bundled, bought int64) {
+	bundled = min(n, r.Bundled)
+	bought = min(n-bundled, r.Bought)
+	r.Bundled -= bundled
+	r.Bought -= bought
+	return bundled, bought
 }
 
-// receive adds all that a draw has taken.
-func (r *reservation) receive(d draw) {
-	r.Bundled += d.bundled
-	r.give(d.bought, d.price, d.ceiling)
-}
-
-// moveTo moves up to n units to another reservation, and returns how many.
-func (r *reservation) moveTo(to *reservation, n int64) (moved int64) {
-	var d draw
-	moved = d.take(r, n)
-	to.receive(d)
-	return moved
-}
-
-// A draw is the cover that a report has taken.
-type draw struct {
-	bundled, bought int64
-	price           int64 // the mean price of the bought units
-	ceiling         int64 // the most that they may cost
-}
-
-func (d *draw) units() int64 { return d.bundled + d.bought }
-
-// take moves up to n units from a reservation into the draw, and returns how many.
-func (d *draw) take(r *reservation, n int64) (taken int64) {
-	k := min(n, r.Bundled)
-	r.Bundled, d.bundled = r.Bundled-k, d.bundled+k
-
-	m := min(n-k, r.Bought)
-	c := min(r.Held, up(m*r.Rate)*micro)
-	if m > 0 {
-		d.price = (d.bought*d.price + m*r.Rate) / (d.bought + m)
-	}
-	r.Bought, d.bought = r.Bought-m, d.bought+m
-	r.Held, d.ceiling = r.Held-c, d.ceiling+c
-	return k + m
-}
-
-// claim takes up to x of a reservation's cover. It returns how much that gave, and the whole units that went with it.
-func (d *draw) claim(r *reservation, x int64) (gave, n int64) {
-	gave = min(x, r.cover())
-	n = whole(r.Service, max(0, gave-r.Spare))
-	r.Spare += n*size(r.Service) - gave
-	r.Lent += gave
-	d.take(r, n)
-	return gave, n
-}
-
-// count uses the bundled units of a draw.
-func (a *account) count(service uint8, d draw) {
-	a.used[service-1] += d.bundled
-	a.take(service, d.bundled)
+// count uses bundled units that a reservation had.
+func (a *account) count(service uint8, bundled int64) {
+	a.used[service-1] += bundled
+	a.take(service, bundled)
 }
 
 // find returns the places of the reservations that match, oldest first.
@@ -181,11 +118,15 @@ func (a *account) find(match func(reservation) bool) (places []int) {
 	return places
 }
 
-// release removes the reservations that match.
+// release removes the reservations that match. The account keeps their spare octets.
 func (a *account) release(match func(reservation) bool) {
-	if slices.ContainsFunc(a.reservations, match) {
-		a.reservations = slices.DeleteFunc(slices.Clone(a.reservations), match)
+	if !slices.ContainsFunc(a.reservations, match) {
+		return
 	}
+	for _, i := range a.find(match) {
+		a.spare += a.reservations[i].Spare
+	}
+	a.reservations = slices.DeleteFunc(slices.Clone(a.reservations), match)
 }
 
 func (a *account) tidy(now int64) {
@@ -207,7 +148,7 @@ func (a *account) tidy(now int64) {
 func (a *account) available() int64 {
 	var held int64
 	for _, r := range a.reservations {
-		held += r.Held + r.Margin
+		held += r.Held
 	}
 	return max(0, down(a.balance)-down(held))
 }
@@ -272,9 +213,8 @@ func (a *account) prepay(t terms, units int64) bool {
 	return true
 }
 
-// settle pays for a draw's bought units and for those left with no cover, as far as the balance goes.
-func (a *account) settle(t terms, d draw, left int64) {
-	owed := min(a.use(t, left+d.bought), d.ceiling+t.cost(left))
+// collect pays as much of what is owed as the balance allows.
+func (a *account) collect(owed int64) {
 	paid := min(owed, a.balance)
 	a.pay(paid)
 	a.overrun = min(a.overrun+up(owed-paid)*micro, maxOverrun)
@@ -322,7 +262,7 @@ func (a *account) describe(name string) *AccountReply {
 		Bundles: a.bundles.list(), Rollover: a.rollover.list(), Sessions: slices.Clone(a.sessions()), Events: slices.Clone(a.events().list),
 	}
 	for _, v := range a.reservations {
-		v.Held, v.Margin = down(v.Held), down(v.Margin)
+		v.Held = down(v.Held)
 		r.Reservations = append(r.Reservations, Reservation(v))
 	}
 	if a.origin != nil {

@@ -10,9 +10,7 @@ const (
 	maxEvents       = 16
 	maxOfOneSession = 32 // reservations
 	grantLife       = 150
-	maxInUpgrade    = 64  // reservations of an account that is not pooled, or of one session of a pooled one
-	maxMadeAtOnce   = 32  // reservations that one command makes for a pooled account, in an upgrade or in place of others
-	maxInReplacing  = 256 // reservations of an account, when a command only replaces those that it removed
+	leastToRestate  = 60  // seconds that a grant must still be covered for
 	leastKept       = 300 // seconds for which the gateway has every receipt kept
 	mostFast        = 120 // seconds by which the network's clock may be ahead
 )
@@ -28,13 +26,13 @@ func size(service uint8) int64 {
 // whole rounds a count up to priced units.
 func whole(service uint8, x int64) int64 { return (x + size(service) - 1) / size(service) }
 
-// An entry is a ServiceUse that passed the checks, with its terms.
+// An entry is a ServiceUse with its terms.
 type entry struct {
 	terms
 	group      uint32
-	former     uint32 // 0 if it has no former group
 	part       uint64
 	used, want int64
+	void       string // why it cannot be served; such an entry has nothing else
 }
 
 func (c *command) creditControl(args *CreditControlArgs) Answer {
@@ -51,8 +49,9 @@ func (c *command) creditControl(args *CreditControlArgs) Answer {
 	if args.Kind == "event" {
 		reply.Grants, reason = c.event(&a, args, entries)
 	} else {
-		reply.Grants, reason = c.request(&a, args, entries)
-		reply.ValidFor = grantLife
+		q := &request{command: c, CreditControlArgs: args, a: &a, entries: entries, validFor: grantLife}
+		reply.Grants, reason = q.run()
+		reply.ValidFor = q.validFor
 	}
 	if reason != "" {
 		return decline(reason)
@@ -81,16 +80,17 @@ func (c *command) entries(args *CreditControlArgs) ([]entry, string) {
 	}
 	entries := make([]entry, len(args.Services))
 	for i, u := range args.Services {
-		t, reason := termsOf(c.version, c.now, u.Service, args.Zone)
-		if reason != "" {
-			return nil, reason
+		t, void := termsOf(c.version, c.now, u.Service, args.Zone)
+		if void == "" && (min(u.Used, u.Want) < 0 || max(u.Used, u.Want) > maxUnits*size(t.service) || isEvent && u.Want == 0) {
+			void = "bad_units"
 		}
-		if min(u.Used, u.Want) < 0 || max(u.Used, u.Want) > maxUnits*size(t.service) || isEvent && u.Want == 0 {
-			return nil, "bad_units"
-		}
-		entries[i] = entry{terms: t, group: u.Group, part: u.Part, used: u.Used, want: u.Want}
-		if i < len(args.Former) {
-			entries[i].former = args.Former[i]
+		switch {
+		case void == "":
+			entries[i] = entry{terms: t, group: u.Group, part: u.Part, used: u.Used, want: u.Want}
+		case isEvent:
+			return nil, void
+		default:
+			entries[i] = entry{void: void}
 		}
 	}
 	return entries, ""
@@ -168,113 +168,68 @@ func (c *command) event(a *account, args *CreditControlArgs, entries []entry) ([
 	return grants, ""
 }
 
-// request runs one request of a session.
-func (c *command) request(a *account, args *CreditControlArgs, entries []entry) ([]Grant, string) {
-	list, rests := slices.Clone(a.sessions()), slices.Clone(a.remainders())
-	rest := slices.IndexFunc(rests, func(r remainder) bool { return r.id == args.Session })
-	s := Session{ID: args.Session, Latest: args.Number}
-	doubtful := c.mayBeCopy(a, args) || c.mayHaveRunUndated(args, int64(a.earlier))
-	var opened, stray, newest bool
-	switch i := slices.IndexFunc(list, func(s Session) bool { return s.ID == args.Session }); {
-	case i >= 0:
-		s = list.take(i)
-		newest = args.Number > s.Latest
-		if args.Number == s.Latest {
-			for i := range entries {
-				entries[i].used = 0
-			}
-		} else if reason := s.place(args.Number, args.Made > 0 && !doubtful); reason != "" {
-			return nil, reason
-		} else if c.mayBeCopy(a, args) && args.Made <= s.Prior {
-			return nil, "too_late"
-		}
-	case doubtful:
-		return nil, "too_late"
-	case args.Kind != "initial":
-		if args.Made <= 0 || !slices.ContainsFunc(entries, func(e entry) bool { return e.used > 0 }) {
-			return nil, "unknown_session"
-		}
-		s.Closed, s.Spare, stray = true, a.spareOf(s), true
-		if rest >= 0 {
-			s.Spare = rests[rest].spare
-		}
-	case !list.makeRoom(a.creditLimit(), c.now):
-		return nil, "too_many_sessions"
-	default:
-		s.Prior, opened = a.dated, true
-		if rest >= 0 {
-			rests = slices.Delete(rests, rest, rest+1)
+// run takes a request of a session through all its steps.
+func (q *request) run() ([]Grant, string) {
+	opened, reason := q.find()
+	if reason != "" {
+		return nil, reason
+	}
+	if q.Kept == 0 {
+		q.a.earlier = uint32(q.now)
+	}
+	q.a.reservations = slices.Clone(q.a.reservations)
+	for _, e := range q.entries {
+		if e.void == "" {
+			q.draw(e)
 		}
 	}
-	s.Heard, s.Closed = c.now, s.Closed || args.Kind == "termination"
-	if args.Kept == 0 {
-		a.earlier = uint32(c.now)
-	}
-
-	p := c.newReport(a, &s, args, entries, newest)
-	removed := p.run()
-	before := len(a.reservations)
-	parted := slices.ContainsFunc(a.reservations, func(r reservation) bool { return r.Part != 0 })
-	upgrading := c.now < int64(a.joined)+reservationLife || (args.Kept > 0 || parted) && c.now < int64(a.earlier)+reservationLife
-	grants := make([]Grant, len(entries))
-	for i, e := range entries {
-		switch {
-		case e.want == 0:
-		case stray:
-			grants[i].Refusal = "unknown_session"
-		case s.Closed:
-		case !a.mayReserve(s, upgrading, len(a.reservations)-before, removed):
-			grants[i].Refusal = "too_many_reservations"
-		default:
-			grants[i] = c.grant(a, s, args.Number, e)
-		}
-	}
-	if !stray {
-		if old := list.putLast(s, c.now); old.Missing != 0 && old.Spare < a.spareOf(old) { // it is overstated
-			rests.add(remainder{old.ID, old.Spare, a.dated}, c.now)
-		}
-		a.remembered = &sessionLog{list, rests}
-	} else if rest >= 0 {
-		rests[rest].spare = s.Spare
-		a.remembered = &sessionLog{list, rests}
+	q.release()
+	q.pay()
+	grants := make([]Grant, len(q.entries))
+	for i, e := range q.entries {
+		grants[i] = q.grant(e)
 	}
 	if opened {
-		return grants, refusalToOpen(entries, grants)
+		return grants, refusalToOpen(q.entries, grants)
 	}
 	return grants, ""
 }
 
-// spareOf returns the spare octets that a session's reservations keep. A stray report starts with them, unless it has a remainder.
-func (a *account) spareOf(s Session) int64 {
-	var sum int64
-	for _, i := range a.find(s.owns) {
-		sum += a.reservations[i].Spare
+// find is steps 1 to 3: it finds or opens the session, and notes that the request has run.
+func (q *request) find() (opened bool, reason string) {
+	a, args, s := q.a, q.CreditControlArgs, &q.session
+	list := slices.Clone(a.sessions())
+	*s = Session{ID: args.Session, Latest: args.Number}
+	doubtful := q.mayBeCopy(a, args) || q.mayHaveRunUndated(args, int64(a.earlier))
+	switch i := slices.IndexFunc(list, func(s Session) bool { return s.ID == args.Session }); {
+	case i >= 0:
+		*s = list.take(i)
+		if args.Number == s.Latest {
+			for i := range q.entries {
+				q.entries[i].used = 0
+			}
+		} else if reason := s.place(args.Number, args.Made > 0 && !doubtful); reason != "" {
+			return false, reason
+		} else if q.mayBeCopy(a, args) && args.Made <= s.Prior {
+			return false, "too_late"
+		}
+	case doubtful:
+		return false, "too_late"
+	case args.Kind != "initial":
+		if args.Made <= 0 || !slices.ContainsFunc(q.entries, func(e entry) bool { return e.used > 0 }) {
+			return false, "unknown_session"
+		}
+		q.stray = true
+		return false, ""
+	case !list.makeRoom(a.creditLimit(), q.now):
+		return false, "too_many_sessions"
+	default:
+		s.Prior, opened = a.dated, true
 	}
-	return min(max(0, sum), size(data)-1)
-}
-
-// mayReserve reports whether there is room for one more reservation of a session, after those that this command has made and removed.
-func (a *account) mayReserve(s Session, upgrading bool, made, removed int) bool {
-	ofAccount, ofSession := len(a.reservations), len(a.find(s.owns))
-	switch {
-	case !upgrading:
-		replaces := ofAccount < maxInReplacing && made < removed && (!a.pooled || made < maxMadeAtOnce)
-		return ofAccount < a.creditLimit() && ofSession < maxOfOneSession || replaces
-	case a.pooled:
-		return ofAccount < a.creditLimit() && ofSession < maxInUpgrade && made < maxMadeAtOnce
-	}
-	return ofAccount < maxInUpgrade
-}
-
-// grant reserves as much of what an entry wants as the account can cover.
-func (c *command) grant(a *account, s Session, number uint32, e entry) Grant {
-	most := a.free(e.terms) + a.available()*micro/e.rate
-	if most == 0 {
-		return Grant{Refusal: "insufficient_funds"}
-	}
-	r := reservation{ID: s.ID, Session: true, Group: e.group, Part: e.part, Number: number}
-	n := a.reserve(r, e.terms, whole(e.service, e.want), c.now)
-	return Grant{Units: min(e.want, n*size(e.service)), Final: n == most}
+	s.Heard, s.Closed = q.now, s.Closed || args.Kind == "termination"
+	list.putLast(*s, q.now)
+	a.remembered = &list
+	return opened, ""
 }
 
 // refusalToOpen returns the first refusal if a new session neither used nor got anything.

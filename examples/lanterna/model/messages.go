@@ -204,9 +204,9 @@ type Reservation struct {
 	Part    uint64 `json:"part"`
 	Number  uint32 `json:"number"`
 	Ended   bool   `json:"ended"`
-	Lent    int64  `json:"lent"`     // units (octets of data) given to reports that may have meant another grant, and not got back
-	Margin  int64  `json:"margin"`   // money set aside in case those units went to a service that had overshot
-	Spare   int64  `json:"spare"`    // octets that it covers beside its kilobytes; it may be negative
+	Lent    int64  `json:"lent"`     // always 0
+	Margin  int64  `json:"margin"`   // always 0
+	Spare   int64  `json:"spare"`    // octets that it covers beside its kilobytes
 	EndedBy uint32 `json:"ended_by"` // the lowest number of a request that ended it
 }
 
@@ -223,7 +223,7 @@ type Session struct {
 	ID      uint64 `json:"id"`
 	Latest  uint32 `json:"latest"`  // the highest request number that has run
 	Missing uint64 `json:"missing"` // bit i is set while the number Latest-1-i has been skipped
-	Spare   int64  `json:"spare"`   // octets paid for and not yet used
+	Spare   int64  `json:"spare"`   // always 0
 	Heard   int64  `json:"heard"`
 	Closed  bool   `json:"closed"`
 	Prior   int64  `json:"prior"` // the account's Dated when it was opened
@@ -254,7 +254,7 @@ type CreditControlArgs struct {
 	Services []ServiceUse `json:"services"`
 	Made     int64        `json:"made"`
 	Kept     uint32       `json:"kept"`
-	Former   []uint32     `json:"former,omitempty"` // the entries' former groups, by place
+	Former   []uint32     `json:"former,omitempty"` // ignored
 }
 
 // ServiceUse reports what one rating group used, and asks for more. Data is counted in octets.

@@ -98,14 +98,16 @@ func (c *command) usage(args *UsageArgs) Answer {
 		return decline("bad_units")
 	}
 	own := func(r reservation) bool { return !r.Session && r.ID == args.ID }
-	var d draw
+	var bundled, bought, ceiling int64
 	if i := slices.IndexFunc(a.reservations, own); i >= 0 && a.reservations[i].Service == t.service {
 		r := a.reservations[i] // a copy will do, since it is removed next
-		d.take(&r, args.Used)
+		bundled, bought = r.take(args.Used)
+		ceiling = min(r.Held, up(bought*r.Rate)*micro)
 	}
 	a.release(own)
-	a.count(t.service, d)
-	a.settle(t, d, args.Used-d.units())
+	a.count(t.service, bundled)
+	left := args.Used - bundled - bought
+	a.collect(min(a.use(t, left+bought), ceiling+t.cost(left)))
 
 	var granted int64
 	if args.Want > 0 {

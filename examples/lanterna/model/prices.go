@@ -1,14 +1,14 @@
 package model
 
 // Money is held in billionths in every layout, as RULES.md reckons it. No int64 overflows: an
-// account takes in at most 10^18, what it holds, spends or sends is part of that, and the dearest
-// command costs 10^9 units at 2.5 * 10^8 each.
+// account takes in at most 10^18, what it holds, spends or sends is part of that, and no cost
+// is taken to be above maxCost.
 const (
 	micro      = 1000 // billionths in a millionth
 	maxAmount  = 1_000_000_000_000
 	maxIncome  = 1_000_000_000_000_000
 	maxOverrun = 1_000_000_000_000_000_000
-	maxMargin  = 10_000_000_000_000_000
+	maxCost    = 2 * maxOverrun // empties any balance and fills overrun, as any higher cost would
 	maxUnits   = 1_000_000_000
 
 	reservationLife = 300
@@ -114,6 +114,9 @@ func termsOf(v Version, now int64, service, zone string) (terms, string) {
 }
 
 func (t terms) cost(units int64) int64 {
+	if units > maxCost/t.rate {
+		return maxCost
+	}
 	if t.rounded {
 		return up(units*t.rate) * micro
 	}

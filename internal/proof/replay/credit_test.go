@@ -24,9 +24,11 @@ func TestCreditControlAgreesWithTheModel(t *testing.T) {
 		"unknown_kind", "bad_services", "unknown_session", "too_many_sessions", "session_closed", "repeated",
 		"too_many_reservations", "a grant refused with too_many_reservations", "a grant refused with insufficient_funds",
 		"a final grant", "a skipped number", "spare octets", "256 sessions", "256 reservations",
-		"too_late", "a grant refused with unknown_session", "an ended reservation", "a loan", "a margin", "16 events",
-		"a session across a conversion", "a failed request", "a report overtaken by more than 64", "a grant of another group used up",
-		"a doubtful report", "an event that may have run undated",
+		"too_late", "a grant refused with unknown_session", "an ended reservation", "16 events",
+		"a session across a conversion", "a failed request", "a report overtaken by more than 64",
+		"a doubtful report", "an event that may have run undated", "a restated grant",
+		"ambiguous_quota", "a grant refused with ambiguous_quota", "a grant refused with kept_required", "a grant refused with session_closed",
+		"a grant refused with bad_units", "a grant refused with unknown_service",
 	} {
 		if h.seen[want] == 0 {
 			t.Errorf("the history never met %s", want)
@@ -34,7 +36,7 @@ func TestCreditControlAgreesWithTheModel(t *testing.T) {
 	}
 	way{engine: compiler, batch: 40, workers: 4, bits: 5, rewinds: true, restores: true}.replay(t, h)
 
-	// No reply shows an account's unordered events or its remainders, so they need a history that keeps asking about them.
+	// No reply shows an account's unordered events or its spare octets, so they need a history that keeps asking about them.
 	p := creditHistory()
 	p.forgets = true
 	h = record(t, p)
@@ -52,8 +54,7 @@ func (r *recorder) tradeForgotten() {
 	r.disorder(firstAccount+1, 0)
 	r.disorder(firstAccount+2, 1000)
 	r.disorder(firstAccount+3, 1e6)
-	r.overstate(firstAccount + 4)
-	r.overfill(firstAccount + 5)
+	r.split(firstAccount + 4)
 	r.now += int64(30 * 24 * time.Hour) // the bundles roll over
 }
 
@@ -86,9 +87,9 @@ func (r *recorder) disorder(number uint64, fast int64) {
 	}
 }
 
-// overstate ends sessions that have skipped a number, and in which one group uses the rest of another's kilobyte.
+// split ends sessions that have skipped a number, and whose reports leave the rest of a kilobyte with a grant or with the account.
 // Stray reports follow, and the ids are used again.
-func (r *recorder) overstate(number uint64) {
+func (r *recorder) split(number uint64) {
 	g, account := &r.gateway, strconv.FormatUint(number, 10)
 	r.call(&model.TopupArgs{Account: account, Amount: 1e8})
 	request := func(kind string, id uint64, number uint32, services ...model.ServiceUse) *model.CreditControlArgs {
@@ -104,30 +105,6 @@ func (r *recorder) overstate(number uint64) {
 		r.now += int64(oneOf[time.Duration](g.customers, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 99, 100) * time.Second)
 		r.request(request("termination", id, oneOf[uint32](g.customers, 1, 3, 3, 3, 3), use(1, 0), use(2, 0), use(3, 0)))
 		r.request(request("update", g.Uint64N(48), 1+g.Uint32N(2), use(1+g.Uint32N(3), g.Int64N(2))))
-	}
-}
-
-// overfill makes more remainders than an account keeps, and then others just before and just as the first may go.
-// Each session's reservation keeps 999 octets that the session has used.
-func (r *recorder) overfill(number uint64) {
-	account, id := strconv.FormatUint(number, 10), uint64(r.now)
-	r.call(&model.TopupArgs{Account: account, Amount: 1e8})
-	send := func(kind string, id uint64, number uint32, services ...model.ServiceUse) {
-		r.request(&model.CreditControlArgs{Account: account, Kind: kind, Session: id, Number: number, Made: r.now / int64(time.Second), Kept: 300, Services: services})
-	}
-	for _, step := range []struct {
-		wait     time.Duration
-		sessions int
-	}{{0, 4}, {1, 20}, {298, 4}, {1, 2}, {1, 2}} {
-		for i := range step.sessions {
-			id++
-			send("initial", id, 0, model.ServiceUse{Group: 1, Service: "data", Want: 5000})
-			if i == 0 { // so that the termination raises the account's dated
-				r.now += int64(step.wait * time.Second)
-			}
-			send("termination", id, 2, model.ServiceUse{Group: 1, Service: "data", Used: 1}, model.ServiceUse{Group: 2, Service: "data", Used: 999})
-			send("update", id-4, 1, model.ServiceUse{Group: 1, Service: "data", Used: 500})
-		}
 	}
 }
 
@@ -154,10 +131,9 @@ func (r *recorder) tradeCredit() {
 	r.overtake(firstAccount + 2)
 	r.mix(firstAccount + 3)
 	r.store(firstAccount + 4)
-	r.regroup(firstAccount + 5)
+	r.cross(firstAccount + 5)
 	r.outrun(firstAccount + 6)
 	r.rekeep(firstAccount + 7)
-	r.alternate(firstAccount + 8)
 	r.undate(firstAccount + 9)
 	r.crowd(firstAccount+1, 32)
 	r.crowd(firstAccount+pooledEvery, 256)
@@ -173,7 +149,7 @@ func (r *recorder) exhaust(number uint64) {
 		groups = append(groups, model.ServiceUse{Group: group, Service: "voice", Want: 1})
 	}
 	for i, services := range [][]model.ServiceUse{groups, groups[:1]} {
-		r.request(&model.CreditControlArgs{Account: account, Kind: "initial", Session: uint64(r.now) + uint64(i), Services: services})
+		r.request(&model.CreditControlArgs{Account: account, Kind: "initial", Session: uint64(r.now) + uint64(i), Kept: 300, Services: services})
 	}
 }
 
@@ -187,7 +163,7 @@ func (r *recorder) overtake(number uint64) {
 		for i := range requests {
 			requests[i] = &model.CreditControlArgs{Account: account, Kind: "update", Session: id, Number: uint32(i), Made: r.now/int64(time.Second) + int64(i), Kept: 300}
 			for range 1 + g.IntN(3) {
-				use := model.ServiceUse{Group: 1, Part: g.Uint64N(6), Service: oneOf(g.customers, "voice", "voice", "sms"), Used: 1 + g.Int64N(9), Want: 20}
+				use := model.ServiceUse{Group: 1, Part: oneOf(g.customers, everyKindOfPart...), Service: oneOf(g.customers, "voice", "voice", "sms"), Used: 1 + g.Int64N(9), Want: 20}
 				requests[i].Services = append(requests[i].Services, use)
 			}
 		}
@@ -198,17 +174,17 @@ func (r *recorder) overtake(number uint64) {
 	}
 }
 
-// mix makes sessions whose services borrow from each other, in requests that cross. Some have as many entries as they may, or one more.
+// mix makes sessions whose services overlap, in requests that cross. Some have as many entries as they may, or one more.
 func (r *recorder) mix(number uint64) {
 	g, account := &r.gateway, strconv.FormatUint(number, 10)
 	r.call(&model.TopupArgs{Account: account, Amount: 1e7}, &model.BuyArgs{Account: account, Offer: "talk-month"})
 	for range 4 {
-		id, lowestPart, requests := g.Uint64(), g.Uint64N(2), make([]*model.CreditControlArgs, 30)
+		id, requests := g.Uint64(), make([]*model.CreditControlArgs, 30)
 		for i := range requests {
-			requests[i] = &model.CreditControlArgs{Account: account, Kind: "update", Session: id, Number: uint32(i), Zone: oneOf(g.customers, "", "", "world")}
+			requests[i] = &model.CreditControlArgs{Account: account, Kind: "update", Session: id, Number: uint32(i), Zone: oneOf(g.customers, "", "", "world"), Kept: 300}
 			for range oneOf(g.customers, 1, 1, 1, 1, 2, 2, 3, 3, 4, 204+g.IntN(2)) {
 				requests[i].Services = append(requests[i].Services, model.ServiceUse{
-					Group: g.Uint32N(2), Part: lowestPart + g.Uint64N(4), Service: oneOf(g.customers, "voice", "voice", "voice", "sms"),
+					Group: g.Uint32N(2), Part: oneOf(g.customers, everyKindOfPart...), Service: oneOf(g.customers, "voice", "voice", "voice", "sms"),
 					Used: g.Int64N(30) >> g.IntN(4), Want: oneOf[int64](g.customers, 0, 20, 20),
 				})
 			}
@@ -239,93 +215,46 @@ func (r *recorder) store(number uint64) {
 	}
 }
 
-// regroup makes sessions that are granted in one group and report in another, with parts on both sides of the last single one.
-// Some requests cross or come twice, and some have 64 entries, or one more.
-func (r *recorder) regroup(number uint64) {
+// cross makes sessions whose few names all meet, in requests that arrive out of order, twice or never,
+// and about when a grant is too old to be restated or expires. The account is often short of money and of bundled units.
+func (r *recorder) cross(number uint64) {
 	g, account := &r.gateway, strconv.FormatUint(number, 10)
-	r.call(&model.TopupArgs{Account: account, Amount: 1e8})
-	for range 16 {
-		id, requests := g.Uint64(), make([]*model.CreditControlArgs, 10)
-		parts := oneOf(g.customers, []uint64{1, 2, 1<<33 - 1}, []uint64{1, 2, 1<<33 - 1, 1 << 33}, []uint64{0, 1, 2, 1 << 33})
+	r.call(&model.TopupArgs{Account: account, Amount: 1e7}, &model.BuyArgs{Account: account, Offer: "text-month"})
+	for range 30 {
+		r.call(&model.TopupArgs{Account: account, Amount: oneOf[int64](g.customers, 1e5, 1e7, 1e8)})
+		id, requests := g.Uint64(), make([]*model.CreditControlArgs, 12)
+		parts := oneOf(g.customers, []uint64{0}, []uint64{1 << 32, 1<<33 - 1}, []uint64{0, 0, 1 << 32}, everyKindOfPart)
+		usual := oneOf(g.customers, "voice", "sms", "data")
 		for i := range requests {
-			requests[i] = &model.CreditControlArgs{Account: account, Kind: "update", Session: id, Number: uint32(i), Zone: oneOf(g.customers, "", "world")}
+			requests[i] = &model.CreditControlArgs{
+				Account: account, Kind: "update", Session: id, Number: uint32(i), Zone: oneOf(g.customers, "", "", "world"),
+				Made: r.now / int64(time.Second), Kept: 3600,
+			}
 			for range 1 + g.IntN(3) {
-				use := model.ServiceUse{
-					Group: 3 + g.Uint32N(2), Part: oneOf(g.customers, parts...),
-					Service: oneOf(g.customers, "voice", "voice", "voice", "data"), Used: g.Int64N(30) >> g.IntN(6), Want: oneOf[int64](g.customers, 0, 20, 20),
+				use := model.ServiceUse{Group: g.Uint32N(2), Part: oneOf(g.customers, parts...), Service: usual}
+				if g.IntN(12) == 0 {
+					use.Service = oneOf(g.customers, "voice", "sms", "data")
 				}
-				if i == 0 || g.IntN(4) == 0 {
-					use.Group, use.Part, use.Want = g.Uint32N(3), oneOf[uint64](g.customers, 0, 0, 0, 1), 20
-				}
+				size := map[string]int64{"voice": 1, "sms": 1, "data": 250}[use.Service]
+				use.Used, use.Want = g.Int64N(30*size)>>g.IntN(4), size*oneOf[int64](g.customers, 0, 5, 21, 21)
 				requests[i].Services = append(requests[i].Services, use)
-				requests[i].Former = append(requests[i].Former, oneOf[uint32](g.customers, 0, 1, 1, 2, 3))
 			}
-			for entries := oneOf(g.customers, 0, 0, 0, 0, 64, 65); len(requests[i].Services) < entries; {
-				requests[i].Services = append(requests[i].Services, model.ServiceUse{Group: 9, Service: "sms"})
-			}
-			if i > 1 && g.IntN(4) == 0 {
-				requests[i-1], requests[i] = requests[i], requests[i-1]
+			if behind := 1 + g.IntN(3); i > behind && g.IntN(3) == 0 {
+				requests[i-behind], requests[i] = requests[i], requests[i-behind]
 			}
 		}
-		requests[0].Kind = "initial"
+		requests[0].Kind, requests[len(requests)-1-g.IntN(3)].Kind = "initial", "termination"
 		for _, request := range requests {
-			r.request(request)
-			if g.IntN(4) == 0 { // the same number, which need not have the same entries
-				again := *request
-				again.Services = oneOf(g.customers, requests...).Services
-				r.request(&again)
+			r.now += int64(oneOf[time.Duration](g.customers, 0, 0, 0, 0, 0, 0, 0, 0, 1, 60, 239, 240) * time.Second)
+			for range oneOf(g.customers, 0, 1, 1, 1, 1, 1, 1, 2) {
+				r.request(request)
 			}
 		}
-		r.now += int64(300 * time.Second)
-	}
-	// A plain case, to show that a service with no rating group finds the earlier gateway's grant.
-	id := g.Uint64()
-	r.request(
-		&model.CreditControlArgs{Account: account, Kind: "initial", Session: id, Services: []model.ServiceUse{{Group: 1, Service: "sms", Want: 1}}},
-		&model.CreditControlArgs{Account: account, Kind: "update", Session: id, Number: 1, Services: []model.ServiceUse{{Part: 1<<32 + 1, Service: "sms", Used: 1}}, Former: []uint32{1}},
-	)
-	answer, _ := r.callOnce(&model.AccountArgs{Account: account})
-	if a := answer.Reply.(*model.AccountReply); len(a.Sessions) > 0 && a.Sessions[len(a.Sessions)-1].ID == id && len(a.Reservations) == 0 {
-		r.seen["a grant of another group used up"]++
 	}
 }
 
-// alternate makes sessions that go through the gateways of both releases, each of which files a service in its own way.
-// The list of former groups may be too short or too long.
-func (r *recorder) alternate(number uint64) {
-	g, account := &r.gateway, strconv.FormatUint(number, 10)
-	r.call(&model.TopupArgs{Account: account, Amount: 1e9}, &model.BuyArgs{Account: account, Offer: "text-month"})
-	for range 12 {
-		id, requests := g.Uint64(), make([]*model.CreditControlArgs, 14)
-		for i := range requests {
-			args := &model.CreditControlArgs{Account: account, Kind: "update", Session: id, Number: uint32(i), Zone: oneOf(g.customers, "", "world"), Kept: 300 * g.Uint32N(2)}
-			for range 1 + g.IntN(3) {
-				use := model.ServiceUse{Group: g.Uint32N(3), Service: oneOf(g.customers, "sms", "sms", "sms", "data"), Used: g.Int64N(40) >> g.IntN(4), Want: oneOf[int64](g.customers, 0, 20, 20)}
-				var former uint32
-				if usual := g.IntN(6) > 0; usual == (args.Kept > 0) {
-					use.Group, use.Part, former = oneOf(g.customers, 0, 0, 0, use.Group), 1<<32+uint64(use.Group), use.Group
-				} else if g.IntN(8) == 0 {
-					former = g.Uint32N(3)
-				}
-				args.Services, args.Former = append(args.Services, use), append(args.Former, former)
-			}
-			entries := len(args.Services)
-			args.Former = append(args.Former, make([]uint32, 300)...)[:oneOf(g.customers, entries, entries, entries, entries-1, entries+1, 300)]
-			for entries := oneOf(g.customers, 0, 0, 0, 0, 0, 0, 64, 65); len(args.Services) < entries; {
-				args.Services = append(args.Services, model.ServiceUse{Group: 9, Service: "voice"})
-			}
-			if requests[i] = args; i > 1 && g.IntN(4) == 0 {
-				requests[i-1], requests[i] = requests[i], requests[i-1]
-			}
-		}
-		requests[0].Kind = "initial"
-		for _, request := range requests {
-			r.now += int64(oneOf[time.Duration](g.customers, 0, 1, 1, 60) * time.Second)
-			r.request(request)
-		}
-		r.now += int64(300 * time.Second)
-	}
-}
+// everyKindOfPart has a whole group, single services, and lists on both sides of those.
+var everyKindOfPart = []uint64{0, 0, 1 << 32, 1<<32 + 1, 1<<33 - 1, 1<<32 - 1, 1 << 33}
 
 // undate makes requests with no date, and then dated ones around the ends of the time in which they may be copies of those.
 func (r *recorder) undate(number uint64) {
@@ -428,7 +357,7 @@ func (r *recorder) crowd(number uint64, limit int) {
 		for range step.sessions {
 			s := r.gateway.open(account)
 			s.id, s.groups = r.gateway.Uint64(), []model.ServiceUse{{Group: 1, Service: "data", Want: 1e6}}
-			r.request(&model.CreditControlArgs{Account: account, Kind: "initial", Session: s.id, Number: s.number, Services: s.groups})
+			r.request(&model.CreditControlArgs{Account: account, Kind: "initial", Session: s.id, Number: s.number, Kept: 300, Services: s.groups})
 			s.number++
 		}
 		r.now += int64(step.then)
@@ -448,7 +377,7 @@ func (r *recorder) request(requests ...*model.CreditControlArgs) {
 			r.seen["a failed request"]++
 		}
 		if reply, ok := answer.Reply.(*model.CreditControlReply); ok {
-			r.noticeGrants(reply.Grants)
+			r.noticeGrants(reply)
 		}
 		layout := r.ledger.Version().Layout()
 		if before := r.gateway.layouts[args.Session]; answer.Outcome == model.OK && args.Kind == "update" && before != 0 && before < layout {
@@ -459,8 +388,11 @@ func (r *recorder) request(requests ...*model.CreditControlArgs) {
 	}
 }
 
-func (r *recorder) noticeGrants(grants []model.Grant) {
-	for _, g := range grants {
+func (r *recorder) noticeGrants(reply *model.CreditControlReply) {
+	if 0 < reply.ValidFor && reply.ValidFor < 150 {
+		r.seen["a restated grant"]++
+	}
+	for _, g := range reply.Grants {
 		if g.Final {
 			r.seen["a final grant"]++
 		}
@@ -504,7 +436,7 @@ func (g *gateway) groups(n int) []model.ServiceUse {
 	for i := range groups {
 		groups[i].Service = oneOf(g.customers, "voice", "sms", "data", "data")
 		groups[i].Group = oneOf(g.customers, uint32(i), uint32(i), uint32(i), 0, math.MaxUint32)
-		groups[i].Part = oneOf[uint64](g.customers, 0, 0, 1, math.MaxUint64)
+		groups[i].Part = oneOf[uint64](g.customers, 0, 0, 0, 0, 1<<32, 1<<32+1, math.MaxUint64)
 	}
 	return groups
 }
@@ -558,7 +490,7 @@ func (g *gateway) fresh() *model.CreditControlArgs {
 
 // continues makes a session's next request, for most of its groups.
 func (g *gateway) continues(s *session, kind string) *model.CreditControlArgs {
-	args := &model.CreditControlArgs{Account: s.account, Kind: kind, Session: s.id, Number: s.number, Zone: s.zone}
+	args := &model.CreditControlArgs{Account: s.account, Kind: kind, Session: s.id, Number: s.number, Zone: s.zone, Kept: 300}
 	if g.IntN(2) == 0 {
 		args.Made, args.Kept = g.now-oneOf[int64](g.customers, 0, 0, 0, 299, 300, 3600), oneOf[uint32](g.customers, 300, 300, 0, 7200)
 	}
@@ -574,7 +506,7 @@ func (g *gateway) continues(s *session, kind string) *model.CreditControlArgs {
 			u.Used = 0
 		}
 		if g.IntN(20) == 0 {
-			u.Part = g.Uint64N(2)
+			u.Part = oneOf(g.customers, everyKindOfPart...)
 		}
 		if g.IntN(400) == 0 {
 			u.Service = "fax"
@@ -616,7 +548,7 @@ func (g *gateway) provoke() []*model.CreditControlArgs {
 		const number = 5
 		requests = append(requests, &model.CreditControlArgs{
 			Account: account, Kind: oneOf(g.customers, "initial", "event"), Session: s - uint64(hash.Sum32()) - number, Number: number,
-			Services: []model.ServiceUse{{Service: "sms", Used: 1, Want: 1}},
+			Kept: 300, Services: []model.ServiceUse{{Service: "sms", Used: 1, Want: 1}},
 		})
 	}
 	return requests

@@ -212,10 +212,8 @@ func (r *recorder) notice(a *model.AccountReply) {
 		"256 sessions":         len(a.Sessions) >= 256,
 		"a skipped number":     slices.ContainsFunc(a.Sessions, func(s model.Session) bool { return s.Missing != 0 }),
 		"an ended reservation": slices.ContainsFunc(a.Reservations, func(r model.Reservation) bool { return r.Ended }),
-		"a margin":             slices.ContainsFunc(a.Reservations, func(r model.Reservation) bool { return r.Margin > 0 }),
-		"a loan":               slices.ContainsFunc(a.Reservations, func(r model.Reservation) bool { return r.Lent > 0 }),
 		"16 events":            len(a.Events) == 16,
-		"spare octets":         slices.ContainsFunc(a.Sessions, func(s model.Session) bool { return s.Spare > 0 }),
+		"spare octets":         slices.ContainsFunc(a.Reservations, func(r model.Reservation) bool { return r.Spare > 0 }),
 	} {
 		if met {
 			r.seen[rarity]++
