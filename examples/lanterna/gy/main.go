@@ -45,9 +45,14 @@ type options struct {
 	Timeout     time.Duration `group:"Cluster" default:"10s" placeholder:"TIME" help:"Answer 3004 to a request that has certainly not run after this long (default ${default})."`
 	MaxPending  int           `group:"Cluster" default:"100000" placeholder:"N" help:"Answer 3004 at once while this many requests are waiting, or an eighth more for peers that have few (default ${default})."`
 	MaxWait     time.Duration `group:"Cluster" default:"2s" placeholder:"TIME" help:"Answer 3004 at once to a peer while any of its requests has waited this long (default ${default})."`
-	KeepEvents  time.Duration `group:"Cluster" default:"5m" placeholder:"TIME" help:"For this long, a copy of an event gets the first answer and is not charged again (default ${default}, at most 25h)."`
+	KeepEvents  time.Duration `group:"Cluster" default:"5m" placeholder:"TIME" help:"For at least this long, a copy of an event gets the first answer (default ${default}, at most 25h)."`
 
-	HomeMCC []string `name:"home-mcc" default:"001,999" placeholder:"CODE" help:"The mobile country codes of the home zone, the same at every gateway (default ${default})."`
+	HomeMCC     []string      `group:"Charging, the same at every gateway" name:"home-mcc" default:"001,999" placeholder:"CODE" help:"The mobile country codes of the home zone (default ${default})."`
+	RatingGroup []ratingGroup `group:"Charging, the same at every gateway" placeholder:"N=SERVICE" help:"Charge a rating group as data, voice or sms, whatever the Service-Context-Id says; repeat it for each. Entries with no Rating-Group are in group 0."`
+	// AcceptUndated serves networks that send no Event-Timestamp. It is off because a late copy of an undated request can be charged again.
+	// Set it only if the network cannot be made to send dates. See journal/gateway-units-and-dates.md.
+	AcceptUndated bool `group:"Charging, the same at every gateway" help:"Serve events and initial requests that have no Event-Timestamp. A copy that comes after its account has forgotten it is then charged again."`
+
 	// Monitor serves probes and scrapers. It is off because it is one more port, which asks for no credentials.
 	// Set it in production, on a private network. Its gain was not measured. See journal/diameter.md.
 	Monitor string `placeholder:"HOST:PORT" help:"Serve /metrics, /readyz and /livez here."`
@@ -93,6 +98,10 @@ func isLoopback(address string) bool {
 
 func (o *options) run(ctx context.Context) error {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	terms, err := o.terms()
+	if err != nil {
+		return err
+	}
 	cluster, err := o.cluster()
 	if err != nil {
 		return err
@@ -106,7 +115,7 @@ func (o *options) run(ctx context.Context) error {
 	listener.Close()
 	o.Listen = listener.Addr().String() // the system may have chosen the port
 	node := o.node(listener.Addr().(*net.TCPAddr).Port)
-	g := gateway.New(cluster, gateway.Config{Node: node, Home: o.HomeMCC, Limits: gateway.Limits{Pending: o.MaxPending, Wait: o.MaxWait}, KeepEvents: o.KeepEvents, Log: log})
+	g := gateway.New(cluster, gateway.Config{Node: node, Terms: terms, Limits: gateway.Limits{Pending: o.MaxPending, Wait: o.MaxWait}, KeepEvents: o.KeepEvents, Log: log})
 	server := &diameter.Server{Node: node, Peers: o.Peer, Watchdog: o.Watchdog, Handle: g.Handle, Log: log}
 	if o.Monitor != "" {
 		if err := monitor(ctx, o.Monitor, g, server); err != nil {

@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"regexp"
-	"slices"
 	"testing"
 	"time"
 
@@ -63,8 +62,10 @@ func greeting(from diameter.Node, application uint64) *diam.Message {
 	return m
 }
 
+var made = uint32(time.Now().Unix())
+
 func ccr(subscriber, session string, kind credit.Kind, number uint32, services ...credit.Service) *diam.Message {
-	r := credit.Request{Session: session, Kind: kind, Number: number, Subscriber: subscriber, Context: credit.PacketData, Services: services}
+	r := credit.Request{Session: session, Kind: kind, Number: number, Subscriber: subscriber, Context: credit.PacketData, Services: services, Made: made}
 	return r.Message(pgw)
 }
 
@@ -76,6 +77,10 @@ func asking(label credit.Label, n int64, unit credit.Unit) credit.Service {
 func requests() []*diam.Message {
 	const rich, poor = "447700900001", "447700900002"
 	data, endless := asking(credit.RatingGroup(1), 1e6, credit.Octets), asking(credit.RatingGroup(2), 1e9, credit.Seconds)
+	var sixteen []credit.Service
+	for group := range uint32(16) {
+		sixteen = append(sixteen, asking(credit.RatingGroup(100+group), 1e6, credit.Octets))
+	}
 	without := func(code uint32) *diam.Message {
 		m := ccr(rich, "incomplete", credit.Initial, 0)
 		m.DeleteAVP(code, 0)
@@ -91,12 +96,15 @@ func requests() []*diam.Message {
 		ccr(rich, "s", credit.Termination, 2),
 		ccr(rich, "s", credit.Termination, 2, data),
 		ccr(rich, "s", credit.Update, 3, data),
-		ccr(rich, "wide", credit.Initial, 0, slices.Repeat([]credit.Service{data}, 16)...),
-		ccr(rich, "wider", credit.Initial, 0, slices.Repeat([]credit.Service{data}, 16)...),
+		ccr(rich, "wide", credit.Initial, 0, sixteen...),
+		ccr(rich, "wider", credit.Initial, 0, sixteen...),
 		ccr(rich, "one too many", credit.Initial, 0, data),
 		ccr(poor, "poor", credit.Initial, 0, data),
 		ccr("447700900003", "unknown", credit.Initial, 0, data),
 		ccr(rich, "nothing", credit.Event, 0),
+		ccr(rich, "seconds", credit.Initial, 0, asking(credit.RatingGroup(1), 30, credit.Seconds)),
+		ccr(rich, "wide", credit.Update, 1, asking(credit.RatingGroup(1), 30, credit.Seconds)),
+		without(avp.EventTimestamp),
 		ccr(rich, "fifth", 5, 0),
 		without(avp.SessionID), without(avp.CCRequestType), without(avp.CCRequestNumber), without(avp.SubscriptionID),
 		short,

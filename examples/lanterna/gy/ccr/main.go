@@ -26,7 +26,8 @@ type options struct {
 	Number  uint32        `placeholder:"N" help:"The CC-Request-Number, which starts at 0 in each session."`
 	Used    int64         `placeholder:"N" help:"What was used since the last request."`
 	Want    int64         `placeholder:"N" help:"What is wanted next."`
-	Made    time.Time     `placeholder:"TIME" help:"The Event-Timestamp, such as 2027-01-05T12:00:00Z. A copy must repeat it."`
+	Made    time.Time     `xor:"date" placeholder:"TIME" help:"The Event-Timestamp, such as 2027-01-05T12:00:00Z. A copy must repeat it. The default is now for an event or an initial request, and otherwise none."`
+	Undated bool          `xor:"date" help:"Send no Event-Timestamp, even in an event or an initial request."`
 	Gateway string        `default:"127.0.0.1:3868" placeholder:"HOST:PORT" help:"Where to send it, over plain TCP (default ${default})."`
 	Host    string        `default:"ccr.lanterna.example" placeholder:"NAME" help:"The Origin-Host (default ${default})."`
 	Timeout time.Duration `default:"1m" placeholder:"TIME" help:"How long to wait (default ${default})."`
@@ -47,6 +48,9 @@ var (
 func main() {
 	var o options
 	command := kong.Parse(&o, kong.Name("ccr"), decimal.Integers(), kong.Description("Sends one Diameter credit-control request, and prints the answer."))
+	if begins := o.Type == "event" || o.Type == "initial"; begins && o.Made.IsZero() && !o.Undated {
+		o.Made = time.Now().UTC()
+	}
 	answer, err := o.ask()
 	command.FatalIfErrorf(err)
 	o.print(answer)
@@ -71,9 +75,17 @@ func (o *options) ask() (answer credit.Answer, err error) {
 		conn.Disconnect()
 	})
 	if answer.Result == 0 {
-		return answer, fmt.Errorf("no answer came, and the request may have been charged; it is safe to send it again: %w", cmp.Or(ctx.Err(), err))
+		return answer, fmt.Errorf("no answer came, and the request may have been charged; it is safe to send it again%s: %w", o.sameDate(), cmp.Or(ctx.Err(), err))
 	}
 	return answer, nil
+}
+
+// sameDate says what a copy of the request needs.
+func (o *options) sameDate() string {
+	if o.Made.IsZero() {
+		return ""
+	}
+	return " with --made " + o.Made.Format(time.RFC3339)
 }
 
 func (o *options) request() *credit.Request {
@@ -93,6 +105,9 @@ func (o *options) request() *credit.Request {
 }
 
 func (o *options) print(answer credit.Answer) {
+	if answer.Receipt != nil && answer.Receipt.Outcome == "ok" && answer.Result == diam.Success {
+		answer.Reason = "" // any reason is the service's, whose own result follows
+	}
 	fmt.Println(strings.TrimSpace(fmt.Sprint("result ", answer.Result, " ", answer.Reason)))
 	service := services[o.Service]
 	for _, grant := range answer.Grants {

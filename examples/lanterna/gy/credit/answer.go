@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam"
@@ -35,6 +36,9 @@ type Receipt struct {
 	Outcome          string
 	Charged, Balance int64
 }
+
+// Blame makes an entry of the request the answer's Failed-AVP, unless it has one. RFC 6733, section 7.5, asks only for the first.
+func (a *Answer) Blame(entry Label) { a.failed = cmp.Or(a.failed, entry.source) }
 
 // Message writes the answer to a request.
 func (a *Answer) Message(from diameter.Node, request *diam.Message) *diam.Message {
@@ -93,8 +97,7 @@ func ReadAnswer(m *diam.Message) Answer {
 	avps := diameter.AVPs(m.AVP)
 	a := Answer{Result: uint32(avps.Number(diameter.ResultCode)), Reason: avps.Text(diameter.ErrorMessage)}
 	for v := range avps.All(multipleServices) {
-		entry := diameter.Members(v)
-		a.Grants = append(a.Grants, readGrant(entry, readLabel(entry)))
+		a.Grants = append(a.Grants, readGrant(diameter.Members(v), readLabel(v)))
 	}
 	if avps.Has(grantedUnits) {
 		a.Grants = append(a.Grants, readGrant(avps, Label{Bare: true}))

@@ -100,6 +100,12 @@ func (u Units) Of(unit Unit) int64 { return u.amounts[unit] }
 // Names reports whether a unit was mentioned at all.
 func (u Units) Names(unit Unit) bool { return u.named[unit] }
 
+// NamesOnlyOthersThan reports whether some unit was mentioned, and not this one.
+func (u Units) NamesOnlyOthersThan(unit Unit) bool { return u != Units{} && !u.named[unit] }
+
+// IsZero reports whether every amount is 0, whichever units were mentioned.
+func (u Units) IsZero() bool { return u.amounts == Units{}.amounts }
+
 func (u *Units) add(n uint64, unit Unit) {
 	u.amounts[unit], u.named[unit] = int64(sum(uint64(u.amounts[unit]), n)), true
 }
@@ -154,6 +160,8 @@ type Label struct {
 	Bare bool
 	// names are the Service-Identifier and Rating-Group AVPs, which an answer repeats.
 	names diameter.AVPs
+	// source is the AVP that the entry was read from, for an answer that blames it.
+	source *diam.AVP
 }
 
 // RatingGroup returns the label of a rating group.
@@ -161,10 +169,10 @@ func RatingGroup(group uint32) Label {
 	return Label{names: diameter.AVPs{ratingGroup.Number(uint64(group))}}
 }
 
-// Group returns the rating group, or 0. So the services that have none share one, and a report on one of them finds a grant to several.
+// Group returns the rating group, or 0. So the services that have none share one.
 func (l Label) Group() uint32 { return uint32(l.names.Number(ratingGroup)) }
 
-// FormerGroup returns the first Service-Identifier of a label with no rating group, which release 1.1.0 took for its group, and otherwise 0.
+// FormerGroup returns the first Service-Identifier of a label with no rating group, and otherwise 0.
 func (l Label) FormerGroup() uint32 {
 	if l.names.Has(ratingGroup) {
 		return 0
@@ -172,18 +180,17 @@ func (l Label) FormerGroup() uint32 {
 	return uint32(l.names.Number(serviceID))
 }
 
-// Part tells apart the labels of one Group, each of which has a quota of its own (RFC 8506, section 8.16).
-// It is 0 for one that names no service, 2³² plus the identifier for just one service, and otherwise a hash of what it names, in any order.
-// One service of rating group 0 gets a hash too, to tell it from the same service with no rating group.
+// Part tells apart the labels of one Group (RFC 8506, section 8.16).
+// It is 0 for one that names no service, 2³² plus the identifier for just one service, and for a list a hash of what it names, in any order.
 func (l Label) Part() uint64 {
 	var services []uint64
 	for id := range l.names.All(serviceID) {
 		services = append(services, diameter.AVPs{id}.Number(serviceID))
 	}
-	if len(services) == 0 {
+	switch len(services) {
+	case 0:
 		return 0
-	}
-	if len(services) == 1 && (l.Group() != 0 || !l.names.Has(ratingGroup)) {
+	case 1:
 		return 1<<32 + services[0]
 	}
 	slices.Sort(services)
@@ -191,7 +198,9 @@ func (l Label) Part() uint64 {
 	return binary.BigEndian.Uint64(hash[:])
 }
 
-func readLabel(entry diameter.AVPs) (l Label) {
+// readLabel reads that of a Multiple-Services-Credit-Control.
+func readLabel(v *diam.AVP) Label {
+	l, entry := Label{source: v}, diameter.Members(v)
 	for id := range entry.All(serviceID) {
 		l.names = append(l.names, id)
 	}

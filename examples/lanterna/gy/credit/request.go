@@ -89,13 +89,13 @@ func ReadRequest(m *diam.Message) (Request, *Answer) {
 	besideServices := int(m.Header.MessageLength)
 	for v := range avps.All(multipleServices) {
 		besideServices -= v.Length
-		entry := diameter.Members(v)
-		r.Services = append(r.Services, readService(entry, readLabel(entry)))
+		r.Services = append(r.Services, readService(diameter.Members(v), readLabel(v)))
 	}
 	if len(r.Services) == 0 && (avps.Has(requestedUnits) || avps.Has(usedUnits) || r.Kind == Event) {
-		r.Services = []Service{readService(avps, Label{Bare: true})}
-	} else if used := readUnits(avps, usedUnits); r.Kind != Event && used.amounts != (Units{}).amounts {
-		r.Services = append(r.Services, Service{Label: Label{Bare: true}, Used: used})
+		source := cmp.Or(avps.Find(requestedUnits), avps.Find(usedUnits), Amount(0, Events).as(requestedUnits)) // the last is an example of what is missing
+		r.Services = []Service{readService(avps, Label{Bare: true, source: source})}
+	} else if used := readUnits(avps, usedUnits); r.Kind != Event && !used.IsZero() {
+		r.Services = append(r.Services, Service{Label: Label{Bare: true, source: avps.Find(usedUnits)}, Used: used})
 	}
 	return r, r.refusal(m, besideServices)
 }
@@ -145,6 +145,11 @@ func (r *Request) refusal(m *diam.Message, besideServices int) *Answer {
 // RefuseDate returns the answer to a request whose Event-Timestamp cannot be accepted.
 func RefuseDate(request *diam.Message, reason string) *Answer {
 	return &Answer{Result: diam.InvalidAVPValue, Reason: reason, failed: diameter.AVPs(request.AVP).Find(eventTimestamp)}
+}
+
+// RefuseUndated returns the answer to a request that lacks an Event-Timestamp.
+func RefuseUndated(reason string) *Answer {
+	return &Answer{Result: diam.MissingAVP, Reason: reason, failed: eventTimestamp.Number(0)}
 }
 
 // phoneNumber prefers an E.164 Subscription-Id, and otherwise takes the user of a SIP address.

@@ -14,7 +14,7 @@ import (
 func TestAnEventThatPaidNothingIsNoSuccess(t *testing.T) {
 	event := credit.Request{Kind: credit.Event, Services: make([]credit.Service, 1)}
 	reply := tariff.Credit{Grants: []tariff.Grant{{Refusal: "too_late"}}}
-	answer := answerOf(&event, &client.Answer{Outcome: client.OK}, &reply)
+	answer := new(call).answerOf(&event, &client.Answer{Outcome: client.OK}, &reply)
 	if answer.Result != diam.UnableToComply || answer.Reason != "too_late" || len(answer.Grants) > 0 {
 		t.Errorf("got %+v, and not the answer to any other late copy", answer)
 	}

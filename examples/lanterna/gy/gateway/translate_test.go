@@ -50,7 +50,18 @@ func roaming(network string) *diam.AVP {
 	return of3GPP(group(avp.ServiceInformation, of3GPP(group(avp.PSInformation, quirk, of3GPP(text(avp.TGPPSGSNMCCMNC, network))))))
 }
 
+// noon is the date of these tests' requests.
+var noon = time.Date(2027, time.January, 5, 12, 0, 0, 0, time.UTC)
+
+func dated(made time.Time) *diam.AVP {
+	return diam.NewAVP(avp.EventTimestamp, avp.Mbit, 0, datatype.Time(made))
+}
+
 func request(kind credit.Kind, context string, avps ...*diam.AVP) []byte {
+	return undated(kind, context, append(avps, dated(noon))...)
+}
+
+func undated(kind credit.Kind, context string, avps ...*diam.AVP) []byte {
 	m := diam.NewRequest(diam.CreditControl, diameter.Application, nil)
 	diameter.Add(m, text(avp.SessionID, "s"), text(avp.ServiceContextID, context), u32(avp.CCRequestType, uint32(kind)), u32(avp.CCRequestNumber, 1))
 	diameter.Add(m, avps...)
@@ -87,11 +98,11 @@ var (
 		"several services, abroad": {
 			wire: request(credit.Update, "32251@3gpp.org", subscription(0, "+44"), roaming("20801"),
 				entry(u32(avp.RatingGroup, 1), group(avp.RequestedServiceUnit)),
-				entry(u32(avp.ServiceIdentifier, 2), group(avp.UsedServiceUnit, u32(avp.CCTime, 5)), group(avp.UsedServiceUnit, u32(avp.CCTime, 6))),
+				entry(u32(avp.ServiceIdentifier, 2), group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 5)), group(avp.UsedServiceUnit, u64(avp.CCTotalOctets, 6))),
 				entry(u32(avp.RatingGroup, 3), group(avp.RequestedServiceUnit, u64(avp.CCTotalOctets, math.MaxUint64))),
 			),
 			zone:   "europe",
-			uses:   uses{{Group: 1, Service: "data", Want: 1e6}, {Part: 1<<32 + 2, Service: "voice", Used: 11}, {Group: 3, Service: "data", Want: 1e12}},
+			uses:   uses{{Group: 1, Service: "data", Want: 1e6}, {Part: 1<<32 + 2, Service: "data", Used: 11}, {Group: 3, Service: "data", Want: 1e12}},
 			former: []uint32{0, 2, 0},
 		},
 		"a total, and the same octets by direction": {
@@ -123,21 +134,36 @@ var (
 			wire: request(credit.Event, "32274@3gpp.org", ada, of3GPP(text(avp.TGPPSGSNMCCMNC, "310260"))), zone: "world", uses: uses{{Service: "sms", Want: 1}},
 		},
 		"octets that would wrap round": {
-			wire: request(credit.Termination, "", ada, group(avp.UsedServiceUnit, u64(avp.CCInputOctets, 1<<63), u64(avp.CCOutputOctets, 1<<63))),
-			uses: uses{{Service: "data", Used: math.MaxInt64}},
+			wire:    request(credit.Initial, credit.PacketData, ada, group(avp.UsedServiceUnit, u64(avp.CCInputOctets, 1<<63), u64(avp.CCOutputOctets, 1<<63))),
+			refusal: credit.RatingFailed,
 		},
 		"a termination that names many idle groups": {
 			wire: request(credit.Termination, "32260@3gpp.org", append(slices.Repeat([]*diam.AVP{entry(u32(avp.RatingGroup, 1))}, 300),
 				ada, entry(u32(avp.RatingGroup, 2), group(avp.UsedServiceUnit, u32(avp.CCTime, 5))))...),
-			uses: uses{{Group: 2, Part: 1, Service: "voice", Used: 5}},
+			uses: uses{{Group: 2, Service: "voice", Used: 5}},
 		},
-		"a message with no amount": {wire: request(credit.Event, "32274@3gpp.org", ada, roaming("310260")), zone: "world", uses: uses{{Service: "sms", Want: 1}}},
-		"a refund":                 {wire: request(credit.Event, "32274@3gpp.org", ada, u32(avp.RequestedAction, 1)), refusal: diam.InvalidAVPValue},
-		"no unit and no context":   {wire: request(credit.Initial, "", ada, entry(group(avp.RequestedServiceUnit))), refusal: credit.RatingFailed},
-		"no subscriber":            {wire: request(credit.Initial, ""), refusal: diam.MissingAVP},
-		"a long memory":            {wire: request(credit.Initial, "", ada, text(avp.ProxyInfo, strings.Repeat("x", 9000))), refusal: diam.InvalidMessageLength},
-		"no such type":             {wire: request(5, "", ada), refusal: diam.InvalidAVPValue},
-		"a short count":            {wire: request(credit.Update, "", ada, entry(group(avp.UsedServiceUnit, u32(avp.CCTotalOctets, 1)))), refusal: diam.InvalidAVPLenght},
+		"one service of rating group 0": {
+			wire: request(credit.Initial, credit.IMS, ada, entry(u32(avp.RatingGroup, 0), u32(avp.ServiceIdentifier, 7), wants(9))),
+			uses: uses{{Part: 1<<32 + 7, Service: "voice", Want: 9}},
+		},
+		"a group of the table, in a context that has no unit": {
+			wire: request(credit.Update, "video@example.net", ada, entry(u32(avp.RatingGroup, 1), used(3)), entry(u32(avp.RatingGroup, voiceGroup), used(4))),
+			uses: uses{{Group: voiceGroup, Service: "voice", Used: 4}},
+		},
+		"an event in another unit than its context's": {
+			wire: request(credit.Event, credit.PacketData, ada, group(avp.RequestedServiceUnit, u64(avp.CCServiceSpecificUnits, 2))),
+			uses: uses{{Service: "sms", Want: 2}},
+		},
+		"an undated report":          {wire: undated(credit.Update, credit.IMS, ada, used(5)), uses: uses{{Service: "voice", Used: 5}}},
+		"an undated event":           {wire: undated(credit.Event, credit.SMS, ada), refusal: diam.MissingAVP},
+		"an undated initial request": {wire: undated(credit.Initial, credit.IMS, ada, wants(5)), refusal: diam.MissingAVP},
+		"a message with no amount":   {wire: request(credit.Event, "32274@3gpp.org", ada, roaming("310260")), zone: "world", uses: uses{{Service: "sms", Want: 1}}},
+		"a refund":                   {wire: request(credit.Event, "32274@3gpp.org", ada, u32(avp.RequestedAction, 1)), refusal: diam.InvalidAVPValue},
+		"no unit and no context":     {wire: request(credit.Initial, "", ada, entry(group(avp.RequestedServiceUnit))), refusal: credit.RatingFailed},
+		"no subscriber":              {wire: request(credit.Initial, ""), refusal: diam.MissingAVP},
+		"a long memory":              {wire: request(credit.Initial, "", ada, text(avp.ProxyInfo, strings.Repeat("x", 9000))), refusal: diam.InvalidMessageLength},
+		"no such type":               {wire: request(5, "", ada), refusal: diam.InvalidAVPValue},
+		"a short count":              {wire: request(credit.Update, "", ada, entry(group(avp.UsedServiceUnit, u32(avp.CCTotalOctets, 1)))), refusal: diam.InvalidAVPLenght},
 	}
 )
 
@@ -145,11 +171,16 @@ func decode(wire []byte) (*diam.Message, error) {
 	return diameter.NewReader(bytes.NewReader(wire)).Read()
 }
 
-func translate(m *diam.Message) (r credit.Request, args *tariff.CreditRequest, refusal *credit.Answer) {
+// voiceGroup is the one rating group of these tests' table.
+const voiceGroup = 70
+
+var terms = Terms{Home: []string{"001"}, Groups: map[uint32]credit.Unit{voiceGroup: credit.Seconds}}
+
+func translate(m *diam.Message) (r credit.Request, c *call, refusal *credit.Answer) {
 	if r, refusal = credit.ReadRequest(m); refusal == nil {
-		args, refusal = argumentsOf(&r, []string{"001"})
+		c, refusal = terms.callOf(&r)
 	}
-	return r, args, refusal
+	return r, c, refusal
 }
 
 func TestRequestsBecomeCalls(t *testing.T) {
@@ -158,13 +189,13 @@ func TestRequestsBecomeCalls(t *testing.T) {
 		if err != nil {
 			t.Fatal(name, err)
 		}
-		switch _, args, refusal := translate(m); {
+		switch _, got, refusal := translate(m); {
 		case refusal != nil:
 			if refusal.Result != c.refusal {
 				t.Errorf("%s got %+v", name, refusal)
 			}
-		case c.refusal != 0 || args.Account != "44" || args.Zone != c.zone || !reflect.DeepEqual(args.Services, c.uses) || !slices.Equal(args.Former, c.former):
-			t.Errorf("%s became %+v", name, args)
+		case c.refusal != 0 || got.args.Account != "44" || got.args.Zone != c.zone || !reflect.DeepEqual(got.args.Services, c.uses) || !slices.Equal(got.args.Former, c.former):
+			t.Errorf("%s became %+v", name, got.args)
 		}
 	}
 }
@@ -172,12 +203,12 @@ func TestRequestsBecomeCalls(t *testing.T) {
 func TestARequestIsDatedByItsEventTimestamp(t *testing.T) {
 	for _, year := range []int{2027, 2040} { // Diameter's clock wraps between them
 		made := time.Date(year, time.January, 5, 12, 0, 0, 0, time.UTC)
-		m, err := decode(request(credit.Event, credit.SMS, ada, diam.NewAVP(avp.EventTimestamp, avp.Mbit, 0, datatype.Time(made))))
+		m, err := decode(undated(credit.Event, credit.SMS, ada, dated(made)))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, args, refusal := translate(m); refusal != nil || int64(args.Made) != made.Unix() {
-			t.Errorf("a request of %v became %+v, %+v", made, args, refusal)
+		if _, c, refusal := translate(m); refusal != nil || int64(c.args.Made) != made.Unix() {
+			t.Errorf("a request of %v became %+v, %+v", made, c, refusal)
 		}
 	}
 }
@@ -192,18 +223,21 @@ func FuzzRequest(f *testing.F) {
 		if err != nil {
 			return
 		}
-		r, args, answer := translate(m)
+		r, c, answer := translate(m)
 		if answer == nil {
 			var reply tariff.Credit
-			for _, use := range args.Services {
+			for _, use := range c.args.Services {
 				if use.Used < 0 || use.Want < 0 {
 					t.Fatalf("a negative amount: %+v", use)
 				}
 				reply.Grants = append(reply.Grants, tariff.Grant{Units: use.Want, Final: true})
 			}
-			answer = answerOf(&r, &client.Answer{Outcome: client.OK}, &reply)
+			answer = c.answerOf(&r, &client.Answer{Outcome: client.OK}, &reply)
 		}
 		sent := answer.Message(diameter.Node{Host: "gy", Realm: "example"}, m)
+		if err := keepsPromises(&r, sent); err != nil {
+			t.Fatal(err)
+		}
 		wire, err = sent.Serialize()
 		if err != nil || len(wire) != int(sent.Header.MessageLength) {
 			t.Fatalf("the answer has %d bytes, and claims %d: %v", len(wire), sent.Header.MessageLength, err)
@@ -224,8 +258,8 @@ func BenchmarkTranslation(b *testing.B) {
 	for b.Loop() {
 		wire.Reset(requests["Open5GS"].wire)
 		m, _ := reader.Read()
-		r, _, _ := translate(m)
-		answerOf(&r, &client.Answer{Outcome: client.OK}, &reply).Message(diameter.Node{Host: "gy", Realm: "example"}, m).Serialize()
+		r, c, _ := translate(m)
+		c.answerOf(&r, &client.Answer{Outcome: client.OK}, &reply).Message(diameter.Node{Host: "gy", Realm: "example"}, m).Serialize()
 	}
 }
 

@@ -46,8 +46,8 @@ subscriber(S) ->
     granted(ask(S, Long, 1, 0, [data(0), voice(0)])),
     Rounds = rounds(S, Long, 1),
     #{'Result-Code' := 2001} = ask(S, Long, 3, Rounds + 1, []),
-    %% A round uses 1,001 octets in the long session and 1 in a short one, and each session rounds up once.
-    Kilobytes = (Rounds * 1001 + 999) div 1000 + Rounds,
+    %% A round uses 1,001 octets in the long session and 1 in a short one, and the account rounds up once.
+    Kilobytes = (Rounds * 1002 + 999) div 1000,
     io:format("~s used ~b ~b ~b~n", [S, Rounds * 3, Rounds, Kilobytes]).
 
 rounds(S, Long, N) ->
@@ -80,7 +80,7 @@ ask(Subscriber, Session, Type, Number, Services) ->
         'Session-Id' => Session, 'Origin-Host' => ?HOST, 'Origin-Realm' => ?REALM, 'Destination-Realm' => ?REALM,
         'Auth-Application-Id' => 4, 'Service-Context-Id' => "32251@3gpp.org", 'CC-Request-Type' => Type, 'CC-Request-Number' => Number,
         'Subscription-Id' => [#{'Subscription-Id-Type' => 0, 'Subscription-Id-Data' => Subscriber}],
-        'Multiple-Services-Credit-Control' => Services},
+        'Event-Timestamp' => [calendar:universal_time()], 'Multiple-Services-Credit-Control' => Services},
     {[], ['CCA' | #{'Origin-Host' := Server, 'CC-Request-Number' := Number} = Answer]} = diameter:call(gy, cc, ['CCR' | Request], [{timeout, 120000}]),
     ets:insert_new(servers, {Server}) andalso io:format("served by ~s~n", [Server]),
     Answer.

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/tariff"
+)
+
+const (
+	// receiptLife is how long a copy of a request gets the very same answer.
+	receiptLife = 5 * time.Minute
+	// longestLife is the most that a cluster keeps a receipt for. Its grace makes up for a clock that is fast by clockSlack.
+	longestLife, clockSlack = 25 * time.Hour, 30 * time.Second
+)
+
+// eventLives are the only times for which a gateway has an event's receipt kept. The rules must be told the time, so it is among
+// the arguments, which a copy must repeat. Since there are few, a gateway with another setting can try them all.
+var eventLives = []time.Duration{
+	receiptLife, 15 * time.Minute, 30 * time.Minute, time.Hour, 2 * time.Hour, 4 * time.Hour, 8 * time.Hour, 12 * time.Hour, 24 * time.Hour, longestLife,
+}
+
+// eventLife rounds a setting up to one of eventLives.
+func eventLife(setting time.Duration) time.Duration {
+	i, _ := slices.BinarySearch(eventLives, min(setting, longestLife))
+	return eventLives[i]
+}
+
+func (x *exchange) id() client.ID {
+	return client.KeyID("gy/" + strconv.FormatUint(uint64(x.request.Number), 10) + "/" + x.request.Session)
+}
+
+// chooseLife decides for how long a copy of the request is sure to find its receipt.
+func (x *exchange) chooseLife() (refusal *credit.Answer) {
+	x.life = receiptLife
+	if x.request.Kind == credit.Event { // which has no session to remember it
+		x.life = eventLife(x.config.KeepEvents)
+	}
+	if x.args.Made > 0 || x.request.Kind != credit.Event { // the rules judge no undated event by it
+		x.args.Kept = uint32(x.life / time.Second)
+	}
+	if x.args.Made == 0 {
+		return nil
+	}
+	// The rules count the life from the request's date, which a fast clock puts in the future.
+	ahead := max(0, time.Unix(int64(x.args.Made), 0).Sub(x.cluster.Now()))
+	if x.life+ahead > longestLife+clockSlack {
+		x.warn("a request is dated too far ahead", fmt.Errorf("the network's clock is %v fast", ahead.Round(time.Second)))
+		return credit.RefuseDate(x.message, "the Event-Timestamp is too far in the future: correct the clock")
+	}
+	x.life = min(x.life+ahead, longestLife)
+	return nil
+}
+
+// otherForms returns the calls that gateways with other settings for events make of the same request.
+func (x *exchange) otherForms() (forms []*tariff.CreditRequest) {
+	if x.request.Kind != credit.Event || x.args.Kept == 0 {
+		return nil
+	}
+	for _, life := range eventLives {
+		form := *x.args
+		if form.Kept = uint32(life / time.Second); form.Kept != x.args.Kept {
+			forms = append(forms, &form)
+		}
+	}
+	return forms
+}
+
+// lookFor tries whether the receipt that has the request's id is that of another gateway's call, and ends with reused if it is not.
+// A command whose deadline has passed finds a receipt, but never runs.
+func (x *exchange) lookFor(forms []*tariff.CreditRequest, reused error) {
+	if len(forms) == 0 {
+		x.done(client.Answer{}, reused)
+		return
+	}
+	x.sent = time.Now()
+	x.cluster.Go(client.Command{Method: method, Args: forms[0], ID: x.id(), Deadline: time.Unix(1, 0), Lifetime: receiptLife}, func(ran client.Answer, err error) {
+		if hasCode(err, protocol.IDReused) || hasCode(err, protocol.DeadlinePassed) {
+			x.lookFor(forms[1:], reused)
+		} else {
+			x.done(ran, err)
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+
+	"example.com/rulebook/client"
+	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/tariff"
+	"example.com/rulebook/internal/release"
+)
+
+// textElsewhere charges what site.text does, as another gateway would.
+func (s *site) textElsewhere(session string, made, kept uint32) {
+	args := tariff.CreditRequest{
+		Account: payer, Kind: "event", Session: SessionNumber(session), Services: []tariff.ServiceUse{{Group: 1, Service: "sms", Want: 1}}, Made: made, Kept: kept,
+	}
+	_, err := s.cluster.Do(s.Context(), client.Command{Method: method, Args: args, ID: client.KeyID("gy/0/" + session), Lifetime: receiptLife})
+	must(s.T, err)
+}
+
+func TestACopyGetsTheFirstAnswerWhateverTheOtherGatewayKeeps(t *testing.T) {
+	t.Parallel()
+	others := []time.Duration{5 * time.Minute, time.Hour, 100 * time.Minute, 25 * time.Hour}
+	for _, own := range []time.Duration{5 * time.Minute, 7 * time.Minute} {
+		s := newSite(t, release.Mended, own)
+		made := s.Now()
+		for _, other := range others {
+			s.textElsewhere(other.String(), uint32(made.Unix()), uint32(eventLife(other)/time.Second))
+			if a := s.text(credit.Event, other.String(), made); a.Result != diam.Success {
+				t.Errorf("after a gateway that keeps %v, the copy at one that keeps %v got %d %s", other, own, a.Result, a.Reason)
+			}
+		}
+		if a := s.text(credit.Event, "1h0m0s", made.Add(-time.Second)); a.Result != diam.UnableToComply || a.Reason != "id_reused" {
+			t.Errorf("another event under the same Session-Id got %d %s", a.Result, a.Reason)
+		}
+		if got := s.call("account", "").SMSUsed; got != int64(len(others)) {
+			t.Errorf("%d messages were charged as %d", len(others), got)
+		}
+	}
+}
+
+func TestEventsAreKeptForAtLeastAsLongAsIsSet(t *testing.T) {
+	for setting, want := range map[time.Duration]time.Duration{
+		5 * time.Minute: 5 * time.Minute, 5*time.Minute + time.Second: 15 * time.Minute, 3 * time.Hour: 4 * time.Hour, 25 * time.Hour: 25 * time.Hour,
+	} {
+		if got := eventLife(setting); got != want {
+			t.Errorf("%v became %v", setting, got)
+		}
+	}
+}
