@@ -161,6 +161,7 @@ func (a *audit) converse(s *subscriber, random *rand.Rand, ask func(network.Requ
 		if r.Want = 1 + random.Uint32N(20); r.Kind == network.Event {
 			r.Want = 1
 		}
+		r.Made = time.Now()
 		got := ask(r)
 		asked, told = append(asked, r), append(told, got)
 		opening := r.Kind == network.Initial || r.Kind == network.Event

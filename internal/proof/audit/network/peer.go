@@ -26,6 +26,7 @@ const (
 type Request struct {
 	Session, Subscriber      string
 	Kind, Number, Used, Want uint32
+	Made                     time.Time
 }
 
 // Answer is what a gateway said.
@@ -126,6 +127,7 @@ func (p *Peer) creditControl(r Request) *diam.Message {
 		field(avp.SessionID, datatype.UTF8String(r.Session)),
 		field(avp.DestinationRealm, datatype.DiameterIdentity("lanterna.example")),
 		field(avp.ServiceContextID, datatype.UTF8String(context)),
+		field(avp.EventTimestamp, datatype.Time(r.Made)),
 		field(avp.CCRequestType, datatype.Enumerated(r.Kind)),
 		field(avp.CCRequestNumber, datatype.Unsigned32(r.Number)),
 		group(avp.SubscriptionID, field(avp.SubscriptionIDType, datatype.Enumerated(0)), field(avp.SubscriptionIDData, datatype.UTF8String(r.Subscriber))),

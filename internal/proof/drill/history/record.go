@@ -84,6 +84,7 @@ func (r *Record) append(b []byte) []byte {
 	}
 	if op.Kind == workload.Credit {
 		b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(op.Step)), op.Serial), uint64(op.Number))
+		b = binary.AppendUvarint(b, uint64(op.Made))
 	}
 	for _, d := range [...]time.Duration{r.Due, r.Sent - r.Due, r.Done - r.Sent} {
 		b = binary.AppendVarint(b, int64(d))
@@ -136,7 +137,7 @@ func (d *decoder) record(r *Record) {
 	}
 	r.Clock, r.Client = d.uint32(), d.uint32()
 	if r.Op.Kind == workload.Credit {
-		r.Op.Step, r.Op.Serial, r.Op.Number = workload.CreditStep(d.byte()), d.uint64(), d.uint32()
+		r.Op.Step, r.Op.Serial, r.Op.Number, r.Op.Made = workload.CreditStep(d.byte()), d.uint64(), d.uint32(), d.uint32()
 	}
 	r.Due = time.Duration(d.int64())
 	r.Sent = r.Due + time.Duration(d.int64())

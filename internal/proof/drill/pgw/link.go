@@ -166,11 +166,12 @@ func (l *link) attempt(c *call, from int) {
 	c.over.Send(m)
 }
 
-// send numbers a report or a charge, and sends it. Both happen under the lock, so that numbers leave in order.
+// send numbers and dates a report or a charge, and sends it. All happens under the lock, so that numbers leave in order.
 func (l *link) send(r *load.Request, done func(load.Result)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r.Op = l.sessions.next(r.Op)
+	r.Op.Made = uint32(time.Now().Unix())
 	r.Args = l.people.Args(r.Op)
 	l.begin(&call{Request: r, done: done}, 0)
 }
@@ -195,16 +196,16 @@ func (l *link) begin(c *call, from int) {
 
 func (l *link) receive(from *diameter.Conn, m *diam.Message) {
 	answer := credit.ReadAnswer(m)
-	if c := l.settle(from, m.Header.HopByHopID, answer.Result); c != nil {
+	if c := l.settle(from, m.Header.HopByHopID, &answer); c != nil {
 		c.done(resultOf(c.request, &answer, l.method))
 	}
 }
 
-// settle returns the call that a result ends, if it ends one. Any attempt's answer will do.
-func (l *link) settle(from *diameter.Conn, id, result uint32) *call {
+// settle returns the call that an answer ends, if it ends one. Any attempt's answer will do.
+func (l *link) settle(from *diameter.Conn, id uint32, answer *credit.Answer) *call {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c := l.calls[id]
+	c, result := l.calls[id], answer.Result
 	switch {
 	case c == nil:
 		return nil
@@ -214,7 +215,7 @@ func (l *link) settle(from *diameter.Conn, id, result uint32) *call {
 			c.over, c.due = nil, time.Now().Add(rand.N(tick<<min(c.refusals, 5)))
 		}
 		return nil
-	case result == diam.UnknownSessionID, result != diam.Success && c.Op.Step == workload.Initial:
+	case result == diam.UnknownSessionID, answer.Reason == "unknown_session", result != diam.Success && c.Op.Step == workload.Initial:
 		l.sessions.failed(c.Op)
 	}
 	delete(l.calls, id)

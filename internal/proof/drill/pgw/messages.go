@@ -31,12 +31,11 @@ var (
 	fates   = map[string]history.Fate{"ok": history.OK, "declined": history.Declined, "failed": history.Failed}
 	results = map[string]uint32{
 		"": 2001, "repeated": 2001, "insufficient_funds": 4012, "too_many_sessions": 4010, "too_many_reservations": 4010,
-		"unknown_session": 5002, "session_closed": 5002,
+		"unknown_session": 5002, "session_closed": 5002, "ambiguous_quota": 5031,
 	}
-	refusals = map[uint32]string{2001: "", 4012: "insufficient_funds", 4010: "too_many_reservations"}
 )
 
-// validity is what the rules give every request of a session. An answer shows it only beside a grant.
+// validity is what the rules give a request of a session, unless they restate a grant. An answer shows it only beside a grant.
 const validity = 150
 
 // requestOf writes the request from which a gateway must make args.
@@ -46,7 +45,7 @@ func requestOf(op workload.Op, args *model.CreditControlArgs) *credit.Request {
 	service := credit.Service{Label: credit.RatingGroup(use.Group), Asks: use.Want > 0, Requested: credit.Amount(use.Want, unit), Used: credit.Amount(use.Used, unit)}
 	return &credit.Request{
 		Session: op.SessionID(), Kind: kinds[op.Step], Number: args.Number, Subscriber: args.Account,
-		Context: contexts[unit], Network: networks[args.Zone], Services: []credit.Service{service}, WantsReceipt: true,
+		Context: contexts[unit], Network: networks[args.Zone], Services: []credit.Service{service}, Made: op.Made, WantsReceipt: true,
 	}
 }
 
@@ -56,7 +55,10 @@ func resultOf(request *credit.Request, a *credit.Answer, method *client.Method) 
 	if r == nil {
 		return load.Failed(&client.Error{Code: fmt.Sprint(a.Result), Message: a.Reason})
 	}
-	receipt := history.Receipt{Fate: fates[r.Outcome], Index: r.Index, Version: r.Version, Time: r.Time.UnixNano(), Reason: []byte(a.Reason)}
+	receipt := history.Receipt{Fate: fates[r.Outcome], Index: r.Index, Version: r.Version, Time: r.Time.UnixNano()}
+	if receipt.Fate != history.OK { // otherwise any reason is the grant's
+		receipt.Reason = []byte(a.Reason)
+	}
 	reply, sound := replyOf(request, a)
 	if receipt.Fate == history.Failed {
 		sound = a.Result == diam.UnableToComply
@@ -72,19 +74,15 @@ func resultOf(request *credit.Request, a *credit.Answer, method *client.Method) 
 // replyOf returns what the rules must have replied, and whether the result codes agree with that.
 func replyOf(request *credit.Request, a *credit.Answer) (_ *model.CreditControlReply, sound bool) {
 	reply := &model.CreditControlReply{Charged: a.Receipt.Charged, Balance: a.Receipt.Balance}
-	sound = a.Result == results[a.Reason]
 	if a.Receipt.Outcome != "ok" {
-		for _, g := range a.Grants {
-			sound = sound && g.Result == a.Result && g.Units == credit.Units{}
-		}
-		return reply, sound
+		return reply, declinesSoundly(request, a)
 	}
+	sound = a.Result == diam.Success
 	if request.Kind != credit.Event {
 		reply.ValidFor = validity
 	}
 	for _, g := range a.Grants {
-		refusal, known := refusals[g.Result]
-		grant := model.Grant{Final: g.Final, Refusal: refusal}
+		grant := model.Grant{Final: g.Final, Refusal: a.Reason} // a request of the drill has only one service
 		for unit, context := range contexts {
 			if context == request.Context {
 				grant.Units = g.Units.Of(credit.Unit(unit))
@@ -93,8 +91,22 @@ func replyOf(request *credit.Request, a *credit.Answer) (_ *model.CreditControlR
 		if grant.Units > 0 {
 			reply.ValidFor = int64(g.ValidFor / time.Second)
 		}
-		sound = sound && known && g.Group() == request.Services[0].Group()
+		sound = sound && g.Result == results[a.Reason] && g.Group() == request.Services[0].Group()
 		reply.Grants = append(reply.Grants, grant)
 	}
 	return reply, sound
+}
+
+// declinesSoundly reports whether an answer has the result codes of its reason, and grants nothing.
+func declinesSoundly(request *credit.Request, a *credit.Answer) bool {
+	ofService := a.Result
+	if a.Reason == "repeated" && request.Services[0].Asks {
+		ofService = credit.ServiceDenied
+	}
+	for _, g := range a.Grants {
+		if g.Result != ofService || g.Units != (credit.Units{}) {
+			return false
+		}
+	}
+	return a.Result == results[a.Reason]
 }

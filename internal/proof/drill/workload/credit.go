@@ -21,6 +21,9 @@ const (
 
 var steps = [...]string{Initial: "initial", Update: "update", Termination: "termination", SingleEvent: "event"}
 
+// kept is for how many seconds a gateway with default settings has a receipt kept.
+const kept = 300
+
 // SessionID returns the Diameter Session-Id of a Credit operation.
 func (op Op) SessionID() string {
 	return "pgw.lanterna.example;" + strconv.FormatUint(op.Serial>>32, 10) + ";" + strconv.FormatUint(uint64(uint32(op.Serial)), 10)
@@ -35,6 +38,6 @@ func (op Op) creditArgs(account string) *model.CreditControlArgs {
 	hash := sha256.Sum256([]byte(op.SessionID()))
 	return &model.CreditControlArgs{
 		Account: account, Kind: steps[op.Step], Session: binary.BigEndian.Uint64(hash[:]), Number: op.Number,
-		Zone: zones[op.Zone], Services: []model.ServiceUse{use},
+		Zone: zones[op.Zone], Services: []model.ServiceUse{use}, Made: int64(op.Made), Kept: kept,
 	}
 }

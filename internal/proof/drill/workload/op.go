@@ -37,10 +37,11 @@ type Op struct {
 	Amount               uint32 // money, units, or a count of accounts
 	Want                 uint32
 
-	// A Credit has a place in a numbered session.
+	// A Credit has a place in a numbered session, and a date.
 	Step   CreditStep
 	Serial uint64
 	Number uint32
+	Made   uint32 // in Unix seconds
 }
 
 const (
