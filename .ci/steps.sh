@@ -36,7 +36,7 @@ step() {
 		echo "=== $name: ${*:2}"
 		grep -v '\[no test files\]$' "$log" || true
 		printf '%-6s %-28s %7d %7d %11d\n' "$verdict" "$name" "$began" "$wall" $((user + system)) | tee -a "$work/steps"
-	} 3>>"$work/steps"
+	} 3>"$work/lock"
 }
 
 # report lists the steps, and fails if one did, or if fewer ended than the number given.

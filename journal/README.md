@@ -1,6 +1,25 @@
 # The journal
 
-Why Rulebook is built as it is: each problem, the options with their numbers, and our wrong guesses.
+Why Rulebook is built as it is. Each entry is one decision: the problem, the options with their numbers, what failed, and our wrong guesses.
+An entry describes the code of its own day. [The manual](../docs/README.md) describes today's, and [the notes on bugs](bugs/README.md) have a folder of their own.
+
+## Ten decisions that explain the rest
+
+Rulebook must answer a charge, saved and correct, while its rules are replaced and every record is rewritten. Read these in order.
+
+1. **The rules are bytecode in the replicated state,** so an upgrade is a command, with one index. They must then give the same result everywhere, even when they loop or run out of memory. [The sandbox](sandbox.md) puts each limit into the bytecode itself.
+2. **A rewrite cannot stop the service.** [Migrating without closing](convert-on-touch.md) converts a record when a call touches it, and the rest in bounded steps. No call can tell which came first.
+3. **New rules can still fork the replicas,** and a comparison every 10,000 commands finds that too late. With [attested answers](attested-answers.md), no result leaves until a majority has computed the same one.
+4. **That would cost a second round trip between sites.** [Executing before commit](undo-log.md) wins it back, at the price of an undo log.
+5. **Raft trusts every disk, and disks come back old or empty.** [Trusting a disk](trusting-a-disk.md) keeps such a voter out of quorums until it has caught up. [A majority that serves](a-majority-that-serves.md) then removes most of the waiting that this causes.
+6. **Thirty million records are too many for Go's collector.** [Where the records live](state-store.md) moves them off the heap, and [the digest](digest.md) is a sum that each write keeps up to date.
+7. **One order, on many cores.** [Using every core](using-every-core.md) runs calls in parallel, and gives the results of running them one at a time.
+8. **Agreement does not make rules right.** [A rehearsal](rehearsal.md) tries them on real calls first, and [probation](probation.md) takes back those that fail.
+9. **Rulebook itself is upgraded while it serves.** [Format levels](format-levels.md) keep one number in the state, so two releases can run together and old logs still replay.
+10. **Rare faults must be repeatable.** A replica is [one loop without I/O](the-loop.md), so [the simulator](simulator.md) runs the code that ships, from a seed.
+
+## Every entry
+
 "spikes/x at 7852344" is a folder of early experiments, kept in that commit.
 The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the hashes that entries give for them no longer resolve.
 
