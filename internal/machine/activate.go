@@ -42,7 +42,7 @@ func (m *Machine) judge(c *Command) (*schema.Description, error) {
 	if !ok || !m.majorityReady(m.upgrades.staged[i].Votes) {
 		return nil, nil
 	}
-	program, err := m.options.Loader.Load(c.Module, m.upgrades.staged[i].code.bytes())
+	program, err := LoadAt(m.options.Loader, m.upgrades.level, c.Module, m.upgrades.staged[i].code.bytes())
 	if err != nil {
 		return nil, fmt.Errorf("this host cannot run version %d: %w", c.Replaces+1, err)
 	}

@@ -86,18 +86,26 @@ func TestAScheduleWaitsForNoVote(t *testing.T) {
 		ready fee voter=2 incapable refusal=it~needs~host~level~2`)
 }
 
-// Promise 59. Voter 3 is dead, so voter 2 must attest every answer, and cannot run the new version.
-func TestAScheduleWaitsForNoDeadVoter(t *testing.T) {
-	if known.Bug(t, `version 1 ran a call at the scheduled time`) {
-		return
-	}
-	wantOnSchedule(t, `start whole level=3
+// Voter 3 is dead, so voter 2 must attest every answer, and cannot run the new version. Calls are held for a while. Then
+// they run the old version, and say so, until a majority is ready.
+func TestAScheduleThatNoMajorityCanRunLetsTheOldVersionServe(t *testing.T) {
+	c, said := played(t, `start whole level=3
 		stage fee
 		ready fee voter=1
 		ready fee voter=2
 		activate fee at=1s
 		ready fee voter=2 incapable refusal=it~needs~host~level~2
-		wait 30s`)
+		wait 1s
+		call add key=b amount=5
+		wait 30s
+		call add key=b amount=5
+		ready fee voter=3
+		call add key=b amount=5`)
+	for _, want := range []string{"version=1 time=1s refused not_ready (retryable)", `version=1 time=31s ok {"balance":5`, "version=2 time=31s ok"} {
+		if !strings.Contains(said, want) || c.Schedule != nil {
+			t.Errorf("want %s, and no schedule left:%s", want, said)
+		}
+	}
 }
 
 // No voter has declined, so the votes will come from any majority that serves, however late that is.

@@ -23,7 +23,7 @@ func (r *Replica) Status() status.Status {
 		History: r.historyName(history.Mark(consensus.EraOf(max(r.applier.ShownBy(), history.Began)))), Parted: r.ordered.Parted() != nil,
 		Release: release.Version, Levels: release.Levels(), Level: r.level, Voters: r.File.Voters(), Withdrawn: r.broken,
 		Index: s.Command, Time: r.Now().UTC(),
-		Layouts: map[uint32]uint64{}, Bytes: s.Usage.Bytes, Receipts: s.Usage.Receipts, Busy: r.roster.Own().Busy,
+		Layouts: map[uint32]uint64{}, Bytes: s.Usage.Bytes, Receipts: s.Usage.Receipts, Busy: r.roster.Own().Busy, Memory: r.Memory,
 		Peers: []status.Peer{}, Alarms: r.alarms(), Forks: r.keeper.Forks.Seen(),
 	}
 	own.Overridden = len(history.Kept) > 0 || cluster.IsRestored(r.File.ID)
@@ -124,7 +124,7 @@ func scheduleOf(s *apply.Batch) *status.Schedule {
 }
 
 func (r *Replica) alarms() []string {
-	alarms := []string{r.keeper.Forks.Alarm(), r.keeper.Snapshots.Alarm(), r.clock.Alarm(), r.recent.Alarm(), r.disownedAlarm(), r.unconfirmedAlarm(), r.dropped.alarmAt(r.loop.Elapsed())}
+	alarms := []string{r.keeper.Forks.Alarm(), r.keeper.Snapshots.Alarm(), r.clock.Alarm(), r.recent.Alarm(), r.advice.Memory().Alarm, r.disownedAlarm(), r.unconfirmedAlarm(), r.dropped.alarmAt(r.loop.Elapsed())}
 	if r.refusal != nil && (r.refusal.Code == protocol.Halted || r.refusal.Code == protocol.NoMajority) {
 		alarms = append(alarms, r.refusal.Message)
 	}

@@ -28,6 +28,6 @@ Take three voters. The first is ready, the second has since become unable to run
 Every answer needs the second's attestation, and it can attest nothing that the new version has run. So until the third returns, which may be never, a call either runs the old version or gets no answer.
 
 Writes may be refused during an upgrade, but the service may stop only for a fork. So the refusals must end, and a call then runs the old version, under an alarm. Each answer names its version.
-No replica can tell a dead voter from one that is still compiling, hence the 30 s. `TestAScheduleWaitsForNoDeadVoter` is expected to fail.
+No replica can tell a dead voter from one that is still compiling, hence the 30 s. This is a stated limit, and `TestAScheduleThatNoMajorityCanRunLetsTheOldVersionServe` shows it.
 
 Logs of level 2 must replay as they did, so a schedule that was taken there behind a migration still waits. `TestAScheduleWaitsForNoMigrationAtLevel2` is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/replica/consensus"
 )
@@ -78,6 +79,8 @@ type Stock struct {
 	Time int64
 	// Limit is how many commands each client may have unanswered.
 	Limit int
+	// Smallest is the voter with the least memory. Releases before 1.3.0 leave it out.
+	Smallest status.Machine `json:",omitzero"`
 	// The log is final from Base to Last.
 	Base, Last, Snapshot uint64
 	// Behind says that the log ends well short of the root's.

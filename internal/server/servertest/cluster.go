@@ -85,6 +85,17 @@ func Start(t testing.TB, secure bool, sites ...string) *Cluster {
 // StartAt is Start, at a format level.
 func StartAt(t testing.TB, level int, secure bool, sites ...string) *Cluster {
 	t.Helper()
+	return start(t, level, secure, nil, sites)
+}
+
+// StartCramped is a secure Start, in which the named replicas believe that their machines have so many bytes of memory.
+func StartCramped(t testing.TB, memory map[string]int64, sites ...string) *Cluster {
+	t.Helper()
+	return start(t, release.Highest, true, memory, sites)
+}
+
+func start(t testing.TB, level int, secure bool, memory map[string]int64, sites []string) *Cluster {
+	t.Helper()
 	c := &Cluster{Dir: filepath.Join(t.TempDir(), "cluster")}
 	var entries []cluster.Replica
 	var clients, peers []net.Listener
@@ -109,6 +120,7 @@ func StartAt(t testing.TB, level int, secure bool, sites ...string) *Cluster {
 		}
 		r.Node, err = node.Start(node.Config{
 			File: c.seenFrom(t, r), Self: i + 1, Credentials: credentials, Data: cluster.DataDir(c.Dir, r.Name), Peers: peers[i], Log: log, FeedBytes: 1 << 20,
+			Memory: memory[r.Name],
 		})
 		must(t, err)
 		r.Server = server.New(server.Config{Backend: r.Node, Advice: r.Node.Advice(), Recovery: r.Node, Rehearser: r.Node, Credentials: credentials, Revocations: r.Node.Revocations(), Log: log})

@@ -1,0 +1,20 @@
+package server
+
+import (
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/machine"
+)
+
+// wouldOutgrow refuses a call that could add to a state which nearly fills a voter's memory. Even a read does so, if it has an id.
+//
+// The code is not state_full, which the state machine gives only after it has found that no earlier copy ran.
+func (s *Server) wouldOutgrow(c *api.Command, catalog *machine.Catalog) *api.Refusal {
+	memory := s.advice.Memory()
+	if !memory.Full {
+		return nil
+	}
+	if method := catalog.Active().Description.Find(c.Method); len(c.Id) == 0 && (method == nil || method.ReadOnly) {
+		return nil
+	}
+	return &api.Refusal{Code: api.CodeOverloaded, Message: memory.Alarm, Retryable: true}
+}

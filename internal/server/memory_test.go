@@ -1,0 +1,100 @@
+package server_test
+
+import (
+	"fmt"
+	"log/slog"
+"net"
+"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/server/servertest"
+)
+
+const crampedMemory = 16 << 20
+
+// outgrow fills a cluster, whose voter c3 is small, through another. It returns that replica's caller once c3 has no more room.
+func outgrow(t *testing.T) (*servertest.Cluster, curl) {
+	c := servertest.StartCramped(t, map[string]int64{"c3": crampedMemory}, "a", "b", "c")
+	caller := speaking(t, 2, c.Replicas[0].Client, c.Credentials(t, "caller").ClientTLS(""))
+	for key := range 2 * crampedMemory / 100_000 {
+		got, err := caller.do("POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", fmt.Sprint(key), "Idempotency-Lifetime", "3600")
+		if must(t, err); strings.Contains(got, "voter c3 has") {
+			return c, caller
+		}
+	}
+	t.Fatal("no call was refused")
+	return nil, caller
+}
+
+func awaitWrites(t *testing.T, caller curl) {
+	servertest.Eventually(t, "writes are admitted", func() bool {
+		got, err := caller.do("POST /v1/call/add", `{"account": "x", "amount": 1}`)
+		return err == nil && strings.HasPrefix(got, "200")
+	})
+}
+
+// Whatever quotas a cluster was made with, calls must be refused before its state outgrows its machines.
+func TestTheStateNeverOutgrowsItsMachines(t *testing.T) {
+	t.Parallel()
+	c, caller := outgrow(t)
+	for _, r := range c.Replicas {
+		refusing := func(alarm string) bool { return strings.Contains(alarm, "voter c3 has, so writes are refused") }
+		servertest.Eventually(t, r.Name+" raises an alarm", func() bool { return slices.ContainsFunc(r.Node.Status().Alarms, refusing) })
+		caller := speaking(t, 2, r.Client, c.Credentials(t, "caller").ClientTLS(""))
+		caller.want(t, `503 ..."overloaded"..."retryable":true`, "POST /v1/call/add", `{"account": "a", "amount": 1}`)
+		caller.want(t, `503 ..."overloaded"`, "POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", "another")
+		caller.want(t, `200 ..."balance":0`, "POST /v1/call/get", `{"account": "a"}`)
+	}
+	var used int64
+	for _, q := range c.Replicas[0].Node.Status().Quotas {
+		used += q.Used
+	}
+	if used > crampedMemory || used < crampedMemory/2 {
+		t.Errorf("the state takes %d bytes, on a machine of %d", used, crampedMemory)
+	}
+
+	// Quotas that fit take over, and refuse only what would add to them.
+	fitting := &api.SetQuotasRequest{RecordBytes: 1 << 20, ReceiptBytes: 1 << 20, LongReceiptBytes: 8 << 20}
+	_, err := api.NewRulebookClient(dial(t, c, "operator")).SetQuotas(t.Context(), fitting)
+	must(t, err)
+	awaitWrites(t, caller)
+	caller.want(t, `503 ..."receipts_full"`, "POST /v1/call/pad", `{"amount": 1}`, "Idempotency-Key", "another", "Idempotency-Lifetime", "3600")
+}
+
+func TestWritesReturnOnceTheSmallVoterIsStopped(t *testing.T) {
+	t.Parallel()
+	c, caller := outgrow(t)
+	c.Named("c3").Stop()
+	awaitWrites(t, caller)
+}
+
+// Receipts expire by logged time, so it must move on while no caller's command gets in.
+func TestTimeMovesOnWhileWritesAreRefused(t *testing.T) {
+	t.Parallel()
+	c, _ := outgrow(t)
+	voter := c.Replicas[0].Node
+	refusedAt := voter.Index()
+	servertest.Eventually(t, "commands are ordered", func() bool { return voter.Index() > refusedAt+1 })
+}
+
+func TestAnObserverRefusesWritesThatAVoterCannotHold(t *testing.T) {
+	t.Parallel()
+	c, _ := outgrow(t)
+	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
+	must(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	file := c.File
+	file.Observers = []cluster.Replica{{Name: "o1", Site: "a", Client: "127.0.0.1:1", Peer: listener.Addr().String()}}
+	key, err := authority.Issue(file, "o1", cluster.Observer)
+	must(t, err)
+	observer, err := node.Start(node.Config{File: file, Credentials: key, Data: t.TempDir(), Peers: listener, Log: slog.New(slog.DiscardHandler), FeedBytes: 1 << 20})
+	must(t, err)
+	defer observer.Close()
+	servertest.Eventually(t, "it refuses", func() bool { return observer.Advice().Memory().Full })
+}
