@@ -150,7 +150,7 @@ func (a *account) available() int64 {
 	for _, r := range a.reservations {
 		held += r.Held
 	}
-	return max(0, down(a.balance)-down(held))
+	return down(max(0, a.balance-held))
 }
 
 // free is the number of bundled units that no reservation holds.

@@ -249,8 +249,25 @@ func (r *recorder) cross(number uint64) {
 			for range oneOf(g.customers, 0, 1, 1, 1, 1, 1, 1, 2) {
 				r.request(request)
 			}
+			if g.IntN(6) == 0 {
+				r.drain(account)
+			}
 		}
 	}
+}
+
+// drain finds to the millionth what an account has available, by trying to send away a little more and then a little less.
+func (r *recorder) drain(account string) {
+	answer, _ := r.callOnce(&model.AccountArgs{Account: account})
+	a := answer.Reply.(*model.AccountReply)
+	about := a.Balance
+	for _, reservation := range a.Reservations {
+		about -= reservation.Held
+	}
+	for amount := about + 1; amount >= about-2; amount-- {
+		r.call(&model.TransferArgs{Account: account, To: strconv.FormatUint(firstAccount+2, 10), Amount: amount})
+	}
+	r.call(&model.TopupArgs{Account: account, Amount: 1e6})
 }
 
 // everyKindOfPart has a whole group, single services, and lists on both sides of those.
