@@ -16,7 +16,7 @@ A prompt copy got 5012 with `id_reused`. An independent tester of the Diameter g
 A prompt copy then gets 5012, and is not charged. Leaving `kept` out of the call would mend the second case, but then the rules could not trust a receipt for over five minutes, which is what the setting is for.
 
 **Test.** `TestAnEventThatRelease110ChargedIsNotChargedAgain`, `TestAnEventThatFirstCameWithoutItsDateIsKnown`, `TestAReportThatFirstCameWithoutItsDateIsKnown`, `TestALongerLifeIsNotTrustedForEarlierEvents` and `TestACopyGetsTheAnswerThatAnEarlierGatewayGot`, which all failed without the fix.
-`TestACopyGetsTheFirstAnswerWhateverTheOtherGatewayKeeps` is expected to fail.
+`TestACopyGetsTheFirstAnswerWhateverTheOtherGatewayKeeps` was expected to fail until release 1.3.0, which [rounds the setting and tries each value](../gateway-units-and-dates.md#a-setting-among-the-arguments), and no longer looks for release 1.1.0's receipts.
 
 **Cost.** Three more fields in an account. An event that was stored before the upgrade, and arrives over five minutes old, gets `too_late`. So may one from before a rise of the setting, or before an undated event of its account.
 Undated requests now count among those after which an old dated one may be a copy. A reused id costs up to two more commands.

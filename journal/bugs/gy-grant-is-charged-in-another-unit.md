@@ -16,7 +16,7 @@ The gateway promises that a grant's use never costs more than was set aside for 
 **What failed.** We let a known Service-Context-Id alone choose the unit. That passed the new test, but one session may have both voice and data, as the gateway's README says.
 Its seconds then became free, and `TestRequestsBecomeCalls` and the test with Erlang's client failed. That is worse, so we undid it.
 
-**Left to try.** The gateway could give the rules every unit that an entry names, and they could choose the one that the session was granted.
-That changes the arguments of `credit_control`, RULES.md and the model, and how a copy is known across releases. We did not build it.
+**Fix.** The context decides after all, but `--rating-group` overrides it for a group, so one session can still have both voice and data.
+An entry that names only other units gets 5031, so no seconds are free in silence. See [the decision](../gateway-units-and-dates.md).
 
-**Test.** `TestAGrantIsChargedInItsOwnUnit` shows it.
+**Test.** `TestAGrantIsChargedInItsOwnUnit`, which was an expected failure, and `TestAnotherUnitThanTheConfiguredOneIsRefused`.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -22,6 +21,7 @@ import (
 	"example.com/rulebook/examples/lanterna/gy/diameter"
 	"example.com/rulebook/examples/lanterna/gy/gateway"
 	"example.com/rulebook/internal/decimal"
+	"example.com/rulebook/internal/text"
 )
 
 // drainTime is how long a stopping gateway waits for the requests that it has begun.
@@ -181,17 +181,13 @@ func (o *options) listen() (net.Listener, error) {
 	if o.TLSCert == "" {
 		return net.Listen("tcp", o.Listen)
 	}
-	certificate, err := tls.LoadX509KeyPair(o.TLSCert, o.TLSKey)
+	certificate, err := text.ReadKeyPair(o.TLSCert, o.TLSKey)
 	if err != nil {
 		return nil, fmt.Errorf("reading --tls-cert and --tls-key: %w", err)
 	}
-	text, err := os.ReadFile(o.TLSCA)
+	authorities, err := text.ReadAuthorities(o.TLSCA)
 	if err != nil {
 		return nil, fmt.Errorf("reading --tls-ca: %w", err)
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("--tls-ca: %s holds no certificate in PEM form", o.TLSCA)
 	}
 	return tls.Listen("tcp", o.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}, ClientCAs: authorities, ClientAuth: tls.RequireAndVerifyClientCert})
 }
