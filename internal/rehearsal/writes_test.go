@@ -144,3 +144,20 @@ func TestAnEarlierReplicaNeitherForksNorPassesARehearsal(t *testing.T) {
 		t.Errorf("replicas that compare the writes differently find %s", got)
 	}
 }
+
+// Each of them changes prices, and two change the layout.
+func TestNoneOfLanternasUpgradesIsBlocked(t *testing.T) {
+	l := newLedger(t, "v1", 0, 8<<20)
+	for _, next := range []string{"v2", "v3", "v4", "v5"} {
+		l.trade(200)
+		p := plan.Judge([]*plan.Plan{l.account(t, "../../examples/lanterna/"+next)})
+		if w := p.Commands.Writes; len(p.Blocks) > 0 || w.Compared < 500 || w.Compared != p.Commands.Replayed {
+			t.Errorf("for %s, %d calls were compared, and it is %s", next, w.Compared, findings(p))
+		}
+		t.Logf("%s: %s", next, findings(p))
+		l.apply(machine.Command{Kind: machine.Activate, Module: l.stage(next), Replaces: l.Catalog().Active().Number})
+		for l.Catalog().Migration != nil {
+			l.apply(machine.Command{Kind: machine.Sweep})
+		}
+	}
+}

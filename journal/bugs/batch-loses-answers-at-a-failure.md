@@ -34,4 +34,7 @@ A second tester cut a real file of answers at 373 places, and filled a real disk
 A file that ended in zeros, as some file systems leave it after a loss of power, still got no answers back, and no word of that. The zeros were written by hand. They are now cut off too, and `batch-torn` failed without that.
 
 **Attack** on that. A third tester cut a real file at 13 places, and added 1, 4,096 or 3,000,000 zeros. All 39 repeats left the whole file, byte for byte.
-Zeros in the middle of a file, before a sound line, are not noticed, and the answers that they replaced stay missing. Zeros after another program's last line are cut off too.
+Zeros in the middle of a file, before a sound line, were not noticed, since a repeat read only the last line and counted the rest.
+
+**Every line is now read.** A repeat warns of a damaged line, adds whichever missing answers the replicas remember, and counts the others as lacking. So a filled gap is out of order, at the end of the file.
+The damaged line stays: taking it out means rewriting a file that may be the only copy. `batch-holes` failed without that.

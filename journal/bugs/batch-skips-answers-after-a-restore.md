@@ -11,3 +11,6 @@
 **Test.** The script `batch-restored`, which failed without the fix.
 
 **Attack.** Another independent tester read the change and found nothing. A file of 60,000 calls across an override was exact on real processes. That tester ran no restore.
+
+**No clock decides any more.** A repeat now notes the index and time that the file has for each line of calls, and adds any answer that is not that very one. Nothing is compared for order, so slow clocks and skipped calls hide nothing.
+The line alone would not do, since after a restore the same line has run twice, with two answers. It costs 16 bytes for each line, and a reading of the whole file. The end of `batch-restored` failed without it.

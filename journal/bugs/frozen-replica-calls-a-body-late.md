@@ -13,4 +13,7 @@ Some then got 400 `bad_request`, which is not retryable, so their callers would 
 
 **Attack.** An independent tester sent a real replica bodies that were absent, dripped, a byte short, chunked, or behind `Expect`. Each got `timeout` and a closed connection, and none ran, nor did a late body that was itself a request.
 A body that was cut off or badly chunked is still `bad_request`. With 300 stalled bodies, other calls took at most 28 ms. Over two pauses of 11 s, 19 of 80 calls got `timeout`, the rest 200, and the balance agreed.
-HTTP/2 resets a late stream, as before, and its 20 calls across the pauses all got 200. One case remains: a chunked body that stalls before its very last line is still `bad_request`, since Go's server hides the cause. That is open (`TestAChunkedBodyWhoseLastLineIsLateMayBeSentAgain`).
+HTTP/2 resets a late stream, as before, and its 20 calls across the pauses all got 200.
+
+**The last case.** A chunked body that stalled before its very last line was still `bad_request`, since Go's server hides the cause. Matching the text of Go's error passed the test, but would break with its wording.
+Now every body that does not arrive whole gets `timeout`, whatever the cause, since nothing ran. A caller whose chunks are malformed is told to try again, and the message has Go's error. `TestAChunkedBodyWhoseLastLineIsLateMayBeSentAgain` failed before.

@@ -5,7 +5,8 @@
 **Cause,** as far as the log shows. To save a copy, a replica forgot its remembered calls after a batch that replaced over 128 KiB. A rehearsal then listened for 300 ms, which gives thousands of calls only if the cluster is fast.
 
 **Fix.** Such a batch is remembered like any other, and the oldest calls make room by bytes. Listening for longer would not have helped a cluster that has gone quiet.
-Only a batch that alone replaces over 8 MiB, the size of that memory, still empties it, as docs/rehearsal.md says. A batch holds about 128 KiB of commands, so each must then replace kilobytes, and the memory would hold few such calls anyway. `TestABatchOfOver8MiBLeavesARehearsalThousandsOfCalls` shows that, and is expected to fail.
+Only a batch that alone replaces over 8 MiB, the size of that memory, still empties it, as docs/rehearsal.md says. A batch holds about 128 KiB of commands, so each must then replace kilobytes, and the memory would hold few such calls anyway.
+The calls cannot be kept, but their loss need not count as a pass. So the memory notes why it is short, and the plan is blocked as `calls_forgotten` until 1,000 calls have come, or the memory is full again (`TestCallsThatABatchOfOver8MiBPushedOutAreNoPass`).
 
 **Test.** `TestALargeBatchLeavesARehearsalThousandsOfCalls` fails without the fix. `TestLargeBatchesNeitherEmptyTheMemoryNorSwellIt` fails if large pages are not counted by their bytes.
 
