@@ -51,8 +51,10 @@ func (c *archiveCommand) Run(ctx context.Context, out *output) error {
 	if c.Retire {
 		return c.retire(ctx, out, s.String())
 	}
-	config, err := c.everyone(ctx)
-	if err != nil {
+	config, err := c.awaitCluster(ctx, out)
+	if ctx.Err() != nil {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return archive.Run(ctx, archive.Config{
@@ -64,6 +66,20 @@ func (c *archiveCommand) Run(ctx context.Context, out *output) error {
 			})
 		},
 	})
+}
+
+// awaitCluster outlasts an absence of the replicas, as the archiver does once it runs.
+func (c *archiveCommand) awaitCluster(ctx context.Context, out *output) (client.Config, error) {
+	for toldAt := (time.Time{}); ; {
+		config, err := c.everyone(ctx)
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || !refusal.Retryable || pause(ctx, time.Second) != nil {
+			return config, err
+		}
+		if time.Since(toldAt) >= time.Minute {
+			out.logger().Warn("waiting for the cluster", "error", err)
+			toldAt = time.Now()
+		}
+	}
 }
 
 // retire tells each replica, since each remembers for itself.

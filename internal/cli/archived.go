@@ -144,9 +144,10 @@ var errOtherSide = errors.New("the archive is of another cluster, or of the othe
 
 // load makes sure of a state at or before the query's index.
 func (a *archivedFeed) load(ctx context.Context, q *client.FeedQuery) error {
-	if a.state != nil {
+	if a.state != nil && a.state.Index() <= q.After {
 		return nil
 	}
+	a.close()
 	opened, err := openArchive(ctx, a.place)
 	if err == nil && q.FromNow {
 		q.After, err = opened.Begins(ctx)

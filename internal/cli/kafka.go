@@ -68,7 +68,7 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 	defer meter.stop()
 	exporter := kafka.Exporter{
 		Options: options, Topic: c.Topic, Source: reader.Feed, Query: c.query(c.After), Reset: c.Reset, Quoted: c.Quoted,
-		OnDelivered: meter.note, Log: out.logger(),
+		OnDelivered: meter.note, OnWait: meter.waits, Log: out.logger(),
 	}
 	if c.Archive != "" {
 		archived := &archivedFeed{place: c.Archive, out: out}

@@ -18,6 +18,7 @@ type lagMeter struct {
 	latest, whole lags
 	through       uint64
 	replica       string
+	waitingFor    string // since the last part
 }
 
 type lags struct {
@@ -53,7 +54,7 @@ func startLagMeter(every time.Duration) *lagMeter {
 func (m *lagMeter) note(part *client.FeedPart, took time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.through, m.replica = part.Through, part.Replica
+	m.through, m.replica, m.waitingFor = part.Through, part.Replica, ""
 	for i := range part.Writes {
 		lag := part.Now.Sub(part.Writes[i].Time) + took
 		for _, l := range []*lags{&m.latest, &m.whole} {
@@ -63,13 +64,24 @@ func (m *lagMeter) note(part *client.FeedPart, took time.Duration) {
 	}
 }
 
+// waits takes the cause for which no part is being passed on.
+func (m *lagMeter) waits(cause string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.waitingFor = cause
+}
+
 func (m *lagMeter) report(over string, l *lags) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	json.NewEncoder(os.Stderr).Encode(map[string]any{
+	line := map[string]any{
 		"over": over, "through": m.through, "replica": m.replica, "writes": l.waits.Calls(), "per_s": int(float64(l.waits.Calls()) / time.Since(l.since).Seconds()),
 		"lag_p50_ms": l.millis(50), "lag_p99_ms": l.millis(99), "lag_max_ms": l.longest.Milliseconds(),
-	})
+	}
+	if m.waitingFor != "" {
+		line["alarm"] = m.waitingFor
+	}
+	json.NewEncoder(os.Stderr).Encode(line)
 	*l = lags{since: time.Now()}
 }
 

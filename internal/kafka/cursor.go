@@ -6,129 +6,192 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"math/bits"
 	"net"
 	"strconv"
-	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"example.com/rulebook/api/feed"
 )
 
-const (
-	prepareWithin = 30 * time.Second
-	usual         = -1 // leaves a topic's partitions or replicas to the brokers' settings
-	spreadHeader  = "partitions"
-)
+const spreadHeader = "partitions"
 
-func (e *Exporter) cursorTopic() string { return e.Topic + ".cursor" }
+// A cursor says that the topic has every write through its mark, for as long as it has the records in Last.
+// The first run, and each reset, begin a series of cursors. One that release 1.2.0 saved is a series of its own.
+type cursor struct {
+	feed.Mark
+	Last   map[int32]witness `json:"last,omitempty"`   // by partition. The map is never changed
+	Serial uint64            `json:"serial,omitempty"` // how many of its series came before
+	Since  int64             `json:"since,omitempty"`  // the offset of the first of those
 
-// prepare waits for the brokers, creates the topics that are missing, and returns the cursor if there is one.
-func (e *Exporter) prepare(ctx context.Context) (*feed.Mark, error) {
-	for {
-		saved, err := e.prepareOnce(ctx)
-		if ctx.Err() != nil || !passing(err) {
-			return saved, err
-		}
-		e.Log.Warn("the brokers do not answer; still trying", "error", err)
-		time.Sleep(time.Second)
-	}
+	spread int
 }
 
-func passing(err error) bool {
-	_, unreachable := errors.AsType[net.Error](err)
-	return unreachable || kerr.IsRetriable(err)
+// A witness is a record that the brokers have acknowledged.
+type witness struct {
+	Offset int64  `json:"offset"`
+	Order  string `json:"order"`
 }
 
-func (e *Exporter) prepareOnce(ctx context.Context) (*feed.Mark, error) {
-	ctx, cancel := context.WithTimeout(ctx, prepareWithin)
-	defer cancel()
-	admin := kadm.NewClient(e.kafka)
-	topics, err := admin.ListTopics(ctx, e.Topic, e.cursorTopic())
-	if errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("the brokers hung up (%w): check whether they want TLS, and the user and password", err)
-	} else if err != nil {
-		return nil, fmt.Errorf("asking the brokers for their topics: %w", err)
+// key lets compaction keep about one cursor for each doubling of age, and the first of the series.
+func (c cursor) key(topic string) []byte {
+	if c.Serial == 0 {
+		return []byte(topic)
 	}
-	create := func(name string, partitions int32, settings map[string]*string) error {
-		if topics.Has(name) {
-			return nil
-		}
-		e.Log.Info("creating a topic", "topic", name)
-		if _, err := admin.CreateTopic(ctx, partitions, usual, settings, name); err != nil && !errors.Is(err, kerr.TopicAlreadyExists) {
-			return fmt.Errorf("topic %s is missing, and cannot be created: %w", name, err)
-		}
-		return nil
-	}
-	if err := cmp.Or(create(e.Topic, usual, nil), create(e.cursorTopic(), 1, map[string]*string{"cleanup.policy": new("compact")})); err != nil {
-		return nil, err
-	}
-	ends, err := admin.ListEndOffsets(ctx, e.cursorTopic())
-	if err := cmp.Or(err, ends.Error()); err != nil {
-		return nil, fmt.Errorf("looking for the cursor in topic %s: %w", e.cursorTopic(), err)
-	}
-	if n := len(ends[e.cursorTopic()]); n != 1 {
-		return nil, fmt.Errorf("topic %s has %d partitions, and must have one, with cleanup.policy=compact", e.cursorTopic(), n)
-	}
-	listed, err := admin.Metadata(ctx, e.Topic)
-	if err := cmp.Or(err, listed.Topics[e.Topic].Err); err != nil {
-		return nil, fmt.Errorf("counting the partitions of topic %s: %w", e.Topic, err)
-	}
-	e.spread = max(len(listed.Topics[e.Topic].Partitions), 1)
-	end := ends[e.cursorTopic()][0].Offset
-	if end == 0 {
-		return nil, nil
-	}
-	saved, err := e.readCursor(ctx, end-1)
-	if e.Reset && !passing(err) {
-		return saved, nil
-	}
-	return saved, err
+	return fmt.Appendf(nil, "%s/%d", topic, bits.TrailingZeros64(c.Serial))
 }
 
-// readCursor reads the topic's last record, which compaction never removes, and goes on with its number of partitions.
-func (e *Exporter) readCursor(ctx context.Context, offset int64) (*feed.Mark, error) {
-	consumer, err := e.connect(
-		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{e.cursorTopic(): {0: kgo.NoResetOffset().At(offset)}}),
-		kgo.ConsumeResetOffset(kgo.NoResetOffset()))
-	if err != nil {
-		return nil, err
-	}
-	defer consumer.Close()
-	fetched := consumer.PollRecords(ctx, 1)
-	if err := fetched.Err(); err != nil {
-		return nil, fmt.Errorf("reading the cursor in topic %s: %w", e.cursorTopic(), err)
-	}
-	var saved feed.Mark
-	records := fetched.Records()
-	if len(records) == 0 || json.Unmarshal(records[0].Value, &saved) != nil || saved.History == "" {
-		return nil, fmt.Errorf("the last record of topic %s is not a cursor: choose another topic, or say where to begin with --reset and --after", e.cursorTopic())
-	}
-	for _, h := range records[0].Headers {
-		if n, _ := strconv.Atoi(string(h.Value)); h.Key == spreadHeader && 0 < n && n < e.spread {
-			e.Log.Warn("the topic has gained partitions, which get no keys: to use them, export to a new topic", "used", n, "partitions", e.spread)
-			e.spread = n
-		}
-	}
-	return &saved, nil
-}
-
-func (e *Exporter) saveCursor(ctx context.Context, m feed.Mark) error {
-	var failure error
-	done := make(chan struct{})
-	headers := []kgo.RecordHeader{{Key: spreadHeader, Value: []byte(strconv.Itoa(e.spread))}}
-	e.kafka.Produce(ctx, &kgo.Record{Topic: e.cursorTopic(), Key: []byte(e.Topic), Value: m.AppendLine(nil), Headers: headers}, func(_ *kgo.Record, err error) {
-		failure = err
-		close(done)
-	})
-	if err := e.await(ctx, done); err != nil {
+func (a *attempt) saveCursor(ctx context.Context) error {
+	value, _ := json.Marshal(a.at) // plain data cannot fail
+	headers := []kgo.RecordHeader{{Key: spreadHeader, Value: []byte(strconv.Itoa(a.spread))}}
+	r := &kgo.Record{Topic: a.cursorTopic(), Key: a.at.key(a.Topic), Value: append(value, '\n'), Headers: headers}
+	if err := a.produce(ctx, []*kgo.Record{r}); err != nil {
 		return err
 	}
-	if failure != nil {
-		return fmt.Errorf("saving the cursor in topic %s: %w", e.cursorTopic(), failure)
+	a.at = a.at.savedAt(r.Offset)
+	return nil
+}
+
+// savedAt returns the cursor from which to go on, after one that lies at an offset.
+func (c cursor) savedAt(offset int64) cursor {
+	if c.Serial == 0 {
+		c.Since = offset
+	}
+	c.Serial++
+	return c
+}
+
+var errNoCursor = errors.New("is not a cursor")
+
+// readCursor returns the first at or after an offset. Compaction never removes the topic's last.
+func (a *attempt) readCursor(ctx context.Context, offset int64) (c cursor, err error) {
+	records, err := a.fetch(ctx, a.cursorTopic(), map[int32]int64{0: offset})
+	if err != nil {
+		return c, err
+	}
+	r := records[0]
+	if json.Unmarshal(r.Value, &c) != nil || c.History == "" {
+		return cursor{}, fmt.Errorf("record %d of topic %s %w: choose another topic, or say where to begin with --reset and --after", r.Offset, r.Topic, errNoCursor)
+	}
+	c.spread, _ = strconv.Atoi(header(r, spreadHeader))
+	return c.savedAt(r.Offset), nil
+}
+
+// findPlace chooses between the topic's cursor and the place that the exporter was given.
+func (a *attempt) findPlace(ctx context.Context) error {
+	cursors, err := a.spans(ctx, a.cursorTopic())
+	if err != nil {
+		return err
+	}
+	if cursors[0].empty() {
+		return a.beginAfresh(ctx)
+	}
+	saved, err := a.readCursor(ctx, cursors[0].end-1)
+	if a.Reset && errors.Is(err, errNoCursor) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if 0 < saved.spread && saved.spread < a.spread {
+		a.Log.Warn("the topic has gained partitions, which get no keys: to use them, export to a new topic", "used", saved.spread, "partitions", a.spread)
+		a.spread = saved.spread
+	}
+	if a.Reset {
+		return a.reset(ctx, saved)
+	}
+	a.Log.Info("resuming from the topic's cursor", "after", saved.Through, "history", saved.History)
+	a.at, a.began = saved, saved
+	return nil
+}
+
+// beginAfresh refuses to begin now in a topic that has been written to, since that may only have lost its cursor.
+func (a *attempt) beginAfresh(ctx context.Context) error {
+	if a.Reset || !a.Query.FromNow {
+		return nil
+	}
+	spans, err := a.spans(ctx, a.Topic)
+	for _, s := range spans {
+		if s.end > 0 {
+			return fmt.Errorf("topic %s has had records, but %s has no cursor, so beginning now may skip writes. "+
+				"Give --after the index that its consumers have reached, or add --reset for one run", a.Topic, a.cursorTopic())
+		}
+	}
+	return err
+}
+
+// reset says what it skips. It goes on watching over the records that were sent before, if they are all there.
+func (a *attempt) reset(ctx context.Context, saved cursor) error {
+	lost, err := a.findLoss(ctx, saved)
+	if err != nil {
+		return err
+	}
+	if lost == nil {
+		a.at.Last = saved.Last
+	} else {
+		a.Log.Error("the brokers have lost writes from before the reset, and only those after its index are sent again", "loss", lost.detail)
+	}
+	if a.Query.FromNow {
+		a.Log.Warn("the reset skips every write from the topic's cursor until now", "cursor", saved.Through, "history", saved.History)
+	} else if a.at.Through > saved.Through {
+		a.Log.Warn("the reset skips writes", "after", saved.Through, "through", a.at.Through, "history", saved.History)
 	}
 	return nil
+}
+
+// A span is the offsets that a partition holds.
+type span struct{ start, end int64 }
+
+func (s span) empty() bool { return s.end <= s.start }
+
+func (a *attempt) spans(ctx context.Context, topic string) (map[int32]span, error) {
+	starts, early := a.admin.ListStartOffsets(ctx, topic)
+	ends, late := a.admin.ListEndOffsets(ctx, topic)
+	if err := cmp.Or(early, late, starts.Error(), ends.Error()); err != nil {
+		return nil, fromBrokers("asking where topic %s ends: %w", topic, err)
+	}
+	spans := map[int32]span{}
+	for partition, end := range ends[topic] {
+		spans[partition] = span{starts[topic][partition].Offset, end.Offset}
+	}
+	return spans, nil
+}
+
+// fetch returns each partition's first record at or after an offset, which must lie within its span.
+func (a *attempt) fetch(ctx context.Context, topic string, offsets map[int32]int64) (map[int32]*kgo.Record, error) {
+	if len(offsets) == 0 {
+		return nil, nil
+	}
+	wanted := map[int32]kgo.Offset{}
+	for partition, offset := range offsets {
+		wanted[partition] = kgo.NoResetOffset().At(offset)
+	}
+	brokers, err := a.admin.ListBrokers(ctx)
+	if err != nil {
+		return nil, fromBrokers("asking for the brokers: %w", err)
+	}
+	var running []string // since a seed that is down may take long to fail
+	for _, b := range brokers {
+		running = append(running, net.JoinHostPort(b.Host, strconv.Itoa(int(b.Port))))
+	}
+	consumer, err := a.connect(kgo.SeedBrokers(running...), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{topic: wanted}),
+		kgo.ConsumeResetOffset(kgo.NoResetOffset()), kgo.KeepControlRecords(), kgo.FetchMaxWait(leastPause))
+	if err != nil {
+		return nil, fromBrokers("reading topic %s: %w", topic, err)
+	}
+	defer consumer.Close()
+	records := map[int32]*kgo.Record{}
+	for len(records) < len(offsets) {
+		fetched := consumer.PollFetches(ctx)
+		if err := fetched.Err(); err != nil {
+			return nil, fromBrokers("reading topic %s: %w", topic, err)
+		}
+		for r := range fetched.RecordsAll() {
+			if records[r.Partition] == nil {
+				records[r.Partition] = r
+				consumer.PauseFetchPartitions(map[string][]int32{topic: {r.Partition}})
+			}
+		}
+	}
+	return records, nil
 }

@@ -1,0 +1,161 @@
+package kafka
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+const sentAgain = "have lost writes that they had acknowledged, so those are sent again"
+
+func TestALostTailIsSentAgainBeforeAnyLaterWrite(t *testing.T) {
+	for name, last := range map[string]uint64{"idle": 20, "busy": 30} {
+		t.Run(name, func(t *testing.T) {
+			b := newRig(t)
+			b.start(b.exporter())
+			b.deliver(10)
+			synced := b.copyDisk()
+			b.deliver(20)
+			b.broker.Close()
+			b.latest.Store(last)
+			b.boot(synced)
+			b.wantWrites(last)
+			b.awaitLine(sentAgain)
+		})
+	}
+}
+
+// setBackWrites leaves the broker with the first writes alone, and with all its cursors.
+func (b *rig) setBackWrites(keep int) {
+	records := b.records(keep)
+	must(b.t, b.broker.DeleteTopic("charges"))
+	must(b.t, b.broker.CreateTopic("charges", 1, nil))
+	for _, r := range records[:keep] {
+		r.Context = nil
+	}
+	must(b.t, b.client().ProduceSync(b.t.Context(), records[:keep]...).FirstErr())
+}
+
+func (b *rig) addStrangers(n int) {
+	producer := b.client()
+	for range n {
+		must(b.t, producer.ProduceSync(b.t.Context(), &kgo.Record{Topic: "charges", Value: []byte("another's")}).FirstErr())
+	}
+}
+
+func TestWritesAreSentAgainWhereOnlyTheirCursorSurvives(t *testing.T) {
+	for name, c := range map[string]struct {
+		keep, strangers, mostRepeats int
+	}{
+		"the last is lost":               {keep: 19, mostRepeats: 3},
+		"half are lost":                  {keep: 10, mostRepeats: 10},
+		"all are lost":                   {keep: 0},
+		"another producer has filled up": {keep: 19, strangers: 5, mostRepeats: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newRig(t)
+			for index := range uint64(20) {
+				must(t, b.runThrough(index+1))
+			}
+			b.broker.Compact()
+			b.setBackWrites(c.keep)
+			b.addStrangers(c.strangers)
+			must(t, b.runThrough(25))
+			if repeats := b.wantWrites(25); repeats > c.mostRepeats || !b.said(sentAgain) {
+				t.Errorf("it sent %d repeats, or did not name the loss", repeats)
+			}
+		})
+	}
+}
+
+func TestNeitherRetentionNorAnotherProducerIsTakenForALoss(t *testing.T) {
+	b := newRig(t)
+	must(t, b.runThrough(10))
+	b.addStrangers(3)
+	must(t, b.runThrough(20))
+	if repeats := b.wantWrites(20); repeats > 0 {
+		t.Errorf("it sent %d repeats", repeats)
+	}
+	must(t, b.broker.DeleteRecords("charges", 0, 23))
+	must(t, b.runThrough(30))
+	if end := b.broker.PartitionInfo("charges", 0).HighWatermark; b.said("lost") || end != 33 {
+		t.Errorf("the topic ends at %d", end)
+	}
+}
+
+// The broker answers as one does that has lost both the records and its memory of their producer, without a connection failing.
+func TestAWriteThatOvertakesALossIsNamed(t *testing.T) {
+	b := newRig(t)
+	b.start(b.exporter())
+	b.deliver(10)
+	id := b.broker.TopicInfo("charges").TopicID
+	b.broker.ControlKey(int16(kmsg.Produce), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		asked := r.(*kmsg.ProduceRequest).Topics[0]
+		if asked.TopicID != id {
+			return nil, nil, false
+		}
+		answer := r.ResponseKind().(*kmsg.ProduceResponse)
+		taken := kmsg.NewProduceResponseTopicPartition()
+		taken.BaseOffset = 5
+		answer.Topics = []kmsg.ProduceResponseTopic{{Topic: asked.Topic, TopicID: asked.TopicID, Partitions: []kmsg.ProduceResponseTopicPartition{taken}}}
+		return answer, nil, true
+	})
+	b.deliver(11)
+	if repeats := b.wantWrites(11); repeats < 5 || !b.said("a later write has reached the topic before the lost ones") {
+		t.Errorf("it sent %d writes again, or did not warn the consumers", repeats)
+	}
+}
+
+func TestALossFromBeforeAResetStopsTheExporter(t *testing.T) {
+	b := newRig(t)
+	must(t, b.runThrough(10))
+	resetTo := func(index uint64) func(*Exporter) { return func(e *Exporter) { e.Reset, e.Query.After = true, index } }
+	must(t, b.runThrough(12, resetTo(10)))
+	b.setBackWrites(5)
+	if err := b.runThrough(15); err == nil || !strings.Contains(err.Error(), "have lost writes") {
+		t.Fatalf("it ended with %v", err)
+	}
+	must(t, b.runThrough(15, resetTo(5)))
+	must(t, b.runThrough(16))
+	b.wantWrites(16)
+}
+
+func TestNowIsRefusedWhereTheCursorIsLost(t *testing.T) {
+	b := newRig(t)
+	must(t, b.runThrough(10))
+	must(t, b.broker.DeleteTopic("charges.cursor"))
+	if err := b.runThrough(20, func(e *Exporter) { e.Query.FromNow = true }); err == nil || !strings.Contains(err.Error(), "has no cursor") {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestACursorOfRelease120IsFollowed(t *testing.T) {
+	b := newRig(t)
+	must(t, b.runThrough(10))
+	old := &kgo.Record{Topic: "charges.cursor", Key: []byte("charges"), Value: []byte(`{"through":10,"history":"h"}` + "\n")}
+	must(t, b.client().ProduceSync(context.Background(), old).FirstErr())
+	must(t, b.runThrough(20))
+	b.setBackWrites(15)
+	must(t, b.runThrough(21))
+	if repeats := b.wantWrites(21); repeats != 5 {
+		t.Errorf("it sent %d repeats", repeats)
+	}
+}
+
+func TestWithoutLeaveToReadItGoesByTheTopicsLength(t *testing.T) {
+	b := newRig(t)
+	must(t, b.runThrough(10))
+	must(t, b.runThrough(20))
+	b.setBackWrites(15)
+	denied := b.broker.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.Fetch, kmsg.DescribeConfigs}, Topic: "charges", Err: kerr.TopicAuthorizationFailed, Count: -1})
+	must(t, b.runThrough(25))
+	denied.Remove()
+	if b.wantWrites(25); !b.said("allow it Read") {
+		t.Error("it did not say what it cannot see")
+	}
+}
