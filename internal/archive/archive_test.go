@@ -482,7 +482,7 @@ func TestAReplicaThatFailsForAMomentMakesNoGap(t *testing.T) {
 		"also":    {Replica: client.Replica{Name: "also"}, ReleasedLog: client.ReleasedLog{Serving: true, Base: 50}, servedAt: time.Now()},
 	}}}, draft: &segment{header: header{After: consensus.Position{Term: 1, Index: 10}}}}
 	trimmed := client.ReleasedLog{Base: 50, Snapshot: client.LogPosition{Term: 1, Index: 60}}
-	if err := s.skip("trimmed", trimmed); err != errWaiting {
+	if err := s.skip("trimmed", trimmed); !errors.Is(err, errWaiting) {
 		t.Errorf("it skipped to %v, with %v", s.draft.After, err)
 	}
 	s.sources.byName["slow"].servedAt, s.missed = time.Time{}, time.Now().Add(-awaitReturn)

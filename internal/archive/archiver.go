@@ -51,9 +51,10 @@ type archiver struct {
 	mu       sync.Mutex
 	archive  *Archive // nil until it has been claimed
 	saved    progress
-	troubles [2]error // of the shipper, and of the keeper
-	flaw     string   // the latest that either has met. It stays an alarm until a restart
-	spoilt   uint64   // the last segment in which the shipper has met one, or 0
+	troubles [2]error   // of the shipper, and of the keeper
+	told     [2]warning // the last that each has logged
+	flaw     string     // the latest that either has met. It stays an alarm until a restart
+	spoilt   uint64     // the last segment in which the shipper has met one, or 0
 	caughtUp bool
 	setBack  bool // the store has lost segments, and the keeper has yet to forget what it made of them
 	// A snapshot and the log after it are known to lead to reached. They must lead to
@@ -68,6 +69,11 @@ type archiver struct {
 type progress struct {
 	segment, batch, index uint64
 	time                  int64 // by which nothing later had been released
+}
+
+type warning struct {
+	cause string
+	at    time.Time
 }
 
 // The places in archiver.troubles.
@@ -150,7 +156,7 @@ func (a *archiver) isBased() bool {
 
 func (a *archiver) based() bool { return !a.setBack && a.reached.segment >= max(a.owed, 1) }
 
-// troubled notes how one part's latest attempt went, and logs only a change.
+// troubled notes how one part's latest attempt went, and logs a change. A new cause is logged at most once in slowAfter.
 func (a *archiver) troubled(part int, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -160,8 +166,9 @@ func (a *archiver) troubled(part int, err error) {
 	switch task := [...]string{"saving the log", "keeping snapshots"}[part]; {
 	case err == nil && a.troubles[part] != nil:
 		a.Log.Info(task + " works again")
-	case err != nil && a.troubles[part] == nil:
+	case err != nil && (a.troubles[part] == nil || err.Error() != a.told[part].cause && time.Since(a.told[part].at) >= slowAfter):
 		a.Log.Warn(task+" failed, and will be tried again", "error", err)
+		a.told[part] = warning{err.Error(), time.Now()}
 	}
 	a.troubles[part] = err
 }

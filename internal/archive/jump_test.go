@@ -84,7 +84,7 @@ func wantThreeDays(t *testing.T, logged, stored func(n int) int, counted bool) {
 		must(t, os.Chtimes(filepath.Join(dir, s.Name()), time.Time{}, on(stored(n))))
 		all = append(all, s)
 	}
-	must(t, a.prune(ctx, all[9], 3*day))
+	must(t, a.prune(ctx, all[9], 3*day, func(Snapshot) error { return nil }))
 	for n, s := range all {
 		names := []string{s.Name(), segmentName(s.Segment)}
 		if counted {

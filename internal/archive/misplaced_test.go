@@ -114,3 +114,25 @@ func TestAnEarlyCopyIsUsedWhileTheLogCatchesUp(t *testing.T) {
 		t.Errorf("a restore gave index %d, want %d", state.Index(), log[1].Index)
 	}
 }
+
+// Such a snapshot may be all that is left, so it is used. But nothing shows that it is not another archive's.
+func TestASnapshotThatTheLogCannotPlaceIsUsedWithAWarning(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	log, a := l.logged(t, 2), open(t, l.dir)
+	must(t, l.keeperAt(t, a, log[1]).save(t.Context(), a, log[1].Number))
+	for _, missing := range []bool{false, true} {
+		if missing {
+			must(t, a.store.Remove(t.Context(), log[1].name()))
+		}
+		state, err := a.Load(t.Context(), node.End)
+		must(t, err)
+		defer state.Close()
+		if state.Index() != log[1].Index || state.Unplaced != missing {
+			t.Errorf("it loaded index %d, and Unplaced is %v", state.Index(), state.Unplaced)
+		}
+	}
+	if len(verify(t, l.dir).Flaws) == 0 {
+		t.Error("verify found no flaw")
+	}
+}

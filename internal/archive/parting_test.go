@@ -1,12 +1,12 @@
 package archive
 
 import (
+	"errors"
 	"math"
 	"testing"
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/node"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/replica/consensus"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -107,10 +107,11 @@ func TestKeptResultsMustLeadToAReplicasHash(t *testing.T) {
 	}
 }
 
-// Promise 79. Nothing but the log ties the archive's results to a later hash.
-func TestKeptResultsAreConfirmedOnceTheLogIsTrimmed(t *testing.T) {
-	if known.Bug(t, `no replica that serves has the log from where they part`) {
-		return
+// Promise 79. Nothing but the log ties the archive's results to a later hash. So the exporter stops, and offers --until.
+func TestKeptResultsAreRefusedOnceTheLogIsTrimmed(t *testing.T) {
+	t.Parallel()
+	err := behindTheLedger(t)(trimmed)
+	if !errors.Is(err, errUnconfirmed) || errors.As(err, new(*client.Error)) {
+		t.Errorf("it ended with %v, and not with a refusal that ends the exporter", err)
 	}
-	must(t, behindTheLedger(t)(trimmed))
 }

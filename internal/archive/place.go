@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -13,6 +14,17 @@ import (
 // place returns a *Flaw if the log contradicts a snapshot, of which it reads only the header. Otherwise it returns the hashes that
 // the log has nearby for the snapshot's last batch. Where the log has a flaw itself, the snapshot may be all that is left, and so it passes.
 func (a *Archive) place(ctx context.Context, s Snapshot) (hashes [][16]byte, err error) {
+	hashes, err = a.locate(ctx, s)
+	if err == errUnplaced {
+		return nil, nil
+	}
+	return hashes, err
+}
+
+var errUnplaced = errors.New("the log neither has the snapshot's last batch, nor contradicts it")
+
+// locate is place, but gives errUnplaced for a snapshot that passes for want of evidence.
+func (a *Archive) locate(ctx context.Context, s Snapshot) (hashes [][16]byte, err error) {
 	var at consensus.SnapshotMeta
 	if err := a.readSnapshot(ctx, s.Name(), s, 0, func(file io.Reader) (_ Point, err error) {
 		at, _, err = storage.ReadSnapshotFile(file)
@@ -26,11 +38,11 @@ func (a *Archive) place(ctx context.Context, s Snapshot) (hashes [][16]byte, err
 	}
 	switch {
 	case isFlaw(err) && !isForeign(err, s):
-		return nil, nil
+		return nil, errUnplaced
 	case err != nil || next == nil:
-		return nil, err
+		return nil, cmp.Or(err, errUnplaced)
 	case at.Index < next.After.Index:
-		return nil, a.checkBehind(ctx, s, at.Position, next)
+		return nil, cmp.Or(a.checkBehind(ctx, s, at.Position, next), errUnplaced)
 	}
 	return next.holds(s, at.Position)
 }

@@ -166,10 +166,11 @@ func (a *Archive) unlessPruned(ctx context.Context, began uint64, failure error)
 
 // prune removes what lies before the last keep, given a snapshot that has been verified. Snapshots
 // go first, and segments from the oldest on, so the archive is sound wherever it is interrupted.
+// The snapshot that is to become the oldest must pass check, or the one before it stays too.
 //
 // Two archivers each name a snapshot before they list them, so at least one sees the other's. If that is the
 // one with the newer snapshot, it removes the older or keeps its log. Otherwise the other removes its own, if the log may be gone.
-func (a *Archive) prune(ctx context.Context, verified Snapshot, keep time.Duration) error {
+func (a *Archive) prune(ctx context.Context, verified Snapshot, keep time.Duration, check func(Snapshot) error) error {
 	snapshots, err := a.dated(ctx)
 	at := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Name() == verified.Name() })
 	if err != nil || at < 0 {
@@ -179,6 +180,9 @@ func (a *Archive) prune(ctx context.Context, verified Snapshot, keep time.Durati
 		return a.store.Remove(ctx, verified.Name())
 	}
 	first := reachingBack(snapshots[:at+1], keep)
+	for first > 0 && first != at && check(snapshots[first]) != nil {
+		first--
+	}
 	for _, s := range snapshots[:first] {
 		if err := a.store.Remove(ctx, s.Name()); err != nil {
 			return err

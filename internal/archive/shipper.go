@@ -49,6 +49,7 @@ type shipper struct {
 
 // run ends once it has caught up after the end of stopping, and a snapshot leads to what it has saved.
 func (s *shipper) run(ctx, stopping context.Context) error {
+	var waits spell
 	for stopped := (time.Time{}); ; {
 		last := stopping.Err() != nil
 		if last && stopped.IsZero() {
@@ -58,7 +59,7 @@ func (s *shipper) run(ctx, stopping context.Context) error {
 		if _, refused := errors.AsType[refusal](err); refused {
 			return err
 		}
-		if err != errWaiting {
+		if waits.trouble(err) {
 			s.troubled(shipping, err)
 		}
 		switch {
@@ -67,7 +68,7 @@ func (s *shipper) run(ctx, stopping context.Context) error {
 		case ctx.Err() != nil || last && errors.Is(err, errNoSource) && time.Since(stopped) >= lastChance:
 			s.Log.Warn("stopping with the archive perhaps behind", "index", s.report().Index)
 			return nil
-		case err == errWaiting:
+		case errors.Is(err, errWaiting):
 			sleep(ctx, readEvery)
 		case err != nil:
 			sleep(ctx, retryAfter)
@@ -125,6 +126,7 @@ func (s *shipper) pingIfQuiet(ctx context.Context) {
 func (s *shipper) findTail(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, storeWithin)
 	defer cancel()
+	defer s.watchStore()()
 	archive, _ := s.head()
 	if archive == nil {
 		var err error
@@ -179,6 +181,7 @@ func (s *shipper) hasTail(ctx context.Context) (there bool, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeWithin)
 	defer cancel()
+	defer s.watchStore()()
 	if there, err = s.Store.Has(ctx, s.tail.name()); err == nil && !there {
 		s.tail, s.lostTail = nil, s.tail
 	}
@@ -221,7 +224,7 @@ func (s *shipper) open(ctx context.Context) (*Archive, error) {
 		return nil, fmt.Errorf("%s holds no archive, although the cluster has one there. Mount it, or put it back. "+
 			"If it is gone for good, an operator must run `rulebook archive --retire --to %[1]s`, and a new one then begins", s.Store)
 	case !there && !all:
-		return nil, errWaiting
+		return nil, errUnheard
 	}
 	return claim(ctx, s.Store, best[0].Cluster)
 }
@@ -257,7 +260,7 @@ func (s *shipper) read(ctx context.Context) error {
 	case err != nil:
 		s.sources.failed(from, err)
 		s.patience *= 2
-		return errWaiting
+		return waitingFor("the log, which replica %s did not send: %v", from, err)
 	case log.Cluster != d.Cluster:
 		return refusal{fmt.Errorf("replica %s is now of cluster %s, and the archive is of %s. A restored cluster is a new one: give it a new place", from, log.Cluster, d.Cluster)}
 	case log.Contradicts || log.Serving && d.Mark.Contradicts(markAt(log, d.end())):
@@ -295,7 +298,7 @@ func markAt(log client.ReleasedLog, p consensus.Position) consensus.Mark {
 // choose returns the best replica that has the next batch, or the best of all if none has.
 func (s *shipper) choose() (from source, err error) {
 	best, all, err := s.sources.serving()
-	if err == errWaiting {
+	if err == errUnheard {
 		return from, err
 	} else if err != nil {
 		return from, fmt.Errorf("%w: %w", errNoSource, err)
@@ -305,7 +308,7 @@ func (s *shipper) choose() (from source, err error) {
 		return best[at], nil
 	}
 	if !all && after > 0 {
-		return from, errWaiting
+		return from, errUnheard
 	}
 	return best[0], nil
 }
@@ -315,7 +318,7 @@ func (s *shipper) skip(from string, log client.ReleasedLog) error {
 	d := s.draft
 	if len(d.batches) > 0 || log.Snapshot.Index < log.Base {
 		s.sources.failed(from, errors.New("it has dropped the log that the archive needs"))
-		return errWaiting
+		return waitingFor("another replica than %s, which has dropped the log that the archive needs", from)
 	}
 	if d.Number != 1 {
 		if s.missed.IsZero() {
@@ -339,6 +342,7 @@ func (s *shipper) skip(from string, log client.ReleasedLog) error {
 func (s *shipper) save(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, storeWithin)
 	defer cancel()
+	defer s.watchStore()()
 	archive, _ := s.head()
 	err := archive.stillThere(ctx)
 	if err == nil && s.tail.sum != "" && time.Since(s.tailAt) >= staleAfter {

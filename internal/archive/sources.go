@@ -46,7 +46,7 @@ type source struct {
 	forget context.CancelFunc
 
 	client.ReleasedLog
-	err       error         // errWaiting, until it has first replied or failed
+	err       error         // errUnheard, until it has first replied or failed
 	servedAt  time.Time     // when it last said that it serves
 	roundTrip time.Duration // the least so far
 }
@@ -60,7 +60,7 @@ func (s *sources) watch(ctx context.Context) error {
 		for _, r := range listed {
 			if s.byName[r.Name] == nil {
 				ctx, forget := context.WithCancel(ctx)
-				from := &source{Replica: r, forget: forget, err: errWaiting}
+				from := &source{Replica: r, forget: forget, err: errUnheard}
 				s.byName[r.Name] = from
 				group.Go(func() error { return s.keepTold(ctx, from) })
 			}
@@ -154,7 +154,7 @@ func (s *sources) mayGiveUp(after uint64, dropper string, since time.Time) error
 			votersMayHave = append(votersMayHave, name)
 		}
 		if time.Since(r.servedAt) < awaitReturn {
-			return errWaiting
+			return waitingFor("replica %s, which may have the log that %s has dropped", name, dropper)
 		}
 	}
 	if voters > 0 && 2*len(votersMayHave) >= voters {
@@ -163,7 +163,7 @@ func (s *sources) mayGiveUp(after uint64, dropper string, since time.Time) error
 			errNoSource, dropper, strings.Join(votersMayHave, ", "))
 	}
 	if (anyMayHave || voters > 0 && !s.listed) && time.Since(since) < awaitReturn {
-		return errWaiting
+		return waitingFor("any replica that may return with the log that %s has dropped", dropper)
 	}
 	return nil
 }
@@ -189,7 +189,7 @@ func (s *sources) serving() (best []source, all bool, err error) {
 	var failure error
 	all = len(s.byName) > 0
 	for _, r := range s.byName {
-		all = all && r.err != errWaiting
+		all = all && r.err != errUnheard
 		if failure = cmp.Or(failure, r.err); r.err == nil && r.Serving {
 			best, furthest = append(best, *r), max(furthest, r.Released)
 		}
@@ -204,7 +204,7 @@ func (s *sources) serving() (best []source, all bool, err error) {
 	switch {
 	case len(best) > 0:
 	case !all:
-		err = errWaiting
+		err = errUnheard
 	case failure != nil:
 		err = fmt.Errorf("%w: %w", errNoneServes, failure)
 	default:
@@ -214,7 +214,6 @@ func (s *sources) serving() (best []source, all bool, err error) {
 }
 
 var (
-	// errWaiting is no trouble: it passes by itself.
-	errWaiting    = errors.New("waiting for the cluster")
+	errUnheard    = waitingFor("a first answer from each replica")
 	errNoneServes = errors.New("no replica serves")
 )

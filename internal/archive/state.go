@@ -24,6 +24,8 @@ type State struct {
 	*node.Replay
 	// Passed are the snapshots that would have been nearer, but could not be loaded.
 	Passed []*Flaw
+	// Unplaced says that the log lacks the last batch of its snapshot, so only the name of that shows it to be of this archive.
+	Unplaced bool
 	// History is that of the segment which it is running, or ran last.
 	History string
 	// MayBeOverridden says that an override or a restore came before the end of that segment, or a bootstrap, which looks the same in the log.
@@ -95,8 +97,9 @@ func (a *Archive) loadNewest(ctx context.Context, until node.Until) (*State, err
 
 // load reads a snapshot, at so many bytes a second unless that is 0. It must hold what its name says, and be of this log.
 func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, error) {
-	hashes, err := a.place(ctx, s)
-	if err != nil {
+	hashes, err := a.locate(ctx, s)
+	unplaced := err == errUnplaced
+	if err != nil && !unplaced {
 		return nil, err
 	}
 	var replay *node.Replay
@@ -115,7 +118,7 @@ func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, err
 		}
 		return nil, err
 	}
-	state := &State{Replay: replay, archive: a, began: s.Segment, next: s.Segment}
+	state := &State{Replay: replay, Unplaced: unplaced, archive: a, began: s.Segment, next: s.Segment}
 	if s.Copied {
 		state.copied = s.Index
 	}

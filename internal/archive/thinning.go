@@ -22,7 +22,8 @@ func (k *keeper) thin(ctx context.Context, archive *Archive, verified Snapshot) 
 			base = s
 			continue
 		}
-		failure := k.leads(ctx, archive, base, s, base == stay[0] || base.Copied)
+		alone := base == stay[0] || base.Copied || slices.Contains(dropped, base)
+		failure := k.leads(ctx, archive, base, s, alone || base.Name() != k.thinnedFrom)
 		if failure == errWaiting {
 			return nil
 		}
@@ -31,6 +32,7 @@ func (k *keeper) thin(ctx context.Context, archive *Archive, verified Snapshot) 
 			return err
 		}
 		if failure == nil {
+			k.thinnedFrom = base.Name()
 			if err := archive.store.Remove(ctx, s.Name()); err != nil {
 				return err
 			}
@@ -44,8 +46,8 @@ func (k *keeper) thin(ctx context.Context, archive *Archive, verified Snapshot) 
 	return nil
 }
 
-// leads reads the log between two snapshots, and the earlier of them too if none before it could take its place.
-func (k *keeper) leads(ctx context.Context, archive *Archive, from, to Snapshot, alone bool) error {
+// leads reads the log between two snapshots, and the earlier of them too if it is told to.
+func (k *keeper) leads(ctx context.Context, archive *Archive, from, to Snapshot, whole bool) error {
 	var before *segment
 	for next, err := range archive.segments(ctx, from.Segment, to.Segment) {
 		if !k.isBased() {
@@ -61,8 +63,19 @@ func (k *keeper) leads(ctx context.Context, archive *Archive, from, to Snapshot,
 			sleep(ctx, time.Duration(next.size())*time.Second/time.Duration(k.SnapshotRate))
 		}
 	}
-	if _, err := archive.place(ctx, from); err != nil || !alone {
+	if _, err := archive.place(ctx, from); err != nil || !whole {
 		return err
 	}
 	return archive.check(ctx, from.Name(), from, k.SnapshotRate)
+}
+
+// checker returns what prune needs. Like thinning, it is left to the next snapshot while the keeper has yet to catch up.
+func (k *keeper) checker(ctx context.Context, archive *Archive) func(Snapshot) error {
+	return func(s Snapshot) error {
+		failure := k.leads(ctx, archive, s, s, true)
+		if failure != nil && failure != errWaiting && ctx.Err() == nil {
+			k.Log.Warn("a snapshot stays beyond --keep, since the next may not be usable", "next", s.Index, "error", failure)
+		}
+		return failure
+	}
 }

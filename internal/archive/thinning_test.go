@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -131,4 +132,58 @@ func TestThinningWaitsUntilTheKeeperHasCaughtUp(t *testing.T) {
 	if left, _, err := a.snapshots(t.Context()); len(left) != 3 {
 		t.Errorf("%d snapshots stay once it has caught up, want 3: %v", len(left), err)
 	}
+}
+
+// keeperOf returns a keeper that has saved a snapshot after each of some segments, and has removed none.
+func (l *ledger) keeperOf(t *testing.T, a *Archive, log []*segment) (*keeper, []Snapshot) {
+	k := l.keeperAt(t, a, log[0])
+	k.owed = math.MaxUint64
+	for _, next := range log {
+		must(t, k.advance(t.Context(), a, next.Number))
+		must(t, k.save(t.Context(), a, next.Number))
+	}
+	k.owed = 0
+	snapshots, err := a.dated(t.Context())
+	must(t, err)
+	return k, snapshots
+}
+
+func TestNoSnapshotGoesOnTheWordOfADamagedOne(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, "a")
+	l.add(t, 1)
+	must(t, l.client.Backup(t.Context(), "a1", io.Discard)) // so that the oldest snapshot has a time
+	log := l.logged(t, 4)
+	spoil := func(t *testing.T, a *Archive, name string) {
+		must(t, os.Truncate(filepath.Join(a.store.String(), name), 1000))
+	}
+	wantIndex := func(t *testing.T, a *Archive, index uint64) {
+		if _, err := stateAt(t, a.store.String(), atIndex(index)); err != nil {
+			t.Errorf("index %d can no longer be restored: %v", index, err)
+		}
+	}
+	for name, damaged := range map[string]bool{"pruning to a sound one": false, "pruning to a damaged one": true} {
+		t.Run(name, func(t *testing.T) {
+			a := open(t, copyOf(t, l.dir))
+			k, all := l.keeperOf(t, a, log)
+			oldest := all[2]
+			if damaged {
+				spoil(t, a, all[2].Name())
+				oldest = all[1]
+			}
+			must(t, a.prune(t.Context(), all[4], all[4].since(all[2]), k.checker(t.Context(), a)))
+			wantIndex(t, a, all[2].Index)
+			if begins, err := a.Begins(t.Context()); begins != oldest.Index {
+				t.Errorf("it begins at index %d, want %d: %v", begins, oldest.Index, err)
+			}
+		})
+	}
+	t.Run("thinning from a damaged one that lies beyond a flaw", func(t *testing.T) {
+		a := open(t, copyOf(t, l.dir))
+		k, all := l.keeperOf(t, a, log)
+		must(t, a.store.Remove(t.Context(), segmentName(all[0].Segment)))
+		spoil(t, a, all[1].Name())
+		must(t, k.thin(t.Context(), a, all[4]))
+		wantIndex(t, a, all[2].Index)
+	})
 }

@@ -33,7 +33,7 @@ func (*archiveCommand) Help() string {
 
 Killing it is safe, and so is running two. While it or the store is down, the replicas keep up to 4 GiB of log for it, and raise an alarm. They remember the archive until it is retired, and no other is begun in its place. It needs an operator's credentials, or a caller's made with --archiver.
 
-For S3, it reads $AWS_ACCESS_KEY_ID, $AWS_SECRET_ACCESS_KEY and $AWS_REGION, and $AWS_ENDPOINT_URL for a server other than Amazon's. The archive holds every record and command, unencrypted.
+For S3, it reads $AWS_ACCESS_KEY_ID, $AWS_SECRET_ACCESS_KEY and $AWS_REGION, and $AWS_ENDPOINT_URL for a server other than Amazon's. docs/archive.md has the other ways to sign in. The archive holds every record and command, unencrypted.
 
 	rulebook archive --to /mnt/archive --credentials prod/archiver
 	rulebook archive --to s3://ledger/prod --keep 720h --credentials prod/archiver

@@ -43,6 +43,8 @@ type lostReport struct {
 	Last     uint64                `json:"last_index"`
 	Complete bool                  `json:"complete"`
 	Commands []replica.LostCommand `json:"commands"`
+
+	copies replica.Copies // among the commands before the snapshot
 }
 
 func (c *lostCommand) Run(ctx context.Context, out *output) error {
@@ -87,7 +89,8 @@ func (r *lostReport) listBefore(replay *node.Replay, log *remoteLog) error {
 			return err
 		})
 	}
-	copies := replica.Copies{Receipts: replay.Machine()}
+	copies := &r.copies
+	copies.Receipts = replay.Machine()
 	if err := each(parting, snapshot, func(_ int64, command []byte) { r.First--; copies.Expect(command) }); err != nil {
 		return err
 	}
@@ -115,6 +118,7 @@ func (r *lostReport) listAfter(replay *node.Replay, log *remoteLog) error {
 			case b.Index <= log.Kept:
 				r.First = index + 1
 			case receipt.Index == index && receipt.Outcome < machine.Refused: // it ran, and was no resend
+				r.markRanLater(r.copies.RanAfter(command))
 				r.add(replay.Catalog(), command, replica.LostCommand{Index: index, Time: api.Time(receipt.Time), Final: b.Index <= log.Commit}, receipt)
 			}
 		})
@@ -122,6 +126,15 @@ func (r *lostReport) listAfter(replay *node.Replay, log *remoteLog) error {
 	})
 	r.Last = replay.Index()
 	return err
+}
+
+func (r *lostReport) markRanLater(indexes []uint64) {
+	for _, index := range indexes {
+		at, listed := slices.BinarySearchFunc(r.Commands, index, func(c replica.LostCommand, index uint64) int { return cmp.Compare(c.Index, index) })
+		if listed {
+			r.Commands[at].PerhapsLater = true
+		}
+	}
 }
 
 func (r *lostReport) add(catalog *machine.Catalog, encoded []byte, lost replica.LostCommand, receipt *machine.Receipt) {

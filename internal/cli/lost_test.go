@@ -41,6 +41,7 @@ func TestResendsAreToldFromLostCommandsBeforeASnapshot(t *testing.T) {
 		at, life, deadline int64
 		ping               bool
 		number             uint64 // in a sequence
+		afterSnapshot      bool
 	}
 	const tooLong = 1 << 30
 	later := sending{at: 5000, ping: true} // when every receipt has ended
@@ -58,6 +59,8 @@ func TestResendsAreToldFromLostCommandsBeforeASnapshot(t *testing.T) {
 		"the kept copy was refused":                       {[]sending{{life: tooLong}}, []sending{{at: 9, life: 300}}, "2"},
 		"the first lost copy was refused":                 {nil, []sending{{life: tooLong}, {at: 9, life: 300}}, "2"},
 		"the first lost copy was late":                    {nil, []sending{{at: 9, deadline: -5, life: 300}, {at: 10, life: 300}, later}, "2 perhaps a resend"},
+		"a copy that ran after the snapshot":              {nil, []sending{{life: 300}, later, {at: 5001, life: 300, afterSnapshot: true}}, "1 perhaps a resend or later, 3"},
+		"one that was refused there":                      {nil, []sending{{life: 300}, later, {at: 5001, life: tooLong, afterSnapshot: true}}, "1 perhaps a resend"},
 		"a file's calls that were out of turn":            {nil, []sending{{number: 1}, {number: 3}, {number: 4}}, "1 perhaps a resend"},
 		"the same, and then in turn":                      {nil, []sending{{number: 2}, {number: 3}, {number: 1}, {number: 2}, {number: 3}, {number: 2}}, "3 perhaps a resend, 4 perhaps a resend, 5 perhaps a resend"},
 		"a call that ran before a resend of the kept one": {[]sending{{number: 1}}, []sending{{number: 2}, {number: 1}, {at: 9, deadline: -5, number: 2}}, "3 perhaps a resend of 1, 4 perhaps a resend"},
@@ -80,8 +83,10 @@ func TestResendsAreToldFromLostCommandsBeforeASnapshot(t *testing.T) {
 				}
 				at.Index++
 				data := wire.AppendParcel(wire.AppendBatchHeader(nil, now, wire.Seal{}), 1, uint64(i+1), wire.AppendSized(nil, command.Append(nil)))
-				_, err := replay.Run([]consensus.Batch{{Position: at, Data: data}}, node.End, nil)
-				must(t, err)
+				if !s.afterSnapshot {
+					_, err := replay.Run([]consensus.Batch{{Position: at, Data: data}}, node.End, nil)
+					must(t, err)
+				}
 				batches, log.Last = append(batches, client.LogBatch{LogPosition: client.LogPosition(at), Data: data}), client.LogPosition(at)
 			}
 			log.read = func(from uint64) (client.LogPart, error) {
@@ -90,6 +95,11 @@ func TestResendsAreToldFromLostCommandsBeforeASnapshot(t *testing.T) {
 
 			var report lostReport
 			must(t, report.listBefore(replay, log))
+			var markedBefore []bool
+			for _, c := range report.Commands {
+				markedBefore = append(markedBefore, c.PerhapsLater)
+			}
+			must(t, report.listAfter(replay, log))
 			var listed []struct {
 				Index   uint64
 				Perhaps bool   `json:"perhaps_resend"`
@@ -99,10 +109,13 @@ func TestResendsAreToldFromLostCommandsBeforeASnapshot(t *testing.T) {
 			must(t, err)
 			must(t, json.Unmarshal(text, &listed))
 			var got []string
-			for _, l := range listed {
+			for i, l := range listed {
 				line := fmt.Sprint(l.Index - before)
 				if l.Perhaps {
 					line += " perhaps a resend"
+				}
+				if report.Commands[i].PerhapsLater && !markedBefore[i] {
+					line += " or later"
 				}
 				if l.Earlier != 0 {
 					line += fmt.Sprint(" of ", l.Earlier-before)

@@ -134,6 +134,9 @@ func loadArchive(ctx context.Context, out *output, a *archive.Archive, until nod
 	for _, flaw := range state.Passed {
 		out.say("Warning: an earlier snapshot is used, since %v.", flaw)
 	}
+	if state.Unplaced {
+		out.say("Warning: the log is missing or damaged beside this snapshot, so only its name shows that it is of this archive. Check its time and its totals.")
+	}
 	out.say("replaying the log from index %s", count(state.Index()))
 	return state, nil
 }

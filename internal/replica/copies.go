@@ -41,7 +41,8 @@ type earlier struct {
 	until int64  // by when their receipts have ended
 	// Until then, a further copy runs only if the listed one and those after it did not.
 	listedUntil int64
-	toCome      int // lost copies that Lost has yet to be given
+	toCome      int      // lost copies that Lost has yet to be given
+	doubted     []uint64 // the indexes of the lost copies that no receipt shows to have run
 }
 
 // Expect must first be given each lost command.
@@ -83,7 +84,7 @@ func (cs *Copies) Lost(l *LostCommand, encoded []byte) bool {
 	if !cs.inTurn(&c, mayHave) || did {
 		return did
 	}
-	l.PerhapsLater = e.toCome > 0
+	l.PerhapsLater, e.doubted = e.toCome > 0, append(e.doubted, l.Index)
 	least, _ := c.Remembered(cs.time)
 	defer e.note(l.Index, &c, cs.time)
 	switch {
@@ -96,6 +97,16 @@ func (cs *Copies) Lost(l *LostCommand, encoded []byte) bool {
 		l.PerhapsResend, e.listedUntil = !cs.Whole, least
 	}
 	return true
+}
+
+// RanAfter takes a command that ran after the stretch, and returns the indexes of its copies that may have been refused within that.
+func (cs *Copies) RanAfter(encoded []byte) []uint64 {
+	if c, named := parseNamed(encoded); named {
+		if e := cs.earlier[keyOfCopies(c)]; e != nil {
+			return e.doubted
+		}
+	}
+	return nil
 }
 
 // inTurn reports whether to judge a copy. A sequence sends many calls at once, and all after a refused one are refused too.

@@ -18,9 +18,12 @@ On real processes, an export of an index beyond a damaged segment failed before 
 **Cost.** With the default flags, each segment is read 2.5 times more, at `--snapshot-rate`, while the archiver's own replay waits. That grows with the number of snapshots in an hour.
 In the archive's first hour, and always if `--keep` is under an hour, each thinning reads one snapshot too. Neither was measured at full size.
 
-**Limits.** Damage that comes after the thinning still costs the indexes up to the next snapshot. A snapshot that has aged out of `--keep` goes without a check of the next.
+**Limits.** Damage that comes after the thinning still costs the indexes up to the next snapshot.
 
 **Attack.** On real processes the first case now passes, and two archivers that were paused, killed and stopped at random still thinned a sound archive.
 A second tester found a regression: an archiver that restarted with a snapshot due was not ready until it had thinned. With 147 MB of log at `--snapshot-rate 4MB` that took 78 s, against 1 s before the fix. A stop in that time took 10 s, and warned without cause.
 Thinning now waits for the next snapshot whenever the keeper has yet to catch up, and the same case takes 1.5 s. `TestThinningWaitsUntilTheKeeperHasCaughtUp` fails without that. So an archiver that is always stopped as soon as it is ready may never thin.
-By reading: a snapshot that stays because of a flaw is not read again before the next one goes, so damage to both costs that one too.
+
+**Two more unchecked removals.** A snapshot that had aged out of `--keep` went without a look at the next, and one that stayed because of a flaw was not read before the next was thinned out.
+Now the snapshot that is to become the oldest is read first, and so is each one from which others are thinned. That is two more snapshots read in an hour, with the default flags.
+`TestNoSnapshotGoesOnTheWordOfADamagedOne` fails without either.

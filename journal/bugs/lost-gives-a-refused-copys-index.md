@@ -12,4 +12,6 @@
 
 **Cost.** A command that ran at once and was then resent is marked too, if its receipt has gone.
 
-**Attack.** An independent tester ran three cases on real processes. The 4,096 calls at a wrong index were marked, and no others. `dropped-*.json` was only read. By reading, `perhaps_later` misses a later copy that lies after the snapshot.
+**Attack.** An independent tester ran three cases on real processes. The 4,096 calls at a wrong index were marked, and no others. `dropped-*.json` was only read.
+
+**Copies after the snapshot.** `perhaps_later` missed those. They are replayed, so their fate is known: one that ran now marks the doubtful copies before the snapshot, and one that was refused marks nothing. `TestResendsAreToldFromLostCommandsBeforeASnapshot` has both cases.

@@ -44,7 +44,7 @@ For the last two, only the exporter was built, and the tests supplied the eras.
    It also stopped at a kept write that was sent again, which harms nobody (`TestAConsumerTakesEachWriteOnceAcrossAnOverride`). And its only way on was the step that the document already requires, at a point where the exporter already stops.
    So the error of that stop now names the step, and says to end the other exporters first.
 
-**Test.** `TestOrderRisesAcrossAnOverrideWithASlowClock` and `TestOrderRisesOnAReturnToAnAbandonedHistory`, which are expected to fail.
+**Test.** This is a limit, and is not fixed. `TestAConsumerThatSetsItsMarkBackTakesWritesThatAreLoggedEarlier` shows the safe behaviour: the exporter stops, and after a reset its writes lie above the last that was kept.
 
 **Attack.** There is no fix to attack.
 

@@ -16,15 +16,18 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 const (
 	s3Scheme = "s3://"
 	// An upload has at most 10,000 parts, so an object may have 160 GiB.
 	partBytes = 16 << 20
-	// stallLimit ends a download that has stopped without an error.
+	// The server says nothing while it copies a part, so each must take it much less than stallLimit.
+	copyPartBytes = 256 << 20
+	// stallLimit ends a request that has stopped without an error.
 	stallLimit = time.Minute
+	// tries is few, since an archiver goes on trying by itself, and says so meanwhile.
+	tries = 3
 )
 
 // bucket is a Store under a prefix of an S3 bucket.
@@ -34,7 +37,7 @@ type bucket struct {
 }
 
 // openS3 takes the server and the credentials from where the AWS tools do.
-func openS3(place string) (Store, error) {
+func openS3(place string, stallLimit time.Duration) (Store, error) {
 	name, prefix, _ := strings.Cut(strings.TrimPrefix(place, s3Scheme), "/")
 	if name == "" {
 		return nil, fmt.Errorf("%s names no bucket: write %sBUCKET/PREFIX", place, s3Scheme)
@@ -43,15 +46,24 @@ func openS3(place string) (Store, error) {
 		prefix += "/"
 	}
 	server, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
-	if err != nil || server.Scheme != "https" && server.Scheme != "http" {
-		return nil, fmt.Errorf("$AWS_ENDPOINT_URL must be a URL such as https://s3.example.com")
+	if err != nil || !isServer(server) {
+		return nil, errors.New("$AWS_ENDPOINT_URL_S3, or else $AWS_ENDPOINT_URL, must name only a server, such as https://s3.example.com. The bucket goes in s3://BUCKET/PREFIX")
+	}
+	secure := server.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
 	}
 	client, err := minio.New(server.Host, &minio.Options{
-		Secure: server.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		Creds:      credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), new(credentials.IAM)}),
-		MaxRetries: 3, // an archiver goes on trying by itself, and says so meanwhile
+		Secure: secure, Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Creds: newKeyChain(), Transport: impatient{transport, stallLimit}, MaxRetries: tries,
 	})
 	return &bucket{client, name, prefix}, err
+}
+
+// isServer reports whether a URL has nothing that the library would drop.
+func isServer(u *url.URL) bool {
+	return (u.Scheme == "https" || u.Scheme == "http") && u.Host != "" && u.User == nil && strings.Trim(u.Path, "/") == "" && u.RawQuery == ""
 }
 
 func (b *bucket) String() string { return strings.TrimSuffix(s3Scheme+b.name+"/"+b.prefix, "/") }
@@ -90,19 +102,37 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 	// The library drops the condition from an upload in parts.
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
-	return b.explain(name, err)
+	for try := 1; ; try++ {
+		// Amazon answers so while another's write of that name is under way. The library does not try again.
+		_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+		if minio.ToErrorResponse(err).Code != "ConditionalRequestConflict" || try == tries {
+			return b.explain(name, err)
+		}
+	}
 }
 
 func (b *bucket) Upload(ctx context.Context, name string, content io.Reader) error {
-	options := minio.PutObjectOptions{PartSize: partBytes, NumThreads: 3, ConcurrentStreamParts: true, DisableContentSha256: true}
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, content, -1, options)
+	// A bucket with Object Lock refuses a part that has no checksum.
+	options := minio.PutObjectOptions{PartSize: partBytes, NumThreads: 3, ConcurrentStreamParts: true, SendContentMd5: true, DisableContentSha256: true}
+	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, upload{content}, -1, options)
 	return b.explain(name, err)
+}
+
+// upload wraps its reader's errors, since the library takes a bare io.ErrUnexpectedEOF for the end, and stores what came before.
+type upload struct{ io.Reader }
+
+func (u upload) Read(p []byte) (int, error) {
+	n, err := u.Reader.Read(p)
+	if err != nil && err != io.EOF {
+		err = fmt.Errorf("reading its content: %w", err)
+	}
+	return n, err
 }
 
 // Move has the server copy the object, in parts if it is large, since S3 cannot rename.
 func (b *bucket) Move(ctx context.Context, from, to string) error {
-	_, err := b.client.ComposeObject(ctx, minio.CopyDestOptions{Bucket: b.name, Object: b.prefix + to}, minio.CopySrcOptions{Bucket: b.name, Object: b.prefix + from})
+	target := minio.CopyDestOptions{Bucket: b.name, Object: b.prefix + to, PartSize: copyPartBytes}
+	_, err := b.client.ComposeObject(ctx, target, minio.CopySrcOptions{Bucket: b.name, Object: b.prefix + from})
 	if err != nil {
 		return b.explainHead(ctx, from, err)
 	}
@@ -125,8 +155,6 @@ type download struct {
 }
 
 func (d download) Read(p []byte) (int, error) {
-	stalled := time.AfterFunc(stallLimit, func() { d.Close() })
-	defer stalled.Stop()
 	n, err := d.ReadCloser.Read(p)
 	if err != nil && err != io.EOF {
 		err = d.bucket.explain(d.name, err)
@@ -146,12 +174,21 @@ func (b *bucket) Written(ctx context.Context, name string) (time.Time, error) {
 
 func (b *bucket) List(ctx context.Context, folder, after string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
+		after := after
 		options := minio.ListObjectsOptions{Prefix: b.prefix + folder + "/", Recursive: true}
 		if after != "" {
 			options.StartAfter = b.prefix + after
 		}
 		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
-			if !yield(strings.TrimPrefix(object.Key, b.prefix), b.explain(folder, object.Err)) || object.Err != nil {
+			name, err := strings.TrimPrefix(object.Key, b.prefix), object.Err
+			if err == nil && name <= after {
+				err = fmt.Errorf("the server lists %s after %s, and an archive needs one that lists in order", name, after)
+			}
+			if err != nil {
+				yield("", b.explain(folder, err))
+				return
+			}
+			if after = name; !isFolderMark(name) && !yield(name, nil) {
 				return
 			}
 		}
@@ -160,6 +197,9 @@ func (b *bucket) List(ctx context.Context, folder, after string) iter.Seq2[strin
 		}
 	}
 }
+
+// isFolderMark knows the empty objects with which consoles and copying tools stand in for folders.
+func isFolderMark(name string) bool { return strings.HasSuffix(name, "/") }
 
 func (b *bucket) Remove(ctx context.Context, names ...string) (err error) {
 	objects := make(chan minio.ObjectInfo, len(names))

@@ -37,7 +37,7 @@ type Store interface {
 // Open takes a folder's path, or s3://BUCKET/PREFIX. It does not touch the store yet.
 func Open(place string) (Store, error) {
 	if IsS3(place) {
-		return openS3(place)
+		return openS3(place, stallLimit)
 	}
 	return openFolder(place)
 }

@@ -61,7 +61,7 @@ func conforms(t *testing.T, s Store) {
 
 	large := make([]byte, 2*partBytes+5)
 	rand.NewChaCha8([32]byte{}).Read(large)
-	broken := errors.New("broken")
+	broken := io.ErrUnexpectedEOF // which must not pass for the end
 	if err := s.Upload(ctx, "large/a", io.MultiReader(bytes.NewReader(large), iotest.ErrReader(broken))); !errors.Is(err, broken) || list(t, s, "large", "") != nil {
 		t.Errorf("an upload that broke off gave %v, and left %q", err, list(t, s, "large", ""))
 	}

@@ -18,14 +18,11 @@ func TestToolsS3(t *testing.T) {
 	address, buckets := listener.Addr().String(), t.TempDir()
 	listener.Close()
 	must(t, os.Mkdir(filepath.Join(buckets, "ledger"), 0o700))
-	server := exec.CommandContext(t.Context(), "versitygw", "--quiet", "--access", "key", "--secret", "secret", "--port", address, "posix", buckets)
+	server := exec.CommandContext(t.Context(), "versitygw", "--quiet", "--access", "key", "--secret", "a-long-secret", "--port", address, "posix", buckets)
 	must(t, server.Start())
 	t.Cleanup(func() { server.Wait() })
 
-	t.Setenv("AWS_ENDPOINT_URL_S3", "http://"+address)
-	t.Setenv("AWS_ACCESS_KEY_ID", "key")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	t.Setenv("AWS_REGION", "us-east-1")
+	isolate(t, "http://"+address)
 	s, err := Open("s3://ledger/some/prefix/")
 	must(t, err)
 	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
