@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -16,6 +15,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/kafka"
+	"example.com/rulebook/internal/text"
 )
 
 const kafkaPasswordVariable = "KAFKA_PASSWORD"
@@ -118,16 +118,14 @@ func (c *kafkaCommand) options() ([]kgo.Opt, error) {
 func (c *kafkaCommand) tlsConfig() (*tls.Config, error) {
 	config := new(tls.Config)
 	if c.CA != "" {
-		text, err := os.ReadFile(c.CA)
+		authorities, err := text.ReadAuthorities(c.CA)
 		if err != nil {
 			return nil, fmt.Errorf("--tls-ca: %w", err)
 		}
-		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(text) {
-			return nil, fmt.Errorf("--tls-ca: %s holds no certificate in PEM", c.CA)
-		}
+		config.RootCAs = authorities
 	}
 	if c.Cert != "" {
-		pair, err := tls.LoadX509KeyPair(c.Cert, c.Cert)
+		pair, err := text.ReadKeyPair(c.Cert, c.Cert)
 		if err != nil {
 			return nil, fmt.Errorf("--tls-cert takes one file with a certificate and its key: %w", err)
 		}
