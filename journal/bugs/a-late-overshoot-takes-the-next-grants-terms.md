@@ -18,3 +18,5 @@ An entry that may borrow for another reason still reaches its later grants, like
 If it was to both, service 8 kept within its grants, and service 7 overshot by 50 s in the zone `world`. The rules then get the very same commands, and the bill that is wrong in the test is right.
 
 **Attack.** An independent tester saw the first case cost 375,000 on real processes, and 900,000 without the fix. On an empty account, a later top-up was granted only once. Of 156,000 short histories that ran under both rules, none lacked cover only with the fix.
+
+**Since release 1.3.0** the gateway of release 1.1.0 is granted nothing, and its modules are not supported. What was open went with that, as did its tests. See [One quota for each name](../one-quota-for-each-name.md).

@@ -17,3 +17,5 @@ The search met that at seed 21634 of "services of a group", and `TestAServiceFin
 **Cost.** A little fuel.
 
 **Attack.** An independent tester saw the test's 300 s cost 3,600,000 on real processes, and 1,020,087 without the fix. Of 156,000 short histories that ran under both rules, none lacked cover only with the fix. The open cases were not tried on real processes.
+
+**Since release 1.3.0** overlapping grants are refused, so nothing here is open. `names_test.go` has the tests. See [One quota for each name](../one-quota-for-each-name.md).

@@ -27,3 +27,5 @@ An event that reuses the session and number of a remembered one is refused if th
 `TestAForgottenEventFromAVeryFastClockIsChargedOnce` and `TestAForgottenEventWhoseCopyLosesItsDateIsChargedOnce` show the open cases, and are expected to fail.
 
 **Attack.** Another independent tester reran the finder's script on real processes, where only the fourth case failed. But after one undated event, the fix refused 25 of 40 stored events that had never run ([since mended](undated-event-makes-a-backlog-free.md)).
+
+**Since release 1.3.0** the gateway of release 1.1.0, which dropped the date, is not supported. The open cases need it, so their tests are gone.

@@ -27,3 +27,5 @@ The fix itself let a service release a rating group's grant ([its entry](service
 **What failed.** `former` was first a field of each entry, which made an entry 8 bytes larger in the guest. A call of 20,000 empty entries then no longer fitted, and the scripts `caller-undoes-upgrade` and `kafka-large-write` failed. It is now a list beside the entries.
 
 **Attack.** An independent tester attacked the present rules as a whole, on real processes, and found four new bugs: see [Pools of cover](../pools-of-cover.md#attack).
+
+**Since release 1.3.0** the gateway of release 1.1.0 is granted nothing, and its modules are not supported. What was open went with that, as did its tests. See [One quota for each name](../one-quota-for-each-name.md).

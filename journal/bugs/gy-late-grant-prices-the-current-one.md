@@ -19,3 +19,5 @@ Under both, looking for the cheapest also took too much fuel. After two crossed 
 We did not run a third rule, which takes the cheaper grant only where that lowers the price of the report itself. By reading, the same cases defeat it once the report that is made at home comes from `europe`.
 
 **Test.** `TestACrossedGrantLeavesTheOtherItsTerms` is expected to fail. The bug is open.
+
+**Fixed in release 1.3.0.** An overtaken request is told of the later grant, and gets no second one, so that test passes. See [One quota for each name](../one-quota-for-each-name.md).

@@ -23,3 +23,5 @@ For a grant to a list of services, a gateway could pass on the list, and the rul
 **Test.** `TestAReportOfNothingLeavesTheBundleToItsService` failed without the fix. `TestAReportOfNothingReleasesTheEarlierGatewaysGrant` and `TestAGrantThatIsGivenBackApartHoldsNothing` are expected to fail.
 
 **Attack.** An independent tester attacked the present rules as a whole, on real processes, and found four new bugs: see [Pools of cover](../pools-of-cover.md#attack).
+
+**Since release 1.3.0** overlapping grants are refused, so nothing here is open. `names_test.go` has the tests. See [One quota for each name](../one-quota-for-each-name.md).

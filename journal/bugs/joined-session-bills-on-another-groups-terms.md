@@ -27,3 +27,5 @@ The open bug's test then passed, and so did 60,000 short histories of an upgrade
 That lasts until the newer grant expires. The twin needs only a service that moves, and an older grant that expires with something left. The bug needs two grants that overlap, and a report after its validity. So we dropped it, and `TestAnIdleGroupsExpiredGrantIsFreeBesideAServiceThatHasMoved` guards the twin.
 
 **Attack.** Another independent tester reran the finder's cases on real processes, and they passed. Within one rating group the whole pool is near, and there that tester showed the like of both: [another service's terms](a-single-service-takes-another-singles-terms.md), and [a needless margin](a-service-within-its-grant-leaves-a-margin.md).
+
+**Since release 1.3.0** the gateway of release 1.1.0 is granted nothing, and its modules are not supported. What was open went with that, as did its tests. See [One quota for each name](../one-quota-for-each-name.md).

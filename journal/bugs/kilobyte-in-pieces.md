@@ -64,3 +64,5 @@ To make room for it, the account would have to drop a session between two of its
 
 **Attack.** An independent tester reran the case on real processes, where 1,999 octets now count as two kilobytes. Forty random sessions with stray reports cost the same as before.
 In 750,000 tries with both lists full, no request ran out of fuel. The costliest was a termination of 939,161, which took 930,369 before. The largest record was 18.4 KB.
+
+**Fixed in release 1.3.0.** The account keeps the spare octets, since sessions get forgotten. Both open cases pass, in `octets_test.go`. See [One quota for each name](../one-quota-for-each-name.md).

@@ -13,3 +13,5 @@ We tried raising doubt only when an entry borrows something. That test then pass
 The rules get the same commands until it comes, and only the margin pays for it (`TestAMarginPaysForAReportThatTheTerminationOvertook`). So no rule mends the first case. Nor can one tell the second case from an overshoot, where a smaller margin would let money be granted twice (`TestAServiceThatAlsoUsesItsGroupsGrantLeavesNoMargin`).
 
 **Attack.** Another independent tester reran the finder's case of single services on real processes, and it passed. Both open cases showed there too, and the rules of commit d98291b had neither. That tester also found [a margin where every service keeps to one grant](a-service-within-its-grant-leaves-a-margin.md).
+
+**Since release 1.3.0** overlapping grants are refused, so nothing here is open. `names_test.go` has the tests. See [One quota for each name](../one-quota-for-each-name.md).

@@ -21,3 +21,5 @@ And an overtaken report may borrow from a later grant. That grant keeps a margin
 **Attack,** on the first fix. Another independent tester ran random sessions through real gateways of both releases. 769 were right, and 6 of 2,293 failed when requests overtook each other. That was before [the last change](stale-grant-bills-a-bundle-in-money.md).
 
 **Attack.** An independent tester attacked the present rules as a whole, on real processes, and found four new bugs: see [Pools of cover](../pools-of-cover.md#attack).
+
+**Since release 1.3.0** the gateway of release 1.1.0 is granted nothing, and its modules are not supported. What was open went with that, as did its tests. See [One quota for each name](../one-quota-for-each-name.md).

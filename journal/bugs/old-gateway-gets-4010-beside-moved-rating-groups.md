@@ -34,3 +34,5 @@ Lifting that bound was built, and passed that test. But it lets the longest requ
 
 **Attack on the second fix.** Another independent tester reran the case on real processes, and all 47 services were renewed after 102 s, 204 s and 306 s.
 Nearly four minutes of search for the costliest request of an account that is not pooled, after the extra room had ended, reached 803,193 fuel with 63 grants. None trapped.
+
+**Since release 1.3.0** the gateway of release 1.1.0 is granted nothing, and its modules are not supported. What was open went with that, as did its tests. See [One quota for each name](../one-quota-for-each-name.md).

@@ -12,3 +12,5 @@
 Releasing the old grant may release a rating group's, or one that a second service still uses, and so grant money twice.
 
 **Attack.** Another independent tester reran the finder's cases on real processes. The call through the earlier gateway passed, but [still got 4010 if the services had rating groups](old-gateway-gets-4010-beside-moved-rating-groups.md). The pooled account still lost 144 of 200 calls.
+
+**Since release 1.3.0** the gateway of release 1.1.0 is granted nothing, and its modules are not supported. What was open went with that, as did its tests. See [One quota for each name](../one-quota-for-each-name.md).
