@@ -27,6 +27,12 @@ func (a *Applier) Attest(p consensus.Position) (_ attest.Attestation, news bool)
 // Attested returns the latest attestation that still holds, or zero.
 func (a *Applier) Attested() attest.Attestation { return a.attested }
 
+// VoidAttestations forgets all that have been heard or made.
+func (a *Applier) VoidAttestations() {
+	a.tally.Void()
+	a.attested = attest.Attestation{}
+}
+
 // Release yields the batches that a majority has attested since it was last called, in order.
 func (a *Applier) Release() iter.Seq[*Batch] {
 	return func(yield func(*Batch) bool) {

@@ -114,6 +114,14 @@ func (t *Tally) Hear(from int, a Attestation) {
 	}
 }
 
+// Void lets nothing that has been heard so far count towards a release. Disputes stand.
+func (t *Tally) Void() {
+	t.ahead, t.aheadAmong = Attestation{}, 0
+	for i := range t.voters {
+		t.voters[i] = voter{disputed: t.voters[i].disputed}
+	}
+}
+
 // Ahead returns the furthest batch that a majority of some voters attested alike before it was
 // executed here. Unless the voters have changed by then, it is final, and that is its hash, whatever ours will be.
 func (t *Tally) Ahead() (_ Attestation, among consensus.Set) { return t.ahead, t.aheadAmong }

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"example.com/rulebook/internal/proof/known"
 )
 
 // TestScenarios runs the files in testdata. Each starts from seven healthy voters, led by a1, which
@@ -172,9 +170,6 @@ func must[T any](v T, err error) T {
 
 // The others may still hear such a voter, and give way to it.
 func TestAVoterThatHearsNoMajorityCampaignsLast(t *testing.T) {
-	if known.Bug(t, `Rank is 0, want 7`) {
-		return
-	}
 	s := newScenario()
 	for _, line := range []string{"leader none", "cut b a", "cut b c", "b1 plans Rank=7"} {
 		for _, fault := range s.do(strings.Fields(line)) {

@@ -77,6 +77,9 @@ type Choice struct {
 // Answering reports whether the sender takes commands, or has some left to answer.
 func (r *Report) Answering() bool { return r.Serving || r.Waiting > 0 }
 
+// Follows reports whether the sender had heard from the receiver after a time, by the receiver's clock.
+func (r *Report) Follows(t time.Duration) bool { return r.Echo-r.Held > t }
+
 // Peer is another voter, as this one last heard it.
 type Peer struct {
 	Report      *Report

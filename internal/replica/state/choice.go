@@ -18,8 +18,8 @@ const lapseTicks = int(5 * time.Second / consensus.TickInterval)
 // attested those, so they must neither pass for final too soon, nor replace results that have become so.
 //
 //  1. The order names the boots that were in reach. Each of them heeds it: it gives and counts no attestations.
-//     A boot that has ceased to heed an order never heeds it again.
-//  2. Once all heed it, and none has released more meanwhile, the chosen voter saves its state beside its snapshot.
+//     A boot that has ceased to heed an order never heeds it again, and counts only attestations that were made since.
+//  2. Once all have heeded it at one moment, and none had released more by then, the chosen voter saves its state beside its snapshot.
 //  3. A voter copies that state only while it heeds the order, and keeps it beside its own snapshot too.
 //  4. A voter that holds such a state attests nothing, in any boot. It lets go of that once it has a final state that reaches as far.
 //     So holders that were too few cannot become a majority as voters are removed, since that takes the attestation of one.
@@ -35,10 +35,11 @@ type Choice struct {
 	adopting bool                   // that is becoming the snapshot
 	retryAt  int                    // tick
 
-	heeds   uint64   // an order, or 0
-	heeded  []uint64 // all so far
-	giver   int      // the voter that has that order, unless it is this one
-	lapsing int      // ticks
+	heeds     uint64   // an order, or 0
+	heeded    []uint64 // all so far
+	giver     int      // the voter that has that order, unless it is this one
+	lapsing   int      // ticks
+	freshness freshness
 
 	order *order // if this voter is the chosen one
 }
@@ -48,6 +49,7 @@ type order struct {
 	named    consensus.Set // those that it waits for, and this voter
 	boots    []uint64      // of the others
 	released uint64        // the furthest batch that any was known to have released
+	heededAt time.Duration // when all had first said that they heed it. One may have ceased before the last began, so each must say so again
 	cleared  bool          // by rule 2
 	saved    attest.Attestation
 }
@@ -104,7 +106,7 @@ func (c *Choice) Give(number uint64, acceptLoss bool) error {
 		}
 	}
 	if !c.cfg.Others.Majority(o.named) {
-		return errors.New("nothing was changed, since a majority of the voters must be in reach, and run release 1.2.0 or later. Start or upgrade more of them")
+		return errors.New("nothing was changed, since a majority of the voters must be in reach. Start more of them")
 	}
 	c.cfg.Loop.Log.Warn("an operator chose this replica's results")
 	if k := c.keeper; k.phase == Halted {
@@ -117,6 +119,9 @@ func (c *Choice) Give(number uint64, acceptLoss bool) error {
 
 func (c *Choice) heed(number uint64, giver int) {
 	c.heeds, c.heeded, c.giver, c.lapsing = number, append(c.heeded, number), giver, 0
+	if c.keeper.Live() {
+		c.cfg.Applier.VoidAttestations()
+	}
 }
 
 // withdraw ends this voter's own order, if it has one. It heeds that until its disk is at rest.
@@ -138,7 +143,7 @@ func (c *Choice) tick(serving bool) {
 		}
 		// A copy that is under way may yet bind it.
 		if s := c.keeper.Snapshots; (!c.stands() || c.lapsing > lapseTicks || s.onDisk.Order == c.heeds) && !s.copying {
-			c.heeds = 0
+			c.cease()
 		}
 	case !serving && !c.adopting:
 		for voter, p := range c.cfg.Roster.InReach() {
@@ -161,11 +166,15 @@ func (c *Choice) pursue() {
 	o, s, roster := c.order, c.keeper.Snapshots, c.cfg.Roster
 	following, furthest := consensus.Set(0).With(roster.Self()), uint64(0)
 	for member, p := range roster.Following() {
-		if r := p.Report; o.named.Has(member) && r.Choice != nil && (r.Choice.Heeds == c.heeds || r.Choice.Holds == c.heeds) {
+		if r := p.Report; o.named.Has(member) && c.heededIn(r) {
 			following, furthest = following.With(member), max(furthest, r.Released, r.Offered, r.Snapshot)
 		}
 	}
 	all := following&o.named == o.named
+	if all && o.heededAt == 0 {
+		o.heededAt = c.cfg.Loop.Elapsed()
+		return
+	}
 	if c.lapsing++; all || o.cleared && c.cfg.Others.Majority(following) {
 		c.lapsing = 0
 	}
@@ -182,6 +191,14 @@ func (c *Choice) pursue() {
 	default:
 		o.cleared = all
 	}
+}
+
+// heededIn reports whether a report says that its sender is bound by this voter's order, and is late enough for rule 2.
+func (c *Choice) heededIn(r *members.Report) bool {
+	if r.Choice == nil || c.order.heededAt != 0 && !r.Follows(c.order.heededAt) {
+		return false
+	}
+	return r.Choice.Heeds == c.heeds || r.Choice.Holds == c.heeds
 }
 
 // inNewHistory reports whether a batch follows all the seals from before the order, any of which may prove the chosen results wrong.
@@ -271,7 +288,8 @@ func (c *Choice) adopted() {
 		if c.Chosen() {
 			saved = c.order.saved
 		}
-		c.heeds, c.order = 0, nil
+		c.order = nil
+		c.cease()
 	}
 	if !k.Live() || c.cfg.Applier.Base().Index >= meta.Index {
 		return
