@@ -12,9 +12,20 @@ That observer gave the ping's receipt to a caller's top-up, or panicked if it ha
 The leader still dropped the true parcel as a copy, so the key could make other observers' calls fail. From level 3 the boot is a secret: the leader tells copies by it, but logs its hash, and an observer knows its parcels under either.
 Telling copies by the boot itself means that none runs twice as the level is raised. `TestAnObserverCannotFailAnothersCalls` failed before that. It costs the leader a hash and a copy for each observer's parcel, which we have not measured.
 
-**What is still open.** Observers that have passed on another's parcels know its boot, and all know one that was logged below level 3. The leader cannot tell their parcels from the true ones by the stamps, since a parcel may be sent again through another parent.
-That needs parcels that are signed, which we have not built. `TestAnObserverThatKnowsAnothersBootCannotFailItsCalls` is expected to fail.
-By reading, a key can also invent 8,192 boots in each term, which makes the leader hand over, and take no parcel of a new boot until it has.
+**What we keep.** Observers that have passed on another's parcels know its boot, and all know one that was logged below level 3. The leader cannot tell their parcels from the true ones by the stamps, since a parcel may be sent again through another parent.
+That needs parcels that are signed, which we have not built. `TestACallWhosePlaceAnotherObserverTookIsReportedAsUnknown` shows that the caller is told the truth, and that a restart ends it.
+
+**Invented boots.** One key could send 8,192 boots in each term, and so make the leader hand over again and again. A new boot now counts against [an allowance](../../internal/replica/order/allowance.go) for each step of the way by which it came.
+`TestOneKeysInventedBootsUnseatNoLeaderAndShutOutNoObserver` fails without that. We weighed three simpler bounds:
+
+| Bound | What defeats it |
+|---|---|
+| For the earliest stamp, which names the sender | The key invents children, each with a stamp of its own |
+| For every name among the stamps | The key uses up another observer's allowance, by writing that name |
+| For each way, once in a term | A term can last for months, and an honest observer that keeps restarting would be shut out for the rest of it |
+
+So the allowances refill in an hour. One key that is fed by the voters can still cause a hand-over every three hours.
+A key that sends through several observers has the allowance of each way. It can then cause hand-overs as before, or delay the first calls of new boots below those observers. Revoke it.
 
 **Test.** `TestAnObserverCannotAnswerAnothersClients` and `TestAnObserverCannotCrashAnother` in the simulator, and `TestAnObserverCannotPassForAnother` on real processes. All fail without the fix.
 

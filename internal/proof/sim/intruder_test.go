@@ -24,9 +24,11 @@ func parcelOf(boot, number uint64, command []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(sized))), sized...)
 }
 
-func (w *world) intrude(h *host, parcels []byte) {
+func (w *world) intrude(h *host, parcels []byte) { w.intrudeAs("intruder", h, parcels) }
+
+func (w *world) intrudeAs(name string, h *host, parcels []byte) {
 	b := h.boot
-	b.on(0, func() { b.replica.FromChild("intruder", tree.Up{Term: b.replica.Status().Term, Parcels: parcels}) })
+	b.on(0, func() { b.replica.FromChild(name, tree.Up{Term: b.replica.Status().Term, Parcels: parcels}) })
 }
 
 // mustAnswer requires an answer through a host, with no second attempt.
@@ -104,24 +106,6 @@ func TestAnObserverCannotPassForAVoter(t *testing.T) {
 		w.intrude(victim, parcels)
 		w.runFor(100 * time.Millisecond)
 		w.mustAnswer(victim)
-	})
-}
-
-func TestALeaderRemembersOnlySoManyObservers(t *testing.T) {
-	inFairWeather(t, 0, func(w *world) {
-		leader := w.machines[w.lastLeader].boot.replica
-		term := leader.Status().Term
-		var parcels []byte
-		for boot := range uint64(10_000) {
-			parcels = append(parcels, parcelOf(2+2*boot, 1, ping)...)
-		}
-		w.intrude(w.machines[w.lastLeader], parcels)
-		if w.runFor(2 * time.Second); leader.Status().Term == term {
-			t.Error("the leader did not start afresh")
-		}
-		w.addObservers(1, "A")
-		w.runFor(2 * time.Second)
-		w.mustAnswer(w.observers[0])
 	})
 }
 

@@ -31,9 +31,7 @@ func atRest(t *testing.T, observers int, script func(w *world)) {
 func TestAnObserverCannotGiveAnothersClientsAStaleRead(t *testing.T) {
 	atRest(t, 2, func(w *world) {
 		victim := w.observers[1]
-		w.mustAnswer(victim)
-		w.runFor(100 * time.Millisecond)
-		boot, number := w.lastObserverParcel()
+		boot, number := w.overhearParcel(victim)
 
 		victim.pausedUntil = w.now + 300*time.Millisecond
 		read := w.newCall("balance", args{From: "2"}).Append(nil)
@@ -58,7 +56,7 @@ func TestAnObserverCannotCallInNobodysName(t *testing.T) {
 		call.By = "-"
 		w.intrude(w.machines[w.lastLeader], parcelOf(2, 1, call.Append(nil)))
 		w.runFor(time.Second)
-		if boot, _ := w.lastObserverParcel(); boot == 2 {
+		if boot, _ := w.lastObserverParcel(); boot != 0 {
 			t.Error("the call reached the log")
 		}
 	})
