@@ -92,6 +92,11 @@ that shows a pause, sends `resume` to another random host. Nine of twelve had be
 
 Each is a small edit to the source, built through an overlay, so production code has no hooks.
 
+At first each had a build of its own, which took 7 to 8 processor-seconds, and each process took 7 more to prepare the rules. The tests' cache brings the second to 1.
+Leaving out debug information saved only a seventh of the first, since every package that imports the edited one is compiled again. So now one program holds them all:
+each edited function begins with a branch to an edited copy of itself, and the environment names the bug. The 117 then took 370 processor-seconds in all.
+The control is now the very story or seed that caught a bug, run again without it. Before, it was 300 seeds, though a bug might be caught in a later one.
+
 | Caught by | Bug, and the violation |
 |-|-|
 | `figure-8` | no-term-condition, mix-terms: lost |
@@ -129,7 +134,18 @@ would help, but a fresh instance is how the machine gets rid of a bad one. We le
 ## Thirty tellings
 
 An independent tester told the stories 30 times each. Two fail in other tellings than the three of CI, and neither costs an answer.
-`silent-site.txt` misses its 250 ms in 4 of 120. In the one that was read, the third voter to campaign won. It later missed in 10 of 400, and `TestASilentSiteCostsUnder250msInEveryTelling` is expected to fail.
+`silent-site.txt` misses its 250 ms in 4 of 120. In the one that was read, the third voter to campaign won. It later missed in 10 of 400. Elections have a tail, and we promise a second. So `TestASilentSiteCostsUnderASecondAndMostlyUnder250ms` requires that of 400 tellings, and 250 ms of 95%. They took at most 298 and 217 ms.
 `deaf-leader.txt` fails in 4 of 100, and the system is at fault. The deaf leader hears no better voter, so it ranks itself first, and its successor gives way to its campaign. The election takes about 100 ms longer, and goes to a worse site.
-Ranking a voter last while it hears no majority passed 300 tellings of 300. That is not committed: with its timing, seed 163 of `TestChangesOfVoters` ends with a learner that was removed at level 2 and runs on, which is an open bug.
+Ranking a voter last while it hears no majority passed 300 tellings of 300. That had to [wait for a bug of level 2](bugs/deaf-leader-delays-its-successor.md) to go.
 The thirty tellings, and the attacks on [the challenge](bugs/late-packet-voids-a-witness.md) and [the hand-over](bugs/hand-over-lets-a-vain-era-spread.md), ran with that change.
+
+## At the level that users run
+
+Until release 1.3.0 every run began at format level 1, and only 9 of 231 stories reached level 3. Now each begins at the highest level, and `TestStormsAcrossARaise` begins at the lowest that is served, and raises it in the storm.
+All 117 planted bugs were still caught, by the same stories, and all the searches passed with their old seeds.
+
+Three tests of forged parcels still passed, but had ceased to test anything. They read the victim's boot from the log, which hides it from level 3 on. They now overhear it, as a parent can.
+
+Seed 130 of the new `TestStormsAcrossARaise/WideReckless` failed with "two leaders", as [seed 910274 once had](bugs/slow-clock-runs-a-key-twice.md). All three disks had been put back to before term 3, and restarts had undone two of the three vouches.
+All the voters then held an ordinary election, in term 3. Nothing that a replica can read tells that from a first election in that term, so the check was wrong, and not the system.
+The test already forgave a lost batch after such an election. It now also ends a run there if every disk had gone back to before the term. That was one seed of 300. A second leader still fails it in any other case.

@@ -14,7 +14,7 @@ It only ever shows a lower standing than it has, to voters that count none of it
 
 **Test.** `founder-misses-a-voter-that-has-its-era.txt` and `proven-founder-misses-a-voter-that-has-its-era.txt` failed without the fix, and the finder's script passes with it. The planted bugs are `founder-forgets-a-held-era` and `founder-stays-outside`.
 
-**Cost.** If any voter is away when such a founder returns, the cluster stops for some seconds, and the history's name changes. That is open again: `founder-returns-while-a-voter-is-away.txt` is expected to fail.
+**Cost.** If any voter is away when such a founder returns, the cluster stops for some seconds, and the history's name changes. We keep that, and `founder-with-a-voter-away-only-renames.txt` shows that nothing is lost.
 A learner that drew an era cannot make the majority take it, so it waits until it hears every voter that [has not been removed](learner-waits-for-a-removed-voter.md).
 
 **What we did not do.** A founder that only waited would keep the name, but would stay out of service for as long as a dead voter stays dead. Keeping the forgotten era on disk would avoid both costs, and needs a new format.

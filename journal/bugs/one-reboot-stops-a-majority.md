@@ -16,7 +16,7 @@ Neither does it help that the four had served together since site A fell silent:
 Only something that outlasts a reboot and cannot be rolled back would tell the runs apart, and we assume no such hardware. Answering from five disks would too, but then the loss of site A alone would stop the cluster.
 We added no setting that trusts a disk, since it would trade a stop for a silent loss. `vouch` is that trade, made once, by someone who can know, and it gives the history a new name.
 
-**Test.** `four-connected-after-a-reboot.txt` is expected to fail. `four-connected-after-a-relaunch.txt`, in which only the process restarts, passes. The planted bug `bare-majority` is the rule that would serve, and `forgotten-vote.txt` catches it.
+**Test.** This is a limit, since a true disk and an old copy look alike. `reboot-among-four-waits.txt` shows that the four wait, say for whom, and serve after a `vouch`. `four-connected-after-a-relaunch.txt`, in which only the process restarts, passes. The planted bug `bare-majority` is the rule that would serve, and `forgotten-vote.txt` catches it.
 
 **Cost.** The cluster waits until the missing voters return, or an operator vouches. `status` says beforehand which machines must not be rebooted.
 

@@ -15,7 +15,7 @@ A copy of the founder's disk that was taken during the election could still misl
 `override-cut-short-beside-a-longer-log.txt` and `override-cut-short-before-a-sync.txt` play the other two parts. The planted bugs are `anyone-finishes-an-override`, `only-the-founder-finishes` and `era-spreads-unsaved`.
 
 **Cost.** An override takes one more sync. The field in a pre-vote is sent only from format level 3. Below it, the cluster still waits if another voter's log is longer than the founder's.
-It also still waits if the founder's disk is lost, since the rest then look just as they would if a whole history had been rolled back. That is open, and `override-cut-short-loses-its-founder.txt` is expected to fail.
+It also still waits if the founder's disk is lost, since the rest then look just as they would if a whole history had been rolled back. That is a limit, and `override-cut-short-is-run-again.txt` shows the wait and its end.
 We ran 600 seeds of `TestWideVouch` with the field sent and without its last vouch, and two ended in this wait. In one the founder was a learner, whose word nobody asks for. In the other its disk failed, and kept the term without the vote, which only the simulator's disk can do.
 
 **Attack.** An independent reviewer gave the two other remainders their stories, `override-cut-short-at-level-2.txt` and `override-cut-short-by-a-learner.txt`, which were expected to fail until the fix below. `override-cut-short-is-run-again.txt` keeps the second `vouch`, which the older story had tested. The claim that only a founder votes for itself without a batch was false, since a hand-over skips the pre-vote. `TestAHandOverMakesNoCandidateOfAVoterThatMissedTheOverride` failed until such a voter ignored it.

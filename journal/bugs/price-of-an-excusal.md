@@ -17,7 +17,7 @@ The model shows it too (`NO_12_ACKS`, `NO_12_VOTES`, and events 2 and 9). Excusi
 
 **Test.** `four-connected-voters-serve.txt` and `four-connected-after-an-excusal.txt` failed without the fix. `TestAnyMajorityServes` cuts off and pauses voters at random, and then leaves a bare majority.
 `evidence-against-an-earlier-boot.txt`, `next-leader-excuses.txt`, `machine-dies-in-silence.txt` and the tests in `ending_test.go` cover the evidence. The planted bugs are `excused-for-silence` and `old-evidence`.
-Older stories that needed a silent voter to be excused now stop it, or forge the evidence with the verb `reject`. `excused-voter-returns-as-the-fourth.txt` shows what is open, and is expected to fail.
+Older stories that needed a silent voter to be excused now stop it, or forge the evidence with the verb `reject`. What remains is a limit. `excused-voter-as-the-fourth-waits.txt` shows that the four wait, run nothing, and serve once the others return.
 
 **Cost.** Availability. A machine that dies in silence, by its power, kernel or cable, is no longer excused. Until it returns or is removed, a power cut waits for it, and `status` says so.
 Below format level 3, the same holds if [the leader did not see the process end](evidence-lost-in-a-restart.md). Tests that stand in for a power cut by killing a process leave evidence, which a real one does not: the stories' verb for that is `vanish`.

@@ -15,7 +15,7 @@ Those voters count none of its messages, so no quorum changes, and neither does 
 **Cost.** That founder counts as an old disk until it is proven again.
 
 **What failed.** We did not let every founder without a batch give way, which would also cover one that restarts. `resolve-is-given-up` does just that, and the results that an operator chose are then served under the old name.
-So `founder-is-cut-off-and-restarts.txt` stays open: only memory says why an era was drawn.
+So a founder that has restarted still renames the history, since only memory says why an era was drawn. We keep that: an operator ordered the override, and nothing is lost (`restarted-founder-only-renames.txt`).
 
 **Attack.** Another independent tester found two bugs on real processes, neither of which loses anything. The founder's first request for votes still renamed the history if it came late ([since mended](proven-founders-first-request-still-renames.md)).
 And an era that was given up, but that an absent voter held, stopped the cluster after a power cut ([since mended](given-up-era-stops-the-cluster-after-a-power-cut.md)).

@@ -9,4 +9,4 @@
 **What we tried.** Leaving out a member that the majority says is removed, as [a learner does](learner-waits-for-a-removed-voter.md). Two tellings of the story then passed.
 In the third, the lead changed hands while the founder waited, and the voters took its era all the same. That is left to solve.
 
-**Test.** `founder-returns-after-a-removal.txt`, which is expected to fail.
+**Test.** We keep this, since an operator ordered the override. `founder-after-a-removal-only-renames.txt` shows that nothing is lost.

@@ -43,8 +43,7 @@ An order lapses after 5 s without those that it needs. Whoever does not hold the
 - It is refused unless a majority is in reach and runs 1.2.0. A `resolve` for a voter of 1.1.0 has the old bug, and already needs `--accept-loss`. A holder that goes back to 1.1.0 ignores what it holds.
 - A data folder has one more folder, and a report and a snapshot's header have one more field. They come at every level, since release 1.1.0 ignores them, and a fork in a roll cannot wait for a raise.
 
-**Its limits,** by reasoning, and not seen in a run. An attestation from before the order can still count if it is delayed until the order has lapsed for its receiver.
-And a holder that loses its copy, before the log has sealed an answer from it, may replay from an older snapshot. If a majority then gets the same other results, that is the case of a majority that miscomputes alike.
+**Its limit,** by reasoning, and not seen in a run. A holder that loses its copy, before the log has sealed an answer from it, may replay from an older snapshot. If a majority then gets the same other results, that is the case of a majority that miscomputes alike.
 
 **Tests.** `resolve-overtaken-looks-final.txt` and `resolve-overtaken-is-served.txt` failed before, and pass unchanged. `resolve-overtaken.txtar` plays the case on real processes, with `salvage`, and `resolve-in-a-roll.txtar` has the real 1.1.0.
 Five planted bugs each remove a rule, and a story catches each. `resolve-is-repeated.txt` shows the way on.
@@ -71,3 +70,16 @@ The removal of a copy that broke off was only read.
 
 **Attack** on that. A third tester kept `data/chosen/` read-only at both holders of five real voters, and tried to remove two others. The first removal could not finish, and each holder had an alarm that named the file.
 Two other voters then stopped and advised `resolve`, which was not run. After a restart with the folders writable, the holders adopted nothing, alone or with the rest, and the right balance stood, in both runs.
+
+**Attestations from before the order.** This note used to admit, by reasoning, that one could count if it was delayed until the order had lapsed. Writing its story showed four ways, and in each a replica released results that the chosen state replaced.
+
+| Story | What counted | Rule now |
+|---|---|---|
+| `resolve-outlasts-a-delayed-attestation.txt` | One that arrived after the order had lapsed | A boot that has heeded an order counts only those that were made since it ceased to |
+| `resolve-outlasts-an-attestation-to-an-earlier-boot.txt` | One that reached a later boot, which knew of no order | One counts only for the boot that it is addressed to |
+| `resolve-voids-a-holders-attestation.txt` | One that was heard in time, and stayed in the tally. Here it was the holder's own, so no packet need be late | Heeding an order empties the tally |
+| `resolve-needs-all-to-heed-at-once.txt` | The chosen voter took an old report for heeding, though its sender had restarted and answered | Once all have said that they heed it, each must say so again |
+
+The last rule gives one moment at which all were silent, and the others keep anything from before that moment from counting after it. No rule depends on the speed of a clock.
+An attestation carries no time, and we wanted no new format for a roll from 1.2.0. But each report repeats the sender's latest, and echoes the receiver's clock, which dates it. A bare attestation counts again once it lies beyond the log's end in such a report.
+It costs a `resolve` one more round of reports, or 100 ms. A voter of release 1.2.0 keeps the old behaviour. Each rule has a planted bug. These cases were not played on real processes.

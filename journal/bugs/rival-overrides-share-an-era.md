@@ -26,7 +26,7 @@ Putting the founder's number in the era would not help: the likeliest rivals hav
 
 **Test.** The simulator's verb `twins` makes the eras collide. `twin-histories.txt` fails with each of the planted bugs `eras-have-no-mark`, `voters-follow-a-twin`, `observers-follow-a-twin` and `a-twin-keeps-all`.
 `TestTwinHistoriesNeverShareAName` vouches at random with such eras. `TestAnArchiveDoesNotGoOnInATwinHistory` and `consensus/twins_test.go` cover the rest. Every run of the simulator checks that no replica loses a mark.
-`twin-histories-at-level-2.txt` is expected to fail. No test makes twins on real processes.
+Twins below level 3 had a story of their own, which went when those levels ceased to be served. No test makes twins on real processes.
 
 **Cost.** About 15 bytes for each override in every packet between replicas. If neither twin has a majority, the cluster stops with an alarm, and needs a restore, as it does for other rivals.
 

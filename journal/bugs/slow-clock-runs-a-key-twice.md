@@ -37,7 +37,7 @@ But it leaves the first bug [open beside such a voter](#beside-release-110).
 
 **The cluster can stop where it used to serve at a wrong time.** That needs every voter present to have restarted, no majority of notes that agree, some others to be missing, and enough wrong clocks, fast or slow: one among four after `vouch`, or three among six without an excused voter.
 A bare majority also waits if one machine's timer has drifted with its clock, by over a minute, while its voter was down.
-The cluster serves again once the clocks are set right, or the others return. This is open (`clocks-disagree-after-a-power-cut.txt`), and the lesser evil.
+The cluster serves again once the clocks are set right, or the others return. This is a limit (`split-clocks-wait-after-a-power-cut.txt`), and the lesser evil.
 Those voters cannot know the time, so to serve they would have to keep receipts by some other measure than logged time. That changes the replicated state, and we did not build it.
 
 Where they do serve, the time may still lag by a minute, and then jump. A resend before `kept_until` is safe, and at level 3 the receipt's extra minute makes up the lifetime.
@@ -47,7 +47,7 @@ A voter writes 16 bytes to `/dev/shm` every 50 ms. They lie past what earlier re
 ## Beside release 1.1.0
 
 A voter of that release has neither part of the fix. It goes on from the last logged time, and the others take that for a running voter's reckoning, whatever their notes say.
-On three real processes, with one such voter, one slow clock and an outage of 130 s, a key of 60 s ran twice, as it did before the fix. This is open (`TestAKeyOutlastsAnOutageBesideAnEarlierRelease`, which imitates that voter's reports).
+On three real processes, with one such voter, one slow clock and an outage of 130 s, a key of 60 s ran twice, as it did before the fix. That went with the support for voters of release 1.1.0, and so did its test.
 
 While notes were reported as reckonings, that case kept the right time. But such a voter believes a single reckoning, so a wrong note could then move the time ahead for good.
 We chose the fault that 1.1.0 already has, and that ends with the upgrade.

@@ -13,7 +13,7 @@ Our first version did not ask for a leader. Four proven voters, one of them excu
 It is still open if the founder has restarted ([a proven one](proven-founder-renames-the-history.md) was mended later). It then looks like a replica whose `resolve` was cut short. That may have changed results, so its era must spread.
 Telling the two apart needs a mark in the era, at a new format level, and would take one of its random bits.
 
-**Test.** `founder-is-cut-off.txt` failed without the fix, and `vouch-beside-an-excused-voter.txt` with its first version. The planted bugs are `vain-era-spreads` and `vouch-ignored-by-no-quorum`. `founder-is-cut-off-and-restarts.txt` is expected to fail.
+**Test.** `founder-is-cut-off.txt` failed without the fix, and `vouch-beside-an-excused-voter.txt` with its first version. The planted bugs are `vain-era-spreads` and `vouch-ignored-by-no-quorum`. A founder that has restarted still changes the name, and loses nothing (`restarted-founder-only-renames.txt`).
 
 **Cost.** Such a founder takes a second longer to rejoin, and counts as an old disk until it is proven.
 

@@ -211,7 +211,7 @@ func (w *world) mendHistories(all []*host) {
 }
 
 // lostWholeHistory reports whether every voter asks for an operator, and must: all have the term of an override, and every disk that had
-// a batch of it, or its founder's vote, has been replaced. See old-disks-begin-no-history.txt and override-cut-short-loses-its-founder.txt.
+// a batch of it, or its founder's vote, has been replaced. See old-disks-begin-no-history.txt and override-cut-short-is-run-again.txt.
 func (w *world) lostWholeHistory() (lost bool) {
 	era := consensus.EraOf(w.machines[1].disk.Term)
 	for _, h := range w.machines[1:] {

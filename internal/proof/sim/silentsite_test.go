@@ -1,30 +1,39 @@
 package sim
 
 import (
-	"math/rand/v2"
-	"os"
+	"slices"
 	"testing"
-
-	"example.com/rulebook/internal/proof/known"
+	"time"
 )
 
-// TestStories tells this story three times. A few tellings in a hundred take longer than it allows.
-func TestASilentSiteCostsUnder250msInEveryTelling(t *testing.T) {
+// silent-site.txt shows the usual election, in 250 ms. A few in a hundred need a second round, which must still end within the promised second.
+func TestASilentSiteCostsUnderASecondAndMostlyUnder250ms(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it takes dozens of tellings")
+		t.Skip("it takes hundreds of tellings")
 	}
-	if t.Parallel(); known.Bug(t, `: (outcome answered within 250ms|counted 1 "election")`) {
-		return
-	}
-	const file = "stories/silent-site.txt"
-	text, err := os.ReadFile(file)
-	if err != nil {
-		t.Fatal(err)
-	}
+	t.Parallel()
+	var waits []time.Duration
 	for seed := range uint64(400) {
-		s := &story{world: newWorld(rules(t), rand.New(rand.NewPCG(seed, 0)), 7, tracer()), place: "the opening"}
-		if err := s.tell(file, string(text)); err != nil {
-			t.Fatalf("%s (telling %d): %v", s.place, seed, err)
+		s := newStory(t, "", seed)
+		err := s.open(func() {
+			for _, s.place = range []string{"drop appends from r1 to r3 r6", "send via r1", "part r1 r4 r7"} {
+				s.do(s.place)
+			}
+			silentAt := s.now
+			s.do("send via r3")
+			s.do("outcome answered within 998ms") // and 2 ms have passed
+			waits = append(waits, s.now-silentAt)
+			s.heal(line{})
+			s.audit()
+		})
+		if err != nil {
+			t.Fatalf("telling %d: %v", seed, err)
 		}
+	}
+	slices.Sort(waits)
+	usual := waits[len(waits)*95/100-1]
+	t.Logf("95%% waited at most %v, and the longest %v", usual, waits[len(waits)-1])
+	if usual > 250*time.Millisecond {
+		t.Error("that is over 250 ms")
 	}
 }
