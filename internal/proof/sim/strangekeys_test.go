@@ -154,6 +154,7 @@ func TestAnOldDiskShunsARemovedVotersKeyOnceItIsTold(t *testing.T) {
 		}
 		s.do("start r2")
 		s.do(`until r1 r2 say "serving"`)
+		s.runUntil(100*time.Millisecond, func() bool { return r1.disk.voters.Revision == r1.boot.replica.File.Revision }) // the list is saved in the background
 		s.do("crash r1 r2")
 		s.do("start r1")
 		if s.mustNotFollow(t, r1, 3); r1.knows(3) {
