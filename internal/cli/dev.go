@@ -15,7 +15,6 @@ import (
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
-	"example.com/rulebook/internal/release"
 )
 
 const (
@@ -88,7 +87,7 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 		if c.Restore != "" {
 			_, err = c.restore(ctx, out, c.Restore, draft, file, nil)
 		} else {
-			err = createDisks(ctx, out, draft, file, c.Rules, machine.Limits{}, release.Highest)
+			err = createDisks(ctx, out, draft, file, c.Rules, machine.Limits{})
 		}
 		if err != nil {
 			return err

@@ -11,7 +11,6 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/release"
 )
 
 // probation is the flags that set a new version's.
@@ -78,15 +77,7 @@ func (c *rollbackCommand) Run(ctx context.Context, out *output) error {
 	out.say("Active  version %d: %s %s, module %.12s", o.Active.Number, o.Active.Name, o.Active.Label, o.Active.Module)
 	out.say("Next    version %d: %s %s, module %.12s, as in version %d", next, old.Name, old.Label, old.Module, old.Number)
 	if o.Migration != nil && o.Migration.Version > old.Number {
-		s, err := cluster.Status(ctx, cluster.Current())
-		if err != nil {
-			return err
-		}
-		then := "After a rollback: " + status.RepairAdvice
-		if s.Level < release.Mended {
-			then = "Its conversion goes on after a rollback. To replace that too, upgrade with --repair instead"
-		}
-		out.say("Version %d repaired the conversion of the running migration. %s.", o.Migration.Version, then)
+		out.say("Version %d repaired the conversion of the running migration. After a rollback: %s.", o.Migration.Version, status.RepairAdvice)
 	}
 	if err := c.confirm(ctx, "Roll back?"); err != nil {
 		return err

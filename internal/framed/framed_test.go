@@ -1,9 +1,11 @@
 package framed
 
 import (
+	"bytes"
 	"io"
 	"slices"
 	"testing"
+	"testing/iotest"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -43,3 +45,9 @@ func TestAMessageOverTheLimitTakesNoRoom(t *testing.T) {
 		t.Error("it was not refused")
 	}
 }
+
+// tape gives back what was written to it, a byte at a time.
+type tape struct{ bytes bytes.Buffer }
+
+func (t *tape) Read(b []byte) (int, error)  { return iotest.OneByteReader(&t.bytes).Read(b) }
+func (t *tape) Write(b []byte) (int, error) { return t.bytes.Write(b) }

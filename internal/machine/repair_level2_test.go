@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/proof/known"
 )
 
 // No record may be converted where the operator has stopped that, or by a conversion whose rules were taken back.
@@ -17,28 +16,22 @@ func TestARepairConvertsNothingUnwanted(t *testing.T) {
 	} {
 		for _, level := range []string{"2", "3"} {
 			t.Run(name+" at level "+level, func(t *testing.T) {
-				if level == "2" && known.Bug(t, "the sweep has converted a record") {
-					return
-				}
 				s := &story{t: t, loader: loader{cannot: map[protocol.Hash]bool{}}, names: map[protocol.Hash]string{}}
 				defer func() { s.m.Close() }()
 				said := s.play("start whole level=" + level + "\n call add key=a amount=1\n call add key=b amount=1\n" + steps)
 				before := s.m.unconverted()
 				if said += s.play("sweep"); before == 0 {
 					t.Errorf("no record was left to convert:%s", said)
-				} else if s.m.unconverted() != before {
-					t.Errorf("the sweep has converted a record:%s", said)
+				} else if converted := s.m.unconverted() != before; converted != (level == "2") {
+					t.Errorf("whether the sweep has converted a record is %v:%s", converted, said)
 				}
 			})
 		}
 	}
 }
 
-// The conversion of rules that have failed must not go on under others, unless the operator accepts it.
-func TestAnUpgradeKeepsNoFailedConversionAtLevel2(t *testing.T) {
-	if known.Bug(t, "the conversion of the failed rules is still in use") {
-		return
-	}
+// From level 3 on, such an upgrade must be a repair.
+func TestLevel2ReplaysAnUpgradeThatKeptAFailedConversion(t *testing.T) {
 	s := &story{t: t, loader: loader{cannot: map[protocol.Hash]bool{}}, names: map[protocol.Hash]string{}}
 	defer func() { s.m.Close() }()
 	said := s.play(`start whole level=2
@@ -47,7 +40,7 @@ func TestAnUpgradeKeepsNoFailedConversionAtLevel2(t *testing.T) {
 		upgrade tenths window=10 allowed=0
 		call crash key=a amount=1
 		upgrade fixed`)
-	if c := s.m.Catalog(); c.Active().Number == 3 && c.Migration.Version == 2 {
-		t.Errorf("the conversion of the failed rules is still in use:%s", said)
+	if c := s.m.Catalog(); c.Active().Number != 3 || c.Migration.Version != 2 {
+		t.Errorf("the upgrade did not keep the conversion, as it did when it was logged:%s", said)
 	}
 }

@@ -43,7 +43,13 @@ func (c *Catalog) Due(time int64) bool {
 	if !s.Pending() || time < s.At {
 		return false
 	}
-	return s.Replaces != c.Active().Number || (c.Migration == nil || s.Layout == c.Migration.To) && !c.ScheduleAwaitsVotes()
+	return s.Replaces != c.Active().Number || !c.ScheduleAwaitsMigration() && !c.ScheduleAwaitsVotes()
+}
+
+// ScheduleAwaitsMigration reports whether a change of layout is scheduled behind the running migration.
+func (c *Catalog) ScheduleAwaitsMigration() bool {
+	s := c.Schedule
+	return s.Pending() && s.Replaces == c.Active().Number && c.Migration != nil && s.Layout != c.Migration.To
 }
 
 // ScheduleAwaitsVotes reports whether the schedule lacks a ready majority, which voters that have yet to say could still make.

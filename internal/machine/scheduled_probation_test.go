@@ -6,7 +6,6 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/voters"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 )
 
@@ -60,10 +59,7 @@ func TestRulesThatMakeAMethodReadOnlyGetNoProbation(t *testing.T) {
 	}
 }
 
-func TestAScheduledRepairOutlastsItsMigrationAtLevel2(t *testing.T) {
-	if known.Bug(t, `lapsed as nothing_to_repair`) {
-		return
-	}
+func TestLevel2ReplaysARepairThatLapsedWithItsMigration(t *testing.T) {
 	c, said := played(t, `start whole level=2
 		call set key=a
 		upgrade tenths
@@ -71,8 +67,8 @@ func TestAScheduledRepairOutlastsItsMigrationAtLevel2(t *testing.T) {
 		sweep
 		wait 1s
 		ping`)
-	if c.Schedule != nil {
-		t.Errorf("it lapsed as %s:%s", c.Schedule.Lapsed, said)
+	if c.Schedule == nil || c.Schedule.Lapsed != protocol.NothingToRepair {
+		t.Errorf("the schedule is %+v:%s", c.Schedule, said)
 	}
 }
 
@@ -159,14 +155,16 @@ func TestAScheduleWaitsForNoMigration(t *testing.T) {
 		upgrade hundredths at=1s`)
 }
 
-func TestAScheduleWaitsForNoMigrationAtLevel2(t *testing.T) {
-	if known.Bug(t, `version 2 ran a call at the scheduled time`) {
-		return
-	}
-	wantOnSchedule(t, `start whole level=2
+func TestLevel2ReplaysAScheduleThatWaitedForAMigration(t *testing.T) {
+	c, said := played(t, `start whole level=2
 		call set key=a
 		upgrade tenths
-		upgrade hundredths at=1s`)
+		upgrade hundredths at=1s
+		wait 1s
+		ping`)
+	if c.Active().Number != 2 || !c.ScheduleAwaitsMigration() {
+		t.Errorf("version %d is active, and the schedule is %+v:%s", c.Active().Number, c.Schedule, said)
+	}
 }
 
 // wantOnSchedule plays a script that schedules an upgrade for 1s, and then makes a call at that time.

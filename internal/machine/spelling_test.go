@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/proof/known"
 	"example.com/rulebook/internal/release"
 )
 
@@ -39,19 +38,5 @@ func TestAResendIsKnownHoweverItsArgumentsAreSpelt(t *testing.T) {
 		if r := send(byte(2+i), other); r.Reason != protocol.IDReused {
 			t.Errorf("other arguments got %+v", r)
 		}
-	}
-}
-
-func TestAResendIsKnownInAnySpellingAtLevel2(t *testing.T) {
-	if known.Bug(t, `it got id_reused`) {
-		return
-	}
-	m := start(t, Genesis{Voters: 1, Level: release.ChangingVoters, Module: variant(t, "whole")}, Options{})
-	defer m.Close()
-	c := call(t, m, "add", `{"key": "a"}`)
-	c.ID[0], c.Deadline = 1, 60e9
-	receiptOf(t, m, c)
-	if c.Args = append(c.Args, 0x10, 0); receiptOf(t, m, c).Outcome != OK {
-		t.Errorf("it got %s", receiptOf(t, m, c).Reason)
 	}
 }

@@ -19,10 +19,6 @@ const (
 const (
 	// SignedVoters keeps an operator's signed order for each promotion and removal.
 	SignedVoters Behaviour = 3
-	// MarkedEras gives an override's era a random mark, so that two overrides cannot get one name.
-	MarkedEras Behaviour = 3
-	// HiddenBoots names the parcels of an observer or a learner by a hash of its boot.
-	HiddenBoots Behaviour = 3
 	// ExplicitRelays keeps the entry `*` in the list of relays, and lets `-` allow nothing. An empty list is then an unset one.
 	ExplicitRelays Behaviour = 3
 )

@@ -50,11 +50,3 @@ func Check(level int) error {
 	}
 	return nil
 }
-
-// CheckChangingVoters says why the voters cannot change at a level, or returns nil if they can.
-func CheckChangingVoters(level int) error {
-	if level < ChangingVoters {
-		return fmt.Errorf("the voters can change only from format level %d on, and the cluster is at level %d: see `rulebook level --help`", ChangingVoters, level)
-	}
-	return nil
-}

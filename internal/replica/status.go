@@ -35,6 +35,9 @@ func (r *Replica) Status() status.Status {
 		if own.State == status.Serving { // the disk's level never goes down, though an override may lose a raise
 			own.Level = s.Catalog.Level
 		}
+		if own.State == status.Serving && r.outdated() {
+			own.State, own.Reason = status.Joining, r.awaitingRaise().Message
+		}
 		own.Version, own.Layouts = s.Catalog.Active().Number, s.Usage.Layouts()
 		// A resolve may have replaced the results that it released in an earlier history.
 		if consensus.EraOf(r.applier.ShownBy()) >= consensus.EraOf(history.Began) {
@@ -136,10 +139,13 @@ func (r *Replica) alarms() []string {
 	}
 	if c := r.Catalog(); c != nil {
 		alarms = append(alarms, probationAlarm(c, r.Now()), scheduleAlarm(c))
+		if r.serving() && r.outdated() && r.obstacleToRaise() != "" {
+			alarms = append(alarms, r.awaitingRaise().Message)
+		}
 		if c.RepairNeeded {
 			alarms = append(alarms, c.DroppedRepair()+". "+status.RepairAdvice)
 		}
-		if c.Level >= release.Mended && len(c.Relays) == 0 && r.Self != 0 && !r.feeder.Idle() {
+		if len(c.Relays) == 0 && r.Self != 0 && !r.feeder.Idle() {
 			alarms = append(alarms, "it feeds observers, and their keys can call any method in any name; say what they may pass on with `rulebook relays`")
 		}
 	}

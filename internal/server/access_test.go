@@ -105,25 +105,6 @@ func TestACallerCanDoOnlyWhatItWasGiven(t *testing.T) {
 			t.Errorf("got %v", answers)
 		}
 	})
-	t.Run("the tunnel of release 1.0", func(t *testing.T) {
-		conn, err := tls.Dial("tcp", c.Replicas[0].Client, c.Credentials(t, "reader").ClientTLS(""))
-		must(t, err)
-		defer conn.Close()
-		answers, both := map[uint64]*api.Answer{}, errors.New("both are answered")
-		tunnel := openTunnel(t, conn, func(m *api.Answers) error {
-			for _, a := range m.Answers {
-				answers[a.Tag] = a
-			}
-			if len(answers) == 2 {
-				return both
-			}
-			return nil
-		})
-		must(t, tunnel.Send(&api.Commands{Commands: []*api.Command{{Tag: 1, Method: "add", Json: ann}, {Tag: 2, Method: "get", Json: `{"account": "ann"}`}}}))
-		if _, err := io.Copy(io.Discard, tunnel); err != both || answers[1].GetRefusal().GetCode() != api.CodeForbidden || answers[2].GetIndex() == 0 {
-			t.Errorf("got %v and %v", answers, err)
-		}
-	})
 	t.Run("the framed protocol", func(t *testing.T) {
 		reader, account := clientAs(t, c, "reader"), servertest.Account{Balance: -1}
 		_, err := reader.Call(t.Context(), "add", servertest.Change{Account: "ann", Amount: 5}, nil)

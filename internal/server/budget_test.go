@@ -68,7 +68,7 @@ func (r *rude) call(method string, data []byte, frameSize int, end bool) {
 	}
 }
 
-// withHeader puts a kind and a length in front, as gRPC and the tunnel both do.
+// withHeader puts a kind and a length in front, as gRPC does.
 func withHeader(kind byte, payload []byte) []byte {
 	return append(binary.BigEndian.AppendUint32([]byte{kind}, uint32(len(payload))), payload...)
 }
@@ -95,12 +95,11 @@ func hoards() map[string]func(io.Writer) {
 	most := withHeader(0, large)[:1_000_000]
 	unknown := &api.Commands{Commands: slices.Repeat([]*api.Command{{Method: "nope", Json: "{}"}}, api.MaxMessageCommands)}
 	return map[string]func(io.Writer){
-		"half messages":            calls(128, "Call", most, fullFrame, false),
-		"crumbs":                   calls(1, "Call", most[:100_000], 1, false),
-		"empty calls":              calls(128, "Call", nil, fullFrame, false),
-		"unknown methods":          calls(8, "Stream", bytes.Repeat(encoded(unknown), 3), fullFrame, false),
-		"unread replies":           calls(32, "Call", encoded(&api.Command{Method: "pad", Json: `{"amount": 100000}`}), fullFrame, true),
-		"half a tunnelled message": func(w io.Writer) { w.Write(append([]byte(framed.TunnelPreface), withHeader(1, large)[:1_000_000]...)) },
+		"half messages":   calls(128, "Call", most, fullFrame, false),
+		"crumbs":          calls(1, "Call", most[:100_000], 1, false),
+		"empty calls":     calls(128, "Call", nil, fullFrame, false),
+		"unknown methods": calls(8, "Stream", bytes.Repeat(encoded(unknown), 3), fullFrame, false),
+		"unread replies":  calls(32, "Call", encoded(&api.Command{Method: "pad", Json: `{"amount": 100000}`}), fullFrame, true),
 		"calls after their resets": func(w io.Writer) {
 			r := newRude(w)
 			r.AllowIllegalWrites = true

@@ -55,17 +55,8 @@ func identify(command *machine.Command, c *api.Command) *api.Refusal {
 	return nil
 }
 
-// grantGrace has a receipt with a life outlast it. Before level 3 the only way is a longer
-// life, which must not move the receipt past a limit. Answers leave out the last minute: see machine.Receipt.SendUntil.
+// grantGrace has a receipt with a life outlast it. Answers leave out that last minute: see machine.Receipt.SendUntil.
+// The level matters to the few commands that an operator may send before the first raise.
 func grantGrace(command *machine.Command, catalog *machine.Catalog) {
-	if command.Life == 0 || catalog == nil {
-		return
-	}
-	limit := catalog.Limits.ShortLife
-	if command.Life > limit {
-		limit = catalog.Limits.LongLife
-	}
-	if command.Grace = catalog.Level >= release.Mended; !command.Grace && command.Life < limit {
-		command.Life = min(command.Life+int64(protocol.Grace), limit)
-	}
+	command.Grace = command.Life > 0 && catalog != nil && release.ReceiptGrace.At(catalog.Level)
 }

@@ -22,7 +22,6 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/framed"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -145,65 +144,6 @@ func FuzzHTTP2(f *testing.F) {
 		}
 		if _, broken := errors.AsType[*net.OpError](err); !broken && err != io.EOF && err != io.ErrUnexpectedEOF {
 			t.Fatalf("the replica's frames are malformed: %v", err)
-		}
-		mustStillAnswer(t, r, honest)
-	})
-}
-
-// openTunnel begins a stream as a client of release 1.0 does. Reading the tunnel hands its answers to take.
-func openTunnel(t *testing.T, c net.Conn, take func(*api.Answers) error) *framed.Tunnel {
-	conn := framed.NewTunnel(c, 64<<20, func(b []byte) error {
-		answers := new(api.Answers)
-		must(t, proto.Unmarshal(b, answers))
-		return take(answers)
-	})
-	io.WriteString(c, framed.TunnelPreface)
-	newRude(conn).call("Stream", nil, fullFrame, false)
-	for frames, ready := http2.NewFramer(nil, conn), false; !ready; {
-		frame, err := frames.ReadFrame()
-		must(t, err)
-		ready = frame.Header().Type == http2.FrameHeaders
-	}
-	return conn
-}
-
-// FuzzTunnel sends one message through the tunnel of release 1.0. If it is well formed, each of its commands gets just one answer.
-// If not, none does, and the connection ends.
-func FuzzTunnel(f *testing.F) {
-	add := &api.Command{Tag: 1, Method: "add", Json: `{"account": "ann", "amount": 5}`, Id: []byte("0123456789abcdef")}
-	f.Add(encoded(&api.Commands{Commands: []*api.Command{add, add, {Tag: 2, Method: "get", Arguments: []byte{10, 1, 'a'}}, {Tag: 3}}, WantPulse: true})[5:])
-	f.Add([]byte{10, 9})
-	r := servertest.Start(f, false, "a").Replicas[0]
-	honest := api.NewRulebookClient(plainClient(f, r))
-	f.Fuzz(func(t *testing.T, message []byte) {
-		commands, owed := new(api.Commands), map[uint64]int{}
-		wellFormed := proto.Unmarshal(message, commands) == nil
-		if len(commands.Commands) > api.MaxMessageCommands {
-			return // FuzzCodec sees to those.
-		}
-		for _, command := range commands.Commands {
-			if wellFormed {
-				owed[command.Tag]++
-			}
-		}
-		c, paid := dialRaw(t, r), errors.New("all are answered")
-		conn := openTunnel(t, c, func(answers *api.Answers) error {
-			for _, a := range answers.Answers {
-				if owed[a.Tag]--; owed[a.Tag] < 0 || (a.Refusal == nil) == (a.Outcome == api.Outcome_OUTCOME_UNSPECIFIED) {
-					t.Fatalf("got %v", a)
-				} else if owed[a.Tag] == 0 {
-					delete(owed, a.Tag)
-				}
-			}
-			if len(owed) == 0 {
-				return paid
-			}
-			return nil
-		})
-		c.Write(withHeader(1, message))
-		conn.Send(&api.Commands{WantPulse: true}) // so that even a message without commands is followed by something
-		if _, err := io.Copy(io.Discard, conn); (err == paid) != wellFormed {
-			t.Fatalf("it ended with %v, and these unanswered: %v", err, owed)
 		}
 		mustStillAnswer(t, r, honest)
 	})

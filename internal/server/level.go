@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -9,7 +8,6 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/server/console"
 )
 
@@ -40,9 +38,8 @@ func checkSupport(level int, replicas []console.Member) *api.Refusal {
 		case r.Status != nil && r.Status.Levels.Highest < level:
 			return LacksLevel(r.Name, r.Status, level)
 		case r.Status != nil:
-			// An archiver that does not say is of release 1.1.0, or earlier.
 			archives := slices.Concat(r.Status.Archives, r.Status.HeardArchives)
-			if at := slices.IndexFunc(archives, func(a status.Archive) bool { return cmp.Or(a.Level, release.Mended-1) < level }); at >= 0 {
+			if at := slices.IndexFunc(archives, func(a status.Archive) bool { return a.Level < level }); at >= 0 {
 				return refuse(protocol.WrongLevel, "the archiver of %s does not support format level %d. Nothing was changed: run a rulebook there that does, or retire that archive", archives[at].Name, level)
 			}
 		}

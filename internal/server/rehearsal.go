@@ -84,9 +84,6 @@ func (s *service) attend(participant *rehearsal.Participant, stream rehearsalStr
 	if refusal != nil {
 		return refusal
 	}
-	if refusal := s.refuseRepeat(module, d.Replaces, d.Repair); refusal != nil {
-		return &rehearsal.Refused{Receipt: machine.Receipt{Index: index, Outcome: machine.Refused, Reason: refusal.Code, Detail: refusal.Message}}
-	}
 	account, err := run(participant, stream, rehearsal.Request{
 		Module: module, Replaces: d.Replaces, Repair: d.Repair, Scheduled: d.Scheduled, Since: d.Since, Interpret: d.Interpret,
 	})

@@ -6,7 +6,6 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/release"
 )
 
 // downloadBytes of a module go in one reply.
@@ -41,9 +40,6 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 	if p := a.Probation; p != nil {
 		command.Probation = protocol.Terms{Window: p.Window, Allowed: p.Allowed}
 	}
-	if refusal := s.refuseRepeat(module, a.Replaces, a.Repair); refusal != nil {
-		return nil, grpcError(refusal)
-	}
 	receipt, refusal := s.decide(ctx, command, a.Id, a.Deadline)
 	if refusal != nil {
 		return nil, grpcError(refusal)
@@ -53,17 +49,6 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 		activated.Version = receipt.Version + 1
 	}
 	return activated, nil
-}
-
-// refuseRepeat keeps a cluster below level 3 from activating the rules that it has already.
-// After a rollback a repair may repeat them, since at those levels nothing else brings their conversion back.
-func (s *service) refuseRepeat(module protocol.Hash, replaces uint32, repair bool) *api.Refusal {
-	c := s.backend.Catalog()
-	if c == nil || c.Level >= release.Mended || replaces <= 1 || !c.Repeats(replaces, module) || repair && c.Versions[replaces-1].Restores != 0 {
-		return nil
-	}
-	return refuse(protocol.WrongLevel, "version %d has these rules already, and at format level %d a rollback from a second copy "+
-		"would only return to the first; nothing was changed. To give them a new number, raise the level to %d", replaces, c.Level, release.Mended)
 }
 
 func (s *service) Rollback(ctx context.Context, r *api.RollbackRequest) (*api.Activated, error) {

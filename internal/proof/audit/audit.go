@@ -65,9 +65,6 @@ func (a *audit) launch(binary string) {
 	shop.Binary = binary
 	a.Mesh, a.template = must(mesh.New(shop)), must(os.ReadFile(filepath.Join(*dir, "rules.wasm")))
 	args := []string{"init", "--rules", a.module(1, "none").file()}
-	if *level > 0 {
-		args = append(args, "--level", fmt.Sprint(*level))
-	}
 	a.replicas = must(a.Make(filepath.Join(*dir, "cluster"), len(members), args...))
 	a.callers = connect(filepath.Join(*dir, "cluster"))
 	a.start(members...)

@@ -23,8 +23,6 @@ var (
 	part     = flag.String("part", "1/1", "run only this part of the episodes, so that several runs can share them")
 	upgrades = flag.Int("upgrades", 0, "in place of faults, run this many upgrades in a row")
 	changes  = flag.Int("changes", 0, "in place of the episodes, change the binaries and the level, and then the voters this many times")
-	from     = flag.Int("from", 1, "with -changes, start on the release that brought this format level, and raise it by one")
-	level    = flag.Int("level", 0, "run the episodes at this format level (default: the highest)")
 	cluster  = flag.String("cluster", "", "start and harm nothing: audit the running cluster whose caller/ and operator/ are in this folder")
 	rate     = flag.Int("rate", 1500, "commands a second")
 	accounts = flag.Int("accounts", 20_000, "accounts to open")

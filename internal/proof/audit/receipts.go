@@ -43,9 +43,6 @@ func (a *audit) lifetime() {
 	var expired atomic.Int32
 	resend := func(life, pause time.Duration) {
 		key, first, least := a.tokens.Add(1), history.Attempt{}, cmp.Or(life, 5*time.Minute)
-		if (*level == 1 || *level == 2) && (life == 6*time.Minute || life == 25*time.Hour) {
-			least -= time.Minute // an open bug: see TestKeptUntilCoversTheLongestLifetimesAtLevel2
-		}
 		stops = append(stops, a.repeat(func(random *rand.Rand) {
 			time.Sleep(pause)
 			got := a.knock(random.IntN(len(members)), key, life)

@@ -14,10 +14,11 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/audit/mesh"
 	"example.com/rulebook/internal/proof/rig"
+	"example.com/rulebook/internal/release"
 )
 
-// releases are the commits of 1.0.0 and 1.1.0, by their highest format levels.
-var releases = map[int]string{1: "11f3896", 2: "1ae3293"}
+// lastRelease is the commit of 1.2.0, whose highest format level is the one below this release's.
+const lastRelease = "27c786c7"
 
 // seat makes room for a member under a new name, and returns its place in the roster.
 func (a *audit) seat(name string) (int, mesh.Seat) {
@@ -34,10 +35,10 @@ func (a *audit) install(binary string, replicas ...int) {
 	}
 }
 
-// found starts seven voters and an observer of an earlier release, in seats, so that more can join them.
+// found starts seven voters and an observer of the last release, in seats, so that more can join them.
 func (a *audit) found(binary string) {
 	shop, home, old := must(rig.Open("")), filepath.Join(*dir, "cluster"), filepath.Join(*dir, "first")
-	unpack(releases[*from], old+".source")
+	unpack(lastRelease, old+".source")
 	compile(old+".source", old)
 	check(os.RemoveAll(old + ".source"))
 	shop.Binary = old
@@ -99,14 +100,12 @@ func (a *audit) levels() {
 			a.mustAnswer("a new binary", i)
 		}
 	}
-	raise, order := func() error { return a.cli(nil, "level", "--raise", fmt.Sprint(*from+1), "--yes") }, a.shuffled(voters)
-	if *from > 1 { // first all the way and back, each time in a rewrite
-		for _, binary := range []string{a.Binary, old} {
-			wait := a.rewrite()
-			roll(binary, members...)
-			a.mustSucceed(wait)
-			a.startSnapshots(members...)()
-		}
+	raise, order := func() error { return a.cli(nil, "level", "--raise", fmt.Sprint(release.Highest), "--yes") }, a.shuffled(voters)
+	for _, binary := range []string{a.Binary, old} { // first all the way and back, each time in a rewrite
+		wait := a.rewrite()
+		roll(binary, members...)
+		a.mustSucceed(wait)
+		a.startSnapshots(members...)()
 	}
 	wait := a.rewrite()
 	a.copyDisks(members...)
@@ -116,16 +115,11 @@ func (a *audit) levels() {
 	roll(old, order[:2]...)
 	roll(a.Binary, slices.Concat(order[:2], order[4:6], observers)...)
 	a.mustSucceed(wait)
-	_, err := a.operator.RaiseLevel(context.Background(), *from+1)
+	_, err := a.operator.RaiseLevel(context.Background(), release.Highest)
 	if err == nil || raise() == nil {
 		a.fail("format", "the level rose while a voter lacked it")
 	}
 	roll(a.Binary, order[6])
-	a.history.OldUntil = a.now()
-	removal := membership.Change{Step: membership.Remove, Member: membership.Member{Name: roster[0]}, Force: true}
-	if *from == 1 && errorOf(a.operator.ChangeVoters(context.Background(), removal)) == nil {
-		a.fail("format", "a voter was removed at level 1")
-	}
 	raised := make(chan bool)
 	go func() { raised <- eventually(patience, func() bool { return raise() == nil }) }()
 	a.linger(300 * time.Millisecond)

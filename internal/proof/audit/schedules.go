@@ -88,9 +88,6 @@ func (a *audit) lapse() {
 	}
 }
 
-// schedulesWait reports whether a new layout may be scheduled during a migration, and then waits for its end.
-func schedulesWait() bool { return *level == 1 || *level == 2 }
-
 // queue schedules a new layout behind a paused migration. That might outlast its time, so it must be refused.
 // After a fault and the migration's end it must be taken, and rule every command from its time on.
 func (a *audit) queue() {
@@ -98,10 +95,7 @@ func (a *audit) queue() {
 	a.did("pause the sweep")
 	paused := a.operator.PauseSweep(context.Background()) == nil // unless it has already ended
 	m, version := a.next(1, "none"), a.active().Number
-	waits := schedulesWait()
-	if code := m.code; waits {
-		time.Sleep(time.Until(a.plan(m, 2*time.Second)))
-	} else if paused {
+	if code := m.code; paused {
 		err := a.submit(m, client.UpgradeOptions{At: time.Now().Add(time.Hour)}, client.Scheduled)()
 		if e, _ := errors.AsType[*client.Error](err); e == nil || e.Code != protocol.MigrationRunning || a.outlook().Schedule != nil {
 			a.fail("schedule", "behind a paused migration, it ended with %#v", err)
@@ -115,10 +109,8 @@ func (a *audit) queue() {
 	}
 	a.say("  resume: %v", a.operator.ResumeSweep(context.Background()))
 	a.say("  %v", wait()) // the client may have given up at the pause
-	if !waits {
-		a.mustSettle()
-		a.plan(m, 2*time.Second)
-	}
+	a.mustSettle()
+	a.plan(m, 2*time.Second)
 	a.mustFollow("schedule", version)
 	a.mustSettle()
 }

@@ -141,7 +141,7 @@ func (a *audit) checkVersions() (versions []history.Version) {
 			a.checkActivation(v, m)
 			entry.Window, entry.Allowed = m.terms.Window, m.terms.Allowed
 			if !m.due.IsZero() {
-				entry.Due, entry.Held = m.due.UnixNano(), heldUntil(list[:i], v)
+				entry.Due = m.due.UnixNano()
 			}
 		}
 		if v.Probation.Terms != (client.Terms{Window: entry.Window, Allowed: entry.Allowed}) {
@@ -156,17 +156,6 @@ func (a *audit) checkVersions() (versions []history.Version) {
 	}
 	a.checkRollbacks(list)
 	return versions
-}
-
-// heldUntil returns the index at which the migrations ended that a version had to wait for. From level 3 it may wait for none.
-func heldUntil(earlier []client.Version, v client.Version) (index uint64) {
-	if !schedulesWait() || v.Layout == earlier[len(earlier)-1].Layout {
-		return 0
-	}
-	for _, e := range earlier {
-		index = max(index, e.Migrated)
-	}
-	return index
 }
 
 func (a *audit) checkActivation(v client.Version, m *module) {

@@ -93,6 +93,9 @@ func Run(t *testing.T, params testscript.Params) {
 	all, more := maps.Clone(verbs), params.Setup
 	maps.Copy(all, params.Cmds)
 	params.Cmds, params.RequireExplicitExec = all, true
+	if params.Condition == nil {
+		params.Condition = holdsCondition
+	}
 	params.Setup = func(env *testscript.Env) error {
 		if err := setUp(env); err != nil || more == nil {
 			return err

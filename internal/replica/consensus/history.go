@@ -61,7 +61,7 @@ func (e Era) firstTerm() uint64 { return uint64(e) << electionBits }
 // Bootstrapped places a cluster's first state in an era that follows from a nonce. So a cluster
 // that is given its first state twice has two histories, whose disks do not mix.
 func (m SnapshotMeta) Bootstrapped(nonce uint64) (SnapshotMeta, History) {
-	h := History{Began: Era(0).above(nonce, false).firstTerm() + 1}.marked(nonce, m.Level)
+	h := History{Began: Era(0).above(nonce, false).firstTerm() + 1}.marked(nonce)
 	m.Position, m.Decided, m.History = Position{h.Began, 1}, h.Began, h.Pack()
 	return m, h
 }

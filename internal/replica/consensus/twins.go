@@ -9,8 +9,6 @@ package consensus
 
 import (
 	"slices"
-
-	"example.com/rulebook/internal/release"
 )
 
 // Mark tells an era from its twins.
@@ -57,16 +55,8 @@ func (h History) with(marks ...Mark) History {
 	return h
 }
 
-// marked gives the history's own era a mark, if the format level allows it. Earlier releases would give it another name.
-func (h History) marked(nonce uint64, level int) History {
-	if !release.MarkedEras.At(level) {
-		return h
-	}
-	return h.with(Mark{EraOf(h.Began), nonce})
-}
-
-// SetLevel says which format level the cluster is known to have reached.
-func (n *Node) SetLevel(level int) { n.level = level }
+// marked gives the history's own era a mark.
+func (h History) marked(nonce uint64) History { return h.with(Mark{EraOf(h.Began), nonce}) }
 
 // Ignored returns the voters that follow a twin of this one's history.
 func (n *Node) Ignored() Set { return n.twins & n.Voters() }

@@ -7,14 +7,12 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"example.com/rulebook/internal/release"
 )
 
 // twinsAfter returns two histories that keep a log through batch 5 of term 2, and drew the same era.
 func twinsAfter(era Era) (a, b History) {
 	h := History{Began: era.above(1, false).firstTerm() + 3, Kept: []Span{{Last: Position{2, 5}}}}
-	return h.marked(11, release.Mended), h.marked(22, release.Mended)
+	return h.marked(11), h.marked(22)
 }
 
 func voterOn(saved Saved) Config {

@@ -52,6 +52,8 @@ type Report struct {
 	Inherited                int64  `json:",omitempty"` // the time by an earlier boot's reckoning, while it has no Time
 	Vacancy                  int    `json:",omitempty"` // the least depth at which its observers have a free place
 
+	Raises bool `json:",omitempty"` // its release serves at no level below 3, and raises a cluster to that. Releases before 1.3.0 leave it out
+
 	Endings []uint64 `json:",omitempty"` // the boots that it knows to have ended
 
 	MayNotLead consensus.Set `json:",omitempty"` // the members that it would not follow. Releases before 1.2.0 leave it out

@@ -94,7 +94,7 @@ func (s *site) text(kind credit.Kind, session string, made time.Time) credit.Ans
 // Only a receipt and the dates can give these copies away: the account remembers neither the event nor the report's session.
 func TestARequestFromAFastClockIsChargedOnce(t *testing.T) {
 	t.Parallel()
-	for _, level := range []int{release.Mended - 1, release.Mended} {
+	for _, level := range []int{release.LowestServed, release.Highest} {
 		s := newSite(t, level, 0)
 		made := s.Now().Add(time.Hour)
 		send := func() {

@@ -66,7 +66,6 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		{"service without a digest", "placeholder", func(h *History, _, _ *Answer) { h.Statuses = []Status{{State: "serving", Version: 1}} }},
 		{"a schedule came early", "schedule", func(h *History, _, _ *Answer) { h.Versions[1].Due = 31 }},
 		{"a schedule came late", "schedule", func(h *History, _, _ *Answer) { h.Versions[1].Due = 20 }},
-		{"a schedule outwaited its migration", "schedule", func(h *History, _, _ *Answer) { h.Versions[1].Due, h.Versions[1].Held = 10, 19 }},
 		{"a digest was left out", "digest", func(h *History, _, _ *Answer) {
 			h.Statuses = []Status{status("x")}
 			h.Statuses[0].State, h.Statuses[0].Index = "serving", 10_001
@@ -121,11 +120,6 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		{"one release stated two times a minute apart", "kept", func(h *History, _, _ *Answer) {
 			again := h.Commands[2].Attempts[0]
 			again.KeptUntil += int64(time.Minute)
-			h.Commands[2].Attempts = append(h.Commands[2].Attempts, again)
-		}},
-		{"two releases stated times that are not a minute apart", "kept", func(h *History, _, _ *Answer) {
-			again := h.Commands[2].Attempts[0]
-			again.KeptUntil, h.OldUntil = again.KeptUntil+int64(time.Minute)+1, time.Hour
 			h.Commands[2].Attempts = append(h.Commands[2].Attempts, again)
 		}},
 		{"a fork", "digest", func(h *History, _, _ *Answer) { h.Statuses = []Status{status("x"), status("y")} }},

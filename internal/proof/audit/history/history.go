@@ -14,11 +14,11 @@ type History struct {
 	Knocks    []Attempt // at a charge that is always declined, under keys that may expire
 	Readings  []Reading
 	Exports   []Export
-	Overrides []Span        // in which an operator vouched or resolved, until the cluster was whole again
-	Skews     []Note        // of voters whose clocks the audit itself set wrong
-	Remote    *Remote       // nil unless someone else dealt the faults
-	OldUntil  time.Duration // until when some replica ran a release before 1.2
-	Partial   bool          // the list of versions may describe more than the commands do, as after a restore
+	Overrides []Span  // in which an operator vouched or resolved, until the cluster was whole again
+	Skews     []Note  // of voters whose clocks the audit itself set wrong
+	Remote    *Remote // nil unless someone else dealt the faults
+
+	Partial bool // the list of versions may describe more than the commands do, as after a restore
 }
 
 // Args are those of every method.
@@ -124,7 +124,6 @@ type Version struct {
 	Why, Verdict    string
 	Window, Allowed uint32
 	Due             int64
-	Held            uint64 // up to this index it could not come, although due
 }
 
 // Status is a replica's account of itself.

@@ -45,14 +45,9 @@ func (c *checker) receipts() {
 				continue
 			}
 			first = cmp.Or(first, &a)
-			if agree := a.KeptUntil == first.KeptUntil || c.statesTheLastMinute(&a, first) || c.statesTheLastMinute(first, &a); !agree || a.KeptUntil < a.Answer.Time {
+			if a.KeptUntil != first.KeptUntil || a.KeptUntil < a.Answer.Time {
 				c.fail("kept", "token %d ran at %d, and is kept until %d or %d", command.Args.Token, a.Answer.Time, first.KeptUntil, a.KeptUntil)
 			}
 		}
 	}
-}
-
-// statesTheLastMinute reports whether an answer may be from a release before 1.2, and differs from another only as those do.
-func (c *checker) statesTheLastMinute(old, other *Attempt) bool {
-	return old.Sent < c.OldUntil && other.KeptUntil == max(old.Answer.Time, old.KeptUntil-int64(time.Minute))
 }

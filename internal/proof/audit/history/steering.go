@@ -10,7 +10,7 @@ func (c *checker) schedules(ran []execution) {
 		}
 		for _, e := range ran {
 			due, under := e.answer.Time >= v.Due, e.answer.Index >= v.First
-			if under && !due || due && !under && e.answer.Index > v.Held {
+			if under && !due || due && !under {
 				c.fail("schedule", "index %d was logged at %d, and the schedule was %+v", e.answer.Index, e.answer.Time, v)
 			}
 		}

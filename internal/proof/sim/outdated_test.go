@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/replica"
+)
+
+// startOutdated starts five voters on disks of a level that is no longer served.
+func startOutdated(t *testing.T, level int, seed uint64, script func(*world)) {
+	w := newWorld(rules(t).atLevel(level), rand.New(rand.NewPCG(seed, 0)), 5, tracer())
+	w.weather = fairWeather
+	sizes := replica.Sizes{LogCache: 4 << 10, LogKept: 1 << 20, LogMost: 1 << 20, SnapshotEvery: 20 * time.Second, Shortcut: 200 * time.Millisecond}
+	if err := w.play(sizes, func() { script(w) }); err != nil {
+		t.Fatalf("level %d, seed %d: %v", level, seed, err)
+	}
+}
+
+// mustRefuseWhileOutdated offers a call to every replica whose state is below the served level.
+func mustRefuseWhileOutdated(w *world) {
+	w.each(func(h *host) {
+		if h.boot == nil {
+			return
+		}
+		r := h.boot.replica
+		if c := r.Catalog(); c == nil || c.Level >= release.LowestServed {
+			return
+		}
+		var refusal *replica.Unserved
+		call := machine.Command{Kind: machine.Call, Method: "balance"}
+		r.Submit(call.Append(nil), func(_ machine.Receipt, err error) { refusal, _ = err.(*replica.Unserved) })
+		if s := r.Status(); refusal == nil || refusal.Unknown || s.State == status.Serving {
+			w.fail("level", "%s is at level %d, is %s, and gave a call %v", s.Name, s.Level, s.State, refusal)
+		}
+	})
+}
+
+func mustServeAtLowestLevel(w *world) {
+	w.call("open", args{Amount: accounts}, func() {})
+	w.settle("after the start")
+	w.each(func(h *host) {
+		if s := h.boot.replica.Status(); s.Level != release.LowestServed {
+			w.fail("level", "%s serves at level %d", s.Name, s.Level)
+		}
+	})
+}
+
+// Voters restart at random around the raise, so some leaders fall with it in their logs.
+func TestAnOutdatedClusterRaisesItselfBeforeItServes(t *testing.T) {
+	for seed := range uint64(20) {
+		startOutdated(t, release.LowestRead+int(seed%2), seed, func(w *world) {
+			for range 200 {
+				w.runFor(10 * time.Millisecond)
+				mustRefuseWhileOutdated(w)
+				if w.rng.IntN(20) == 0 {
+					h := w.machines[1+w.rng.IntN(w.voters())]
+					h.crash()
+					h.start()
+				}
+			}
+			mustServeAtLowestLevel(w)
+		})
+	}
+}
+
+// An earlier release would halt at the raise, and the operator could not go back to it.
+func TestNoRaiseIsOrderedBesideAnEarlierRelease(t *testing.T) {
+	const old = 5
+	startOutdated(t, release.LowestServed-1, 0, func(w *world) {
+		w.censor = func(p *replica.Packet) bool {
+			if kinds["reports"](p) {
+				p.Note.Report.Raises = p.From != old
+			}
+			// Here it runs this release, and so would raise the level if it were let stand for election.
+			return p.From != old || p.Raft.GetType() != raftpb.MsgPreVote
+		}
+		w.runFor(10 * time.Second)
+		mustRefuseWhileOutdated(w)
+		r := w.machines[1].boot.replica
+		if s := r.Status(); s.Level >= release.LowestServed || !strings.Contains(strings.Join(s.Alarms, ""), "an earlier release runs on r5") {
+			t.Fatalf("it is at level %d, with the alarms %q", s.Level, s.Alarms)
+		}
+		r.Submit((&machine.Command{Kind: machine.Rollback}).Append(nil), func(_ machine.Receipt, err error) {
+			if refusal, ok := err.(*replica.Unserved); !ok || refusal.Code != protocol.Joining {
+				t.Errorf("a rollback got %v", err)
+			}
+		})
+		w.mustAnswer(w.machines[1])
+
+		w.censor = func(*replica.Packet) bool { return true }
+		mustServeAtLowestLevel(w)
+	})
+}

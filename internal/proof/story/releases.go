@@ -1,0 +1,28 @@
+package story
+
+import (
+	"os/exec"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/rulebook/internal/proof/cache"
+)
+
+// releases has the commit of each earlier release.
+var releases = map[string]string{
+	"1.0.0": "11f38969ab441c3862b75478564e27a8a03b7da8",
+	"1.1.0": "1ae32930cb2b6081f9318a8699a53e54bc217772",
+	"1.2.0": "27c786c7a00de1bf316b1ee544230b87406400ce",
+}
+
+// build-release NUMBER PROGRAM builds an earlier release from the repository's history.
+func buildRelease(ts *testscript.TestScript, _ bool, args []string) {
+	source, err := cache.Source(ts.Getenv("ROOT"), releases[args[0]])
+	ts.Check(err)
+	ts.Check(cache.Program(ts.MkAbs(args[1]), source, "./cmd/rulebook"))
+}
+
+// holdsCondition gives scripts [history], which holds if this copy of the source has the earlier releases.
+func holdsCondition(condition string) (bool, error) {
+	return condition == "history" && exec.Command("git", "cat-file", "-e", releases["1.0.0"]+":go.mod").Run() == nil, nil
+}
