@@ -56,7 +56,9 @@ func (n *Node) ReportArchive(report replica.ArchiveReport) (part replica.Release
 		return part, err
 	}
 	if len(known) != n.archives.count || len(known) > 0 && time.Since(n.archives.savedAt) >= rememberEvery {
-		n.saveOrComplain(known)
+		if err := n.archives.save(known); err != nil {
+			n.log.Error("cannot save which archives there are, so a restart may forget one. The next report tries again", "error", err)
+		}
 	}
 	return part, nil
 }
@@ -75,23 +77,23 @@ func (n *Node) RetireArchive(name string) (found bool, err error) {
 // saveArchives saves those that the replica knows of, in the background. It is called on the loop.
 func (n *Node) saveArchives() {
 	n.archives.saving.Go(func() {
-		n.archives.Lock()
-		defer n.archives.Unlock()
-		var known []replica.ArchiveReport
-		if n.ask(func() { known = n.replica.Archives() }) == nil {
-			n.saveOrComplain(known)
-		}
+		n.saveUntilDone("cannot save which archives there are, so a restart may forget one", func() error {
+			n.archives.Lock()
+			defer n.archives.Unlock()
+			var known []replica.ArchiveReport
+			if n.ask(func() { known = n.replica.Archives() }) != nil {
+				return nil // the node is closing
+			}
+			return n.archives.save(known)
+		})
 	})
-}
-
-func (n *Node) saveOrComplain(known []replica.ArchiveReport) {
-	if err := n.archives.save(known); err != nil {
-		n.log.Error("cannot save which archives there are, so a restart may forget one", "error", err)
-	}
 }
 
 func (f *archiveFile) save(known []replica.ArchiveReport) error {
 	text, _ := json.Marshal(known) // plain data cannot fail
+	if err := cluster.WriteFile(f.path, text, 0o600); err != nil {
+		return err
+	}
 	f.count, f.savedAt = len(known), time.Now()
-	return cluster.WriteFile(f.path, text, 0o600)
+	return nil
 }
