@@ -23,7 +23,7 @@ What stays open:
 **Test.** `TestOnlyAKnownVotersHistoryHaltsAReplica` and `TestARevokedKeyCannotNameItselfAMember` fail without the first fix. `TestAVoterThatStandInsRemoveFromAnotherHistoryHalts` holds what must not be lost.
 `TestAStrangersKeyCannotLead`, `TestARemovedVotersKeyCannotLeadAnEmptyDisk`, `TestTwoKeysThatNeverVotedCannotRemoveAVoter` and `TestALearnersKeyHasNoOperatorsRights` were expected to fail, and pass. Three of them now raise the level to 3, and the last also forges the learner's packet.
 `TestALearnersKeyCannotLead` and `TestOnlyAnOperatorsOrderEntitlesAKey` are new. `sleeper-elects-a-stranger.txt` and `TestSignedChangesOfVoters` hold what must not be lost.
-Expected to fail: `TestAStrangersKeyCannotLeadAtLevel2` and `TestARemovedVotersKeyCannotLeadAnOldDisk`.
+The first open case went with [unsigned membership](../evidence-for-every-right.md), as did the stand-ins and their test. The second is a limit, whose safe side `TestAnOldDiskShunsARemovedVotersKeyOnceItIsTold` holds.
 
 **Cost.** A voter whose admission was lost halts only once a voter that it knows serves. At level 3, the state and each handshake gain an order of under 1 KB for each member that was promoted or removed, and the tools of 1.1.0 cannot promote or remove.
 A learner refuses an operator's commands. A voter on an empty disk that reaches only the leader waits, where it used to catch up.

@@ -12,6 +12,8 @@ Having `init` mark the files was rejected, since it does nothing for a cluster w
 
 **Test.** `TestALearnersKeyGivesAnEmptyDiskNoTerm` failed without the fix, and the finder's script passes with it.
 
-**Cost.** Reports gain a field, which earlier releases ignore. Between its proof and that release, a disk is still open to the key if it reaches no voter, or if another in the same position seconds the key. `TestALearnersKeyCannotLeadANewDiskThatLosesTouch` shows the first, and is expected to fail. We weighed heeding the last word of voters that are out of reach. That would not outlast a restart, and a dead voter's word could hold up an override, so it was not built. An empty disk whose file lists at most one other voter has nobody to ask, and still takes the key for a voter's (`TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters`).
+**Cost.** Reports gain a field, which earlier releases ignore. Between its proof and that release, a disk is still open to the key if it reaches no voter, or if another in the same position seconds the key. `TestALearnersKeyCannotLeadANewDiskThatLosesTouch` shows the first. We weighed heeding the last word of voters that are out of reach. That would not outlast a restart, and a dead voter's word could hold up an override, so it was not built. An empty disk whose file lists at most one other voter has nobody to ask, and still takes the key for a voter's (`TestALearnersKeyCannotLeadAnEmptyDiskOfTwoVoters`).
+
+**Later.** Both cases came of an empty disk that assumed unsigned changes. [That assumption is gone](../evidence-for-every-right.md), with the warning by other voters, and both tests pass.
 
 **Attack.** Another independent tester ran real processes through wipes and random faults beside honest learners, and 5,472 answers were right. No stolen key was tried, so the bug's own case was not attacked.

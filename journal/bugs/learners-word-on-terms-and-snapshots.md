@@ -14,10 +14,10 @@ That a learner gives up an era of its own now has a story, `learner-founds-in-va
 
 **Cost.** A replica may wait for a voter to load its snapshot, where it would have copied a learner's at once.
 
-**Still open.** In each of these, a thief's message looks just like one that the cluster needs.
+**Three more, closed later.** In each, a thief's message looks just like one that the cluster needs. [The decision](../evidence-for-every-right.md) has the options.
 
-- A learner's snapshot is copied if no voter in reach has one, since it may be the only one (`TestAVoterCopiesNoSnapshotOnALearnersWordAlone`).
-- A learner's word that its override was cut short is believed, or `override-cut-short-by-a-learner.txt` would wait. So once a majority's disks have lost a history, that key can begin the next in the operator's place (`TestALearnersKeyCannotSayThatAnOverrideWasCutShort`).
-- An order has no date, so [one that a revoked operator signs](revoked-signer-stops-a-majority.md) passes for an earlier one (`TestARevokedOperatorsKeyCannotPromoteALearner`).
+- A learner's snapshot was copied if no voter in reach had one. It now takes a `vouch` (`TestAVoterCopiesNoSnapshotOnALearnersWordAlone`, `TestALearnersSnapshotIsCopiedOnAnOperatorsWord`).
+- A learner's word that its override was cut short was believed, so its key could begin a history in the operator's place. The voters now wait (`TestALearnersKeyCannotSayThatAnOverrideWasCutShort`, `override-cut-short-by-a-learner-waits.txt`).
+- An order has no date, so [one that a revoked operator signed](revoked-signer-stops-a-majority.md) passed for an earlier one. Any word of the revocation now voids it (`TestARevokedOperatorsKeyCannotPromoteALearner`).
 
 **Attack.** Another independent tester read the choice of a snapshot's source, and found nothing. Real processes met it only in random faults, with no stolen key.

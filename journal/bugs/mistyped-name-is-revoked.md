@@ -6,9 +6,11 @@
 
 **Cause.** The authority issues names offline, so the cluster has no list of them.
 
-**Fix.** None yet. To the cluster, a mistyped name is the same as one whose key has leaked and was never used, and revoking that must succeed.
-Telling them apart needs a record of the names that were issued, which no existing authority has kept. Refusing every name without a connection would make an idle caller's revocation need a second command.
+**Fix.** `rulebook revoke` refuses a name of which there is no trace, unless it is given `--force`. A trace is a connection to any replica since that started, a place in the state, a folder in the cluster's, or a line in `authority/issued`, which `rulebook credentials` now writes.
 
-**Test.** `TestRevokingANameThatWasNeverIssuedFails` is expected to fail.
+Refusing in the replica was the first idea, and the expected failure asked for it. But a replica cannot know a name that was issued offline and never used, and revoking that must succeed. Every program that revokes through the API would have needed a new flag, and it is people who mistype. So the check is the command's.
+Going by open connections alone would make an idle caller's revocation need a second command, so a replica's status keeps a count of 0 for each name that it has seen.
 
-**Cost.** None.
+**Test.** `revoke-a-mistyped-name.txtar` replaces `TestRevokingANameThatWasNeverIssuedFails`, and fails without the fix.
+
+**Cost.** Away from the cluster's folder, a name that has not connected since the replicas started needs `--dir` or `--force`. A typo that is another holder's name is still revoked.

@@ -19,7 +19,7 @@ One that has never run knows nobody and is known to nobody, so only a fresh `clu
 `TestChangesOfVoters` stays at level 2, where a rare seed meets the open bug and fails. `TestSignedChangesOfVoters` is the same storm at level 3.
 `TestWide` is at level 2 too, and its seed 3002787 met the open bug at 0d65f6c: a learner was cut off while it and one of its two voters were removed, and the other's word only raised the alarm.
 `TestAnObserverThatKnowsOnlyRemovedVotersFindsTheCluster` was expected to fail, and passes. `observer-knows-nobody.txtar` does the same with real processes.
-Expected to fail: `removed-voter-outlives-its-witnesses-at-level-2.txt` and `TestALostOrderDoesNotStopAVoterThatMissedTheOverride`.
+No cluster serves at level 2 any more, and [the stand-ins are gone](../evidence-for-every-right.md). The lost order is a limit, whose safe side `TestAVoterThatALostOrderStopsKeepsItsDataAndCanReturn` holds.
 
 **Cost.** Each voter makes one connection every five seconds for each removed voter, for ever. Another replica that listens there, and is no member, logs a warning.
 If there are observers, each voter makes one more, and up to eight once the founders have gone. It never forgets an observer, and keeps at most 4,096. Handshakes gain a field, which 1.1.0 ignores.

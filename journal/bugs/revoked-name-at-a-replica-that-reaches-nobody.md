@@ -1,6 +1,6 @@
 # A replica that reaches no voter still obeys a revoked name
 
-**Open,** for operators and monitors.
+**A limit,** for operators and monitors.
 
 **How it showed.** A voter was cut off from the others' peer and client ports, and two names were then revoked. The revoked operator copied its snapshot. The revoked caller read its status, and within the first ten seconds its snapshot too.
 
@@ -18,7 +18,7 @@ A lease on operators would end just when it was needed. Asking for the authority
 What the replica gives out is no later than the cut. A halted replica that restarts has also forgotten [what it had only heard](one-voters-word-revokes-for-good.md). `rulebook revoke` names the replicas that have not confirmed, so that an operator can stop them.
 
 **Test.** `TestAReplicaWithoutAMajorityShowsItsStatusOnlyToMonitorsAndOperators` fails without the fix, and the audit's `outcast` now requires the refusal. `revoke-waits-for-a-cut-off-replica.txtar` has the command.
-`TestARevokedNameGetsNothingFromAReplicaThatReachesNobody` is expected to fail.
+`TestAReplicaThatReachesNobodyGivesARevokedCallerNoRecords` holds both sides of the limit.
 
 **Cost.** With a caller's credentials, such as `prod/caller`, the status, metrics and console of a replica that does not serve give only its reason. A revocation takes 13 s while a replica is down.
 

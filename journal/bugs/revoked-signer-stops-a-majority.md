@@ -13,4 +13,6 @@ A rotation writes into the certificate of each promoted voter that it is one, by
 
 **Cost.** A revoked operator's key, together with a learner's, can lead a replica that has missed the revocation, even if it has heard of it since. It always could if the replica had not heard. The rotation must be run by 1.2.0, in a folder whose `cluster.json` is up to date.
 
+**Later.** That cost is gone. A revocation that is only heard of voids a promotion's order again, and [the revoker first signs the standing ones anew](../evidence-for-every-right.md). `revoked-signer.txtar` has this entry's case on real processes.
+
 **Attack.** Another independent tester stopped a majority of real processes in two more ways: [a certificate that was issued again](reissued-voter-loses-its-promotion.md) lacked the promotion, and so did one from a rotation with a stale `cluster.json` ([its entry](rotation-trusts-a-stale-list.md)).

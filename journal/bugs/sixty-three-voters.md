@@ -1,6 +1,6 @@
 # A cluster can have only 63 voters in its life
 
-**Open.**
+**A limit, which is kept.**
 
 **How it showed.** The 63rd move of a single voter is refused. Nothing is lost, and the cluster goes on serving.
 
@@ -10,6 +10,6 @@
 
 **Fix.** Not tried. Using a number again needs a generation in every roll, vote and attestation, and in the Spin model. Wider sets would only move the limit. A restore counts afresh, at the price of an outage, and replacing a machine under its host name uses no number.
 
-**Test.** `TestAVoterCanBeMovedAnyNumberOfTimes` is expected to fail.
+**Test.** `TestTheLastMovesAreWarnedOfAndTheNextIsRefused`. `rulebook voters` warns from when 14 admissions are left, which is enough to move each of seven voters twice.
 
 **Cost.** None.
