@@ -48,12 +48,12 @@ func TestAVoidEntryDiscardsNoOthersUsage(t *testing.T) {
 		granted(40_000, 960_000, Grant{Refusal: "bad_units"}, Grant{}, Grant{Refusal: "unknown_service"}))
 }
 
-func TestARequestWithNoKeptIsChargedAndGrantedNothing(t *testing.T) {
+func TestARequestWithNoKeptIsGrantedLikeAnyOther(t *testing.T) {
 	s := newStory(t)
 	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0))
 	report := cc("update", 1, 1, texts(1, 1))
 	report.Kept = 0
-	s.ok(report, granted(40_000, 960_000, Grant{Refusal: "kept_required"}))
+	s.ok(report, granted(40_000, 960_000, Grant{Units: 1}))
 }
 
 func TestTheRestOfAKilobyteOutlastsItsGrantAndItsSession(t *testing.T) {

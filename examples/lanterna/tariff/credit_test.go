@@ -95,12 +95,17 @@ func TestAnEntryThatCannotBeRatedDiscardsNoOthersUsage(t *testing.T) {
 	}
 }
 
-func TestARequestWithNoLifeForItsReceiptIsChargedAndGrantedNothing(t *testing.T) {
-	n := withSeconds(t, 100)
-	n.send(undated(n.request("initial", 7, 0, seconds(0, 10)))).Declined("kept_required")
-	n.send(n.request("initial", 7, 0, seconds(0, 10))).OK(nil)
-	n.send(undated(n.request("update", 7, 1, seconds(10, 10)))).OK(credit(10*1500, 90*1500, tariff.Grant{Refusal: "kept_required"}))
-	same(t, "reservations", ada(n.Book).Reservations)
+// Every argument may be left out, as a caller without a gateway will.
+func TestASessionNeedsNoDateNoKeptAndNoRatingGroups(t *testing.T) {
+	book := withAda(t, "v1", 100_000)
+	book.Call("credit_control", `{"account": "ada", "kind": "initial", "services": [{"service": "voice", "want": 10}, {"service": "sms", "want": 1}]}`).
+		OK(credit(0, 100_000, tariff.Grant{Units: 10}, tariff.Grant{Units: 1}))
+	// The message keeps its 40,000, which leaves 45,000 for voice.
+	book.Call("credit_control", `{"account": "ada", "kind": "update", "number": 1, "services": [{"service": "voice", "used": 10, "want": 60}]}`).
+		OK(credit(15_000, 85_000, tariff.Grant{Units: 30, Final: true}))
+	book.Call("credit_control", `{"account": "ada", "kind": "termination", "number": 2, "zone": "world", "services": [{"service": "sms", "used": 1}]}`).
+		OK(credit(40_000, 45_000, tariff.Grant{}))
+	same(t, "reservations", ada(book).Reservations)
 }
 
 // The account holds all the reservations that it may, of sessions and of `usage`.

@@ -38,7 +38,7 @@ func (g *granting) grant(d *demand, given *Grant) (refusal error) {
 		return errAmbiguousQuota
 	}
 	ofGroup, own := g.named(d.ServiceUse)
-	rivals := ofGroup & g.inForceLater
+	rivals := ofGroup & g.inForceLater[d.service%services]
 	if d.Part != 0 {
 		rivals &= own | g.wholeGroup
 	}
@@ -64,7 +64,7 @@ func (g *granting) grant(d *demand, given *Grant) (refusal error) {
 
 // restate tells an overtaken request of the grant that a later one got under the same name. Any other rival is refused.
 func (g *granting) restate(rival *Reservation, d *demand, given *Grant) (refusal error) {
-	if rival == nil || rival.Ended || rival.Number <= g.number || rival.Service != d.service {
+	if rival == nil || rival.Ended || rival.Number <= g.number {
 		return errAmbiguousQuota
 	}
 	lasts := rival.Expires - g.now

@@ -36,7 +36,7 @@ type CreditRequest struct {
 	Zone     string
 	Services []ServiceUse
 	Made     uint32   // when the network made it, or 0 if it does not say
-	Kept     uint32   // for how many seconds its receipt answers a copy. Without it, a session is granted nothing
+	Kept     uint32   // for how many seconds its receipt answers a copy
 	Former   []uint32 // ignored. Gateways send it, so that a copy has the same arguments at each of them
 }
 

@@ -21,7 +21,7 @@ func TestANameIsGrantedUnlessItOverlapsAGrant(t *testing.T) {
 		"a service of another group": {seconds(0, 60), inGroup(single(1), 0, 60), minute},
 		"a service after its group":  {inGroup(0, 0, 60), inGroup(single(1), 0, 60), ambiguous},
 		"a group after its service":  {inGroup(single(1), 0, 60), inGroup(0, 0, 60), ambiguous},
-		"a name in another unit":     {octets(0, 1000), inGroup(0, 0, 60), ambiguous},
+		"a name in another unit":     {octets(0, 1000), inGroup(0, 0, 60), minute},
 		"a list":                     {seconds(0, 60), inGroup(12, 0, 60), ambiguous},
 	} {
 		t.Run(name, func(t *testing.T) {

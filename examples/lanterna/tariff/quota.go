@@ -6,7 +6,8 @@ import (
 	"example.com/rulebook/sdk"
 )
 
-// A session has one quota for each name: a whole rating group, or one service of it. This file finds a name's grants.
+// A session has one quota for each name: a whole rating group, or one service of it. Voice, SMS and data each have
+// their own names, since a report says which of them it counts. This file finds a name's grants.
 
 // isList reports whether an entry names several services. They may overlap any others, so they are granted nothing.
 func (s *ServiceUse) isList() bool { return s.Part != 0 && s.Part>>32 != 1 }
@@ -47,7 +48,7 @@ type quotas struct {
 	group, lowPart, highPart table
 	wholeGroup               set
 	inForce                  [services]set // when the network made the request
-	inForceLater             set           // for some request with a higher number
+	inForceLater             [services]set // for some request with a higher number
 }
 
 func (a *account) quotasOf(r *CreditRequest) *quotas {
@@ -76,7 +77,7 @@ func (q *quotas) add(g *Reservation) {
 		q.inForce[g.Service%services] |= grant
 	}
 	if !g.Ended || q.number < g.EndedBy {
-		q.inForceLater |= grant
+		q.inForceLater[g.Service%services] |= grant
 	}
 }
 

@@ -27,7 +27,7 @@ func TestCreditControlAgreesWithTheModel(t *testing.T) {
 		"too_late", "a grant refused with unknown_session", "an ended reservation", "16 events",
 		"a session across a conversion", "a failed request", "a report overtaken by more than 64",
 		"a doubtful report", "an event that may have run undated", "a restated grant",
-		"ambiguous_quota", "a grant refused with ambiguous_quota", "a grant refused with kept_required", "a grant refused with session_closed",
+		"ambiguous_quota", "a grant refused with ambiguous_quota", "a grant refused with session_closed",
 		"a grant refused with bad_units", "a grant refused with unknown_service",
 	} {
 		if h.seen[want] == 0 {
