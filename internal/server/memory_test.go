@@ -7,9 +7,12 @@ import (
 "path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/server/servertest"
@@ -24,6 +27,9 @@ func outgrow(t *testing.T) (*servertest.Cluster, curl) {
 	for key := range 2 * crampedMemory / 100_000 {
 		got, err := caller.do("POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", fmt.Sprint(key), "Idempotency-Lifetime", "3600")
 		if must(t, err); strings.Contains(got, "voter c3 has") {
+			for _, r := range c.Replicas {
+				servertest.Eventually(t, r.Name+" refuses too", func() bool { return r.Node.Advice().Memory().Full })
+			}
 			return c, caller
 		}
 	}
@@ -97,4 +103,40 @@ func TestAnObserverRefusesWritesThatAVoterCannotHold(t *testing.T) {
 	must(t, err)
 	defer observer.Close()
 	servertest.Eventually(t, "it refuses", func() bool { return observer.Advice().Memory().Full })
+}
+
+func TestTheGoClientReadsWhileItsWriteWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	c, _ := outgrow(t)
+	config, err := client.Load(filepath.Join(c.Dir, "caller"))
+	must(t, err)
+	refused := make(chan struct{})
+	noteRefusal := sync.OnceFunc(func() { close(refused) })
+	config.Timeout = 2 * time.Minute
+	config.OnAttempt = func(a client.Attempt) {
+		if a.Err != nil && strings.Contains(a.Err.Message, "voter c3 has") {
+			noteRefusal()
+		}
+	}
+	ledger, err := client.New(config)
+	must(t, err)
+	defer ledger.Close()
+
+	var paid, read servertest.Account
+	written := make(chan error, 1)
+	go func() {
+		_, err := ledger.Call(t.Context(), "add", servertest.Change{Account: "a", Amount: 5}, &paid)
+		written <- err
+	}()
+	select {
+	case <-refused:
+	case err := <-written:
+		t.Fatal("the write did not wait:", err)
+	}
+	_, err = ledger.Call(t.Context(), "get", servertest.Change{Account: "a"}, &read)
+	must(t, err)
+	c.Named("c3").Stop()
+	if must(t, <-written); read.Balance != 0 || paid.Balance != 5 {
+		t.Errorf("the read found %d, and the write left %d", read.Balance, paid.Balance)
+	}
 }

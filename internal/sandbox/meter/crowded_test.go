@@ -227,9 +227,43 @@ func (c *crowder) statement(nesting int) {
 		c.idx(opBrIf, c.label())
 	case choice < 16 && nesting > 0:
 		c.construct(nesting - 1)
+	case choice == 16:
+		c.rarity(nesting)
 	default:
 		c.value(typ, c.IntN(4))
 		c.set(typ)
+	}
+}
+
+// rarity grows the memory, leaves early, or keeps operands on the stack across branches and other statements.
+func (c *crowder) rarity(nesting int) {
+	typ := oneOf(c, c.locals...)
+	switch c.IntN(5) {
+	case 0:
+		c.condition(0)
+		c.op(opMemoryGrow, 0, opMemorySize, 0, opI32Add)
+		c.set(i32)
+	case 1:
+		c.op(opBlock, typ)
+		for range 1 + c.IntN(3) {
+			c.value(typ, 1)
+			c.condition(1)
+			c.op(opBrIf, 0)
+			c.set(typ)
+		}
+		c.value(typ, 1)
+		c.op(opEnd)
+		c.set(typ)
+	case 2:
+		c.value(i32, 1)
+		c.i32(15).op(opI32And).i32(9).op(opI32Sub, opI32Eqz, opIf, void)
+		c.values(c.signatures[c.function].Results, 1)
+		c.op(opReturn, opEnd)
+	default:
+		types := string(c.types(1 + c.IntN(20)))
+		c.values(types, 1)
+		c.statements(1+c.IntN(3), max(nesting-1, 0))
+		c.assign(types)
 	}
 }
 
@@ -415,7 +449,11 @@ func (c *crowder) load(typ byte, depth int) {
 
 // fresh emits a value that no compiler can know, lest all the others decay to zeros and NaNs.
 func (c *crowder) fresh(typ byte) {
-	c.i32(c.Uint32N(crowdedMemory - 8))
+	if c.IntN(6) == 0 {
+		c.i32(PageSize - 8) // which holds zero
+	} else {
+		c.i32(c.Uint32N(crowdedMemory - 8))
+	}
 	if typ >= i64 || c.IntN(8) == 0 {
 		c.access(opI32Load+(i32-typ), 0)
 	} else {

@@ -5,7 +5,7 @@ import "math"
 // A detour does exactly what one instruction does, traps included, with others that wazero 1.12.0 compiles correctly.
 //
 // Its register allocator takes the machine code of an instruction for a straight line, and saves a value only where
-// it is first set. Four kinds of instruction break that rule, and go wrong when a register is spilled in their midst.
+// it is first set. Five kinds of instruction break that rule, and go wrong when a register is spilled in their midst.
 // Two more are wrong after certain neighbours. journal/engine-detours.md has each case.
 //
 // Fuel, frames and the limits on a module are all worked out from the plain code, so detours change none of them.
@@ -25,6 +25,8 @@ func detourFor(code []instr) detour {
 		return copySign
 	case opF32ConvertI64U, opF64ConvertI64U:
 		return convertUnsigned
+	case opI32Clz, opI32Ctz, opI64Clz, opI64Ctz:
+		return countZeros
 	case opI32Popcnt:
 		return countWide
 	case opI32And, opI64And:
@@ -121,6 +123,22 @@ func convertUnsigned(b *buf, s scratch, in *instr) {
 	b.get(x).i64(63).op(w.shift).idx(opLocalTee, large).op(w.shift)
 	b.get(x).get(large).op(w.and, w.or, signed)
 	b.get(large).i64(1).op(opI64Add, signed, widthOf(arithmetics[in.op].to).scale)
+}
+
+// countZeros sets the last bit to be counted, and adds one for a value of zero. On an amd64 without
+// lzcnt and tzcnt, the engine branches on zero, and that path may skip the reload of a register.
+func countZeros(b *buf, s scratch, in *instr) {
+	typ := arithmetics[in.op].to
+	w, x, last := widthOf(typ), s.value(typ), int64(1)
+	if in.op == opI32Ctz || in.op == opI64Ctz {
+		last = w.sign
+	}
+	w.number(b.idx(opLocalTee, x), last).op(w.or, in.op).get(x)
+	if typ == i32 {
+		b.op(opI32Eqz, opI32Add)
+	} else {
+		b.op(opI64Eqz, opI64ExtendU, opI64Add)
+	}
 }
 
 // countWide counts the bits of an i32 as an i64. On arm64 the engine counts a whole register, whose upper half a signed load has filled.

@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/tetratelabs/wazero"
+	"golang.org/x/sys/cpu"
 )
 
 var (
@@ -71,19 +71,23 @@ func TestTheEnginesAgreeOnCrowdedModules(t *testing.T) {
 // Each fault of the engine shows in a crowded module that lacks the detours. If one no longer does after
 // an upgrade of the engine, then logs below format level 4 may no longer replay.
 func TestTheEngineNeedsEachDetour(t *testing.T) {
+	amd64, arm64 := runtime.GOARCH == "amd64", runtime.GOARCH == "arm64"
 	for _, fault := range []struct {
-		name, processors string
-		op, typ          byte
-		round            int // in which it shows on a recent processor
+		name    string
+		here    bool
+		op, typ byte
+		round   int // in which it is known to show; another processor may need more
 	}{
-		{"select", "amd64", opSelect, f64, 20},
-		{"copysign", "amd64", opF32Copysign, f32, 30},
-		{"unsigned conversion", "amd64", opF64ConvertI64U, f64, 688},
-		{"order of an and", "amd64 arm64", opI64LtS, i32, 30},
-		{"remainder", "arm64", opI32RemU, i32, 0},
-		{"popcnt", "arm64", opI32Popcnt, i32, 11},
+		{"select", amd64, opSelect, f64, 12},
+		{"copysign", amd64, opF32Copysign, f32, 10},
+		{"unsigned conversion", amd64, opF64ConvertI64U, f64, 187},
+		{"clz", amd64 && !cpu.X86.HasBMI1, opI32Clz, i32, 42},
+		{"order of an and", amd64, opI64LtS, i32, 69},
+		{"order of an and", arm64, opI64LtS, i32, 53},
+		{"remainder", arm64, opI32RemU, i32, 0},
+		{"popcnt", arm64, opI32Popcnt, i32, 20},
 	} {
-		if !strings.Contains(fault.processors, runtime.GOARCH) {
+		if !fault.here {
 			continue
 		}
 		first := slices.IndexFunc(subjects, func(s subject) bool { return s.op == fault.op && s.to == fault.typ })

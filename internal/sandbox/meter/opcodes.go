@@ -27,7 +27,8 @@ const (
 	opI64Add, opI64Sub, opI64Mul, opI64Or               = 0x7c, 0x7d, 0x7e, 0x84
 	opI32Wrap, opI64ExtendU                             = 0xa7, 0xad
 	opI32RemS, opI32RemU, opI64RemS, opI64RemU          = 0x6f, 0x70, 0x81, 0x82
-	opI32LtS, opI64GeU                                  = 0x48, 0x5a
+	opI32LtS, opI64Eqz, opI64GeU                        = 0x48, 0x50, 0x5a
+	opI32Clz, opI32Ctz, opI64Clz, opI64Ctz              = 0x67, 0x68, 0x79, 0x7a
 	opI32Popcnt, opI64Popcnt, opI64And                  = 0x69, 0x7b, 0x83
 	opF32Copysign, opF64Copysign                        = 0x98, 0xa6
 	opF32ConvertI64U, opF64ConvertI64U                  = 0xb5, 0xba
