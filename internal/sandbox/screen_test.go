@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 )
 
@@ -38,5 +39,19 @@ func TestAModuleWithHugeFramesIsScreenedOut(t *testing.T) {
 				t.Errorf("%+v, screened %v: load = %v", c, screened, err)
 			}
 		}
+	}
+}
+
+// Detours would have this function take gigabytes to compile. If it is a version already, level 3 must still run it compiled.
+func TestAFunctionFullOfDetoursIsScreenedOut(t *testing.T) {
+	const clz = 0x67
+	wasm := sketch{functions: [][]byte{code(getX, bytes.Repeat([]byte{clz}, 70_000), setGlobal)}, exports: []string{exportStart}}.bytes()
+	if refusal, ok := errors.AsType[*Refusal](Screen(wasm)); !ok || !strings.Contains(refusal.Reason, "too much arithmetic") {
+		t.Errorf("got %v", refusal)
+	}
+	p := must(load(wasm, Options{Screened: true}, func(*Instance) error { return nil }))(t)
+	defer p.Close()
+	if p.twin == nil || p.twin.options.Interpreter {
+		t.Error("level 3 would interpret it")
 	}
 }

@@ -8,7 +8,7 @@ import "math"
 // it is first set. Five kinds of instruction break that rule, and go wrong when a register is spilled in their midst.
 // Two more are wrong after certain neighbours. journal/engine-detours.md has each case.
 //
-// Fuel, frames and the limits on a module are all worked out from the plain code, so detours change none of them.
+// Fuel, frames and refusals are all worked out from the plain code, so detours change none of them.
 type detour func(b *buf, s scratch, in *instr)
 
 // detourFor returns nil if the first instruction of some code needs none.
@@ -40,13 +40,13 @@ func detourFor(code []instr) detour {
 	return nil
 }
 
-func needsDetours(f *function) bool {
+func countDetours(f *function) (n int64) {
 	for i := range f.code {
 		if detourFor(f.code[i:]) != nil {
-			return true
+			n++
 		}
 	}
-	return false
+	return n
 }
 
 // detourTypes are the locals that detours add to a function, after its anchors.

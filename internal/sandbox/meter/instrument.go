@@ -34,10 +34,12 @@ func (w *instrumenter) rewrite(to *share, body []byte, signature Signature) {
 	if w.instrument(f, false); len(w.body) > maxRewrittenFunction {
 		refuse("a function is too long once it is metered: split it")
 	}
-	to.hazard = cmp.Or(to.hazard, hazard(w.validator.values(f), frameSize(f, w.costs)))
+	values, detours := w.validator.values(f), countDetours(f)
+	to.plainHazard = cmp.Or(to.plainHazard, hazard(values, frameSize(f, w.costs)))
+	to.hazard = cmp.Or(to.hazard, to.plainHazard, detourHazard(values, detours))
 	to.plain.sized(w.body)
 	to.check()
-	if needsDetours(f) {
+	if detours > 0 {
 		w.instrument(f, true)
 	}
 	to.code.sized(w.body)

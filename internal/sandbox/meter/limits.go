@@ -127,12 +127,22 @@ func hazard(values, frame int64) error {
 	return nil
 }
 
+// detourHazard is the same for what detours add. Their values are short-lived, so they take no stack.
+func detourHazard(values, detours int64) error {
+	const valuesPerDetour = 16
+	if values+detours*valuesPerDetour > maxValues {
+		return fmt.Errorf("a function has too much arithmetic to compile, with %d remainders, operations on floats and the like: split it", detours)
+	}
+	return nil
+}
+
 // A share is the rewritten code of some functions.
 type share struct {
 	code   buf
 	plain  buf // the same without detours
 	effort int64
-	hazard error // the first
+
+	hazard, plainHazard error // the first of each
 }
 
 func (s *share) check() {

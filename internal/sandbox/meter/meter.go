@@ -59,8 +59,8 @@ type Module struct {
 	Exports  map[string]Signature // the exported functions
 	Globals  []string             // the names under which the guest's mutable globals are exported
 	// Hazard, if not nil, says why the module might take gigabytes to compile, or overflow
-	// an engine's stack before its own. No such module should become a version.
-	Hazard error
+	// an engine's stack before its own. No such module should become a version. PlainHazard says the same of Plain.
+	Hazard, PlainHazard error
 }
 
 // An Import is a function that a module needs from its host.
