@@ -41,14 +41,14 @@ func (a *account) mayHavePaidFor(r *CreditRequest) bool {
 	if a.copiesOneOf(a.Events, r) {
 		return true
 	}
-	forgotten, kept := uint32(0), r.Kept
+	forgotten, kept := a.Inherited, r.Kept
 	if len(a.Events) == eventsRemembered {
-		forgotten = a.Events[0].At
+		forgotten = max(forgotten, a.Events[0].At)
 	}
-	if r.Made <= a.Brief {
+	if r.Made <= max(a.Inherited, a.Brief) {
 		kept = min(kept, leastKept)
 	}
-	return 0 < r.Made && r.Made <= forgotten && int64(r.Made)+int64(kept) <= a.now || a.mayHaveRunUndated(r, a.Undated)
+	return 0 < r.Made && r.Made <= forgotten && int64(r.Made)+int64(kept) <= a.now || a.mayHaveRunUndated(r, max(a.Inherited, a.Undated))
 }
 
 // mayHaveRunUndated reports whether a dated request could have run without its date, no later than last, and so long ago that its receipt has gone.

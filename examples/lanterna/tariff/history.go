@@ -13,6 +13,7 @@ package tariff
 type Tariff struct {
 	label  string
 	layout uint32
+	raised uint32 // by how much the cluster's number for the layout is higher: see From110
 	rates  [services]rates
 	prices [len(offers)]int64 // of each offer, in millionths; 0: not sold
 	bonus  bool               // large top-ups earn extra

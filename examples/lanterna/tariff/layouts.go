@@ -20,7 +20,7 @@ type layout1 struct {
 	Events                       []PaidEvent // the latest, lowest At first
 	Kept                         uint32      // the life of the last event's receipt
 	Brief                        uint32      // no event whose receipt had a shorter life is later than this
-	Inherited                    uint32      // unused
+	Inherited                    uint32      // nor is any that ran under release 1.1.0, which remembered none
 	Earlier                      uint32      // when a session's request last came without the life of its receipt, and so perhaps without its date
 	Undated                      uint32      // no forgotten event that had no date ran later than this
 	Joined                       uint32      // unused

@@ -14,6 +14,13 @@ func (t Tariff) Register() {
 	}
 }
 
+// From110 is t for a cluster that began on release 1.1.0's modules. Adding fields to their records took a new layout,
+// so such a cluster numbers each layout one higher for good.
+func (t Tariff) From110() Tariff {
+	t.raised = 1
+	return t
+}
+
 // A book is a tariff over records of the layout R.
 type book[R any] struct {
 	*Tariff
@@ -39,7 +46,7 @@ func register[R any](t *Tariff, accountOf func(*R) account, convert sdk.Conversi
 		methods = append(methods, sdk.Read("quote", "Returns what a charge would cost.", b.quote))
 	}
 	totals := []sdk.Total[R]{sdk.Sum("money", b.money)}
-	sdk.Register(sdk.Rules[R]{Name: "lanterna", Label: t.label, Layout: t.layout, Methods: methods, Convert: convert, Totals: totals})
+	sdk.Register(sdk.Rules[R]{Name: "lanterna", Label: t.label, Layout: t.layout + t.raised, Methods: methods, Convert: convert, Totals: totals})
 }
 
 // money is all that an account holds, in millionths.

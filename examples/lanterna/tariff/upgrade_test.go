@@ -13,9 +13,12 @@ import (
 
 // Accounts that the rules of release 1.2.0 wrote go on under these, and under those again after a rollback.
 
-// release120 returns the folder of that release's Lanterna.
 func release120(t *testing.T) string {
-	const commit = "27c786c7a00de1bf316b1ee544230b87406400ce"
+	return lanternaAt(t, "27c786c7a00de1bf316b1ee544230b87406400ce")
+}
+
+// lanternaAt returns the folder of Lanterna in a commit.
+func lanternaAt(t *testing.T, commit string) string {
 	if exec.Command("git", "cat-file", "-e", commit+":go.mod").Run() != nil {
 		t.Skip("this copy of the source lacks that commit")
 	}
