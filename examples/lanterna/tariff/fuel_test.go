@@ -4,6 +4,7 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -18,23 +19,25 @@ var fuelTries = flag.Int("fuel-tries", 20, "how many changes to try in the searc
 // A trial is an account and a request. Each field chooses one of the values that its use lists, so any number will do.
 type trial struct {
 	Upgrade, Bundles, Holds, Layout, Usages, Empty, Wait, Spare int        // the account
+	Release, Scope                                              int        // which rules filled it, and whether its grants are to services or groups
 	Kind, Number, Session, Zone, Split                          int        // the request
 	Entries                                                     [2]entries // before the split, and after it
 }
 
-type entries struct{ Names, Service, Used, Want int }
+type entries struct{ Names, Scope, Service, Used, Want int }
 
-// costliest is the best that three searches of 1,500 tries found. Its entries draw on 32 grants, and renew them all.
+// costliest is within a hundredth of the best that long searches found, on an account of either release.
+// Its entries draw on all the session's grants, and renew 32.
 var costliest = trial{Upgrade: 1, Bundles: 2, Split: 3, Entries: [2]entries{{Used: 1, Want: 1}, {Service: 2}}}
 
 func pick[T any](choice int, values ...T) T { return values[choice%len(values)] }
 
 // changed returns a trial with a few other choices.
 func (c trial) changed(random *rand.Rand) trial {
-	choices := []*int{&c.Upgrade, &c.Bundles, &c.Holds, &c.Layout, &c.Usages, &c.Empty, &c.Wait, &c.Spare, &c.Kind, &c.Number, &c.Session, &c.Zone, &c.Split}
+	choices := []*int{&c.Upgrade, &c.Bundles, &c.Holds, &c.Layout, &c.Usages, &c.Empty, &c.Wait, &c.Spare, &c.Release, &c.Scope, &c.Kind, &c.Number, &c.Session, &c.Zone, &c.Split}
 	for i := range c.Entries {
 		e := &c.Entries[i]
-		choices = append(choices, &e.Names, &e.Service, &e.Used, &e.Want)
+		choices = append(choices, &e.Names, &e.Scope, &e.Service, &e.Used, &e.Want)
 	}
 	for range 1 + random.IntN(4) {
 		*choices[random.IntN(len(choices))] = random.IntN(60)
@@ -45,11 +48,13 @@ func (c trial) changed(random *rand.Rand) trial {
 func TestNoRequestRunsOutOfFuel(t *testing.T) {
 	random := rand.New(rand.NewPCG(uint64(*fuelTries), 0))
 	best, most := costliest, costliest.fuel(t)
-	for range *fuelTries {
-		next := best.changed(random)
+	next := costliest
+	next.Release = 1
+	for range 1 + *fuelTries {
 		if fuel := next.fuel(t); fuel >= most {
 			best, most = next, fuel
 		}
+		next = best.changed(random)
 	}
 	t.Logf("%+v took %d fuel", best, most)
 	if most > 950_000 {
@@ -64,6 +69,17 @@ func wideRequest(kind string, session uint64, number uint32, entries ...tariff.S
 	}
 }
 
+// scoped makes an entry name one service, a group of its own, or a service or a list in that group.
+func scoped(scope int, e tariff.ServiceUse) tariff.ServiceUse {
+	if scope%4 > 0 {
+		e.Group, e.Part = uint32(e.Part), pick(scope, 0, 0, e.Part, math.MaxUint64)
+	}
+	return e
+}
+
+// widest is the most grants that a session can hold. Release 1.2.0 allowed more for five minutes after a request with no `kept`.
+func (c trial) widest() int { return pick(c.Release, 32, 64) }
+
 func wideEntry(service int, used, want int64) tariff.ServiceUse {
 	return tariff.ServiceUse{Group: math.MaxUint32, Part: single(math.MaxUint32 - uint64(service)), Service: "data", Used: used, Want: want}
 }
@@ -72,7 +88,11 @@ func wideEntry(service int, used, want int64) tariff.ServiceUse {
 func (c trial) fuel(t *testing.T) (fuel int64) {
 	t.Run("", func(t *testing.T) { // which frees the book
 		versions := pick(c.Upgrade, [2]string{"v2", "v3"}, [2]string{"v4", "v5"}, [2]string{"v1", "v2"}, [2]string{"v3", "v4"})
-		book := sdktest.Start(t, "../"+versions[0])
+		folder := ".."
+		if c.widest() > 32 {
+			folder = release120(t)
+		}
+		book := sdktest.Start(t, filepath.Join(folder, versions[0]))
 		book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
 		c.buyBundles(book)
 		c.fill(book)
@@ -100,7 +120,7 @@ func (c trial) buyBundles(book *sdktest.Book) {
 	}
 }
 
-// fill gives the account all the sessions and events that it may have. Seven sessions hold 32 grants each, and session 0 up to 32.
+// fill gives the account all the sessions and events that it may have. Its sessions hold all the grants that they may, but session 0 may have fewer.
 func (c trial) fill(book *sdktest.Book) {
 	for i := range uint64(260) {
 		book.Call("credit_control", wideRequest("initial", 259-i, 0)).OK(nil)
@@ -108,18 +128,23 @@ func (c trial) fill(book *sdktest.Book) {
 			book.Call("credit_control", wideRequest("termination", 259-i, 65)).OK(nil)
 		}
 	}
+	each := c.widest()
+	sessions := 256 / each
+	if each > 32 {
+		book.Call("credit_control", undated(wideRequest("update", 100, 1))).OK(nil)
+	}
 	for i := range 256 {
 		if i == 128 {
 			book.Advance(100 * time.Second)
 		}
-		place := pick(c.Layout, [2]int{i / 32, i % 32}, [2]int{7 - i/32, i % 32}, [2]int{i % 8, i / 8})
+		place := pick(c.Layout, [2]int{i / each, i % each}, [2]int{sessions - 1 - i/each, i % each}, [2]int{i % sessions, i / sessions})
 		session, service := uint64(place[0]), place[1]
-		entry := wideEntry(service, 0, 1e9)
-		if session > 0 || service < pick(c.Holds, 32, 31, 16, 1, 0) {
+		entry := scoped(c.Scope%2, wideEntry(service, 0, 1e9))
+		if session > 0 || service < pick(c.Holds, each, each-1, 16, 1, 0) {
 			book.Call("credit_control", wideRequest("update", session, uint32(66+service), entry)).OK(nil)
 		}
 	}
-	book.Call("credit_control", wideRequest("update", 0, 98, wideEntry(999, pick(c.Spare, int64(1), 0), 0))).OK(nil)
+	book.Call("credit_control", wideRequest("update", 0, uint32(66+each), wideEntry(999, pick(c.Spare, int64(1), 0), 0))).OK(nil)
 	for session := range uint64(32) {
 		event := wideRequest("event", 1000+session, 0, wideEntry(0, 0, 1))
 		event.Made -= uint32(session)
@@ -133,14 +158,15 @@ func (c trial) fill(book *sdktest.Book) {
 
 // request is the newest of its session, or repeats the last, or was overtaken by all that got grants.
 func (c trial) request() tariff.CreditRequest {
+	last := uint32(66 + c.widest())
 	session := pick(c.Session, uint64(0), 255, 999, 1031)
-	r := wideRequest(pick(c.Kind, "update", "termination", "initial", "event"), session, pick(c.Number, uint32(99), 100, 98, 65, 0))
+	r := wideRequest(pick(c.Kind, "update", "termination", "initial", "event"), session, pick(c.Number, last+1, last+2, last, 65, 0))
 	r.Zone, r.Former = pick(c.Zone, "europe", "", "world"), make([]uint32, tariff.MaxServices)
 	for i := range tariff.MaxServices {
-		e := c.Entries[min(1, i/pick(c.Split, 32, 16, 172, 203))]
-		entry := wideEntry(pick(e.Names, i%32, i, 32+i, 0), pick(e.Used, int64(1001), 1e9, 1e12, 1, 0), pick(e.Want, int64(1000), 1e9, 0))
+		e := c.Entries[min(1, i/pick(c.Split, c.widest(), 16, 172, 203))]
+		entry := wideEntry(pick(e.Names, i%c.widest(), i, c.widest()+i, 0), pick(e.Used, int64(1001), 1e9, 1e12, 1, 0), pick(e.Want, int64(1000), 1e9, 0))
 		entry.Service = pick(e.Service, "data", "voice", "sms", "fax")
-		r.Services = append(r.Services, entry)
+		r.Services = append(r.Services, scoped(e.Scope, entry))
 	}
 	return r
 }
