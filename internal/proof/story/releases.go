@@ -15,11 +15,16 @@ var releases = map[string]string{
 	"1.2.0": "27c786c7a00de1bf316b1ee544230b87406400ce",
 }
 
-// build-release NUMBER PROGRAM builds an earlier release from the repository's history.
+// build-release NUMBER PROGRAM [PACKAGE] builds an earlier release from the repository's history, and sets $RELEASE to its source.
 func buildRelease(ts *testscript.TestScript, _ bool, args []string) {
 	source, err := cache.Source(ts.Getenv("ROOT"), releases[args[0]])
 	ts.Check(err)
-	ts.Check(cache.Program(ts.MkAbs(args[1]), source, "./cmd/rulebook"))
+	ts.Setenv("RELEASE", source)
+	pkg := "./cmd/rulebook"
+	if len(args) > 2 {
+		pkg = args[2]
+	}
+	ts.Check(cache.Program(ts.MkAbs(args[1]), source, pkg))
 }
 
 // holdsCondition gives scripts [history], which holds if this copy of the source has the earlier releases.
