@@ -18,7 +18,8 @@ So there are two constants, `LowestRead` and `LowestServed`, and [a table](../in
 ## Where callers are refused
 
 The first idea was one more reason for "not serving". But the rest of a replica reads that too: a replica that does not serve is not fit to lead, feeds no observer, runs no sweep and casts no vote on a module. The raise needs the first, and a waiting schedule needs the sweep.
-So inside, the replica serves. Only `Submit` refuses, and the status says `joining`, which load balancers heed. Pings pass, since backups and every operator's command begin with one.
+So inside, the replica serves. Only `Submit` refuses, and the status says `joining`, which load balancers heed.
+At first all pings passed. But a client stays with a replica that answers its pings, so in a mixed cluster it would never have moved to the old replicas that serve. Now they pass only while a schedule holds the raise up, since `cancel` begins with one.
 
 ## What holds the raise up
 
@@ -29,7 +30,7 @@ So inside, the replica serves. Only `Submit` refuses, and the status says `joini
 
 ## What went
 
-The tunnel of 1.0.0's client, `init --level`, the port's guards for level 2, and the level in consensus and in the leader's queue. An override now always marks its era, and an observer's boot is always hidden, also in the moments below level 3. Neither is part of a replayed result.
+The tunnel of 1.0.0's client (but for a fixed refusal that it can show: when the replica only hung up, that client blamed a wrong port), `init --level`, the port's guards for level 2, and the level in consensus and in the leader's queue. An override now always marks its era, and an observer's boot is always hidden, also in the moments below level 3. Neither is part of a replayed result.
 An observer of 1.1.0 does not know its hidden boot, so while a new replica leads an old cluster, its calls run and time out as unknown.
 
 The guards of `vouch` and `resolve` against old replicas stay. They refuse such replicas, and do not serve them.

@@ -20,14 +20,17 @@ func (r *Replica) outdated() bool {
 	return c != nil && c.Level < release.LowestServed
 }
 
-// belowServedLevel refuses all but pings, and what an operator needs to clear the way for the raise.
+// belowServedLevel refuses all but what an operator needs to get a schedule out of the way of the raise.
+// That begins with a ping. No other passes, since a client stays with a replica that answers its pings.
 func (r *Replica) belowServedLevel(command []byte) *Unserved {
 	if !r.outdated() {
 		return nil
 	}
 	switch machine.KindOf(command) {
 	case machine.Ping, machine.Cancel, machine.Resume:
-		return nil
+		if r.Catalog().ScheduleAwaitsMigration() {
+			return nil
+		}
 	}
 	return r.awaitingRaise()
 }

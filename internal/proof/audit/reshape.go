@@ -14,11 +14,10 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/proof/audit/mesh"
 	"example.com/rulebook/internal/proof/rig"
-	"example.com/rulebook/internal/release"
 )
 
-// lastRelease is the commit of 1.2.0, whose highest format level is the one below this release's.
-const lastRelease = "27c786c7"
+// lastRelease is the commit of 1.2.0, and nextLevel the first format level that it lacks.
+const lastRelease, nextLevel = "27c786c7", 4
 
 // seat makes room for a member under a new name, and returns its place in the roster.
 func (a *audit) seat(name string) (int, mesh.Seat) {
@@ -100,7 +99,7 @@ func (a *audit) levels() {
 			a.mustAnswer("a new binary", i)
 		}
 	}
-	raise, order := func() error { return a.cli(nil, "level", "--raise", fmt.Sprint(release.Highest), "--yes") }, a.shuffled(voters)
+	raise, order := func() error { return a.cli(nil, "level", "--raise", fmt.Sprint(nextLevel), "--yes") }, a.shuffled(voters)
 	for _, binary := range []string{a.Binary, old} { // first all the way and back, each time in a rewrite
 		wait := a.rewrite()
 		roll(binary, members...)
@@ -115,7 +114,7 @@ func (a *audit) levels() {
 	roll(old, order[:2]...)
 	roll(a.Binary, slices.Concat(order[:2], order[4:6], observers)...)
 	a.mustSucceed(wait)
-	_, err := a.operator.RaiseLevel(context.Background(), release.Highest)
+	_, err := a.operator.RaiseLevel(context.Background(), nextLevel)
 	if err == nil || raise() == nil {
 		a.fail("format", "the level rose while a voter lacked it")
 	}

@@ -89,12 +89,11 @@ func TestNoRaiseIsOrderedBesideAnEarlierRelease(t *testing.T) {
 		if s := r.Status(); s.Level >= release.LowestServed || !strings.Contains(strings.Join(s.Alarms, ""), "an earlier release runs on r5") {
 			t.Fatalf("it is at level %d, with the alarms %q", s.Level, s.Alarms)
 		}
-		r.Submit((&machine.Command{Kind: machine.Rollback}).Append(nil), func(_ machine.Receipt, err error) {
-			if refusal, ok := err.(*replica.Unserved); !ok || refusal.Code != protocol.Joining {
-				t.Errorf("a rollback got %v", err)
-			}
-		})
-		w.mustAnswer(w.machines[1])
+		var refusal *replica.Unserved
+		r.Submit(ping, func(_ machine.Receipt, err error) { refusal, _ = err.(*replica.Unserved) })
+		if refusal == nil || refusal.Code != protocol.Joining {
+			t.Errorf("a ping got %v, so clients would not move to the replicas that serve", refusal)
+		}
 
 		w.censor = func(*replica.Packet) bool { return true }
 		mustServeAtLowestLevel(w)
