@@ -3,8 +3,7 @@ package server_test
 import (
 	"fmt"
 	"log/slog"
-"net"
-"path/filepath"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,7 +12,6 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/client"
-	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -91,14 +89,7 @@ func TestTimeMovesOnWhileWritesAreRefused(t *testing.T) {
 func TestAnObserverRefusesWritesThatAVoterCannotHold(t *testing.T) {
 	t.Parallel()
 	c, _ := outgrow(t)
-	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
-	must(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	file := c.File
-	file.Observers = []cluster.Replica{{Name: "o1", Site: "a", Client: "127.0.0.1:1", Peer: listener.Addr().String()}}
-	key, err := authority.Issue(file, "o1", cluster.Observer)
-	must(t, err)
+	file, key, listener := enrolObserver(t, c)
 	observer, err := node.Start(node.Config{File: file, Credentials: key, Data: t.TempDir(), Peers: listener, Log: slog.New(slog.DiscardHandler), FeedBytes: 1 << 20})
 	must(t, err)
 	defer observer.Close()

@@ -15,14 +15,7 @@ import (
 func TestAReplicaThatDoesNotServeGivesAnObserverNoSnapshot(t *testing.T) {
 	t.Parallel()
 	c := servertest.Start(t, true, "a", "b", "c")
-	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
-	must(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	file := c.File
-	file.Observers = []cluster.Replica{{Name: "o1", Site: "a", Client: "127.0.0.1:1", Peer: listener.Addr().String()}}
-	key, err := authority.Issue(file, "o1", cluster.Observer)
-	must(t, err)
+	file, key, listener := enrolObserver(t, c)
 	mesh := transport.Start(transport.Config{Book: cluster.NewBook(file), Credentials: key, Listener: listener})
 	defer mesh.Close()
 
@@ -40,4 +33,17 @@ func TestAReplicaThatDoesNotServeGivesAnObserverNoSnapshot(t *testing.T) {
 	if offers() {
 		t.Error("it still offers its snapshot")
 	}
+}
+
+// enrolObserver returns what an observer o1 needs in order to start.
+func enrolObserver(t *testing.T, c *servertest.Cluster) (cluster.File, *cluster.Credentials, net.Listener) {
+	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
+	must(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	file := c.File
+	file.Observers = []cluster.Replica{{Name: "o1", Site: "a", Client: "127.0.0.1:1", Peer: listener.Addr().String()}}
+	key, err := authority.Issue(file, "o1", cluster.Observer)
+	must(t, err)
+	return file, key, listener
 }
