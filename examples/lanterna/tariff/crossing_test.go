@@ -130,3 +130,28 @@ func TestALostRequestHoldsOnlyTheGrantsThatItMayReportOn(t *testing.T) {
 	ask(book, "update", 7, 2, seconds(0, 90)).OK(nil)
 	ask(book, "update", 7, 3, seconds(0, 100)).OK(credit(0, 100*1500, tariff.Grant{Units: 90, Final: true}))
 }
+
+// A copy that finds no receipt runs again. The account has money for 100 s.
+func TestARepeatOfTheLastRequestReplacesItsGrant(t *testing.T) {
+	book := withAda(t, "v1", 100*1500)
+	ask(book, "initial", 7, 0, seconds(0, 40)).OK(nil)
+	ask(book, "update", 7, 1, seconds(40, 60)).OK(credit(40*1500, 60*1500, tariff.Grant{Units: 60, Final: true}))
+	ask(book, "update", 7, 1, seconds(40, 60)).OK(credit(0, 60*1500, tariff.Grant{Units: 60, Final: true}))
+	ask(book, "update", 7, 2, seconds(60, 0)).OK(credit(60*1500, 0, tariff.Grant{}))
+	same(t, "reservations", ada(book).Reservations)
+}
+
+// The termination overtakes two reports, and the account then forgets the session. The grant was made in the world.
+func TestStrayReportsPayTheirGrantsPriceUntilOneEndsIt(t *testing.T) {
+	n := withSeconds(t, 6000)
+	n.send(inWorld(n.request("initial", 7, 0, inGroup(0, 0, 60)))).OK(nil)
+	n.send(n.request("termination", 7, 4)).OK(nil)
+	for session := range uint64(4) {
+		n.send(n.request("initial", session, 0)).OK(nil)
+		n.send(n.request("termination", session, 2)).OK(nil)
+	}
+	const money = 6000 * 1500
+	n.send(n.request("update", 7, 2, inGroup(0, 10, 60))).OK(credit(10*12_000, money-10*12_000, tariff.Grant{Refusal: "unknown_session"}))
+	n.send(n.request("update", 7, 1, inGroup(single(1), 20, 0))).OK(credit(20*12_000, money-30*12_000, tariff.Grant{}))
+	n.send(n.request("update", 7, 3, inGroup(0, 10, 0))).OK(credit(10*1500, money-30*12_000-10*1500, tariff.Grant{}))
+}

@@ -62,6 +62,20 @@ func TestNoRequestRunsOutOfFuel(t *testing.T) {
 	}
 }
 
+func TestARequestOf64EntriesHasFuelToSpare(t *testing.T) {
+	for _, scope := range []int{0, 1} {
+		book := sdktest.Start(t, "../v5")
+		book.Call("provision", `{"first": 1, "count": 1, "pooled_every": 1}`).OK(nil)
+		c := trial{Scope: scope, Entries: [2]entries{{Scope: scope}, {Scope: 2 * scope}}}
+		c.fill(book)
+		r := c.request()
+		r.Services, r.Former = r.Services[:64], nil
+		if fuel := book.Call("credit_control", r).OK(nil).Fuel; fuel > 700_000 {
+			t.Errorf("%+v took %d fuel", c, fuel)
+		}
+	}
+}
+
 // wideRequest has numbers that take the most bytes, as a gateway's hashes do.
 func wideRequest(kind string, session uint64, number uint32, entries ...tariff.ServiceUse) tariff.CreditRequest {
 	return tariff.CreditRequest{

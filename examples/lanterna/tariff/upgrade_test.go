@@ -57,6 +57,20 @@ func TestOverlappingGrantsOfRelease120AnswerToTheirOwnNames(t *testing.T) {
 	ask(book, "update", 7, 3, inGroup(0, 5, 5), seconds(5, 100)).OK(credit(10*1500, 30*1500, tariff.Grant{Units: 5}, tariff.Grant{Units: 25, Final: true}))
 }
 
+// A list has overshot by 50 s, and borrowed them from service 3. That one's report then pays for them as excess.
+func TestALoanOfRelease120IsChargedOnceAndHoldsNothing(t *testing.T) {
+	book := sdktest.Start(t, filepath.Join(release120(t), "v1"))
+	book.Call("open", `{"account": "ada"}`).OK(nil)
+	book.Call("topup", tariff.Payment{Account: "ada", Amount: 300 * 1500}).OK(nil)
+	ask(book, "initial", 7, 0, inGroup(12, 0, 100), inGroup(single(3), 0, 100)).OK(nil)
+	ask(book, "update", 7, 1, inGroup(12, 150, 0)).OK(nil)
+	if lender := ada(book).Reservations[0]; lender.Lent != 50 || lender.Margin == 0 {
+		t.Fatalf("%+v has made no loan", lender)
+	}
+	book.Upgrade("../v1")
+	ask(book, "update", 7, 2, inGroup(single(3), 100, 600)).OK(credit(100*1500, 50*1500, tariff.Grant{Units: 50, Final: true}))
+}
+
 func TestASessionOfRelease120KeepsItsSpareOctets(t *testing.T) {
 	book := sdktest.Start(t, filepath.Join(release120(t), "v1"))
 	book.Call("open", `{"account": "ada"}`).OK(nil)
