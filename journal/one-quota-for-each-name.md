@@ -37,8 +37,10 @@ A review of the rules also found three losses that no list had:
 
 - The RFC allows lists, and a group beside its services. Networks that ask for those get 5031.
 - A price cut or a new bundle takes effect at the next grant, and bundled units stay with the service that reserved them.
-- A direct caller of `credit_control` must give `kept`, or its sessions are granted nothing. That is how the rules know the gateway of release 1.1.0, which dropped each entry's part.
-- The modules for clusters that began on release 1.1.0 are gone. Those clusters number each layout one higher, so these modules do not fit them.
+- A direct caller's `part` must be 0, or 2^32 plus an identifier.
+- The conversion of release 1.1.0's records is gone. A cluster that still has those takes release 1.2.0's `from110` first.
+
+The first build cost more: it granted nothing without `kept`, had voice and data compete for a name, and dropped `from110` altogether. [A review](reviews/tariff.md) undid all three, since they broke callers and clusters of release 1.2.0 for no gain.
 
 ## The checks
 
@@ -55,5 +57,5 @@ We expected the same after it, and one seed in the first 5,000 said otherwise: t
 Keeping a copy in the session's old field would have counted it twice when a grant expires. So that stays, with a test of its own, and the search allows a kilobyte for each grant after a rollback.
 On real processes, release 1.2.0's gateway carried a call and a data session through that upgrade and its rollback.
 
-**Fuel.** `TestNoRequestRunsOutOfFuel` climbs through 21 choices of account and request, on the fullest account. Three runs of 1,500 tries ended at 888,494, 888,763 and 889,694, and the test starts from the last.
-The prototype's own cases had reached 778,000. That is a search and no bound, and it starts from no account that release 1.2.0 wrote.
+**Fuel.** `TestNoRequestRunsOutOfFuel` climbs through choices of account and request, on the fullest account. Three runs of 1,500 tries ended at 888,494, 888,763 and 889,694, and the test starts from the last.
+The prototype's own cases had reached 778,000. With grants to whole groups among the choices, it found 900,088, and 930,110 on an account that release 1.2.0 had filled. That is a search and no bound.
