@@ -26,6 +26,10 @@ It also gave every wait its cause, which the client had kept to itself, and ende
 
 **A trap.** The feed from an archive keeps its replayed state between queries, and assumed that none goes back. It would have skipped the stretch that was asked for again.
 
+**A wrong guess.** At first only a run's first attempt created topics, so as not to undo a deletion. A test of power cuts under load then lost the cursor's topic whole, and the exporter waited for ever. Every attempt now creates what is missing.
+
+**Another.** A new client for each attempt asks the seeds in their turn. With one seed down behind a proxy, attempts succeeded only by luck. Each now replaces its seeds with the brokers that are running.
+
 ## Left
 
 A write can still overtake a loss, if leadership moves and no request fails, or with two exporters. The offset that comes back shows it, and the exporter says so and sends the lost writes.

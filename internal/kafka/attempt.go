@@ -33,11 +33,12 @@ const (
 // An attempt lasts as long as the brokers make no trouble, and has a Kafka client of its own.
 type attempt struct {
 	*Exporter
-	kafka  *kgo.Client
-	admin  *kadm.Client
-	room   *semaphore.Weighted // of mostBytes
-	gate   gate
-	routed bool // the client knows the topic's partitions
+	kafka   *kgo.Client
+	admin   *kadm.Client
+	room    *semaphore.Weighted // of mostBytes
+	gate    gate
+	running []string // the brokers that were, when it began
+	routed  bool     // the client knows the topic's partitions
 }
 
 // gate holds back the brokers' replies while it is locked, and ends the round in flight when a connection fails.
@@ -69,7 +70,7 @@ func (g *gate) pass(b kgo.BrokerMetadata, err error) {
 
 func (e *Exporter) connect(more ...kgo.Opt) (*kgo.Client, error) {
 	// The client's twenty tries of a request get past a seed that is down. They are quick, so that the exporter can soon say why it waits.
-	options := []kgo.Opt{kgo.ClientID("rulebook"), kgo.RetryBackoffFn(func(int) time.Duration { return leastPause })}
+	options := []kgo.Opt{kgo.ClientID("rulebook"), kgo.AlwaysRetryEOF(), kgo.RetryBackoffFn(func(int) time.Duration { return leastPause })}
 	return kgo.NewClient(append(append(options, e.Options...), more...)...)
 }
 

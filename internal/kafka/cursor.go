@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"net"
 	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -166,18 +165,10 @@ func (a *attempt) fetch(ctx context.Context, topic string, offsets map[int32]int
 	for partition, offset := range offsets {
 		wanted[partition] = kgo.NoResetOffset().At(offset)
 	}
-	brokers, err := a.admin.ListBrokers(ctx)
-	if err != nil {
-		return nil, fromBrokers("asking for the brokers: %w", err)
-	}
-	var running []string // since a seed that is down may take long to fail
-	for _, b := range brokers {
-		running = append(running, net.JoinHostPort(b.Host, strconv.Itoa(int(b.Port))))
-	}
-	consumer, err := a.connect(kgo.SeedBrokers(running...), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{topic: wanted}),
+	consumer, err := a.connect(kgo.SeedBrokers(a.running...), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{topic: wanted}),
 		kgo.ConsumeResetOffset(kgo.NoResetOffset()), kgo.KeepControlRecords(), kgo.FetchMaxWait(leastPause))
 	if err != nil {
-		return nil, fromBrokers("reading topic %s: %w", topic, err)
+		return nil, err
 	}
 	defer consumer.Close()
 	records := map[int32]*kgo.Record{}

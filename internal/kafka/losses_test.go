@@ -3,7 +3,9 @@ package kafka
 import (
 	"context"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
@@ -28,6 +30,51 @@ func TestALostTailIsSentAgainBeforeAnyLaterWrite(t *testing.T) {
 			b.awaitLine(sentAgain)
 		})
 	}
+}
+
+// Writes to four partitions go on while the broker returns again and again, each time without all since some earlier moment.
+func TestNoWriteIsLostToPowerCutsUnderLoad(t *testing.T) {
+	b := newRig(t)
+	b.accounts = 40
+	must(t, b.broker.CreateTopic("charges", 4, nil))
+	b.start(b.exporter())
+	busy, stop := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	load.Go(func() {
+		for ; busy.Err() == nil; time.Sleep(2 * time.Millisecond) {
+			if b.latest.Load() < b.through.Load()+1000 {
+				b.latest.Add(7)
+			}
+		}
+	})
+	goOn := func() {
+		next := b.latest.Load() + 100
+		b.await("it went on", func() bool { return b.through.Load() >= next })
+	}
+	for cut := range 4 {
+		synced := b.copyDisk()
+		for range 1 + cut {
+			goOn()
+		}
+		b.broker.Close()
+		b.boot(synced)
+		if cut%2 == 0 {
+			goOn()
+		}
+	}
+	stop()
+	load.Wait()
+	b.wantWrites(b.latest.Load())
+}
+
+func TestTopicsThatAreLostWholeAreMadeAndFilledAgain(t *testing.T) {
+	b := newRig(t)
+	b.start(b.exporter())
+	b.deliver(10)
+	b.broker.Close()
+	b.boot(t.TempDir())
+	b.awaitLine(sentAgain)
+	b.wantWrites(10)
 }
 
 // setBackWrites leaves the broker with the first writes alone, and with all its cursors.

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,13 +20,14 @@ import (
 	"example.com/rulebook/client"
 )
 
-// A rig has a feed of writes to one account, a broker whose disk can be set back, and an exporter between them.
+// A rig has a feed of writes to some accounts in turn, a broker whose disk can be set back, and an exporter between them.
 type rig struct {
-	t       *testing.T
-	broker  *kfake.Cluster
-	disk    string
-	latest  atomic.Uint64 // write of the feed
-	through atomic.Uint64 // write that the exporter last saw acknowledged
+	t        *testing.T
+	broker   *kfake.Cluster
+	disk     string
+	accounts uint64
+	latest   atomic.Uint64 // write of the feed
+	through  atomic.Uint64 // write that the exporter last saw acknowledged
 
 	// The port stays open while no broker runs, so that no other test can take it.
 	port net.Listener
@@ -57,7 +57,7 @@ func (d *door) Accept() (net.Conn, error) {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	b := &rig{t: t}
+	b := &rig{t: t, accounts: 1}
 	b.listen()
 	return b
 }
@@ -140,7 +140,9 @@ func (b *rig) source(ctx context.Context, q client.FeedQuery) iter.Seq2[client.F
 		for ctx.Err() == nil {
 			p := client.FeedPart{Mark: feed.Mark{Through: b.latest.Load(), History: "h"}}
 			for ; q.After < p.Through; q.After++ {
-				p.Writes = append(p.Writes, write(q.After+1, 1))
+				w := write(q.After+1, 1)
+				w.Keys = [][]byte{fmt.Append(nil, w.Index%b.accounts)}
+				p.Writes = append(p.Writes, w)
 			}
 			if !yield(p, nil) || q.Until != 0 && q.After >= q.Until {
 				return
@@ -201,27 +203,31 @@ func (b *rig) records(n int) (records []*kgo.Record) {
 	return records
 }
 
-// wantWrites reads the topic as docs/feed.md tells consumers to, until it has taken the last write. It must have taken all.
+// wantWrites reads the topic as docs/feed.md tells consumers to, until it has taken each account's last write. It must have taken all.
 func (b *rig) wantWrites(last uint64) (repeats int) {
 	b.t.Helper()
 	ctx, cancel := context.WithTimeout(b.t.Context(), 2*time.Minute)
 	defer cancel()
-	var want, taken []string
-	for index := range last {
-		want = append(want, fmt.Sprint("h:", index+1))
+	highest, taken := map[string]string{}, map[string]bool{}
+	lacks := func(first uint64) (missing []uint64) {
+		for index := first; index <= last; index++ {
+			if !taken[fmt.Sprint("h:", index)] {
+				missing = append(missing, index)
+			}
+		}
+		return missing
 	}
-	consumer := b.client(kgo.ConsumeTopics("charges"))
-	for highest := ""; !slices.Contains(taken, want[last-1]) && ctx.Err() == nil; {
+	for consumer := b.client(kgo.ConsumeTopics("charges")); len(lacks(last+1-b.accounts)) > 0 && ctx.Err() == nil; {
 		for r := range consumer.PollFetches(ctx).RecordsAll() {
-			if order := header(r, "order"); order > highest {
-				highest, taken = order, append(taken, header(r, "id"))
+			if order := header(r, "order"); order > highest[string(r.Key)] {
+				highest[string(r.Key)], taken[header(r, "id")] = order, true
 			} else if order != "" {
 				repeats++
 			}
 		}
 	}
-	if !slices.Equal(taken, want) {
-		b.t.Fatalf("a consumer took %v, and not writes 1 to %d", taken, last)
+	if missing := lacks(1); len(missing) > 0 || len(taken) != int(last) {
+		b.t.Fatalf("a consumer took %d of %d writes, and missed %v", len(taken), last, missing)
 	}
 	return repeats
 }

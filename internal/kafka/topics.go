@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strconv"
 	"strings"
 	"time"
@@ -21,14 +22,17 @@ const (
 
 func (e *Exporter) cursorTopic() string { return e.Topic + ".cursor" }
 
-// prepare finds the place from which to send. Only the run's first attempt creates topics, since a broker may deny them for a while.
+// prepare finds the place from which to send.
 func (a *attempt) prepare(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
-	if !a.prepared {
-		if err := a.createTopics(ctx); err != nil {
-			return err
-		}
+	if err := a.findBrokers(ctx); err != nil {
+		return err
+	}
+	if err := a.createTopics(ctx); err != nil && a.prepared {
+		return fromBrokers("%v", err) // even a refusal may pass, since a broker can deny a topic that it has yet to learn of
+	} else if err != nil {
+		return err
 	}
 	if err := a.inspect(ctx); err != nil {
 		return err
@@ -42,6 +46,22 @@ func (a *attempt) prepare(ctx context.Context) error {
 	return a.rewind(ctx)
 }
 
+// findBrokers replaces the seeds. The client would go on asking each in its turn, and one that is down would fail or hold up that request.
+func (a *attempt) findBrokers(ctx context.Context) error {
+	brokers, err := a.admin.ListBrokers(ctx)
+	for _, b := range brokers {
+		a.running = append(a.running, net.JoinHostPort(b.Host, strconv.Itoa(int(b.Port))))
+	}
+	if err == nil {
+		err = a.kafka.UpdateSeedBrokers(a.running...)
+	}
+	if err != nil {
+		return fromBrokers("asking for the brokers: %w", err)
+	}
+	return nil
+}
+
+// createTopics makes those that are missing, as they are at first, and after a loss that took them whole.
 func (a *attempt) createTopics(ctx context.Context) error {
 	topics, err := a.admin.ListTopics(ctx, a.Topic, a.cursorTopic())
 	if err != nil {
@@ -51,9 +71,10 @@ func (a *attempt) createTopics(ctx context.Context) error {
 		if topics.Has(name) {
 			return nil
 		}
-		a.Log.Info("creating a topic", "topic", name)
 		_, err := a.admin.CreateTopic(ctx, partitions, usual, map[string]*string{"cleanup.policy": &policy}, name)
-		if err != nil && !errors.Is(err, kerr.TopicAlreadyExists) {
+		if err == nil {
+			a.Log.Info("created a topic", "topic", name)
+		} else if !errors.Is(err, kerr.TopicAlreadyExists) {
 			return fromBrokers("topic %s is missing, and cannot be created: %w", name, err)
 		}
 		return nil

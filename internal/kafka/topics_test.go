@@ -78,5 +78,7 @@ func TestASeedThatIsDownHoldsNothingUp(t *testing.T) {
 	must(t, b.runThrough(5, func(e *Exporter) {
 		e.Options = []kgo.Opt{kgo.SeedBrokers(down.port.Addr().String(), b.port.Addr().String())}
 	}))
-	b.wantWrites(5)
+	if b.wantWrites(5); b.said("still trying") {
+		t.Error("it waited")
+	}
 }

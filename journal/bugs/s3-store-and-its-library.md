@@ -8,7 +8,7 @@
 |---|---|
 | Parts had no checksum | Each has its MD5 |
 | Only a download, and the wait for a header, had a limit | The transport ends any request that stands still for a minute |
-| The server copied parts of up to 5 GiB in silence, against that minute | Parts of 256 MiB. Not tried at that size |
+| The server copied parts of up to 5 GiB in silence, against that minute | Parts of 256 MiB |
 | `io.ErrUnexpectedEOF` from the content passed for its end | Such errors are wrapped |
 | A 409 for a conditional write that meets another was not tried again | It is |
 | A list was taken to be in order, and a folder's empty mark for a foreign snapshot | The first is an error, and the second is passed over |
@@ -19,4 +19,4 @@
 
 Removals in a versioned bucket free nothing. Removing versions would defeat the purpose of such a bucket, so the manual asks for a lifecycle rule.
 
-**Test.** `s3_test.go`, `waits_test.go` and `early.txtar`.
+**Test.** `s3_test.go`, `waits_test.go` and `early.txtar`. By hand, the store's tests and a move of over 256 MiB also passed on MinIO, in a bucket with Object Lock in compliance mode.
