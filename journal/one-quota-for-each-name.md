@@ -40,7 +40,7 @@ A review of the rules also found three losses that no list had:
 - A direct caller's `part` must be 0, or 2^32 plus an identifier.
 - The conversion of release 1.1.0's records is gone. A cluster that still has those takes release 1.2.0's `from110` first.
 
-The first build cost more: it granted nothing without `kept`, had voice and data compete for a name, and dropped `from110` altogether. [A review](reviews/tariff.md) undid all three, since they broke callers and clusters of release 1.2.0 for no gain.
+The first build cost more: it granted nothing without `kept`, had voice and data compete for a name, and dropped `from110` altogether. [A review](reviews/tariff.md) undid the first two, since they broke callers of release 1.2.0 for no gain. In place of the folder, one method renumbers the layouts.
 
 ## The checks
 

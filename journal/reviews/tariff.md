@@ -9,7 +9,7 @@ An independent review of [the change](../one-quota-for-each-name.md) to Lanterna
 | A session with no `kept` was granted nothing. Release 1.2.0's page let any argument be left out, and one of its own scripts did so. The refusal only served to recognize release 1.1.0's gateway | The refusal is gone | `TestASessionNeedsNoDateNoKeptAndNoRatingGroups` |
 | A caller that gave no rating groups could not hold voice and data at once. Nothing is ambiguous there, since a report says which it counts | Only grants of one service are rivals | The same, and `TestANameIsGrantedUnlessItOverlapsAGrant` |
 | An event that release 1.1.0 had charged was charged again: the rules no longer read `Inherited`, which stored accounts still hold | They read it again | `TestAnEventThatRelease110ChargedIsNotChargedAgain` |
-| No module fitted a cluster that began on release 1.1.0. Its operator had to edit the source | `from110` is back, without the conversion of that release's records | `TestAClusterThatBeganOnRelease110GoesOnThroughEveryVersion`, `earlier-releases.txtar` |
+| No module fitted a cluster that began on release 1.1.0. Its operator had to edit the source | `Tariff.From110` renumbers the layouts, without the conversion of that release's records | `TestAClusterThatBeganOnRelease110GoesOnThroughEveryVersion`, `earlier-releases.txtar` |
 
 The model was changed with the rules for the first two, so for those it is no independent check.
 `earlier` stays. It was made for release 1.1.0's gateway, but it also keeps any caller's dated copy of an undated request from being charged twice, which RULES.md has promised.

@@ -10,7 +10,7 @@ import (
 	"example.com/rulebook/sdk/sdktest"
 )
 
-// A cluster that began on release 1.1.0's modules takes those in release 1.2.0's from110, and then those in this one's.
+// A cluster that began on release 1.1.0's modules takes those in release 1.2.0's from110, and then this release's, renumbered.
 
 func onRelease110(t *testing.T, version string) *network {
 	rules := filepath.Join(lanternaAt(t, "1ae32930cb2b6081f9318a8699a53e54bc217772"), version)
@@ -22,7 +22,7 @@ func onRelease110(t *testing.T, version string) *network {
 
 func (n *network) comeFrom110(t *testing.T, version string) {
 	n.Upgrade(filepath.Join(release120(t), "from110", version))
-	n.Upgrade("../from110/" + version)
+	n.Upgrade("testdata/renumbered/" + version)
 }
 
 func TestAClusterThatBeganOnRelease110GoesOnThroughEveryVersion(t *testing.T) {
@@ -33,8 +33,8 @@ func TestAClusterThatBeganOnRelease110GoesOnThroughEveryVersion(t *testing.T) {
 			n.Call("provision", `{"first": 1, "count": 1}`).OK(nil)
 			before := statement(n.Book, "1")
 			for _, version := range versions {
-				if n.Activate("../from110/"+version) == nil {
-					t.Fatalf("from110/%s took the records of release 1.1.0, which it cannot read", version)
+				if n.Activate("testdata/renumbered/"+version) == nil {
+					t.Fatalf("%s took the records of release 1.1.0, which it cannot read", version)
 				}
 			}
 			n.comeFrom110(t, versions[first])
@@ -46,7 +46,7 @@ func TestAClusterThatBeganOnRelease110GoesOnThroughEveryVersion(t *testing.T) {
 			n.send(inWorld(n.request("initial", 7, 0, seconds(0, 60)))).OK(credit(0, 5_000_000, tariff.Grant{Units: 60}))
 			held := ada(n.Book).Reservations[0].Held
 			for _, version := range versions[first:] {
-				n.Upgrade("../from110/" + version)
+				n.Upgrade("testdata/renumbered/" + version)
 			}
 			n.send(n.request("termination", 7, 1, seconds(60, 0))).OK(credit(held, 5_000_000-held, tariff.Grant{}))
 			if after := statement(n.Book, "1"); after.Layout != 3 || after.Balance != before.Balance {
