@@ -14,15 +14,16 @@ import (
 	"example.com/rulebook/api/feed"
 )
 
-const spreadHeader = "partitions"
+// A cursor's record has its mark as its value, and the rest in these headers.
+const spreadHeader, seriesHeader = "partitions", "series"
 
 // A cursor says that the topic has every write through its mark, for as long as it has the records in Last.
 // The first run, and each reset, begin a series of cursors. One that release 1.2.0 saved is a series of its own.
 type cursor struct {
-	feed.Mark
-	Last   map[int32]witness `json:"last,omitempty"`   // by partition. The map is never changed
-	Serial uint64            `json:"serial,omitempty"` // how many of its series came before
-	Since  int64             `json:"since,omitempty"`  // the offset of the first of those
+	feed.Mark `json:"-"`
+	Last      map[int32]witness `json:"last,omitempty"`   // by partition. The map is never changed
+	Serial    uint64            `json:"serial,omitempty"` // how many of its series came before
+	Since     int64             `json:"since,omitempty"`  // the offset of the first of those
 
 	spread int
 }
@@ -42,9 +43,9 @@ func (c cursor) key(topic string) []byte {
 }
 
 func (a *attempt) saveCursor(ctx context.Context) error {
-	value, _ := json.Marshal(a.at) // plain data cannot fail
-	headers := []kgo.RecordHeader{{Key: spreadHeader, Value: []byte(strconv.Itoa(a.spread))}}
-	r := &kgo.Record{Topic: a.cursorTopic(), Key: a.at.key(a.Topic), Value: append(value, '\n'), Headers: headers}
+	series, _ := json.Marshal(a.at) // plain data cannot fail
+	headers := []kgo.RecordHeader{{Key: spreadHeader, Value: []byte(strconv.Itoa(a.spread))}, {Key: seriesHeader, Value: series}}
+	r := &kgo.Record{Topic: a.cursorTopic(), Key: a.at.key(a.Topic), Value: a.at.AppendLine(nil), Headers: headers}
 	if err := a.produce(ctx, []*kgo.Record{r}); err != nil {
 		return err
 	}
@@ -70,7 +71,8 @@ func (a *attempt) readCursor(ctx context.Context, offset int64) (c cursor, err e
 		return c, err
 	}
 	r := records[0]
-	if json.Unmarshal(r.Value, &c) != nil || c.History == "" {
+	series := cmp.Or(header(r, seriesHeader), "{}")
+	if json.Unmarshal(r.Value, &c.Mark) != nil || json.Unmarshal([]byte(series), &c) != nil || c.History == "" {
 		return cursor{}, fmt.Errorf("record %d of topic %s %w: choose another topic, or say where to begin with --reset and --after", r.Offset, r.Topic, errNoCursor)
 	}
 	c.spread, _ = strconv.Atoi(header(r, spreadHeader))
