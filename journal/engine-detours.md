@@ -29,7 +29,8 @@ The last two need no pressure on registers. We tried five forms of `if a&b > 0` 
 Our first generator wrote large modules with even odds for every instruction. It missed the known fault of `select` in 1,000 modules. Now each module dwells on one instruction, among calls that take the same locals.
 After the fault of `and`, half of the modules give their instruction operands that a compiler may merge with it. The fault of `clz` showed only once some unknown values were zero: 600 modules before that had passed, and we nearly dismissed it.
 
-With the detours in place, the compiler and the interpreter agreed on 100,000 modules on amd64 and 20,000 on arm64 under qemu.
+With the first six detours, the compiler and the interpreter agreed on 100,000 modules on amd64, and on 20,000 on arm64 under qemu.
+With all seven and the present generator, they agreed on 84,000 on amd64, 16,800 on arm64 and 5,600 on an emulated Nehalem.
 
 CI runs 700 modules, and 280 on each emulated processor. `TestTheEngineNeedsEachDetour` runs one module for each fault, with and without. To search further:
 
