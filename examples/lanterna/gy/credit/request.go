@@ -91,11 +91,11 @@ func ReadRequest(m *diam.Message) (Request, *Answer) {
 		besideServices -= v.Length
 		r.Services = append(r.Services, readService(diameter.Members(v), readLabel(v)))
 	}
-	if len(r.Services) == 0 && (avps.Has(requestedUnits) || avps.Has(usedUnits) || r.Kind == Event) {
-		source := cmp.Or(avps.Find(requestedUnits), avps.Find(usedUnits), Amount(0, Events).as(requestedUnits)) // the last is an example of what is missing
-		r.Services = []Service{readService(avps, Label{Bare: true, source: source})}
-	} else if used := readUnits(avps, usedUnits); r.Kind != Event && !used.IsZero() {
-		r.Services = append(r.Services, Service{Label: Label{Bare: true, source: avps.Find(usedUnits)}, Used: used})
+	bare := readService(avps, Label{Bare: true})
+	standsAlone := len(r.Services) == 0 && (avps.Has(usedUnits) || r.Kind == Event)
+	if bare.Asks || !bare.Used.IsZero() || standsAlone {
+		bare.source = cmp.Or(avps.Find(requestedUnits), avps.Find(usedUnits), Amount(0, Events).as(requestedUnits)) // the last is an example of what is missing
+		r.Services = append(r.Services, bare)
 	}
 	return r, r.refusal(m, besideServices)
 }

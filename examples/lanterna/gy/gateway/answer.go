@@ -17,6 +17,7 @@ const (
 	noUnit          = "no_unit"           // neither its rating group nor the Service-Context-Id has one
 	otherUnit       = "other_unit"        // it asks for, or reports, only units that are not its own
 	badUnits        = "bad_units"         // an absurd amount, or an event's lack of one
+	ambiguousQuota  = "ambiguous_quota"   // an event has units beside its groups; the rules give this reason too
 	tooManyServices = "too_many_services" // the request has more than the rules can grant to
 	grantExpired    = "grant_expired"     // the answer is older than its grant could be
 )
@@ -37,8 +38,8 @@ var results = map[string]uint32{
 	"unknown_account":       credit.UserUnknown,
 	"unknown_session":       diam.UnknownSessionID,
 	"session_closed":        diam.UnknownSessionID,
-	"ambiguous_quota":       credit.RatingFailed,
 	"unknown_service":       credit.RatingFailed,
+	ambiguousQuota:          credit.RatingFailed,
 	noUnit:                  credit.RatingFailed,
 	otherUnit:               credit.RatingFailed,
 	badUnits:                credit.RatingFailed,

@@ -3,9 +3,11 @@ package gateway
 import (
 	"testing"
 
+	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 
 	"example.com/rulebook/examples/lanterna/gy/credit"
+	"example.com/rulebook/examples/lanterna/tariff"
 )
 
 // A packet gateway that was granted time also reports the octets that flowed meanwhile.
@@ -95,5 +97,80 @@ func TestARequestForQuotaNeverGetsABare2001(t *testing.T) {
 	s.expect([]uint32{2001, 5002}, credit.Update, 2, entry(used(10), wants(10)))
 	if got := s.account().VoiceUsed; got != 21 {
 		t.Errorf("21 s were charged as %d", got)
+	}
+}
+
+func TestUnitsBesideGroupsAreAnEntryLikeAnyOther(t *testing.T) {
+	s := newSession(t, credit.IMS, 40*1500)
+	first := u32(avp.RatingGroup, 1)
+	grants := s.send(credit.Initial, 0, wants(20), entry(first, wants(10))).Grants
+	if len(grants) != 2 || grants[0].Units.Of(credit.Seconds) != 10 || !grants[1].Bare || grants[1].Units.Of(credit.Seconds) != 20 {
+		t.Fatalf("a group asked for 10 s and the request itself for 20 s, and they got %+v", grants)
+	}
+	s.expect([]uint32{5031, 2001}, credit.Update, 1, used(20), wants(1), entry(wants(1)))
+	s.blames(wants(1))
+	s.expect([]uint32{4012, 2001}, credit.Update, 2, wants(1), entry(first, used(10), wants(10)))
+	if account := s.account(); account.VoiceUsed != 30 || account.Spent != 30*1500 {
+		t.Errorf("30 s were charged as %d, for %d", account.VoiceUsed, account.Spent)
+	}
+}
+
+// The units beside the groups may be their sum, or something more.
+func TestAnEventWithUnitsBesideItsGroupsPaysNothing(t *testing.T) {
+	s := newSession(t, credit.IMS, 100_000)
+	for _, beside := range []*diam.AVP{wants(5), used(5)} {
+		s.expect([]uint32{5031}, credit.Event, 0, beside, entry(wants(5)))
+		s.blames(beside)
+	}
+	if spent := s.account().Spent; spent != 0 {
+		t.Errorf("%d was spent", spent)
+	}
+}
+
+func TestUsageInTooManyGroupsIsRefusedAndMayBeSentInParts(t *testing.T) {
+	s := newSession(t, credit.IMS, 1_000_000)
+	var entries []*diam.AVP
+	for group := range uint32(tariff.MaxServices + 1) {
+		entries = append(entries, entry(u32(avp.RatingGroup, group), used(1)))
+	}
+	s.send(credit.Initial, 0)
+	s.expect([]uint32{5012}, credit.Update, 1, entries...)
+	s.send(credit.Update, 2, entries[0])
+	s.send(credit.Termination, 3, entries[1:]...)
+	if got := s.account().VoiceUsed; got != int64(len(entries)) {
+		t.Errorf("%d s were charged as %d", len(entries), got)
+	}
+}
+
+// Open5GS has one group with no name. It reports seconds and both directions, even at the start, and may leave the amount to the server.
+func TestASessionInTheShapeOfOpen5GSRunsDry(t *testing.T) {
+	s := newSession(t, credit.PacketData, 3*9750) // three megabytes
+	more := group(avp.RequestedServiceUnit)
+	report := func(octets uint64) *diam.AVP {
+		return group(avp.UsedServiceUnit, u32(avp.CCTime, 9), u64(avp.CCInputOctets, octets/4), u64(avp.CCOutputOctets, octets-octets/4))
+	}
+	for _, step := range []struct {
+		kind   credit.Kind
+		number uint32
+		used   uint64
+		result uint32
+		octets int64
+		final  bool
+	}{
+		{credit.Initial, 0, 0, 2001, 1e6, false},
+		{credit.Update, 1, 0, 2001, 1e6, false}, // the grant's time is up
+		{credit.Update, 3, 400_000, 2001, 1e6, false},
+		{credit.Update, 2, 600_000, 2001, 1e6, false}, // it was overtaken
+		{credit.Update, 4, 1e6, 2001, 1e6, true},
+		{credit.Update, 5, 1e6, 4012, 0, false},
+	} {
+		a := s.send(step.kind, step.number, entry(more, report(step.used)))
+		if g := a.Grants[0]; a.Result != diam.Success || g.Result != step.result || g.Units.Of(credit.Octets) != step.octets || g.Final != step.final {
+			t.Errorf("%+v got %+v", step, a)
+		}
+	}
+	s.expect([]uint32{2001, 2001}, credit.Termination, 6, entry(report(0)))
+	if a := s.account(); a.DataUsed != 3000 || a.VoiceUsed != 0 || a.Balance != 0 || a.Overrun != 0 || len(a.Reservations) > 0 {
+		t.Errorf("the account ends as %+v", a)
 	}
 }

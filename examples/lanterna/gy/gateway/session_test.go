@@ -68,7 +68,11 @@ func (s *session) expect(results []uint32, kind credit.Kind, number uint32, avps
 // blames checks what the latest answer has in its Failed-AVP.
 func (s *session) blames(want *diam.AVP) {
 	s.Helper()
-	got, _ := diameter.AVPs(s.last.AVP).Find(diameter.FailedAVP).Serialize()
+	failed := diameter.AVPs(s.last.AVP).Find(diameter.FailedAVP)
+	if failed == nil {
+		s.Fatal("the answer has no Failed-AVP")
+	}
+	got, _ := failed.Serialize()
 	if wanted, _ := diameter.FailedAVP.Group(want).Serialize(); !slices.Equal(got, wanted) {
 		s.Errorf("the Failed-AVP is %x, and not %x", got, wanted)
 	}

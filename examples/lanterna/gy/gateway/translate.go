@@ -69,6 +69,9 @@ func (t *Terms) callOf(r *credit.Request) (_ *call, refusal *credit.Answer) {
 	for i := range r.Services {
 		s := &r.Services[i]
 		c.entries[i] = c.add(s, rate(r.Context, s))
+		if r.Kind == credit.Event && s.Bare && len(r.Services) > 1 { // they may be the groups' sum, or something more
+			c.entries[i].refusal = ambiguousQuota
+		}
 	}
 	// An event is served whole or not at all, and a session does not open for nothing.
 	if i := slices.IndexFunc(c.entries, placement.refused); i >= 0 && (r.Kind == credit.Event || r.Kind == credit.Initial && c.idle()) {
