@@ -26,11 +26,23 @@ type options struct {
 	Number  uint32        `placeholder:"N" help:"The CC-Request-Number, which starts at 0 in each session."`
 	Used    int64         `placeholder:"N" help:"What was used since the last request."`
 	Want    int64         `placeholder:"N" help:"What is wanted next."`
-	Made    time.Time     `xor:"date" placeholder:"TIME" help:"The Event-Timestamp, such as 2027-01-05T12:00:00Z. A copy must repeat it. The default is now for an event or an initial request, and otherwise none."`
-	Undated bool          `xor:"date" help:"Send no Event-Timestamp, even in an event or an initial request."`
+	Made    date          `xor:"date" placeholder:"TIME" help:"The Event-Timestamp: now, or a time such as 2027-01-05T12:00:00Z, which a copy must repeat. A gateway needs one for an event. The default is now for an initial request, and otherwise none."`
+	Undated bool          `xor:"date" help:"Send no Event-Timestamp, even in an initial request."`
 	Gateway string        `default:"127.0.0.1:3868" placeholder:"HOST:PORT" help:"Where to send it, over plain TCP (default ${default})."`
 	Host    string        `default:"ccr.lanterna.example" placeholder:"NAME" help:"The Origin-Host (default ${default})."`
 	Timeout time.Duration `default:"1m" placeholder:"TIME" help:"How long to wait (default ${default})."`
+}
+
+// A date is a value of --made.
+type date struct{ time.Time }
+
+// UnmarshalText is called by kong.
+func (d *date) UnmarshalText(text []byte) error {
+	if string(text) != "now" {
+		return d.Time.UnmarshalText(text)
+	}
+	d.Time = time.Now().UTC()
+	return nil
 }
 
 var (
@@ -48,8 +60,9 @@ var (
 func main() {
 	var o options
 	command := kong.Parse(&o, kong.Name("ccr"), decimal.Integers(), kong.Description("Sends one Diameter credit-control request, and prints the answer."))
-	if begins := o.Type == "event" || o.Type == "initial"; begins && o.Made.IsZero() && !o.Undated {
-		o.Made = time.Now().UTC()
+	// An event is never dated unasked: the same command, run again later, would be another event and be charged.
+	if o.Type == "initial" && o.Made.IsZero() && !o.Undated {
+		o.Made.Time = time.Now().UTC()
 	}
 	answer, err := o.ask()
 	command.FatalIfErrorf(err)
