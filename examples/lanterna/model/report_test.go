@@ -74,3 +74,11 @@ func TestTheDearestRequestFillsOverrun(t *testing.T) {
 	a := s.account("a")
 	s.same([]int64{a.Balance, a.Overrun, a.SMSUsed}, []int64{0, 1e15, 204e9})
 }
+
+func TestTextsAndOctetsMayShareAName(t *testing.T) {
+	s := newStory(t)
+	sameName := octets(0, 1000)
+	sameName.Group = 1
+	s.do(&TopupArgs{"a", 1e6}, cc("initial", 1, 0), cc("update", 1, 2, texts(0, 5)))
+	s.ok(cc("update", 1, 1, sameName, sameName), granted(0, 1e6, Grant{Units: 1000}, ambiguous))
+}
