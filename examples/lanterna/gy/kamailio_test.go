@@ -18,6 +18,7 @@ import (
 
 // A switchboard is the state of the one story that makes calls through Kamailio.
 type switchboard struct {
+	tap   tap
 	call  *call
 	began time.Time
 }
@@ -53,19 +54,17 @@ func (s *switchboard) hangUp(*testscript.TestScript, bool, []string) { s.call.ha
 // cut-off waits until the proxy has ended the call for both parties.
 func (s *switchboard) cutOff(*testscript.TestScript, bool, []string) { s.call.awaitBye() }
 
-// billed ACCOUNT MONEY SECONDS waits for the call's termination, and prints the account, which had that money before.
-// The call must have been billed at v1's price for at least so many seconds, and for no more than it lasted.
+// billed ACCOUNT MONEY waits for the call's termination, and prints its requests and their answers. The account had that money before.
+// It must have been billed at v1's price for just the seconds that Kamailio reported, which go by Kamailio's own timers.
 func (s *switchboard) billed(ts *testscript.TestScript, _ bool, args []string) {
 	money, err := strconv.ParseInt(args[1], 10, 64)
 	ts.Check(err)
-	least, err := strconv.ParseInt(args[2], 10, 64)
-	ts.Check(err)
-	var printed []byte
-	story.Eventually(ts, `"closed":true`, func() string {
-		ts.Check(ts.Exec("rulebook", "call", "account", fmt.Sprintf(`{"account": %q}`, args[0]), "--json"))
-		printed = []byte(ts.ReadFile("stdout"))
-		return string(printed)
+	var reported int64
+	story.Eventually(ts, `^(\w+ (granted|final|\d+), )+termination \d+`, func() (transcript string) {
+		reported, transcript = s.tap.session(args[0])
+		return transcript + "\n"
 	})
+	ts.Check(ts.Exec("rulebook", "call", "account", fmt.Sprintf(`{"account": %q}`, args[0]), "--json"))
 	var answer struct {
 		Reply struct {
 			Balance, Spent, Overrun int64
@@ -73,12 +72,11 @@ func (s *switchboard) billed(ts *testscript.TestScript, _ bool, args []string) {
 			Reservations            []any
 		}
 	}
-	ts.Check(json.Unmarshal(printed, &answer))
+	ts.Check(json.Unmarshal([]byte(ts.ReadFile("stdout")), &answer))
 	account := answer.Reply
 
-	most := int64(time.Since(s.began)/time.Second) + 1
-	if account.Seconds < least || account.Seconds > most {
-		ts.Fatalf("%d s were billed, and not %d to %d", account.Seconds, least, most)
+	if account.Seconds != reported || reported == 0 {
+		ts.Fatalf("%d s were reported, and %d s billed", reported, account.Seconds)
 	}
 	first, last := priceOfASecond(s.began), priceOfASecond(time.Now()) // they differ only if the peak began or ended meanwhile
 	cost := account.Spent + account.Overrun

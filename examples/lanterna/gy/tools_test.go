@@ -27,7 +27,7 @@ func TestTools(t *testing.T) {
 	var board switchboard
 	tell(t, testscript.Params{Dir: "testdata/tools", Cmds: map[string]func(*testscript.TestScript, bool, []string){
 		"subscribe": subscribe, "charged": charged, "capture": capture,
-		"kamailio": kamailio, "dial": board.dial, "hang-up": board.hangUp, "cut-off": board.cutOff, "billed": board.billed,
+		"tap": board.tap.listen, "kamailio": kamailio, "dial": board.dial, "hang-up": board.hangUp, "cut-off": board.cutOff, "billed": board.billed,
 	}})
 }
 
@@ -62,10 +62,9 @@ func greeting(from diameter.Node, application uint64) *diam.Message {
 	return m
 }
 
-var made = uint32(time.Now().Unix())
-
 func ccr(subscriber, session string, kind credit.Kind, number uint32, services ...credit.Service) *diam.Message {
-	r := credit.Request{Session: session, Kind: kind, Number: number, Subscriber: subscriber, Context: credit.PacketData, Services: services, Made: made}
+	r := credit.Request{Session: session, Kind: kind, Number: number, Subscriber: subscriber, Context: credit.PacketData, Services: services}
+	r.Made = uint32(time.Now().Unix())
 	return r.Message(pgw)
 }
 
@@ -115,6 +114,11 @@ func requests() []*diam.Message {
 	}
 }
 
+// firstMessage removes the bytes of one Diameter message from a buffer.
+func firstMessage(heard *bytes.Buffer) []byte {
+	return heard.Next(int(binary.BigEndian.Uint32(heard.Bytes()) & 0xffffff))
+}
+
 // capture ADDRESS FILE CONVERSATIONS... adds what a gateway says to a hex dump, one message to a packet.
 func capture(ts *testscript.TestScript, _ bool, args []string) {
 	dump, err := os.OpenFile(ts.MkAbs(args[1]), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
@@ -135,7 +139,7 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 			}
 			_, err := reader.Read()
 			ts.Check(err)
-			fmt.Fprintf(dump, "000000 % x\n", heard.Next(int(binary.BigEndian.Uint32(heard.Bytes())&0xffffff)))
+			fmt.Fprintf(dump, "000000 % x\n", firstMessage(&heard))
 		}
 	}
 	hello := greeting(pgw, diameter.Application)
