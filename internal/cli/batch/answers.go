@@ -3,10 +3,12 @@ package batch
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"example.com/rulebook/client"
@@ -21,10 +23,12 @@ type Kept struct {
 	Highest uint64   // of those
 	Damaged []uint64 // the answers file's own lines that were answers once
 
-	stamps []stamp // by line
+	answered []bool  // by line
+	stamps   []stamp // of the earlier runs' answers, sorted
 }
 
-// A stamp tells one run of a call from another, after a restore or an override. Either part alone may repeat.
+// A stamp identifies an answer. Either part alone may repeat after a restore or an override.
+// The line is no part of it, since blank lines move a call without making it another.
 type stamp struct {
 	index uint64
 	time  int64
@@ -37,17 +41,25 @@ func stampOf(index uint64, at time.Time) stamp {
 	return stamp{index, at.UnixNano()}
 }
 
-// Has reports whether this very answer is kept.
-func (k *Kept) Has(line uint64, answer client.Answer) bool {
-	return k.stamps[line] == stampOf(answer.Index, answer.Time)
+func (s stamp) compare(other stamp) int {
+	return cmp.Or(cmp.Compare(s.index, other.index), cmp.Compare(s.time, other.time))
 }
 
-// Add notes that an answer is kept.
-func (k *Kept) Add(line uint64, answer client.Answer) {
-	if k.stamps[line] == (stamp{}) {
+// Has reports whether an earlier run has kept this very answer.
+func (k *Kept) Has(answer client.Answer) bool {
+	_, found := slices.BinarySearchFunc(k.stamps, stampOf(answer.Index, answer.Time), stamp.compare)
+	return found
+}
+
+// Add notes that a line has an answer. One beyond the last is from when the file had more blank lines.
+func (k *Kept) Add(line uint64) {
+	k.Highest = max(k.Highest, line)
+	if line >= uint64(len(k.answered)) {
+		k.Lines++
+	} else if !k.answered[line] {
+		k.answered[line] = true
 		k.Lines++
 	}
-	k.stamps[line], k.Highest = stampOf(answer.Index, answer.Time), max(k.Highest, line)
 }
 
 // Resume reads every line of the answers that earlier runs have written, and leaves the file ready to be added to.
@@ -56,12 +68,14 @@ func (f *File) Resume(answers *os.File) (*Kept, error) {
 	if text.Marked(answers) {
 		return nil, fmt.Errorf("%s has been saved again with a byte order mark, so answers cannot be added to it: save it as UTF-8 without one, or name another file", answers.Name())
 	}
-	k := &Kept{stamps: make([]stamp, f.lastLine+1)}
+	k := &Kept{answered: make([]bool, f.lastLine+1)}
 	lines := bufio.NewReader(answers)
 	for at := (place{line: 1}); ; at.line++ {
 		line, err := lines.ReadBytes('\n')
 		if err == io.EOF {
-			return k, k.finish(answers, line, at.offset)
+			err = k.finish(answers, line, at.offset)
+			slices.SortFunc(k.stamps, stamp.compare)
+			return k, err
 		} else if err != nil {
 			return nil, err
 		}
@@ -81,9 +95,8 @@ func (k *Kept) read(line []byte) (whole bool) {
 	if json.Unmarshal(line, &saved) != nil || saved.Index == 0 {
 		return false
 	}
-	if saved.Line < uint64(len(k.stamps)) {
-		k.Add(saved.Line, client.Answer{Index: saved.Index, Time: saved.Time})
-	}
+	k.Add(saved.Line)
+	k.stamps = append(k.stamps, stampOf(saved.Index, saved.Time))
 	return true
 }
 
