@@ -1,6 +1,9 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 const (
 	// EnoughCalls is how many a rehearsal needs in place of those that are forgotten.
@@ -14,6 +17,9 @@ const (
 func (p *Plan) judgeCalls() {
 	c := &p.Commands
 	p.judgeMemory()
+	if len(c.Unreached) > 0 {
+		p.warn("the replay reached its limit after %d of %d calls, before any call of %s", c.Replayed, c.Remembered, strings.Join(c.Unreached, " or "))
+	}
 	for _, m := range c.Methods {
 		if m.broken() {
 			p.block(MethodBroken, "of %d calls of %s, %d would newly be declined, and %d would newly fail%s", m.Calls, m.Name, m.NewDeclines, m.NewFailures, m.commonestReason())

@@ -159,7 +159,7 @@ type Commands struct {
 	FirstIndex uint64   `json:"first_index"`
 	LastIndex  uint64   `json:"last_index"`
 	Methods    []Method `json:"methods"` // by name
-	// Writes is nil if only replicas of release 1.2.0 rehearsed. They also leave out the methods' moves and declines, and the next three fields.
+	// Writes is nil if only replicas of release 1.2.0 rehearsed. They also leave out the methods' moves and declines, and the next four fields.
 	Writes *Writes `json:"writes,omitempty"`
 
 	// Remembered is the number of calls that the replicas had. Forgotten says that the active version may have run others before those.
@@ -167,6 +167,8 @@ type Commands struct {
 	Forgotten  bool `json:"forgotten,omitempty"`
 	// Swamped says that one large batch made the replicas forget them.
 	Swamped bool `json:"swamped,omitempty"`
+	// Unreached are the methods that only the calls beyond the replay's limit name.
+	Unreached []string `json:"unreached,omitempty"`
 
 	PerSecond float64 `json:"per_second"` // the present traffic
 	Old       Cost    `json:"old_cost"`

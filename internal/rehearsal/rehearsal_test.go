@@ -193,7 +193,8 @@ func TestReplicasAgreeAndChangeNothing(t *testing.T) {
 			// Prices differ between these versions, and the smaller memory holds few calls. Nothing else may be found.
 			unmeant := slices.DeleteFunc(judged.Warnings, func(w string) bool { return strings.Contains(w, " calls") })
 			if len(judged.Blocks)+len(unmeant) > 0 || judged.Waits != (next == "v5") || r.Sampled != records || r.BytesAfter <= r.BytesBefore ||
-				r.Totals[0].Before.Sign() <= 0 || judged.Commands.Replayed == 0 || checked.Commands == 0 || checked.Records == 0 {
+				r.Totals[0].Before.Sign() <= 0 || judged.Commands.Replayed == 0 || judged.Commands.Writes.Compared != judged.Commands.Replayed ||
+				checked.Commands == 0 || checked.Records == 0 {
 				t.Errorf("got %+v", judged)
 			}
 			if ledgers[1].Digest() != digest {

@@ -44,7 +44,9 @@ func (j *job) replay() error {
 	stretch := j.scene.After(j.request.Since)
 	calls, found := stretch.Calls[:min(len(stretch.Calls), mostCalls)], &j.plan.Commands
 	found.Methods, found.Remembered = []plan.Method{}, len(stretch.Calls)
-	found.Forgotten, found.Swamped = j.scene.Forgotten || j.request.Since > j.scene.Since, j.scene.Swamped
+	shortened := j.request.Since > j.scene.Since // by another replica's memory, and then the cause is that replica's to give
+	found.Forgotten = j.scene.Forgotten || shortened
+	found.Swamped = j.scene.Swamped && !shortened
 	if len(calls) == 0 {
 		found.Writes = &plan.Writes{Fields: []plan.Field{}, Examples: []plan.Mishap{}}
 		return nil
@@ -65,6 +67,7 @@ func (j *job) replay() error {
 		return err
 	}
 
+	found.Unreached = unreached(stretch.Calls, len(calls))
 	found.PerSecond = presentRate(stretch.Calls, j.scene.Time())
 	found.Old, found.New = old.cost(len(calls)), next.cost(len(calls))
 	found.Load = found.PerSecond * j.busyFor(found.New.Microseconds/1e6)
@@ -79,6 +82,18 @@ func (j *job) replay() error {
 		}
 	}
 	return err
+}
+
+// unreached returns the methods whose first call comes after those that were replayed.
+func unreached(calls []past.Call, replayed int) (methods []string) {
+	seen := map[string]bool{}
+	for i, c := range calls {
+		if i >= replayed && !seen[c.Method] {
+			methods = append(methods, c.Method)
+		}
+		seen[c.Method] = true
+	}
+	return methods
 }
 
 // presentRate is the highest rate of calls from any moment until now, so that a quiet spell before them does not hide them.

@@ -145,6 +145,15 @@ func TestAnEarlierReplicaNeitherForksNorPassesARehearsal(t *testing.T) {
 	}
 }
 
+// The costly calls use up the replay's fuel before the one that differs.
+func TestAMethodThatTheReplayNeverReachesIsNoPass(t *testing.T) {
+	l := purses(t, append(slices.Repeat([]string{"count ada 4000000"}, 1100), "add ada 7")...)
+	p := plan.Judge([]*plan.Plan{l.account(t, "testdata/purse/faulty")})
+	if got := findings(p); got != fmt.Sprintf("warned\nthe replay reached its limit after %d of 1101 calls, before any call of add", p.Commands.Replayed) {
+		t.Errorf("got %s", got)
+	}
+}
+
 // Each of them changes prices, and two change the layout.
 func TestNoneOfLanternasUpgradesIsBlocked(t *testing.T) {
 	l := newLedger(t, "v1", 0, 8<<20)

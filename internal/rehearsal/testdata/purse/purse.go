@@ -48,6 +48,12 @@ func Rules(faulty bool) sdk.Rules[Purse] {
 			Method("add", func(p *Purse, n int64) bool { p.Balance += factor * n; return true }),
 			Method("check", func(p *Purse, n int64) bool { return p.Balance >= n+fee }),
 			Method("give", func(p *Purse, n int64) bool { p.Vouchers = append(p.Vouchers, Voucher{n, 9 + fee}); return true }),
+			Method("count", func(p *Purse, n int64) bool {
+				for i := range n {
+					p.Balance ^= i * i
+				}
+				return true
+			}),
 			sdk.Write("close", "", func(tx sdk.Tx[Purse], p Payment) (struct{}, error) {
 				if !faulty {
 					tx.Delete(p.Purse)
