@@ -27,12 +27,26 @@ An event still goes by the unit that it names. It is paid at once, so there is n
 Only a date tells a forgotten request from a new one, so events and initial requests need one. Open5GS and Kamailio always send it. Updates need none, since their session knows their numbers.
 `--accept-undated` serves a network that sends no dates, at the old risk. The rules do not enforce this, so the flag needs no upgrade.
 
+`ccr` at first dated events with the present time. The same command, run again after five minutes, was then another event and was charged. So it dates only initial requests unasked, which open a session that knows its copies.
+
 ## One entry's refusal
 
 An entry that has no unit, or an absurd amount, is left out of the command, and the gateway remembers each entry's place in the arguments. The same places serve a request of over 204 entries, which is summed.
 That used to sum by rating group. Under one quota for each name, such a sum misses a service's own grant: a bundle's 12,000 s, reported among 300 idle groups, were billed as excess. So it sums by name first, and by group only if that is still too many.
 
 The gateway does not list the causes of an answer with no units. Its last step gives 4010 to any entry that asked and has neither units nor a refusal. Every request of the gateway's session tests, and its fuzz test, check that and the Failed-AVP.
+
+## Units beside the groups
+
+A Requested-Service-Unit in the request itself, beside Multiple-Services-Credit-Control groups, was still ignored under 2001. An independent review changed that.
+
+| Option | |
+|---|---|
+| Refuse the request | A network that always sends an empty one there would get no service at all |
+| Refuse it in an extra group with no name | A client could take that for the answer to another entry, or to all |
+| **Serve it as the last entry, in group 0** | It removes a special case. Its failure has no place but the request's result, so it ends the session, and the groups' grants stay reserved until a termination or their expiry |
+
+An event with both is refused. Its own units may be the groups' sum, and then charging them would be charging twice.
 
 ## A setting among the arguments
 
@@ -46,9 +60,9 @@ A receipt answers only the very same arguments, and `kept` is one. So gateways t
 
 ## A real client
 
-Debian's Kamailio 5.6.3 now makes three calls in CI, with a SIP user agent of ours at both ends, in about 14 s. It needed no change in the gateway.
-It bills by its own clock, so the story waits for two renewals, and checks the money against the seconds that were reported. In four runs the renewed call was billed 4 s three times, and 5 s once.
-The call that ran dry was billed exactly its 5 s each time.
+Debian's Kamailio 5.6.3 now makes four calls in CI, with a SIP user agent of ours at both ends, in about 15 s. It needed no change in the gateway.
+It counts seconds by its own timers. The first story put bounds on those, and failed 2 of 6 runs in which Kamailio or the gateway was paused at random for up to 3 s: a call with money for 5 s reported 4.
+Now a tap records the Diameter messages, and the account must agree with them exactly. That passed 8 of 8 such runs.
 
 ## The model
 
