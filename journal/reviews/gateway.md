@@ -21,6 +21,7 @@ It covered release 1.3.0's changes to `examples/lanterna/gy` and `examples/lante
 - Usage in over 204 rating groups gets 5012, and can be sent in parts. Folding it into fewer groups would charge some of it at another price than its grant's, in silence.
 - Gateways with different tables refuse what they cannot read (`two-tables.txtar`). A report that has both units is still read in the wrong one, which stays a limit.
 - Kamailio's story passed 8 of 8 runs with random pauses. Four had twice the money, which gives the lengths of calls off the peak. No run was really off the peak.
+- After the fixes, `TestFailoverThroughDiameter` passed, and so did the audit's episodes `diameter` and `squall`, with 62,196 and 141,691 requests under faults.
 
 ## Deleted and changed tests
 
