@@ -33,6 +33,7 @@ func (w *world) crowd() {
 }
 
 func TestALeaderRemembersOnlySoManyObservers(t *testing.T) {
+	t.Parallel()
 	inFairWeather(t, 0, func(w *world) {
 		leader := w.machines[w.lastLeader].boot.replica
 		term := leader.Status().Term
@@ -48,6 +49,7 @@ func TestALeaderRemembersOnlySoManyObservers(t *testing.T) {
 
 // The key goes to every voter, or to one observer. The leader must stay, and all the observers' first calls be answered.
 func TestOneKeysInventedBootsUnseatNoLeaderAndShutOutNoObserver(t *testing.T) {
+	t.Parallel()
 	for name, doors := range map[string]func(w *world) []*host{
 		"through the voters": func(w *world) []*host { return w.machines[1:] },
 		"through an observer": func(w *world) []*host {

@@ -23,6 +23,7 @@ func (w *world) deny(victim *host, boot, number uint64) error {
 
 // The log tells an intruder nothing with which it could take the place of another observer's parcel.
 func TestAnObserverCannotFailAnothersCalls(t *testing.T) {
+	t.Parallel()
 	atRest(t, 2, func(w *world) {
 		victim := w.observers[1]
 		w.mustAnswer(victim)
@@ -37,6 +38,7 @@ func TestAnObserverCannotFailAnothersCalls(t *testing.T) {
 // A boot is known to the observers that have passed on its parcels, and only signed parcels would keep them from using it.
 // The caller is told the truth, and is served again by the observer's next boot.
 func TestACallWhosePlaceAnotherObserverTookIsReportedAsUnknown(t *testing.T) {
+	t.Parallel()
 	atRest(t, 2, func(w *world) {
 		victim := w.observers[1]
 		boot, number := w.overhearParcel(victim)

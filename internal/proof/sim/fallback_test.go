@@ -11,6 +11,7 @@ import (
 
 // On probation, any call may bring back the previous rules. A replica that has yet to compile them would then stand still.
 func TestARestartedReplicaCompilesTheFallbackBeforeItServes(t *testing.T) {
+	t.Parallel()
 	const compiling = 5 * time.Second
 	atRest(t, 0, func(w *world) {
 		code := module(2)

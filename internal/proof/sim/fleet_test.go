@@ -21,6 +21,7 @@ var (
 )
 
 func TestFleet(t *testing.T) {
+	t.Parallel()
 	count := *fleets
 	if testing.Short() {
 		count = 2
@@ -61,6 +62,7 @@ func inFairWeather(t *testing.T, observers int, script func(w *world)) {
 }
 
 func TestACrowdOfObserversFillsFromOneAnother(t *testing.T) {
+	t.Parallel()
 	inFairWeather(t, 93, func(w *world) {
 		t.Log(w.stats)
 		if fromVoters := w.stats["snapshot sent by a voter"]; fromVoters > 7*tree.VoterFanout {
@@ -76,6 +78,7 @@ func TestACrowdOfObserversFillsFromOneAnother(t *testing.T) {
 }
 
 func TestTheLeadersPacketsDoNotGrowWithTheObservers(t *testing.T) {
+	t.Parallel()
 	var without int
 	for _, observers := range []int{0, 10, 93} {
 		inFairWeather(t, observers, func(w *world) {
@@ -96,6 +99,7 @@ func TestTheLeadersPacketsDoNotGrowWithTheObservers(t *testing.T) {
 }
 
 func TestTheTreeHealsWithinASecond(t *testing.T) {
+	t.Parallel()
 	for name, strike := range map[string]func(w *world, line []string){
 		"an observer dies":  func(w *world, line []string) { w.byName[line[1]].crash() },
 		"an observer hangs": func(w *world, line []string) { w.byName[line[1]].pausedUntil = year },
@@ -129,6 +133,7 @@ func TestTheTreeHealsWithinASecond(t *testing.T) {
 
 // What a turn of the machine lane replaces stays in memory until the next, and even the smallest batch may hold a sweep step.
 func TestABacklogOfSmallBatchesIsExecutedInManyTurns(t *testing.T) {
+	t.Parallel()
 	inFairWeather(t, 0, func(w *world) {
 		h := w.machines[w.lastLeader%7+1]
 		h.executesIn = time.Second // of a thousand commands, in 500 batches

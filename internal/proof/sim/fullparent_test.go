@@ -11,6 +11,7 @@ import (
 
 // An observer that takes no more of the log has nothing for its children, however few batches it has missed.
 func TestObserversLeaveAParentWithAHungDisk(t *testing.T) {
+	t.Parallel()
 	atRest(t, 0, func(w *world) {
 		for _, name := range []string{"parent", "child"} {
 			h := &host{w: w, home: 2, disk: image{blank: true}, sizes: w.machines[2].sizes, who: cluster.Replica{Name: name, Site: "D"}}

@@ -33,6 +33,7 @@ func eachHardship(t *testing.T, sizes func(*world) replica.Sizes, script func(*w
 
 // The storms of TestSeeds, with very slow disks and cut links on top.
 func TestStormsWithSlowDisksAndCutLinks(t *testing.T) {
+	t.Parallel()
 	eachHardship(t, (*world).pickSizes, func(w *world) {
 		w.brewStorm()
 		w.keepStriking(2*time.Second, func() { w.crawl(w.victim(), w.upTo(stormLasts)) })
@@ -46,6 +47,7 @@ func TestStormsWithSlowDisksAndCutLinks(t *testing.T) {
 
 // A majority that is slow, or that only some voters can reach, answers while the trouble lasts.
 func TestAnswersComeDespiteSlowDisksAndCutLinks(t *testing.T) {
+	t.Parallel()
 	const payments, within = 5, 3 * time.Minute
 	eachHardship(t, func(*world) replica.Sizes { return replica.DefaultSizes() }, func(w *world) {
 		w.weather = fairWeather

@@ -83,6 +83,7 @@ func (h *host) rejoin() {
 // An operator vouches again and again, for any disks, while clients keep paying. Answers are lost, but
 // no index is answered twice under one name, and the documented steps bring every replica back.
 func TestRecklessVouchesNeverReuseAName(t *testing.T) {
+	t.Parallel()
 	count := *fleets * 2
 	if testing.Short() {
 		count = 4

@@ -41,6 +41,7 @@ func (w *world) mustAnswer(h *host) {
 }
 
 func TestAnObserverHasOnlyACallersRights(t *testing.T) {
+	t.Parallel()
 	hash := protocol.HashOf(module(2))
 	commands := map[string][]byte{
 		"an empty command": {}, "an unknown kind": {99}, "half a call": {byte(machine.Call), 9},
@@ -67,6 +68,7 @@ func TestAnObserverHasOnlyACallersRights(t *testing.T) {
 
 // The simulator closes no connection for a revocation, just as a parent that has yet to hear of it does not.
 func TestNothingRunsThroughARevokedObserver(t *testing.T) {
+	t.Parallel()
 	for _, revoked := range []int{0, 1} { // the child, and then its parent
 		inFairWeather(t, 16, func(w *world) {
 			at := slices.IndexFunc(w.observers, func(o *host) bool { return len(o.boot.replica.Status().FedBy) == 2 })
@@ -89,6 +91,7 @@ func TestNothingRunsThroughARevokedObserver(t *testing.T) {
 }
 
 func TestAnObserverCannotPassForAVoter(t *testing.T) {
+	t.Parallel()
 	inFairWeather(t, 0, func(w *world) {
 		victim := w.machines[1]
 		var boot uint64
@@ -110,6 +113,7 @@ func TestAnObserverCannotPassForAVoter(t *testing.T) {
 }
 
 func TestInquiriesDoNotHoldUpAVoter(t *testing.T) {
+	t.Parallel()
 	inFairWeather(t, 1, func(w *world) {
 		voter, o := w.machines[1], w.observers[0]
 		inquiry := []byte(`{"inquiry": {"First": 1, "Last": 10}}`)

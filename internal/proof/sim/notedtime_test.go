@@ -29,6 +29,7 @@ func afterAnOutage(t *testing.T, see func(from int, r *members.Report), script f
 
 // A reported Time is taken for a running voter's reckoning. So one wrong note there could move logged time ahead for good.
 func TestAVoterWithOnlyANoteReportsNoTime(t *testing.T) {
+	t.Parallel()
 	var reports, timed int
 	afterAnOutage(t, func(_ int, r *members.Report) {
 		if reports++; r.Time != 0 {

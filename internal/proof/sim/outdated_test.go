@@ -56,6 +56,7 @@ func mustServeAtLowestLevel(w *world) {
 
 // Voters restart at random around the raise, so some leaders fall with it in their logs.
 func TestAnOutdatedClusterRaisesItselfBeforeItServes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		startOutdated(t, release.LowestRead+int(seed%2), seed, func(w *world) {
 			for range 200 {
@@ -74,6 +75,7 @@ func TestAnOutdatedClusterRaisesItselfBeforeItServes(t *testing.T) {
 
 // An earlier release would halt at the raise, and the operator could not go back to it.
 func TestNoRaiseIsOrderedBesideAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	const old = 5
 	startOutdated(t, release.LowestServed-1, 0, func(w *world) {
 		w.censor = func(p *replica.Packet) bool {

@@ -141,6 +141,7 @@ func (m mutant) searched() bool { return strings.HasPrefix(m.story, "Test") }
 
 // TestMutants is too slow for every change. This says at once that the code or a story has moved from under it.
 func TestEveryPlantedBugApplies(t *testing.T) {
+	t.Parallel()
 	plantAll(t)
 	for _, m := range mutants {
 		if _, err := os.Stat("stories/" + m.story + ".txt"); err != nil && !m.searched() {

@@ -12,6 +12,7 @@ import (
 // A resolve replaces a result that r1 alone remembers. It must show nothing of that under the new history's name,
 // although the state that it copies ends with the very command that it has released.
 func TestAReplicaForgetsAResultThatAResolveReplaced(t *testing.T) {
+	t.Parallel()
 	for name, check := range map[string]func(s *story, r1 *host){
 		"feed": func(s *story, r1 *host) {
 			r1.boot.feed = recent.Cursor{}

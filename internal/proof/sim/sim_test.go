@@ -68,6 +68,7 @@ func tracer() io.Writer {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		a, _ := Run(rules(t), seed, nil)
 		b, _ := Run(rules(t), seed, nil)

@@ -29,6 +29,7 @@ func atRest(t *testing.T, observers int, script func(w *world)) {
 // A read has no id, so an intruder can guess its bytes, and order it in advance under the next parcel number
 // of an observer that lags. That observer must not take the old receipt for the answer to a later read.
 func TestAnObserverCannotGiveAnothersClientsAStaleRead(t *testing.T) {
+	t.Parallel()
 	atRest(t, 2, func(w *world) {
 		victim := w.observers[1]
 		boot, number := w.overhearParcel(victim)
@@ -51,6 +52,7 @@ func TestAnObserverCannotGiveAnothersClientsAStaleRead(t *testing.T) {
 
 // The name "-" stands for nobody in a list of relays, so no voter may let it in.
 func TestAnObserverCannotCallInNobodysName(t *testing.T) {
+	t.Parallel()
 	atRest(t, 1, func(w *world) {
 		call := w.newCall("balance", args{From: "2"})
 		call.By = "-"

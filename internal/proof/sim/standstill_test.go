@@ -14,6 +14,7 @@ import (
 // The leader is told that the others have executed nothing more, so its window fills and never opens.
 // That stands for any reason why an idle leader orders nothing: it must say so, and hand over.
 func TestALeaderThatOrdersNothingSaysSoAndHandsOver(t *testing.T) {
+	t.Parallel()
 	w := newWorld(rules(t), rand.New(rand.NewPCG(1, 1)), 7, tracer())
 	w.weather = fairWeather
 	err := w.play(replica.DefaultSizes(), func() {

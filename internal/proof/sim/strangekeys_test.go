@@ -82,6 +82,7 @@ func (s *story) mustNotFollow(t *testing.T, h *host, voter int) {
 }
 
 func TestOnlyAKnownVotersHistoryHaltsAReplica(t *testing.T) {
+	t.Parallel()
 	for _, key := range []string{"r4", "stranger"} {
 		withThreeVoters(t, aloneAfterAPowerCut, func(s *story) {
 			r1 := s.machines[1]

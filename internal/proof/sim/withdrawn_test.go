@@ -10,6 +10,7 @@ import (
 
 // However long a restarted host takes to compile, its old word must not count against the module meanwhile. Its new word must follow.
 func TestARestartedVoterWithdrawsItsWordThatItCannotRunAModule(t *testing.T) {
+	t.Parallel()
 	const compiling = 40 * time.Second
 	for _, mended := range []bool{true, false} {
 		atRest(t, 0, func(w *world) {
