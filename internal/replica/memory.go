@@ -12,18 +12,23 @@ import (
 // expiryTicks is the time between the pings that let receipts expire while writes are refused.
 const expiryTicks = 100
 
+// quotas says what the state holds. It is empty while there is none.
+func (r *Replica) quotas() []status.Quota {
+	if s := r.applier.Shown(); s.Catalog != nil {
+		return s.Usage.Quotas(&s.Catalog.Limits)
+	}
+	return nil
+}
+
 // watchMemory takes the smallest voter's machine, and tells the front door and the operator whether the state fits it.
 func (r *Replica) watchMemory(smallest status.Machine) (full bool) {
-	var quotas []status.Quota
-	if s := r.applier.Shown(); s.Catalog != nil {
-		quotas = s.Usage.Quotas(&s.Catalog.Limits)
-	}
-	alarm, full := smallest.Shortage(quotas)
+	alarm, full := smallest.Shortage(r.quotas())
 	r.advice.SetMemory(govern.Memory{Smallest: smallest, Alarm: alarm, Full: full})
 	return full
 }
 
 // watchVoters leaves out those that are out of reach, so that the others go on if the smallest is stopped.
+// It also leaves out one that is smaller than the state already: no refusal could save it, and it may keep restarting.
 func (r *voting) watchVoters() {
 	var smallest status.Machine
 	consider := func(voter int, memory int64) {
@@ -34,8 +39,14 @@ func (r *voting) watchVoters() {
 	if r.roster.VotesHere() {
 		consider(r.Self, r.Memory)
 	}
+	var held int64
+	for _, q := range r.quotas() {
+		held += q.Used
+	}
 	for voter, p := range r.roster.InReach() {
-		consider(voter, p.Report.Memory)
+		if p.Report.Memory >= held {
+			consider(voter, p.Report.Memory)
+		}
 	}
 	// Receipts expire by logged time, which moves only with commands.
 	if r.watchMemory(smallest) && r.raft.Leads() && r.serving() && r.loop.Ticks()%expiryTicks == 0 {

@@ -20,7 +20,11 @@ const crampedMemory = 16 << 20
 
 // outgrow fills a cluster, whose voter c3 is small, through another. It returns that replica's caller once c3 has no more room.
 func outgrow(t *testing.T) (*servertest.Cluster, curl) {
-	c := servertest.StartCramped(t, map[string]int64{"c3": crampedMemory}, "a", "b", "c")
+	return outgrowAmong(t, map[string]int64{"c3": crampedMemory})
+}
+
+func outgrowAmong(t *testing.T, memory map[string]int64) (*servertest.Cluster, curl) {
+	c := servertest.StartCramped(t, memory, "a", "b", "c")
 	caller := speaking(t, 2, c.Replicas[0].Client, c.Credentials(t, "caller").ClientTLS(""))
 	for key := range 2 * crampedMemory / 100_000 {
 		got, err := caller.do("POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", fmt.Sprint(key), "Idempotency-Lifetime", "3600")
@@ -29,6 +33,9 @@ func outgrow(t *testing.T) (*servertest.Cluster, curl) {
 				servertest.Eventually(t, r.Name+" refuses too", func() bool { return r.Node.Advice().Memory().Full })
 			}
 			return c, caller
+		}
+		if !strings.HasPrefix(got, "200") && strings.Contains(got, "of memory") {
+			t.Fatal(got)
 		}
 	}
 	t.Fatal("no call was refused")
@@ -75,6 +82,12 @@ func TestWritesReturnOnceTheSmallVoterIsStopped(t *testing.T) {
 	c, caller := outgrow(t)
 	c.Named("c3").Stop()
 	awaitWrites(t, caller)
+}
+
+// No refusal can save a voter that is smaller than the state already, as after a slip in its MemoryMax.
+func TestAVoterThatCannotHoldTheStateStopsNoOther(t *testing.T) {
+	t.Parallel()
+	outgrowAmong(t, map[string]int64{"b2": 50_000, "c3": crampedMemory})
 }
 
 // Receipts expire by logged time, so it must move on while no caller's command gets in.
