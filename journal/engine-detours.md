@@ -53,7 +53,8 @@ A wrong result is in the chain of hashes, and depends on every instruction of it
 `Program.At` returns the twin, and the machine closes its instances whenever the level changes, by a raise or by a rewind. Conversions that were made ahead already depended on the level.
 The interpreter runs the plain code, so a rehearsal that compares the engines checks the detours too.
 
-A module that starts, or describes itself, only thanks to a wrong result would no longer load. We accepted that: the description would have to be computed by one of these instructions, and to be invalid when computed correctly.
+A module may start, or describe itself, only thanks to a wrong result. At first we accepted that it would no longer load, but an independent review showed that twelve bytes make one, whose stored data then did not open.
+Now such a version runs without detours at every level, since refusing it at the raise would halt every replica. From level 4 voters refuse to let one in (`Program.Flaw`). Below that they vote as release 1.2.0 does.
 
 We ran three real voters on the review's module. Two of 1.2.0 and one of this release, then one of each, then three new ones all answered 1,500. After the raise they answered 1,600, and again after all three were killed and had replayed the log.
 

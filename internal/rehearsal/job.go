@@ -61,7 +61,7 @@ func newJob(p *Participant, r Request) (*job, error) {
 		j.before = load(j.catalog.Versions[starter-1].Module)
 	}
 	if r.Interpret && err == nil {
-		j.interpreted, err = sandbox.Load(p.scene.Module(r.Module), sandbox.Options{Interpreter: true, Workers: 1})
+		j.interpreted, err = sandbox.Load(p.scene.Module(r.Module), sandbox.Options{Interpreter: true, Screened: true, Workers: 1})
 	}
 	return j, err
 }

@@ -42,15 +42,18 @@ func TestAModuleWithHugeFramesIsScreenedOut(t *testing.T) {
 	}
 }
 
-// Detours would have this function take gigabytes to compile. If it is a version already, level 3 must still run it compiled.
+// Detours would have this function take gigabytes to compile. Level 3 has none, so it must still accept it and run it compiled.
 func TestAFunctionFullOfDetoursIsScreenedOut(t *testing.T) {
 	const clz = 0x67
 	wasm := sketch{functions: [][]byte{code(getX, bytes.Repeat([]byte{clz}, 70_000), setGlobal)}, exports: []string{exportStart}}.bytes()
-	if refusal, ok := errors.AsType[*Refusal](Screen(wasm)); !ok || !strings.Contains(refusal.Reason, "too much arithmetic") {
-		t.Errorf("got %v", refusal)
-	}
 	p := must(load(wasm, Options{Screened: true}, func(*Instance) error { return nil }))(t)
 	defer p.Close()
+	if refusal, ok := errors.AsType[*Refusal](p.Flaw(4)); !ok || !strings.Contains(refusal.Reason, "too much arithmetic") {
+		t.Errorf("level 4 says %v", refusal)
+	}
+	if err := errors.Join(Screen(wasm), p.Flaw(3)); err != nil {
+		t.Errorf("level 3 says %v, and release 1.2.0 votes for it", err)
+	}
 	if p.twin == nil || p.twin.options.Interpreter {
 		t.Error("level 3 would interpret it")
 	}

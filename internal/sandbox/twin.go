@@ -41,6 +41,15 @@ func (p *Program) At(level int) (*Program, error) {
 	return t.compiled(), err
 }
 
+// Flaw returns a *Refusal for a module that was loaded as Screened, but should not become a version at a format level.
+// Either it is interpreted, since its detours are too many to compile, or it runs without them, since it starts only so.
+func (p *Program) Flaw(level int) error {
+	if release.EngineDetours.At(level) {
+		return p.flaw
+	}
+	return nil
+}
+
 // InstanceAt returns an instance that runs the commands of a format level.
 func (p *Program) InstanceAt(level int) (*Instance, error) {
 	program, err := p.At(level)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/rulebook/api/protocol"
@@ -16,8 +17,8 @@ import (
 // They are written by hand, so that their digests do not depend on Go's compiler.
 //
 // The arguments are the flags, which are also the key. Method book stores the fee, and show reads it.
-// In layout 2, the conversion works out the fee again.
-func miscompiledRules(layout int) []byte {
+// In layout 2, the conversion works out the fee again. Any further code runs at the start.
+func miscompiledRules(layout int, atStart ...byte) []byte {
 	const (
 		i32, i64, getLocal, call, ifTrue, orElse, end = 0x7f, 0x7e, 0x20, 0x10, 0x04, 0x05, 0x0b
 		describe, get, put, fee                       = 0, 1, 2, 6 // functions
@@ -46,7 +47,7 @@ func miscompiledRules(layout int) []byte {
 		section(5, []byte{0, 1}),
 		section(7, function("rulebook_level_1", 3), function("rulebook_call", 4), function("rulebook_convert", 5)),
 		section(10,
-			body(number(0), number(len(description)), number(4096), number(4096), []byte{call, describe}),
+			body(atStart, number(0), number(len(description)), number(4096), number(4096), []byte{call, describe}),
 			body(number(answer), []byte{getLocal, 0, ifTrue, i32},
 				key, []byte{call, get}, number(1), []byte{0x6b, orElse}, // less the bit that says that it was found
 				key, []byte{getLocal, 1, call, fee, call, put}, number(record), []byte{end}, store, number(answer)),
@@ -138,6 +139,22 @@ func TestAMiscompiledResultReplaysAndEndsAtTheRaise(t *testing.T) {
 	}
 	if len(chains) != 1 {
 		t.Errorf("the replicas end with %d chains", len(chains))
+	}
+}
+
+// Rules that release 1.2.0 let in must open and run, even if correct code would stop them from starting.
+func TestRulesThatStartOnlyWhenMiscompiledStillOpen(t *testing.T) {
+	// if 0 < memory.size&1 { unreachable }
+	module := miscompiledRules(1, 0x41, 0, 0x3f, 0, 0x41, 1, 0x71, 0x48, 0x04, 0x40, 0x00, 0x0b)
+	options := machine.Options{Loader: &loader{options: sandbox.Options{Screened: true}}}
+	m := must(machine.New(machine.Genesis{Seed: 1, Voters: 1, Level: 3, Module: module}, options))(t)
+	defer m.Close()
+	if feesPaid(t, m, feeCall("book", 0), machine.Command{Kind: machine.RaiseLevel, Level: 4}, feeCall("book", 1)) != 0 {
+		t.Error("they ran as other code than they started as")
+	}
+	check(t, machine.Vet(options.Loader, 3, protocol.HashOf(module), module))
+	if err := machine.Vet(options.Loader, 4, protocol.HashOf(module), module); !strings.Contains(fmt.Sprint(err), "did not finish starting") {
+		t.Errorf("offered at level 4, they get %v", err)
 	}
 }
 
