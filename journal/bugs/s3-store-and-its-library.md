@@ -13,9 +13,11 @@
 | A 409 for a conditional write that meets another was not tried again | It is |
 | A list was taken to be in order, and a folder's empty mark for a foreign snapshot | The first is an error, and the second is passed over |
 | An endpoint's path was dropped | It is refused |
-| With no keys it asked the metadata address, hid every failure, and went on unsigned | It fails with the causes. The metadata service must be named |
+| With no keys it hid every failure, and went on unsigned | It fails with the causes |
 | Waits for the replicas were never reported, and a hung disk gave no error | After 10 s each is trouble, with its cause |
 | An archiver exited if no replica answered at its start | It waits |
+
+A first fix asked for a machine's role only at an address that the operator had named. That broke every archiver on EC2 for no gain, so the usual address is the default again. The tests name a service of their own.
 
 Removals in a versioned bucket free nothing. Removing versions would defeat the purpose of such a bucket, so the manual asks for a lifecycle rule.
 

@@ -10,15 +10,13 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// metadataVariable names the service that gives an EC2 machine's role. It has no default here, so that
-// missing keys are an error at once, and nothing is asked of an address that the operator has not named.
+// metadataVariable names another address than the usual one for the service that gives an EC2 machine's role.
 const metadataVariable = "AWS_EC2_METADATA_SERVICE_ENDPOINT"
 
 // roleVariables are set by EKS and ECS for a container that has a role.
 var roleVariables = []string{"AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI"}
 
-var errNoKeys = errors.New("there are no credentials for S3: set $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, or put them in ~/.aws/credentials. " +
-	"For the role of an EC2 machine, set $" + metadataVariable + " to http://169.254.169.254")
+var errNoKeys = errors.New("there are no credentials for S3: set $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, put them in ~/.aws/credentials, or give the machine a role")
 
 // keyChain takes credentials from the first place that has any. The library's own chain hides each failure, and goes on unsigned.
 type keyChain struct {
@@ -30,14 +28,11 @@ func newKeyChain() *credentials.Credentials {
 }
 
 func places() []credentials.Provider {
-	places := []credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)}
-	if slices.ContainsFunc(roleVariables, func(name string) bool { return os.Getenv(name) != "" }) {
-		return append(places, new(credentials.IAM))
+	role := new(credentials.IAM)
+	if !slices.ContainsFunc(roleVariables, func(name string) bool { return os.Getenv(name) != "" }) {
+		role.Endpoint = os.Getenv(metadataVariable) // The library would ask it for a container's role too.
 	}
-	if endpoint := os.Getenv(metadataVariable); endpoint != "" {
-		return append(places, &credentials.IAM{Endpoint: endpoint})
-	}
-	return places
+	return []credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), role}
 }
 
 func (c *keyChain) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {

@@ -15,17 +15,21 @@ import (
 	"testing"
 	"testing/iotest"
 	"time"
+
+	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// isolate leaves the test no credentials and no server but those that it sets.
+// isolate leaves the test no credentials and no server but those that it sets. That includes the service which gives a machine's role.
 func isolate(t *testing.T, server string) {
-	for _, name := range append([]string{metadataVariable, "AWS_ACCESS_KEY", "AWS_SECRET_KEY", "AWS_SESSION_TOKEN", "AWS_PROFILE"}, roleVariables...) {
+	noRole := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(noRole.Close)
+	for _, name := range append([]string{"AWS_ACCESS_KEY", "AWS_SECRET_KEY", "AWS_SESSION_TOKEN", "AWS_PROFILE"}, roleVariables...) {
 		t.Setenv(name, "")
 	}
 	none := filepath.Join(t.TempDir(), "none")
 	for name, value := range map[string]string{
 		"AWS_ENDPOINT_URL_S3": server, "AWS_REGION": "us-east-1", "AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "a-long-secret",
-		"AWS_SHARED_CREDENTIALS_FILE": none, "AWS_CONFIG_FILE": none,
+		"AWS_SHARED_CREDENTIALS_FILE": none, "AWS_CONFIG_FILE": none, metadataVariable: noRole.URL,
 	} {
 		t.Setenv(name, value)
 	}
@@ -183,5 +187,15 @@ func TestNoRequestGoesUnsigned(t *testing.T) {
 	must(t, s.Create(t.Context(), "a", nil))
 	if got := signature.Load().(string); !strings.Contains(got, "Credential=machine/") {
 		t.Errorf("it signed with %q", got)
+	}
+}
+
+// It only looks at the list, since to ask would send a request beyond this machine.
+func TestAMachinesRoleNeedsNoSetting(t *testing.T) {
+	isolate(t, "")
+	t.Setenv(metadataVariable, "")
+	all := places()
+	if role, ok := all[len(all)-1].(*credentials.IAM); !ok || role.Endpoint != "" {
+		t.Errorf("the last place is %#v", all[len(all)-1])
 	}
 }
