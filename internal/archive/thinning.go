@@ -73,6 +73,9 @@ func (k *keeper) leads(ctx context.Context, archive *Archive, from, to Snapshot,
 func (k *keeper) checker(ctx context.Context, archive *Archive) func(Snapshot) error {
 	return func(s Snapshot) error {
 		failure := k.leads(ctx, archive, s, s, true)
+		if failure == nil { // The read is long, and another archiver may meanwhile have thinned it out.
+			_, failure = archive.store.Written(ctx, s.Name())
+		}
 		if failure != nil && failure != errWaiting && ctx.Err() == nil {
 			k.Log.Warn("a snapshot stays beyond --keep, since the next may not be usable", "next", s.Index, "error", failure)
 		}

@@ -148,6 +148,22 @@ func (l *ledger) keeperOf(t *testing.T, a *Archive, log []*segment) (*keeper, []
 	return k, snapshots
 }
 
+// thinnedOut is a store that loses a snapshot once it has been opened to be read whole, which follows the look at its header.
+type thinnedOut struct {
+	store.Store
+	name   string
+	opened int
+}
+
+func (s *thinnedOut) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	if name == s.name {
+		if s.opened++; s.opened == 2 {
+			defer s.Remove(ctx, name)
+		}
+	}
+	return s.Store.Open(ctx, name)
+}
+
 func TestNoSnapshotGoesOnTheWordOfADamagedOne(t *testing.T) {
 	t.Parallel()
 	l := newLedger(t, "a")
@@ -178,6 +194,13 @@ func TestNoSnapshotGoesOnTheWordOfADamagedOne(t *testing.T) {
 			}
 		})
 	}
+	t.Run("pruning to one that another archiver thins out as it is read", func(t *testing.T) {
+		a := open(t, copyOf(t, l.dir))
+		k, all := l.keeperOf(t, a, log)
+		a.store = &thinnedOut{Store: a.store, name: all[2].Name()}
+		must(t, a.prune(t.Context(), all[4], all[4].since(all[2]), k.checker(t.Context(), a)))
+		wantIndex(t, a, all[2].Index)
+	})
 	t.Run("thinning from a damaged one that lies beyond a flaw", func(t *testing.T) {
 		a := open(t, copyOf(t, l.dir))
 		k, all := l.keeperOf(t, a, log)
