@@ -34,4 +34,20 @@ It also gave every wait its cause, which the client had kept to itself, and ende
 
 A write can still overtake a loss, if leadership moves and no request fails, or with two exporters. The offset that comes back shows it, and the exporter says so and sends the lost writes.
 An alarm at the replicas would need a new report from the exporter. The cause is in its log and its `--stats` instead.
-Only franz-go's test broker was tried, and the cost of the checks was not measured.
+Only franz-go's test broker was tried.
+
+## Cost, and what a review changed
+
+The exporter and three test brokers ran in one process, on five busy cores, for 6 s: 60,000 writes a second over 12 partitions, while all leaders were dealt anew at intervals.
+
+| Leaders move | Worst lag of 1.2.0 | With a pause that doubled for each short attempt | With one that doubles only without progress |
+|---|---|---|---|
+| Never | 38-83 ms | 221-226 ms | Not run again |
+| Every 2 s | 55-102 ms | 153-174 ms | Not run again |
+| Every 0.3 s | 75-86 ms | 2.7 s, with under half delivered | 184 ms, with 0.7% repeats |
+
+Processor time for a write, brokers included, was 5.3 to 7.0 µs, against 5.5 to 6.1.
+Attempts that each lasted under a second saved no cursor, so the ticker now outlives them.
+
+Two exporters that begin together have a series each, and compaction keeps the cursors of whichever saved last. The other went back to the start of its run: 400 repeats for a loss of 10. Each now keeps its own cursors in memory too.
+In 24 runs of the test of power cuts with two exporters, a consumer missed nothing. In 4, one exporter took the other's resent writes for a write that had overtaken, so that message says "may".

@@ -159,7 +159,7 @@ func (a *attempt) deliver(ctx context.Context, deliveries <-chan *delivery) (err
 		saved = a.at
 		return a.saveCursor(ctx)
 	}
-	saving, inspecting := time.Tick(saveEvery), time.Tick(inspectEvery)
+	inspecting := time.Tick(inspectEvery)
 	for err == nil {
 		select {
 		case first, more := <-deliveries:
@@ -171,7 +171,7 @@ func (a *attempt) deliver(ctx context.Context, deliveries <-chan *delivery) (err
 				round = append(round, <-deliveries)
 			}
 			err = a.sendRound(ctx, round)
-		case <-saving:
+		case <-a.saving:
 			err = settle()
 		case <-inspecting:
 			err = a.inspect(ctx)

@@ -50,6 +50,7 @@ func (a *attempt) saveCursor(ctx context.Context) error {
 		return err
 	}
 	a.at = a.at.savedAt(r.Offset)
+	a.own[string(r.Key)] = a.at
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -129,11 +130,20 @@ func (a *attempt) rewind(ctx context.Context) error {
 }
 
 func (a *attempt) tellOvertaken() {
-	a.Log.Error("a later write has reached the topic before the lost ones, so a consumer that keeps only each key's highest order would drop those: have it go by their id")
+	a.Log.Error("a later write may have reached the topic before the lost ones, so a consumer that keeps only each key's highest order would drop those: have it go by their id")
 }
 
-// findTrueCursor looks ever further back in the cursors' topic, and last at the run's own first, since that topic may have lost records too.
+// findTrueCursor looks ever further back. It begins with the run's own cursors, since their topic may have lost them, or have another exporter's in their place.
 func (a *attempt) findTrueCursor(ctx context.Context) (_ cursor, found bool, _ error) {
+	latestFirst := func(x, y cursor) int { return cmp.Compare(y.Through, x.Through) }
+	for _, c := range append(slices.SortedFunc(maps.Values(a.own), latestFirst), a.began) {
+		if c.History == "" || c.Through > a.at.Through {
+			continue
+		}
+		if lost, err := a.findLoss(ctx, c); lost == nil {
+			return c, err == nil, err
+		}
+	}
 	cursors, err := a.spans(ctx, a.cursorTopic())
 	if err != nil {
 		return cursor{}, false, err
@@ -152,6 +162,5 @@ func (a *attempt) findTrueCursor(ctx context.Context) (_ cursor, found bool, _ e
 			return c, err == nil, err
 		}
 	}
-	lost, err := a.findLoss(ctx, a.began)
-	return a.began, lost == nil && a.began.History != "", err
+	return cursor{}, false, nil
 }

@@ -153,7 +153,7 @@ func TestAWriteThatOvertakesALossIsNamed(t *testing.T) {
 		return answer, nil, true
 	})
 	b.deliver(11)
-	if repeats := b.wantWrites(11); repeats < 5 || !b.said("a later write has reached the topic before the lost ones") {
+	if repeats := b.wantWrites(11); repeats < 5 || !b.said("a later write may have reached the topic before the lost ones") {
 		t.Errorf("it sent %d writes again, or did not warn the consumers", repeats)
 	}
 }
