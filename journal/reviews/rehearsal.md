@@ -15,7 +15,10 @@ Each test was seen to fail first.
 ## Attacked, and held
 
 - **A batch across releases.** Of 400,000 top-ups, release 1.2.0's command line ran some and was killed. So did this one, on the old cluster, and it finished on the new. The balance was 400,000, with one answer for each line.
-- **The fuel for comparing writes** gives no false pass: the plan warns if it runs out. That was read, and not run.
+- **The fuel for comparing writes** gives no false pass: the plan warns if it runs out, which was checked by reading. The audit's rules do run it out, after some 8,000 calls.
+- **Faults under load.** The audit's `rehearse` and `fright` passed once, with 425,331 commands: good rules were never blocked, and flawed ones only by the right code.
+- **Mixed releases.** One voter of 1.2.0 and two of this release agreed, for either command line, with and without a change of layout.
+- **The new tests** fail when the comparison of records, the count inside lists or the check of PEM blocks is taken out.
 - **Files.** Some 150 variants of a batch, standard input, an HTTP body, `cluster.json`, three PEM files and a workload. None was misread, and the refusals that were read name their cause.
   A batch with reordered names or quoted numbers runs again, as the manual says. Another identity would make a batch that release 1.2.0 began start over.
 - **Bodies** that are short, lack their last chunk or have a bad one got a retryable `timeout`, and nothing ran.
