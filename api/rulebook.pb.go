@@ -3365,7 +3365,7 @@ func (x *RaiseLevelReply) GetIndex() uint64 {
 
 type ChangeVotersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "admit", "promote" or "remove".
+	// "admit", "promote" or "remove". Or "renew", which puts new signatures on standing orders, and replies with them all.
 	Step string `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// To admit a learner: its site, and its HOST:PORT for clients and for other replicas.
@@ -3376,7 +3376,7 @@ type ChangeVotersRequest struct {
 	Force bool `protobuf:"varint,6,opt,name=force,proto3" json:"force,omitempty"`
 	// To remove a voter that is being replaced: the member that replaces it. The step is refused if that has been given up.
 	Successor string `protobuf:"bytes,7,opt,name=successor,proto3" json:"successor,omitempty"`
-	// To promote or remove, from format level 3 on: the step under the operator's signature, as JSON. The Go client makes it.
+	// To promote or remove: the step under the operator's signature, as JSON. To renew: a list of such orders, or nothing. The Go client makes it.
 	Order         string `protobuf:"bytes,8,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

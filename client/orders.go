@@ -3,83 +3,70 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/api/status"
 	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/cluster"
 )
 
 // A revocation voids the promotions and removals that the name has signed. So whoever revokes an operator first signs those again.
 
-// renewOrders signs again what an operator has signed. It fails only if no replica serves: a leaked key must be ended
-// even if its orders cannot be renewed, and the replicas then raise an alarm.
-func (c *Client) renewOrders(ctx context.Context, signer string) error {
+// renewOrders signs again what an operator has signed. A leaked key must be ended even if that fails, or if its thief
+// gets in the way. So it reports no error, and leaves half of the time. The replicas then raise an alarm.
+func (c *Client) renewOrders(ctx context.Context, signer string) {
 	own := c.config.Credentials
 	if own == nil || own.Role != cluster.Operator || own.Name == signer {
-		return nil
+		return
 	}
-	standing, err := c.standingOrders(ctx)
-	if err != nil {
-		return err
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
 	}
-	var renewed []voters.Order
-	for _, o := range standing {
-		if o.By != signer {
-			continue
-		}
-		signed, err := own.Sign(voters.Order{Step: o.Step, Name: o.Name, Era: o.Era})
-		if err != nil {
+	_ = c.voters().invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
+		var from peer.Peer
+		request := &api.ChangeVotersRequest{Step: string(voters.Renew)}
+		reply, err := rpc.ChangeVoters(ctx, request, grpc.Peer(&from))
+		if err != nil || !isListedVoter(own, from) {
 			return err
 		}
-		renewed = append(renewed, signed)
-	}
-	if renewed == nil {
-		return nil
-	}
-	text, _ := json.Marshal(renewed) // plain data cannot fail
-	_ = c.voters().invoke(ctx, true, func(ctx context.Context, rpc api.RulebookClient) error {
-		_, err := rpc.ChangeVoters(ctx, &api.ChangeVotersRequest{Step: string(voters.Renew), Order: string(text)})
+		if request.Order = signAgain(own, signer, reply.Json); request.Order != "" {
+			_, err = rpc.ChangeVoters(ctx, request)
+		}
 		return err
 	})
-	return nil
 }
 
-// standingOrders believes only a voter that the operator's own cluster file lists. A learner could have its own promotion signed.
-func (c *Client) standingOrders(ctx context.Context) (orders []status.Order, err error) {
-	believed := false
-	ask := func(ctx context.Context, rpc api.RulebookClient) error {
-		var from peer.Peer
-		reply, err := rpc.Status(ctx, &api.StatusRequest{}, grpc.Peer(&from))
-		if err != nil {
-			return err
-		}
-		var s Status
-		if json.Unmarshal([]byte(reply.Json), &s) == nil && s.State == status.Serving && c.isListedVoter(from) {
-			orders, believed = s.Orders, true
-		}
-		return nil
+// signAgain returns, as JSON, those orders in a list of voters that truly bear a signer's signature, under one's own. It returns "" for none.
+func signAgain(own *Credentials, signer, listed string) string {
+	var list voters.List
+	if json.Unmarshal([]byte(listed), &list) != nil {
+		return ""
 	}
-	if err := c.voters().invoke(ctx, false, ask); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
-	defer cancel()
-	for _, r := range c.Replicas() {
-		if !believed && !r.Observer {
-			c.ask(ctx, r, ask)
+	var renewed []voters.Order
+	for _, o := range list.Orders {
+		if by, err := own.Signer(o); err != nil || by != signer {
+			continue
+		}
+		if signed, err := own.Sign(o); err == nil {
+			renewed = append(renewed, signed)
 		}
 	}
-	return orders, nil
+	if renewed == nil {
+		return ""
+	}
+	text, _ := json.Marshal(renewed) // plain data cannot fail
+	return string(text)
 }
 
 // isListedVoter goes by the file that the client began with, since any member can send it a later list.
-func (c *Client) isListedVoter(p peer.Peer) bool {
-	own := c.config.Credentials
+// A thief who has the signer's key and a learner's could otherwise have that learner's promotion signed.
+func isListedVoter(own *Credentials, p peer.Peer) bool {
 	secured, _ := p.AuthInfo.(credentials.TLSInfo)
 	member, err := own.MemberOf(secured.State)
 	listed, number := own.File.Voters().Find(member.Name)

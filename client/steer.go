@@ -104,9 +104,10 @@ func (c *Client) ResumeSweep(ctx context.Context) error {
 // index that it returns, and each replica closes the name's connections when it gets that far.
 // If the name is an operator's, it first signs again the promotions and removals of voters that the name has signed.
 func (c *Client) Revoke(ctx context.Context, name string) (index uint64, err error) {
-	if err := c.renewOrders(ctx, name); err != nil {
+	if err := c.Connect(ctx); err != nil {
 		return 0, err
 	}
+	c.renewOrders(ctx, name)
 	request := &api.RevokeRequest{Name: name}
 	err = c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
 		reply, err := rpc.Revoke(ctx, request)

@@ -44,6 +44,7 @@ Voiding on hearsay was tried once before, and [stopped a majority](bugs/revoked-
 Three things were not obvious.
 
 1. The revoker signs what a replica tells it. A learner could name its own promotion, and get a good signature. So the client believes only a voter that the operator's own file lists, by its certificate.
+   That was not enough. The first version signed the names in that voter's status, so a voter's key got any order signed at any revocation, even a caller's. The client now fetches the orders themselves, and checks each signature (`TestARevocationSignsNoOrderThatWasNeverGiven`).
 2. A leaked key must be ended even if the renewal fails, as when the request meets a replica of release 1.2.0. So the revocation goes ahead, and each replica raises an alarm while a promotion's signer is revoked. That also finds the operators who were revoked before this release, and a promotion that slips in between the two steps.
 3. Orders were checked once, in the handshake. A thief who shook hands before the replica heard of the revocation would have kept the right. They are now judged at each use (`TestAnOrderEndsAsSoonAsItsSignersRevocationIsHeard`).
 

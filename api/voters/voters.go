@@ -69,7 +69,7 @@ func (r Revision) Replaces(other Revision) bool { return r.Era != other.Era || r
 type List struct {
 	Revision
 	Members []Member `json:"members"`
-	// Orders are those of the removals, and of the promotions of members that are still there. Only replicas tell them to each other.
+	// Orders are those of the removals, and of the promotions of members that are still there. Only replicas, and the reply to a [Renew], tell of them.
 	Orders []Order `json:"orders,omitempty"`
 }
 

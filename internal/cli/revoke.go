@@ -72,6 +72,7 @@ func (c *revokeCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	answered := time.Now()
+	c.warnOfVoidOrders(ctx, connection, out)
 	report.Pending = c.unconfirmed(ctx, config, members).names()
 	awaited := report.Pending
 	// An observer that is cut off is on no replica's list of children.
@@ -117,8 +118,22 @@ func (c *revokeCommand) isKnownTo(m member) bool {
 	}
 	_, connected := m.Status.Connections[c.Name]
 	_, voter := m.Status.Voters.Find(c.Name)
-	signed := slices.ContainsFunc(m.Status.Orders, func(o status.Order) bool { return o.By == c.Name })
-	return connected || voter != 0 || signed || slices.Contains(m.Status.Revoked, c.Name)
+	return connected || voter != 0 || c.hasSigned(m.Status.Orders) || slices.Contains(m.Status.Revoked, c.Name)
+}
+
+func (c *revokeCommand) hasSigned(orders []status.Order) bool {
+	return slices.ContainsFunc(orders, func(o status.Order) bool { return o.By == c.Name })
+}
+
+// warnOfVoidOrders repeats a replica's alarms if the name's orders were not all signed again. Those say what to do.
+func (c *revokeCommand) warnOfVoidOrders(ctx context.Context, connection *client.Client, out *output) {
+	own, err := connection.Status(ctx, connection.Current())
+	if err != nil || !c.hasSigned(own.Orders) {
+		return
+	}
+	for _, alarm := range own.Alarms {
+		out.say("%s: ALARM: %s", own.Name, alarm)
+	}
 }
 
 // unconfirmed waits for the replicas that serve to turn the name away, and returns all that do not yet.

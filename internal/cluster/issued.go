@@ -33,6 +33,9 @@ func WasIssued(dir, id, name string) (bool, error) {
 	if f.ID != id {
 		return false, fmt.Errorf("%s is the folder of another cluster", dir)
 	}
+	if c, err := LoadCredentials(filepath.Join(dir, name)); err == nil && c.Name == name && c.File.ID == id {
+		return true, nil // whatever else there cannot be read
+	}
 	noted, err := os.ReadFile(filepath.Join(dir, AuthorityFolder, issuedFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err

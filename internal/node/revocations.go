@@ -58,8 +58,8 @@ func (n *Node) followRevocations(catalog *machine.Catalog) {
 func (n *Node) Revocations() *cluster.Revocations { return &n.revoked.Revocations }
 
 // describeOrders says who signed the state's orders, whose signatures were checked before they were logged.
-// It raises an alarm for a promotion that a revocation has made void.
-func describeOrders(s *status.Status, catalog *machine.Catalog) {
+// It raises an alarm for a promotion that a revocation has made void. One that a rotation has voided lives on in the voter's certificate.
+func (n *Node) describeOrders(s *status.Status, catalog *machine.Catalog) {
 	for _, o := range catalog.Voters.Orders {
 		certificate, err := x509.ParseCertificate(o.Certificate)
 		if err != nil {
@@ -67,7 +67,10 @@ func describeOrders(s *status.Status, catalog *machine.Catalog) {
 		}
 		by := certificate.Subject.CommonName
 		s.Orders = append(s.Orders, status.Order{Step: o.Step, Name: o.Name, Era: o.Era, By: by})
-		if _, revoked := catalog.Revoked[by]; revoked && o.Step == voters.Promote && s.State == status.Serving {
+		if _, revoked := catalog.Revoked[by]; !revoked || o.Step != voters.Promote || s.State != status.Serving || n.credentials == nil {
+			continue
+		}
+		if _, err := n.credentials.Signer(o); err == nil {
 			s.Alarms = append(s.Alarms, fmt.Sprintf("the promotion of %s was signed by %s, who is revoked, so a voter that missed it may not believe it. "+
 				"To sign it anew, run `rulebook voters --dir DIR`, and then `rulebook revoke %[2]s` again", o.Name, by))
 		}

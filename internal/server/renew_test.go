@@ -2,11 +2,14 @@ package server_test
 
 import (
 	"encoding/json"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/voters"
+	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/server/servertest"
 )
 
@@ -38,5 +41,44 @@ func TestARenewalChangesOnlyTheSignaturesOfStandingOrders(t *testing.T) {
 	must(t, err)
 	if orders := c.Replicas[0].Node.Status().Orders; len(orders) != 1 || orders[0].Step != voters.Remove || orders[0].By != "operator" {
 		t.Errorf("the orders are %+v", orders)
+	}
+}
+
+// A voter's key can write any list, and any certificate is public. An order must still take an operator's key.
+func TestARevocationSignsNoOrderThatWasNeverGiven(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, true, "a")
+	voter, operator := c.Replicas[0].Node, c.Credentials(t, "operator")
+	authority, err := cluster.LoadAuthority(filepath.Join(c.Dir, cluster.AuthorityFolder))
+	must(t, err)
+	olga, err := authority.Issue(c.File, "olga", cluster.Operator)
+	must(t, err)
+	sign := func(by *cluster.Credentials, name string) voters.Order {
+		o, err := by.Sign(voters.Order{Step: voters.Promote, Name: name})
+		must(t, err)
+		return o
+	}
+	altered := sign(olga, "given")
+	altered.Name = "altered"
+	list := c.File.FirstVoters()
+	list.Changes, list.Orders = 1, []voters.Order{sign(olga, "given"), altered, sign(c.Credentials(t, "caller"), "callers")}
+	client := clientAs(t, c, "operator")
+	must(t, client.Connect(t.Context()))
+	command := machine.Command{Kind: machine.SetVoters, Voters: list}
+	voter.Submit(command.Append(nil), func(machine.Receipt, error) {})
+	servertest.Eventually(t, "the list is in the state", func() bool { return voter.Catalog().Voters.Changes == 1 })
+
+	for _, name := range []string{"olga", "caller"} {
+		_, err := client.Revoke(t.Context(), name)
+		must(t, err)
+	}
+	for _, o := range voter.Catalog().Voters.Orders {
+		if by, err := operator.Signer(o); (err == nil && by == "operator") != (o.Name == "given") {
+			t.Errorf("the order for %s is now signed by %q: %v", o.Name, by, err)
+		}
+	}
+	// No revoker can renew an order that does not verify, as after a rotation, so that raises no alarm.
+	if alarms := strings.Join(voter.Status().Alarms, "\n"); strings.Contains(alarms, "who is revoked") {
+		t.Errorf("the alarms are %s", alarms)
 	}
 }
