@@ -4,9 +4,11 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 )
 
 // desk is a client with one link and no network. The test plays the replica.
@@ -63,6 +65,21 @@ func (d *desk) round(capacity int) (served, refused []uint64) {
 		d.hear(d.link, &back)
 	}
 	return served, refused
+}
+
+// Such a write may be refused for hours. If it kept its place at the head of the line, no read would get out.
+func TestAWriteThatWaitsForMemoryHoldsUpNoOtherCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t)
+		d.window.limit = 1
+		d.offer(2)
+		var first, next api.Commands
+		d.link.fill(&first)
+		d.hear(d.link, &api.Answers{Limit: 1, Answers: []*api.Answer{{Tag: 1, Refusal: &api.Refusal{Code: protocol.MemoryFull, Retryable: true}}}})
+		if d.link.fill(&next); len(next.Commands) != 1 || next.Commands[0].Tag != 2 || d.search != nil || d.failed != nil {
+			t.Errorf("it sent %v next, with search %v and failures %v", next.Commands, d.search, d.failed)
+		}
+	})
 }
 
 func TestOverloadIsWorkedOffInOrder(t *testing.T) {

@@ -34,7 +34,7 @@ groups:
 
       - alert: RulebookRefusingCalls
         expr: >
-          sum by (code) (rate(rulebook_refusals_total{code=~"overloaded|receipts_full|state_full|record_stuck"}[1m]))
+          sum by (code) (rate(rulebook_refusals_total{code=~"overloaded|receipts_full|state_full|memory_full|record_stuck"}[1m]))
           > 0.001 * scalar(sum(rate(rulebook_commands_total[1m])))
         for: 2m
         labels: {severity: page}

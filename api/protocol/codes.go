@@ -14,6 +14,9 @@ const (
 	Stopping   = "stopping"
 )
 
+// MemoryFull refuses a call that could add to a state which nearly fills a voter's memory. It is retryable, but every replica says the same.
+const MemoryFull = "memory_full"
+
 // Reasons for refusing any command with an id.
 const (
 	IDReused       = "id_reused"        // the id was used for another command

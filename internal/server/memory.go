@@ -2,12 +2,14 @@ package server
 
 import (
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 )
 
 // wouldOutgrow refuses a call that could add to a state which nearly fills a voter's memory. Even a read does so, if it has an id.
 //
 // The code is not state_full, which the state machine gives only after it has found that no earlier copy ran.
+// Nor is it overloaded, at which a client holds back its reads too.
 func (s *Server) wouldOutgrow(c *api.Command, catalog *machine.Catalog) *api.Refusal {
 	memory := s.advice.Memory()
 	if !memory.Full {
@@ -16,5 +18,5 @@ func (s *Server) wouldOutgrow(c *api.Command, catalog *machine.Catalog) *api.Ref
 	if method := catalog.Active().Description.Find(c.Method); len(c.Id) == 0 && (method == nil || method.ReadOnly) {
 		return nil
 	}
-	return &api.Refusal{Code: api.CodeOverloaded, Message: memory.Alarm, Retryable: true}
+	return &api.Refusal{Code: protocol.MemoryFull, Message: memory.Alarm, Retryable: true}
 }

@@ -57,8 +57,8 @@ func TestTheStateNeverOutgrowsItsMachines(t *testing.T) {
 		refusing := func(alarm string) bool { return strings.Contains(alarm, "voter c3 has, so writes are refused") }
 		servertest.Eventually(t, r.Name+" raises an alarm", func() bool { return slices.ContainsFunc(r.Node.Status().Alarms, refusing) })
 		caller := speaking(t, 2, r.Client, c.Credentials(t, "caller").ClientTLS(""))
-		caller.want(t, `503 ..."overloaded"..."retryable":true`, "POST /v1/call/add", `{"account": "a", "amount": 1}`)
-		caller.want(t, `503 ..."overloaded"`, "POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", "another")
+		caller.want(t, `503 ..."memory_full"..."retryable":true`, "POST /v1/call/add", `{"account": "a", "amount": 1}`)
+		caller.want(t, `503 ..."memory_full"`, "POST /v1/call/pad", `{"amount": 100000}`, "Idempotency-Key", "another")
 		caller.want(t, `200 ..."balance":0`, "POST /v1/call/get", `{"account": "a"}`)
 	}
 	var used int64
