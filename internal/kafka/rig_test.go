@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"fmt"
+	"io"
 	"iter"
 	"log/slog"
 	"net"
@@ -77,10 +78,17 @@ func (b *rig) listen() {
 			select {
 			case d.conns <- conn:
 			case <-d.closed:
-				conn.Close()
+				go hangUp(conn)
 			}
 		}
 	}()
+}
+
+// hangUp gives the client an end of file. To close with a request unread would give it a reset.
+func hangUp(conn net.Conn) {
+	defer conn.Close()
+	conn.(*net.TCPConn).CloseWrite()
+	io.Copy(io.Discard, conn)
 }
 
 func (b *rig) boot(disk string) {

@@ -65,7 +65,7 @@ func TestTheExporterWaitsForBrokersBehindAProxy(t *testing.T) {
 	b.broker.Close()
 	b.latest.Store(5)
 	b.start(b.exporter())
-	b.awaitLine("the brokers do not answer")
+	b.awaitLine("They hung up")
 	b.boot(b.disk)
 	b.wantWrites(5)
 }
