@@ -180,6 +180,39 @@ func TestNoCallLeavesInALostEncodingAfterAPulseThatNamesNoHistory(t *testing.T) 
 	}
 }
 
+// The link has described the rules, so nothing waits for a pulse, and it is not the current one, so no search pings it.
+func TestARefusalAsOtherHistoryTeachesTheClientTheNewOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t)
+		d.preferred, d.link.pings = []Replica{d.link.replica}, map[uint64]*ping{}
+		hear := func(message *api.Answers) {
+			if err := d.hear(d.link, message); err != nil {
+				t.Fatal(err)
+			}
+		}
+		pay := func() *api.Command {
+			d.current = d.link
+			d.Go(Command{Method: "pay", Args: json.RawMessage(`{"from": 1, "to": 2}`), Once: true}, func(Answer, error) {})
+			synctest.Wait()
+			d.current = new(link)
+			var left api.Commands
+			d.link.fill(&left)
+			return left.Commands[0]
+		}
+		hear(enter("lost", "from", "to"))
+		refusal := &api.Refusal{Code: api.CodeOtherHistory, Retryable: true}
+		hear(&api.Answers{Answers: []*api.Answer{{Tag: pay().Tag, Refusal: refusal}}})
+		tag := d.link.takePing()
+		if tag == 0 {
+			t.Fatal("it did not ping, so every later call there would be refused too")
+		}
+		hear(&api.Answers{Pong: &api.Answer{Tag: tag, History: "new"}, Descriptions: enter("new", "to", "from").Descriptions})
+		if left := pay().Arguments; !bytes.Equal(left, []byte{1 << 3, 4, 2 << 3, 2}) || d.history != "new" {
+			t.Errorf("the next call left as %x, in history %q", left, d.history)
+		}
+	})
+}
+
 // A writer that saw a new history's rules before its name would take the calls in its queue for rightly encoded.
 func TestRulesAndTheirHistoryAreLearnedAtOnce(t *testing.T) {
 	d, other := newDesk(t), new(link)

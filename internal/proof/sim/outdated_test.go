@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,8 +17,10 @@ import (
 )
 
 // startOutdated starts five voters on disks of a level that is no longer served.
-func startOutdated(t *testing.T, level int, seed uint64, script func(*world)) {
-	w := newWorld(rules(t).atLevel(level), rand.New(rand.NewPCG(seed, 0)), 5, tracer())
+func startOutdated(t *testing.T, level int, seed uint64, script func(*world), stored ...machine.Command) {
+	old := rules(t).atLevel(level)
+	old.stored = stored
+	w := newWorld(old, rand.New(rand.NewPCG(seed, 0)), 5, tracer())
 	w.weather = fairWeather
 	sizes := replica.Sizes{LogCache: 4 << 10, LogKept: 1 << 20, LogMost: 1 << 20, SnapshotEvery: 20 * time.Second, Shortcut: 200 * time.Millisecond}
 	if err := w.play(sizes, func() { script(w) }); err != nil {
@@ -100,4 +103,63 @@ func TestNoRaiseIsOrderedBesideAnEarlierRelease(t *testing.T) {
 		w.censor = func(*replica.Packet) bool { return true }
 		mustServeAtLowestLevel(w)
 	})
+}
+
+// storedUpgrade stages a version, has five voters accept it, and activates it.
+func storedUpgrade(version int, activate machine.Command) (commands []machine.Command) {
+	code := module(version)
+	hash := protocol.HashOf(code)
+	for offset := 0; offset < len(code); offset += protocol.ChunkSize {
+		chunk := code[offset:min(len(code), offset+protocol.ChunkSize)]
+		commands = append(commands, machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(code)), Offset: uint32(offset), Chunk: chunk})
+	}
+	for voter := range uint8(5) {
+		commands = append(commands, machine.Command{Kind: machine.Ready, Module: hash, Voter: voter + 1})
+	}
+	activate.Kind, activate.Module = machine.Activate, hash
+	return append(commands, activate)
+}
+
+// Each schedule fell due while a cluster of level 2 stood still in a paused migration. It is judged at that level, before any call.
+func TestAScheduleThatFellDueIsJudgedBeforeAnOutdatedClusterServes(t *testing.T) {
+	const past = 2
+	open := (&world{rules: rules(t)}).newCall("open", args{Amount: accounts}).Command
+	migrating := slices.Concat([]machine.Command{open}, storedUpgrade(3, machine.Command{Replaces: 1}), []machine.Command{{Kind: machine.Pause}})
+	sweep := slices.Repeat([]machine.Command{{Kind: machine.Resume}, {Kind: machine.Sweep, Records: accounts}}, 2*accounts)
+	for name, test := range map[string]struct {
+		stored  []machine.Command
+		waits   bool   // for the migration
+		version uint32 // of the first call
+		alarm   string
+	}{
+		"the same layout":  {stored: storedUpgrade(4, machine.Command{Replaces: 2, At: past}), version: 3},
+		"a further layout": {stored: storedUpgrade(5, machine.Command{Replaces: 2, At: past}), waits: true, version: 3},
+		"a repair whose migration has ended": {
+			stored:  append(storedUpgrade(4, machine.Command{Replaces: 2, At: past, Repair: true}), sweep...),
+			version: 2, alarm: "was refused when due (nothing_to_repair)",
+		},
+	} {
+		startOutdated(t, release.LowestServed-1, 0, func(w *world) {
+			w.runFor(10 * time.Second)
+			r := w.machines[1].boot.replica
+			if waits := r.Catalog().Level < release.LowestServed; waits != test.waits {
+				t.Fatalf("%s: with the sweep paused, it is at level %d", name, r.Catalog().Level)
+			}
+			w.steer(machine.Resume)
+			var first *machine.Receipt
+			for tries := 0; first == nil && tries < 10_000; tries++ {
+				mustRefuseWhileOutdated(w)
+				w.runFor(5 * time.Millisecond)
+				r.Submit(w.newCall("balance", args{}).Append(nil), func(receipt machine.Receipt, err error) {
+					if err == nil && first == nil {
+						first = &receipt
+					}
+				})
+			}
+			s := r.Status()
+			if first == nil || first.Version != test.version || s.Level != release.LowestServed || !strings.Contains(strings.Join(s.Alarms, ""), test.alarm) {
+				t.Errorf("%s: the first call got %+v, at level %d, with the alarms %q", name, first, s.Level, s.Alarms)
+			}
+		}, slices.Concat(migrating, test.stored)...)
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/sandbox"
 )
@@ -21,6 +22,8 @@ const lastVersion = 6
 type Rules struct {
 	programs [lastVersion + 1]*sandbox.Program
 	level    int // the format level at which a run begins
+
+	stored []machine.Command // that the first state has executed
 }
 
 // BuildRules compiles the versions in the folder testdata.
@@ -40,7 +43,7 @@ func BuildRules(testdata string) (*Rules, error) {
 }
 
 // atLevel returns the same rules for a run that begins at an earlier format level.
-func (r *Rules) atLevel(level int) *Rules { return &Rules{r.programs, level} }
+func (r *Rules) atLevel(level int) *Rules { return &Rules{programs: r.programs, level: level} }
 
 // module is what travels in place of a version's megabytes: its number,
 // repeated. One is long enough to be staged in two chunks.
