@@ -47,7 +47,7 @@ func TestAReplicaThatOffersOnlyGRPCIsServedByIt(t *testing.T) {
 	cluster := servertest.Start(t, true, "a")
 	replica := cluster.Replicas[0]
 	front, back := cluster.Credentials(t, replica.Name).ServerTLS(), cluster.Credentials(t, "operator").ClientTLS("")
-	front.NextProtos = []string{"h2", "http/1.1"} // as in release 1.0
+	front.NextProtos = []string{"h2", "http/1.1"} // as a proxy may
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", front)
 	must(t, err)
 	defer listener.Close()

@@ -37,6 +37,7 @@ The guards of `vouch` and `resolve` against old replicas stay. They refuse such 
 
 ## What is left
 
-The raise is a command, and so moves the logged time. A schedule that fell due while the cluster was stopped is judged just before it, at the old level. If it lapses there, its alarm says so.
+The raise is a command, and so moves the logged time. A schedule that fell due while the cluster was stopped is judged just before it, at the old level. If it lapses there, its alarm says so, as it would have under the old release.
+Judging it at level 3 would change how 1.2.0's logs replay. `TestAScheduleThatFellDueIsJudgedBeforeAnOutdatedClusterServes` shows the three outcomes.
 
 Receipts that 1.1.0 wrote have no minute of grace, and last for up to 25 hours. Hence the advice to come by way of 1.2.0.

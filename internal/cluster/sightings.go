@@ -9,7 +9,7 @@ import (
 
 const (
 	mostSightings = 4096
-	// mostTold keeps a handshake within what release 1.1.0 reads.
+	// mostTold keeps a handshake within what a peer reads.
 	mostTold = 200
 )
 

@@ -61,7 +61,7 @@ func TestARecalledArchiveHoldsAllTheLogUntilItsArchiverHasLooked(t *testing.T) {
 	}
 }
 
-// Release 1.1.0 reports no id, whichever release began the archive.
+// An archiver reports no id until it has read the archive's.
 func TestAnArchiveIsTheSameOnceItsArchiverIsUpgraded(t *testing.T) {
 	var as archives
 	as.note(ArchiveReport{Name: "vault", Batch: 10, Time: 1}, 0)

@@ -21,6 +21,6 @@ Another reviewer ran the episode laggard with such cuts: 387 violations before, 
 
 **During a roll.** Voters of release 1.1.0 do not send the new field, so the gap remained while they and the mute voter made a majority. The receiver now bounds the field itself.
 While a voter holds one report, its echo advances exactly as its own clock does. Any other step shows that it took a new one since it last reported, and has held that for no longer.
-`TestAVoterThatNoOlderReleaseHearsHasNoMajority` failed without that. By our reckoning it can delay an answer that is passed on by one more report, 50 ms, beside such voters. It was not run against a real 1.1.0.
+A test failed without that. (Release 1.3.0 serves beside no such voter, and has dropped the bound. That test went with it.) By our reckoning it can delay an answer that is passed on by one more report, 50 ms, beside such voters. It was not run against a real 1.1.0.
 
 **Attack.** An independent tester read the bound for a roll against the code of release 1.1.0, and found that it holds. It was not run.

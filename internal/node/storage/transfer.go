@@ -159,9 +159,6 @@ func (s *shelf) fetch(ctx context.Context, peer io.ReadWriter, order uint64) (Sn
 		return Snapshot{}, err
 	}
 	found, err := s.describe(partial)
-	if order == 0 {
-		snapshot.Meta.Order = found.Meta.Order // a release before 1.2.0 leaves it out of its offer
-	}
 	if err != nil || found != snapshot {
 		s.shred(s.dir, partial)
 		return Snapshot{}, cmp.Or(err, errors.New("the peer sent another file than it offered"))

@@ -34,7 +34,7 @@ func TestNoAddressesOfObserversMakeAGreetingTooLarge(t *testing.T) {
 		}
 		var sent strings.Builder
 		check(t, writeJSON(&sent, hello{Observers: one.sightingsFor(w.file.Voter(2))}))
-		if sent.Len() > 40<<10 { // release 1.1.0 reads 64 KB, with the list of voters
+		if sent.Len() > 40<<10 { // the rest is for the list of voters
 			t.Errorf("hosts made of %q take %d bytes of a greeting", letter, sent.Len())
 		}
 	}

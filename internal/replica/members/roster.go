@@ -56,16 +56,16 @@ type Report struct {
 
 	Endings []uint64 `json:",omitempty"` // the boots that it knows to have ended
 
-	MayNotLead consensus.Set `json:",omitempty"` // the members that it would not follow. Releases before 1.2.0 leave it out
+	MayNotLead consensus.Set `json:",omitempty"` // the members that it would not follow
 
-	Choice *Choice `json:",omitempty"` // releases before 1.2.0 leave it out
+	Choice *Choice `json:",omitempty"`
 
 	// RoundTrips is by voter, and 0 for one that the sender does not hear.
 	RoundTrips []time.Duration
 	// Sent is the sender's clock, and Echo the receiver's last Sent plus the
 	// time for which the sender held it. It is 0 unless that came from the receiver's present boot.
 	Sent, Echo time.Duration
-	Held       time.Duration `json:",omitempty"` // that part of Echo. Releases before 1.2.0 leave it out
+	Held       time.Duration `json:",omitempty"` // that part of Echo
 }
 
 // Choice is the sender's part in a resolve, whose orders have random numbers. See state.Choice.
@@ -456,9 +456,6 @@ func (r *Roster) Take(envelope consensus.Packet, report *Report) {
 		report.Echo = 0
 	}
 	p, now := &r.peers[envelope.From], r.loop.Elapsed()
-	if report.Held == 0 && report.Echo != 0 {
-		report.Held = p.mostHeld(envelope.FromBoot, report)
-	}
 	p.Voice, p.Base, p.Report, p.ReportedAt, p.reportedBy = envelope.Voice(), envelope.Base, report, now, envelope.FromBoot
 	if report.RoundTrips[r.self] != 0 {
 		p.heardUsAt = r.loop.Ticks() + 1
@@ -472,20 +469,6 @@ func (r *Roster) Take(envelope consensus.Packet, report *Report) {
 	if report.Echo != 0 && now > report.Echo {
 		p.roundTrips[0] = loop.Sooner(p.roundTrips[0], now-report.Echo)
 	}
-}
-
-// mostHeld bounds the Held of a report that leaves it out. While the sender holds one report
-// of ours, its Echo keeps step with its clock. Otherwise it has taken another since it last reported.
-func (p *Peer) mostHeld(boot uint64, report *Report) time.Duration {
-	last := p.Report
-	if last == nil || p.reportedBy != boot || report.Sent <= last.Sent {
-		return report.Sent
-	}
-	since := report.Sent - last.Sent
-	if report.Echo == last.Echo+since {
-		return last.Held + since
-	}
-	return since
 }
 
 // forAny makes room for the members that a report's sender does not know of.
