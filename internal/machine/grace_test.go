@@ -47,3 +47,26 @@ func TestBeforeLevel3ALifeWithGraceIsTooLong(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// A receipt of level 2 has no grace, and outlasts the raise. The last copy that its sender is told to send may wait that long.
+func TestAReceiptOfLevel2OutlastsWhatAResendIsTold(t *testing.T) {
+	m := start(t, Genesis{Voters: 1, Module: variant(t, "whole"), Level: release.LowestServed - 1}, Options{})
+	defer m.Close()
+	add := call(t, m, "add", `{"key": "a", "amount": 1}`)
+	send := func(now int64) (got Receipt) {
+		add.ID, add.Deadline, add.Life, add.Grace = ID{1}, now+second, 300*second, release.ReceiptGrace.At(m.Catalog().Level)
+		if err := m.Apply(now, [][]byte{add.Append(nil)}, func(_ int, r *Receipt) { got = *r }); err != nil || got.Outcome != OK {
+			t.Fatalf("%+v, %v", got, err)
+		}
+		return got
+	}
+	first := send(0)
+	apply(t, m, Command{Kind: RaiseLevel, Level: release.LowestServed})
+	again := send(second)
+	if told := again.SendUntil(); told != first.KeptUntil-int64(protocol.Grace) {
+		t.Errorf("the receipt ends at %d, and a resend is told %d", first.KeptUntil, told)
+	}
+	if last := send(again.SendUntil() + int64(protocol.Grace) - 1); last.Index != first.Index {
+		t.Errorf("it ran at %d, and again at %d", first.Index, last.Index)
+	}
+}
