@@ -30,6 +30,9 @@ step() {
 	[[ $name =~ ${STEPS:-.} ]] || return 0
 	log=$(mktemp -p "${work:?}")
 	{ time "${@:2}" >"$log" 2>&1; } 2>"$log.time" || verdict=FAILED
+	if ran_no_test "$log"; then
+		verdict=FAILED
+	fi
 	read -r wall user system <"$log.time"
 	{
 		flock 3
@@ -39,8 +42,12 @@ step() {
 	} 3>"$work/lock"
 }
 
+# ran_no_test says whether a log is of a go test whose pattern matched nothing.
+ran_no_test() { grep -q '^ok.*\[no tests to run\]$' "$1" && ! grep -q '^ok.*[0-9]s$' "$1"; }
+
 # report lists the steps, and fails if one did, or if fewer ended than the number given.
 report() {
+	[[ -s $work/steps ]] || { echo "FAILED: no step ran" && return 1; }
 	printf '\n%-6s %-28s %7s %7s %11s\n' '' step 'began s' 'took s' 'processor s'
 	sort -k3,3n "$work/steps"
 	if grep -q ^FAILED "$work/steps"; then

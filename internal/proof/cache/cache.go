@@ -1,10 +1,11 @@
 // Package cache lets tests share what is slow to make: programs, modules, and the modules' machine code.
 //
-// Importing it turns it on for the whole process. Each entry is named by a hash of what it was made from, so none goes stale.
+// Importing it turns it on for the whole process. Each entry is named by a hash of its sources.
 // It holds machine code that nothing checks, so the product never imports it. Nor do the drills, which time
 // real compilations, or the tests of the build and the compiler. journal/a-faster-ci.md has what it saves.
 //
 // The entries are kept in $RULEBOOK_TEST_CACHE, or else in the user's cache folder, where they last for a week.
+// Remove that folder after changing wazero's version, or how package build edits Go's runtime. CI starts with an empty one.
 package cache
 
 import (
