@@ -27,6 +27,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 
 - [Migrating without closing](convert-on-touch.md): converting on touch, against refusing and against stopping the world.
 - [Rehearsing an upgrade](rehearsal.md): real commands on the state that they met, and what blocks.
+- [What a rehearsal compares](what-a-rehearsal-compares.md): writes, outcomes and totals, and when it blocks.
 - [Probation, rollback and schedules](probation.md): the state machine itself takes back rules that fail.
 - [Keeping every module](retained-modules.md): packed once, off the heap.
 
@@ -52,12 +53,14 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 **Rules**
 
 - [The sandbox](sandbox.md): limits that are in the bytecode, and a reset after every command.
+- [Detours around the engine](engine-detours.md): seven faults of wazero's compiler, and how old logs still replay. Read it before upgrading wazero.
 - [Making Go's WebAssembly faster](guest-speed.md): what a command and a compilation cost.
 - [A cheaper command](a-cheaper-command.md): packed records, one crossing, a smaller reset, and allocation that moves a pointer.
 - [A smaller runtime](a-smaller-runtime.md): the build closes what cannot run, and the linker drops it.
 - [The host encodes](host-side-codec.md): rules see plain structs.
 - [Keeping ordinary Go off the heap](sdk-and-the-heap.md): the SDK's arena and its warm-up.
 - [Lanterna's rules](lanterna-rules.md): a tariff that is believable and can be checked.
+- [One quota for each name](one-quota-for-each-name.md): refusing overlaps, in place of guessing what a report meant.
 - [What a new project carries](new-projects.md): the real machine, as its test kit.
 
 **Disk and network**
@@ -75,16 +78,21 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Loading a file exactly once](batches.md): one sequence number in place of millions of receipts.
 - [When a client gives up on its replica](client-failover.md): suspect quickly, and move only on proof.
 - [Format levels](format-levels.md): one number in the state, why packets carry it too, and what the fixtures hold.
+- [Old levels are read, and not served](old-levels-are-read-and-not-served.md): a cluster raises itself, and the code for old programs goes.
 - [Changing the voters](changing-the-voters.md): a list in the state, rolls in the log, and three ways to stop for good.
+- [Evidence for every right](evidence-for-every-right.md): a key is a voter's only on an operator's signature.
 - [A shorter gap](a-shorter-gap.md): where the time went when a site was lost, a leader stopped, or a disk was slow.
 - [Overload that ends](overload.md): a window in the client, and admission by throughput.
 - [One governor](governor.md): the pace of the fifth voter, a limit for each client, stalls, slow disks and a cut link.
 - [Overload, measured again](overload-again.md): what was the host and what the control, voters that fall behind, and callers who never slow down.
 - [Permissions and revocation](access.md): grants in the certificate, a name on every command, and no lockout.
 - [Diameter](diameter.md): sessions in the account, a gateway with no state, and what to say when the outcome is unknown.
+- [The gateway's units and dates](gateway-units-and-dates.md): units from its configuration, and no request without a date.
 - [The archive, and exports](archive.md): an archiver that replays what it saved, one chain without a lease, and records that stream.
 - [The feed](feed.md): a window outside the heap that readers poll, and a cursor that lives in Kafka.
+- [When Kafka loses writes](kafka-losses.md): noticing it, and sending them again.
 - [The command line](command-line.md): `dev`, `init`, `vouch` and their tests.
+- [Reading people's files](reading-files.md): one place that turns bytes into text.
 - [A first start on empty volumes](first-start.md): telling it from the loss of them all.
 - [Building a release](releases.md): the same bytes from any folder, with no registry.
 - [A new user's first hour](new-user.md): every stumble of three newcomers, and tests that failed on two cores.
@@ -127,4 +135,4 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Every panic and fixed limit in the log's way](panics-and-limits.md)
 - [Checking the promises from outside](promise-check.md)
 - [What the fixes of 1.2.0 cost](what-the-fixes-cost.md)
-- [Pools of cover](pools-of-cover.md): what must hold of Diameter grants, a search for histories that break it, and the mechanism that passes.
+- [Pools of cover](pools-of-cover.md): what must hold of Diameter grants, a search for histories that break it, and a mechanism that was later replaced by one quota for each name.

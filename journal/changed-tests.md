@@ -1,6 +1,7 @@
 # Changed tests
 
 Every change to an existing fault test, story, seed or workload, with its reason and its independent review.
+Those of release 1.3.0 are listed by area, with what each review attacked: [the tariff](reviews/tariff.md), [the gateway](reviews/gateway.md), [the engine](reviews/engine.md), [Kafka and the archive](reviews/streams.md), [the rehearsal](reviews/rehearsal.md), [levels](reviews/levels.md), [membership](reviews/members.md) and [the simulator](reviews/sim.md).
 
 ## workloads/overload.json is restored
 

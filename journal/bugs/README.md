@@ -21,7 +21,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An overshoot takes an overtaken report's cover](an-overshoot-takes-an-overtaken-reports-cover.md)
 - [`feed --archive --until now` ended wherever a stalled archive did](archive-feed-ignores-until-now.md)
 - [An archive's feed gave a replaced result under the new history's name](archive-feed-names-a-replaced-result.md)
-- [Any name that may read the archive can raise a false alarm, and hold the log](archive-reports-are-taken-on-trust.md)
+- [Any name that may read the archive could raise a false alarm, and hold the log](archive-reports-are-taken-on-trust.md)
 - [Slow snapshots left the archive's newest one further and further behind](archive-snapshots-fall-behind-for-ever.md)
 - [A running archiver went on in whichever archive appeared at its path](archiver-follows-a-swapped-disk.md)
 - [The archiver said "ready" for an index that could not be restored](archiver-is-ready-too-soon.md)
@@ -79,6 +79,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An exchange bills a bundled grant at the world's price](exchange-bills-a-bundled-grant-at-the-world-price.md)
 - [After a power cut, an excused voter that showed itself for a moment stopped the cluster](excused-voter-shows-up-after-a-power-cut.md)
 - [Expired receipts were freed by count, so their memory outgrew the quota](expired-receipts-outgrow-their-quota.md)
+- [A failed save of the voters or the revoked names was not tried again](failed-save-counts-as-done.md)
 - [An archiver that kept failing removed every upload of the other](failing-archiver-deletes-the-others-snapshots.md)
 - [A fast clock has a request charged twice across the upgrade from release 1.1.0](fast-clock-charges-twice-across-upgrade.md)
 - [A replica's feed and status kept a result that a `resolve` had replaced](feed-keeps-a-replaced-result.md)
@@ -126,7 +127,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [An exporter that was behind at an override had to skip writes](kafka-cannot-catch-up-across-an-override.md)
 - [After an override that lost archived writes, the exporter could not fill in the kept ones](kafka-cannot-catch-up-after-a-lossy-override.md)
 - [`kafka --archive` delivered the writes of another cluster's archive](kafka-delivers-another-historys-archive.md)
-- [`rulebook kafka` exits if its brokers are away behind a proxy](kafka-exits-behind-a-proxy.md)
+- [`rulebook kafka` exited if its brokers were away behind a proxy](kafka-exits-behind-a-proxy.md)
 - [After Kafka refused a batch, later writes overtook it](kafka-later-writes-overtake-refused-ones.md)
 - [`kafka --after now` skipped the writes that were made while it waited for the brokers](kafka-now-moves-while-it-waits.md)
 - [The exporter panicked when it was stopped while it read from the archive](kafka-panics-while-filling-from-the-archive.md)
@@ -182,7 +183,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A new disk kept no log for an archive whose archiver was down](new-disk-keeps-no-log-for-an-archive.md)
 - [A log in a newer format of Pebble was discarded as damaged](newer-pebble-format-counts-as-damage.md)
 - [A change of voters was refused for one that had just ended](next-change-planned-from-a-stale-list.md)
-- [A version that makes a method read-only is not rolled back](no-rollback-after-a-method-turns-read-only.md)
+- [A version that made a method read-only was not rolled back](no-rollback-after-a-method-turns-read-only.md)
 - [Addresses of observers could make every greeting too large](observer-addresses-break-every-handshake.md)
 - [An observer whose disk hung filled its memory without bound](observer-with-a-hung-disk.md)
 - [Observers at more than six sites without a voter were never fed](observers-at-other-sites-are-never-fed.md)
@@ -277,6 +278,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [A roll by the runbook lost the feed for a reader that was behind](roll-loses-the-feed.md)
 - [The conversion of a repair that was rolled back went on rewriting records](rolled-back-repair-goes-on-converting.md)
 - [A rotation took a voter for a learner, by a file that nothing brought up to date](rotation-trusts-a-stale-list.md)
+- [The S3 store trusted its library's defaults](s3-store-and-its-library.md)
 - [A salvaged feed began after the archive had ended](salvage-feed-leaves-a-hole-after-the-archive.md)
 - [`salvage` said nothing of a survivor that had halted](salvage-hides-a-halted-survivor.md)
 - [`salvage` left out places that held more](salvage-hides-places-that-hold-more.md)
