@@ -10,10 +10,11 @@
 From 80% it raises an alarm, and from 90% its front door refuses writes and keyed reads. No result changes, so it needs no level. We had put this off for three reasons:
 
 - *A replica cannot tell which calls add records.* So it refuses deletes too. The way out is to set quotas that fit, which ends the refusals and leaves the job to the state machine.
-- *It would still execute what the others admit.* So all go by the smallest voter. One that is out of reach does not count, and stopping it is another way out.
+- *It would still execute what the others admit.* So all go by the smallest voter. One that is out of reach does not count, and stopping it is another way out. Nor does one that is smaller than the state already.
 - *A leader could lower the quotas instead.* That is more precise, but changes an operator's settings for good, and must choose between records and receipts.
 
-The code is `overloaded`, since `state_full` tells a caller that no earlier copy ran, and the front door cannot know that. Receipts expire by logged time, so the leader orders a ping each second meanwhile.
+The code is a new one, `memory_full`. `state_full` tells a caller that no earlier copy ran, and the front door cannot know that. We first used `overloaded`, which [starved the Go client's reads](../reviews/engine.md#the-guard-under-load).
+Receipts expire by logged time, so the leader orders a ping each second meanwhile.
 
 `size.Memory` read only the root control group of version 2. It now asks automemlimit's `memlimit`, which finds the process's own group in either version. `TestTheLimitOfAServiceCounts` failed before that.
 
