@@ -30,4 +30,5 @@ An independent review of the table of behaviours, the raise that an old cluster 
 - **An old voter out of reach** does not hold up the raise. The leader needs a majority that runs this release, so the cluster still serves. That stays a limit.
 - **The client's ping after `other_history`** could be removed without failing a test. `TestARefusalAsOtherHistoryTeachesTheClientTheNewOne` now fails.
 
-Three allowances for old programs were deleted: the bound on a report's `Held`, the order missing from a snapshot's offer, and the era hidden from clients of 1.1.0. What refuses an old program stays, and so does what reads old data.
+Two allowances for old programs were deleted: the bound on a report's `Held`, and the order missing from a snapshot's offer.
+A third was put back: the first voters are told without an era, which any client of 1.2.0's API sees, and a test holds. What refuses an old program stays, and so does what reads old data.
