@@ -19,6 +19,7 @@ An independent review of [the exporter's change](../kafka-losses.md), [the store
 - **Two exporters through power cuts.** In 24 runs, a consumer that keeps each key's highest `order` missed nothing. It would drop writes that come after one that has overtaken them, which stays a limit.
 - **The least ACLs of release 1.2.0** suffice, with two warnings (`TestItWorksWithLeaveOnlyToWriteAndToReadItsCursor`).
 - **Release 1.2.0, on real processes.** Its exporter and this one took turns at one cursor, and the topic had 20 of 20 writes, each once. Its archiver and replica took credentials made with `--archiver` before the roll, and that archiver lasted through it. With the old credentials, either release's archiver stops and names the step.
+- **The audit.** Its episodes `mildew`, `archive`, `bucket` and `kafka` found no violation in 1,316,039 commands before these fixes, and `kafka` none in 244,114 after them.
 - **Without their fixes,** the tests of stalls and of unsigned requests fail, and release 1.2.0's archiver exits where `early.txtar` has it wait.
 
 conda-forge has no Kafka broker, so only franz-go's was tried.
