@@ -15,10 +15,11 @@ import (
 // One key then uses up neither the leader's room nor its parents' allowances.
 
 // bootsByDepth is how many new boots may come by one way at once, and how many more in each refillTime.
-// Each is well above the number of observers that a tree has at and below that depth. Later steps are not counted apart.
-var bootsByDepth = [...]int{2048, 1024, 256, 64}
+// Even the last holds a whole fleet, since a branch that has lost its voter may hang anywhere for some seconds.
+// Each leaves as many again to the step above it. Later steps are not counted apart.
+var bootsByDepth = [...]int{4096, 3072, 2048, 1024}
 
-const refillTime = time.Hour
+const refillTime = 3 * time.Hour
 
 // way is a hash of the keys through which a parcel came, from the voters down to some depth.
 type way [sha256.Size]byte

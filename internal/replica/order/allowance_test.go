@@ -1,6 +1,7 @@
 package order
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -15,15 +16,16 @@ func TestEachWayHasAnAllowanceOfBootsThatRefills(t *testing.T) {
 		stamps  []string
 		want    int
 	}{
-		{0, 0, []string{"top", "middle", "thief"}, 256},
+		{0, 0, []string{"top", "middle", "thief"}, 2048},
 		{0, 0, []string{"top", "middle", "thief", "invented"}, 0},
-		{0, 0, []string{"top", "middle"}, 1024 - 256},
-		{0, 0, []string{"top", "other", "thief", "a", "b"}, 64},
-		{0, 0, []string{"top"}, 2048 - 1024 - 64},
-		{0, 8, nil, 2048},
+		{0, 0, []string{"top", "middle"}, 3072 - 2048},
+		{0, 0, []string{"top"}, 4096 - 3072},
+		{0, 0, []string{"second", "middle", "thief", "a", "b"}, 1024},
+		{0, 0, []string{"second"}, 4096 - 1024},
+		{0, 8, nil, 4096},
 		{0, 8, []string{"invented"}, 0},
-		{0, 9, []string{"top"}, 1024},
-		{time.Minute, 0, []string{"top", "middle", "thief"}, 4},
+		{0, 9, []string{"top"}, 3072},
+		{time.Minute, 0, []string{"top", "middle", "thief"}, 11},
 	} {
 		var command []byte
 		for _, name := range step.stamps {
@@ -35,6 +37,33 @@ func TestEachWayHasAnAllowanceOfBootsThatRefills(t *testing.T) {
 		}
 		if taken != step.want {
 			t.Errorf("%+v: %d boots were taken", step, taken)
+		}
+	}
+}
+
+// When a voter is lost, whole branches hang for some seconds far down the tree, just as all boots are new to the next leader.
+func TestAThousandObserversMayComeByAnyOneWay(t *testing.T) {
+	var command []byte
+	for depth := range 8 {
+		command = machine.AppendStamp(command, fmt.Sprint("observer ", depth))
+		a, ways := allowances{}, waysOf(0, command)
+		for boot := range 1000 {
+			if !a.spend(ways, 0) {
+				t.Fatalf("only %d boots were taken at depth %d", boot, depth)
+			}
+		}
+	}
+}
+
+func TestAnObserverMayRestartEvery15SecondsForEver(t *testing.T) {
+	var command []byte
+	for _, name := range []string{"top", "upper", "lower", "restarting"} {
+		command = machine.AppendStamp(command, name)
+	}
+	a, ways := allowances{}, waysOf(0, command)
+	for boot := range mostBoots {
+		if !a.spend(ways, time.Duration(boot)*15*time.Second) {
+			t.Fatalf("only %d boots were taken", boot)
 		}
 	}
 }
