@@ -26,9 +26,9 @@ func TestMutants(t *testing.T) {
 			if m.searched() {
 				tests = "-test.run=^" + m.story + "$"
 			}
-			out, _ := simulate(t, program, m.name, tests, fmt.Sprint("-seeds=", mostSeeds), fmt.Sprint("-fleets=", mostFleets))
+			out, err := simulate(t, program, m.name, tests, fmt.Sprint("-seeds=", mostSeeds), fmt.Sprint("-fleets=", mostFleets))
 			found := violation.FindStringSubmatch(out)
-			if found == nil {
+			if err == nil || found == nil {
 				t.Fatalf("not caught:\n%s", out)
 			}
 			t.Logf("%s: %s", m.story, found[0])
