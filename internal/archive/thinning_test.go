@@ -197,7 +197,8 @@ func TestNoSnapshotGoesOnTheWordOfADamagedOne(t *testing.T) {
 	t.Run("pruning to one that another archiver thins out as it is read", func(t *testing.T) {
 		a := open(t, copyOf(t, l.dir))
 		k, all := l.keeperOf(t, a, log)
-		a.store = &thinnedOut{Store: a.store, name: all[2].Name()}
+		a, err := Open(t.Context(), &thinnedOut{Store: a.store, name: all[2].Name()})
+		must(t, err)
 		must(t, a.prune(t.Context(), all[4], all[4].since(all[2]), k.checker(t.Context(), a)))
 		wantIndex(t, a, all[2].Index)
 	})
