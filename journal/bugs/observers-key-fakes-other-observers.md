@@ -24,7 +24,9 @@ That needs parcels that are signed, which we have not built. `TestACallWhosePlac
 | For every name among the stamps | The key uses up another observer's allowance, by writing that name |
 | For each way, once in a term | A term can last for months, and an honest observer that keeps restarting would be shut out for the rest of it |
 
-So the allowances refill in an hour. One key that is fed by the voters can still cause a hand-over every three hours.
+So the allowances refill, in three hours. One key that is fed by the voters can still cause a hand-over as often.
+They were first 2,048, 1,024, 256 and 64 by depth, from the shape of a settled tree. That was a wrong guess: when a voter is lost, its branches hang far down for some seconds, just as every boot is new to the next leader.
+With three voters and 1,000 observers, up to 255 came by one way of the fourth depth. 43 first calls waited over a second, and one over three. With 4,096, 3,072, 2,048 and 1,024 none waited a second.
 A key that sends through several observers has the allowance of each way. It can then cause hand-overs as before, or delay the first calls of new boots below those observers. Revoke it.
 
 **Test.** `TestAnObserverCannotAnswerAnothersClients` and `TestAnObserverCannotCrashAnother` in the simulator, and `TestAnObserverCannotPassForAnother` on real processes. All fail without the fix.

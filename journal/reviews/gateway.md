@@ -40,3 +40,11 @@ It covered release 1.3.0's changes to `examples/lanterna/gy` and `examples/lante
 | The model's other tests of credit control | `kept` is sent, and answers changed as RULES.md did | As strict. The check of a session's spare moved to `TestTheRestOfAKilobyteOutlastsItsGrantAndItsSession` |
 | `TestCreditControlAgreesWithTheModel` | Its histories of loans and of release 1.1.0's gateway went | Right. It demands each new refusal and a restated grant |
 | The drill and the audit | Requests are dated. The drill reads a refusal from Error-Message | As strict, since the result code must agree with it. No limit, timing, rate or seed changed |
+
+## A second reading of Kamailio's story
+
+Another independent review read the story as this one had rewritten it. It still asserts that a call is renewed twice, that Kamailio ends a call after a final grant, and that an empty account's call never rings.
+The tap makes the first two stricter, and the bill must now equal the reported seconds.
+
+Two checks had gone, and are back. A call that is cut off must have used all its money, or a final grant that came too early would have passed. And the account that a call has emptied must be refused, as well as a new one.
+With those it passed 8 of 8 runs on busy cores, all at the peak price, and none with pauses.
