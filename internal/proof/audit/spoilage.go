@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -46,8 +47,10 @@ func (a *audit) taint() {
 func (a *audit) mildew() {
 	s, other := a.startArchive(), a.startArchive()
 	a.upgrade(1)
+	for _, folder := range []string{s.folder, other.folder} {
+		eventually(patience, func() bool { return len(must(filepath.Glob(folder+"/snapshots/*"))) > 1 })
+	}
 	rig.Crash(other.archivers...)
-	eventually(patience, func() bool { return len(must(filepath.Glob(s.folder+"/snapshots/*"))) > 1 })
 	a.checkArchive(s)
 	last, spoilt := a.export("--from", s.folder).Index, s.folder+".spoilt"
 	for _, harm := range []string{"log flip", "log cut", "log remove", "log behead", "log swap", "log foreign", "snapshots flip", "snapshots cut", "snapshots swap", "snapshots foreign"} {
@@ -87,13 +90,25 @@ func (a *audit) spoilFile(archive, other, pattern, how string) string {
 		text = must(os.ReadFile(paths[(at+1)%len(paths)]))
 	case "foreign":
 		foreign := must(filepath.Glob(filepath.Join(other, pattern)))
-		text = must(os.ReadFile(foreign[min(at, len(foreign)-1)]))
+		text = unlike(text, foreign, min(at, len(foreign)-1))
 	}
 	check(os.WriteFile(paths[at], text, 0o600))
 	for _, path := range map[string][]string{"remove": paths[at : at+1], "behead": paths[len(paths)/2:]}[how] {
 		check(os.Remove(path))
 	}
 	return must(filepath.Rel(archive, paths[at]))
+}
+
+// unlike reads the first of the files, from a place on and around, that differs from a text.
+// Two archives may begin with copies of one snapshot, and to exchange those would spoil nothing.
+func unlike(text []byte, paths []string, from int) []byte {
+	for _, path := range slices.Concat(paths[from:], paths[:from]) {
+		if other := must(os.ReadFile(path)); !bytes.Equal(other, text) {
+			return other
+		}
+	}
+	check(fmt.Errorf("none of %v differs from the file that it should replace", paths))
+	return nil
 }
 
 // bucket keeps an archive in a real S3 server, behind a proxy that spoils one request in five, while archivers and replicas die.
