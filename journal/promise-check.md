@@ -1,8 +1,55 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 89 promises. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-repeat-after-the-fixes-of-a9152b7), one [at a9152b7](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), and [an earlier one](#the-check-after-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 111 promises, of which the checks before release 1.3.0 knew the first 89. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-of-release-130), one [after the fixes of a9152b7](#the-repeat-after-the-fixes-of-a9152b7), one [at a9152b7](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), [an earlier one](#the-check-after-1ae3293), and [the first](#the-first-check-at-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
+
+## The check of release 1.3.0
+
+**77 promises held, one is broken, and 33 were not checked.** These runs found no bug in the product, and no history had a lost write or a wrong answer. One run failed, through a fault of the audit.
+
+- **Held:** 1 to 13, 15 to 19, 21 to 24, 26 to 28, 30, 32, 33, 35 to 49, 51, 52, 54, 55, 57 to 60, 62 to 64, 67 to 82, 85, 88, 89, 91, 94 to 96. The list's exceptions still limit many of these. Earlier checks counted such a limit as broken while it was a known issue, so their counts do not compare.
+- **Broken:** 25. Four connected voters wait in the cases X2 and X3, although the brief allows a stop only for a fork. That was assigned by reading: `reboot` and `relapse` did not run.
+- **Not checked:** 14, 20, 29, 31, 34, 50, 53, 56, 61, 65, 66, 83, 84, 86, 87, 90, 92, 93, 97 to 111. So no run was aimed at any promise that is new in this release (99 to 111), nor at Lanterna, its gateway or the rehearsal. The audit has no episode for most of the new ones.
+
+Some held only in part.
+
+| Promise | Limit of the check |
+|--:|---|
+| 11 | By the statuses' counts, and not by timing |
+| 13 | Far short of 2 million entries behind |
+| 17 | One kind of processor, and no module that the compiler gets wrong |
+| 23, 24 | In the audit's rules, and not in Lanterna's |
+| 41 | The Go client was this release's |
+| 52, 89 | No clock was wrong |
+| 63 | No encoding was lost with a history |
+| 79 | The broker is a stand-in, and lost nothing that it had acknowledged |
+| 80 | For `salvage`. No backup was taken |
+| 82 | For receipts, in a restore from an archive |
+| 91 | In a folder. No store was down |
+| 95 | No operator with a schedule was revoked |
+
+Three or four audits at a time shared eight saturated cores, with 1,637,330 commands in their checked histories. Each ran as
+
+    go run ./internal/proof/audit -commit COMMIT -seed SEED -rate 400 -accounts 2000 -only EPISODES
+
+Fixes went on meanwhile, so each later run took a later commit. The roll from 1.2.0 and the changes of voters ran only at the first, before the last changes to signed orders and to the allowances for old programs. None ran at the release's final commit.
+
+| Commit | Seed | Episodes | Commands | Result |
+|---|--:|---|--:|---|
+| fed5a19a | 18000 | `-changes 1`: levels, reshape, apprentice, decay, interregnum, detour, quarrel, gamble | 332,213 | Passed |
+| fed5a19a | 18001 | pause, diverge, rewind, upgrade, blackout, amnesia, vouch, migration, crash, resolve, partition | 70,602 | Passed |
+| fed5a19a | 18002 | duel, eavesdrop, retire, revoke, lapse, cancel, spy, schedule, rotate | 186,263 | Passed |
+| fed5a19a | 18003 | archive, kafka, mildew | 268,877 | **Failed** `verify` in mildew, through a fault of the audit. Its history passed |
+| fed5a19a | 18004 | flap, standby, encore, quotas, batch | 208,321 | Passed |
+| 765bc2fc | 18005 | race, probation, echo, crowd, stepback, oldhost, queue, hostile, downgrade, stuck | 202,070 | Passed |
+| ef34fe54 | 18006 | probes, usurp, misuse, grants, strangers, revoke, outcast, relays, folders, bootstrap | 117,351 | Passed |
+| ef34fe54 | 18007 | perjury, salvage, haste, excusal, bitflip, launder, crash, restarts, amnesia | 150,397 | Passed |
+| e6624078 | 18009 | mildew, as replaced | 101,236 | Passed |
+
+**The failure in 18003.** `mildew` replaces a file of one archive with its counterpart from another, and requires `verify` to name it. Both archives had begun with a copy of the same snapshot, and the two files had the same SHA-256.
+So nothing was spoilt, and `verify` was right to pass. With the other archive's second snapshot in that place, the same binary named the file as foreign and exited with 1.
+The episode now waits until both archives have two snapshots, and takes a file that differs. It requires of `verify` what it did before. Nothing else in the audit was changed.
 
 ## The repeat after the fixes of a9152b7
 
@@ -838,3 +885,23 @@ Each row names its episodes, and the latest run above that had them. *Every run*
 | 87 | Held: noreturn (G) | Through crashes. Not across a restore |
 | 88 | Held: duel (C) |  |
 | 89 | Held: outcast (K); probes (F) | For `/livez`. No clock was wrong |
+
+## The first check, at 1ae3293
+
+Of the first 89 promises, **38 were broken,** 40 held as far as they were checked, and 11 were not checked. Eight were broken in the record, and the rest by reproductions.
+
+- Broken: 1, 4, 8, 10, 17, 18, 22, 23, 25, 26, 27, 30, 31, 33, 34, 35, 36, 37, 38, 40, 50, 53, 57, 58, 59, 60, 64, 65, 67, 70, 71, 72, 75, 77, 78, 79, 80, 81.
+- Not checked: 20, 29, 39, 41, 56, 63, 73, 76, 84, 88, 89.
+
+`git show 27c786c7:internal/proof/audit/promises.md` has each verdict, with its bug or its limits.
+
+**The runs** were made by another harness than the audit. Seven voters, each a process with its own network, ext4 disk and `/dev/shm`, and in many runs an observer and an archiver. *Held* means only that this record showed no violation.
+It had no hostile caller or module beyond the rows that say so, and a reproduction from elsewhere overrules it.
+
+- **Operations:** 5.4 million commands in 5.6 million attempts, in 31 judged histories, by the Go client, HTTP/1.1, HTTP/2, gRPC calls and gRPC streams.
+  1.1 million writes without a key ran, and none twice. 263,000 refusals of writes said "did not run", and all were true. 100,000 resends were compared.
+  3.6 million writes in the feed, 315,000 other linearizable requests and 179,000 statuses were checked, and 50,000 pairs of statuses at one index agreed.
+- **Upgrades:** 220 changes of version, 64 of them of layout. 477,000 commands were answered in mid-migration.
+- **Faults:** about 500 counted, beside those of the scripted scenarios. They were kills, pauses, SIGTERM, power cuts, cuts of peer ports, client ports or both (one way too), 33 odd networks,
+  old, empty, damaged, full and frozen disks, floods, full quotas, 19 replaced voters, and about 3,000 calls passed on by a voter that lagged. Every replica served again after every fault was healed.
+- **The checker** caught all 14 violations that were planted in a real history.
