@@ -1245,3 +1245,20 @@ It does not check that such a status never says `serving`. The tests of `recent`
 It keeps all its checks, and gains one, which failed before [the archiver wrote that mark again](bugs/archiver-misses-an-earlier-copy.md).
 
 **Review:** stricter, by the reading of the test's author, who did not write this change. Three lines were added.
+
+## The audit's `mildew` puts in a foreign file that differs
+
+It could replace a snapshot with the same bytes, since two archives may begin with copies of one snapshot. It then blamed `verify` for passing that (seed 18003).
+It now waits until both archives have two snapshots, and takes a file that differs.
+**Review:** as strict. It does the same ten kinds of harm, requires the same of `verify` and of the restore, and fails if no file differs.
+
+## `TestAFunctionFullOfDetoursIsScreenedOut` expects no refusal at level 3
+
+It required every level to refuse such a function, which release 1.2.0 accepts. So the two releases would have voted differently.
+**Review:** stricter. It still requires the refusal at level 4, and now also the acceptance at level 3.
+
+## The drills have a build tag, and scripts share a cache and a queue
+
+The tests of `drill`, `trials` and `pacing` need `-tags drills`. CI runs them all, plain and with the race detector, on cores of their own. No seed, limit or assertion changed.
+The scripts' programs take modules and machine code from [a cache](a-faster-ci.md), and CI runs at most 32 scripts on 14 cores, where it ran 70 on 32.
+**Review:** every earlier step still runs. With the cache, closing a program frees no machine code, so only the drills, `pacing` and the sandbox's tests would catch a use after that.
