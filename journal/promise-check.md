@@ -1,8 +1,40 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 111 promises, of which the checks before release 1.3.0 knew the first 89. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-of-release-130), one [after the fixes of a9152b7](#the-repeat-after-the-fixes-of-a9152b7), one [at a9152b7](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), [an earlier one](#the-check-after-1ae3293), and [the first](#the-first-check-at-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 111 promises, of which the checks before release 1.3.0 knew the first 89. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-repeat-at-160c7105), one [of release 1.3.0 before its last fixes](#the-check-of-release-130), one [after the fixes of a9152b7](#the-repeat-after-the-fixes-of-a9152b7), one [at a9152b7](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), [an earlier one](#the-check-after-1ae3293), and [the first](#the-first-check-at-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
+
+## The repeat at 160c7105
+
+**86 promises held, one is broken, and 24 were not checked.** This repeats [the check below](#the-check-of-release-130) after the last fixes. All 15 runs finished and passed. None was repeated.
+
+- **Held:** 1 to 19, 21 to 24, 26 to 47, 49 to 53, 55 to 62, 64, 66 to 69, 71, 72, 74 to 82, 84 to 91, 93 to 96. The list's exceptions still limit many of these.
+- **Broken:** 25, in the cases X2 and X3, as before. That was assigned by reading: `reboot` and `relapse` did not run.
+- **Not checked:** 20, 48, 54, 63, 65, 70, 73, 83, 92, 97 to 111. So again no run was aimed at a promise that is new in this release (99 to 111).
+
+The limits below on 11, 13, 17, 23, 24, 41, 52, 79, 89, 91 and 95 apply here too. 34 and 84 held for events only. No quota was full (37), `bitflip`, `perjury` and `encore` did not run (30, 69), nor did `salvage` (80), and a restore was not checked for revocations or a paused sweep (82, 87).
+
+Up to five audits ran side by side, on four or eight cores each, with 2,210,313 commands in their checked histories. The rate and the accounts were those of the check below. Each ran as
+
+    go run ./internal/proof/audit -commit 160c7105 -seed SEED -rate 400 -accounts 2000 -only EPISODES
+
+| Seed | Episodes, or the flag in place of `-only` | Commands | Result |
+|--:|---|--:|---|
+| 19000 | `-changes 1`: levels, reshape, apprentice, decay, interregnum, detour, quarrel, gamble | 129,354 | Passed |
+| 19001 | crash, blackout, partition, pause, amnesia, rewind, migration, upgrade, diverge, vouch | 38,718 | Passed |
+| 19002 | resolve, quarrel, gamble, parents, oldobserver, revoke, duel, rotate | 82,743 | Passed |
+| 19003 | kafka, archive, mildew, batch | 308,911 | Passed |
+| 19004 | diameter, squall, rehearse, fright | 81,739 | Passed |
+| 19005 | backup, handover, abandon, noreturn, taint, mixup, neighbours | 185,977 | Passed |
+| 19006 | crush, overload, treacle, multiplex, interleave, bare | 279,145 | Passed |
+| 19007 | bloat, plant, collide, heartbeat, siege, hoard, ambiguity, garble | 53,700 | Passed |
+| 19008 | behind, ghosts, damage, rot, leap, laggard, vanish, figurehead, premature | 156,606 | Passed |
+| 19009 | sickdisk, snapshot, tangle, rolling, thirds, triangle, wreck, margin | 75,505 | Passed |
+| 19010 | `-upgrades 100`, which is 140 with its warm-up | 240,395 | Passed |
+| 19011 | spy, deluded, feeder, orphans, sidedoor, canopy | 284,500 | Passed |
+| 19012 | twins, late, phantom, mend, unsweep, shed, linchpin | 115,328 | Passed |
+| 19013 | race, probation, echo, stepback, oldhost, queue, hostile, stuck, schedule, cancel | 163,192 | Passed |
+| 19014 | misuse, grants, probes, relays | 14,500 | Passed |
 
 ## The check of release 1.3.0
 
