@@ -1,1 +1,54 @@
 # A faster CI
+
+## The problem
+
+`.ci/run` took 48 to 57 minutes on 32 cores, and failed now and then. Twice that kept finished work from landing. It ran thirteen test steps in series, and each waited for its slowest package.
+A sample of seven scripts made 40 Go builds and 143 compilations of the same few modules. The race pass built its replicas without the race detector. The simulator ran at format level 1, which no user runs.
+
+## What we did
+
+| Change | What it gains |
+|---|---|
+| Tests share programs, modules and wazero's machine code, through `internal/proof/cache` | In a prototype, those seven scripts went from 263 processor-seconds to 123 with an empty cache, and 94 with a warm one |
+| The simulator's planted bugs are all built into one program, and chosen by name | About 14 processor-seconds for each of 117 bugs, by estimate, became 360 for all 121 |
+| Steps run side by side, in lanes | The wall time is near the processor time divided by the cores. This was not measured by itself |
+
+The cache holds machine code that nothing checks, so a lint test keeps it out of the product, the drills and the compiler's own tests. The scripts' programs get it through the build tag `cached`.
+We chose that over an environment variable in the product, which would have let a setting load native code into a replica.
+
+There are three kinds of work, and each has its own cores:
+
+- **Drills** hold real clusters to real time. Two lanes of six cores run them, one package at a time, with nothing beside them. They have the tag `drills`, so that the plain test command passes on a small machine.
+- **Tests with real processes** mostly wait. They get 14 cores, and the scripts of all packages share one queue of 32. That is as many for each core as before, so it is no easing.
+- **Searches, linters and emulation** only compute. They get six cores, and at the lowest priority whatever the processes leave.
+
+## The first whole run
+
+It had 30 cores and an empty build cache, and passed in 1,116 s. It took 24,400 processor-seconds.
+
+| Step | Seconds | Processor-seconds |
+|---|--:|--:|
+| Building | 57 | 924 |
+| The race detector, without the simulator | 472 | 6,441 |
+| The simulator's long searches | 448 | 3,620 |
+| `go test ./...` | 349 | 2,945 |
+| The simulator under the race detector, in two steps | 509 | 2,090 |
+| Scripts whose replicas have the race detector | 177 | 1,765 |
+| Drills, plain and with the race detector | 580 | 3,066 |
+| Long scripts | 454 | 1,002 |
+| vet and staticcheck | 198 | 980 |
+| The rest | | 1,590 |
+
+The scripts with racing replicas ran last and alone, so they now follow the drills on those cores. The searches take three times the 1,220 processor-seconds that they need on four cores of their own; we did not find out why.
+On two cores, from empty caches, `go test ./...` passed in 27 minutes.
+
+## What went wrong
+
+- The cache needs a folder, and two verbs of the scripts started programs with no environment. Those panicked, and every script that polled a program waited out its two minutes.
+- The first runner lost steps from its report, since `tee` truncated the file. It now counts the steps that ended against those in the script.
+- A review found that no step ran Lanterna's planted bugs, that a pattern which matched no test passed, and that a shallow clone skipped every test of an earlier release. Steps now find tagged tests by their tag, and the other two fail.
+
+## What is left
+
+Tests with real processes still depend on real time through their limits: two minutes for a condition, and the cluster's own timeouts. A machine that is starved enough fails them.
+We have not moved the lease and transport tests to `testing/synctest`, nor replaced the accidental stress of a busy machine with seeded pauses.

@@ -1,6 +1,6 @@
-# What the fixes of 1.2.0 cost
+# What the fixes cost
 
-We ran two workloads on one machine of 32 cores, with 1.1.0 (commit 1ae3293) and the mended code in turn, three times each. No run had a violation or an unanswered command.
+For release 1.2.0, we ran two workloads on one machine of 32 cores, with 1.1.0 (commit 1ae3293) and the mended code in turn, three times each. No run had a violation or an unanswered command.
 The figures are in the order of the runs. The host held up the first pair of each workload the most.
 
 | `rewrite-5m.json`, against commit c89741b | 1.1.0 | Mended |
@@ -140,3 +140,21 @@ The largest replica's memory is about the same, and the other two take 25 to 40 
 
 We compared 1ae3293 with a9152b7 once more, in alternating runs on one machine. Only this summary of the runs was kept.
 p50 was 4 to 6% higher, and p99 8 to 9%. The worst five seconds were 1.4 to 1.7 times as slow, and an upgrade took 0.6 s longer.
+
+## The fixes of release 1.3.0
+
+We ran `rewrite-5m.json` on 27c786c7 and 160c7105 in turn, on one machine of 32 cores. These are all six runs. Each checked its 6,000,000 answers, with no violation, refusal or election.
+
+| | 27c786c7 | 160c7105 |
+|---|--:|--:|
+| The cores' wait for the host, in s | 17.4, 1.6, 1.0 | 2.9, 1.5, 1.9 |
+| p50, in ms | 20.2, 18.3, 18.0 | 18.4, 18.2, 18.2 |
+| p99 | 45.8, 34.8, 34.2 | 34.9, 33.8, 34.8 |
+| p99 of writes in the worst five seconds | 248, 99, 68 | 75, 62, 71 |
+| Longest wait | 438, 156, 113 | 143, 117, 158 |
+| A price change, in s | 1.7, 1.4, 1.4 | 1.4, 1.5, 1.4 |
+| The rewrite, from its submission | 37.1, 36.2, 36.0 | 36.0, 36.1, 36.1 |
+| A replica's cores | 2.63, 2.60, 2.61 | 2.55, 2.62, 2.60 |
+
+They show no cost and no gain: the first run met a busy host. Two of the new runs miss the worst window's 70 ms. We did not measure the capacity, or a cluster at level 3, where each module is compiled twice.
+Timed by hand, a rehearsal of new prices takes 2.6 s where it took 1.9, and the Kafka exporter's worst lag is 225 ms where it was under 85.

@@ -1,7 +1,6 @@
 // Package story runs scripts that use the rulebook command as a person would, with real processes.
 //
-// The scripts are shared out between several packages' tests, since go test gives a package ten minutes,
-// and on two busy cores they take more than that together.
+// The scripts are shared out between several packages' tests, by subject. Those all share one queue: see claimPorts.
 package story
 
 import (
