@@ -158,3 +158,5 @@ We ran `rewrite-5m.json` on 27c786c7 and 160c7105 in turn, on one machine of 32 
 
 They show no cost and no gain: the first run met a busy host. Two of the new runs miss the worst window's 70 ms. We did not measure the capacity, or a cluster at level 3, where each module is compiled twice.
 Timed by hand, a rehearsal of new prices takes 2.6 s where it took 1.9, and the Kafka exporter's worst lag is 225 ms where it was under 85.
+
+One run of the mended code with `--via gy`, on another such machine, also had all 6,000,000 answers right and none refused. Its p99 was 46 ms, its worst window 64 ms, and its rewrite 35 s.
