@@ -1262,3 +1262,7 @@ It required every level to refuse such a function, which release 1.2.0 accepts. 
 The tests of `drill`, `trials` and `pacing` need `-tags drills`. CI runs them all, plain and with the race detector, on cores of their own. No seed, limit or assertion changed.
 The scripts' programs take modules and machine code from [a cache](a-faster-ci.md), and CI runs at most 32 scripts on 14 cores, where it ran 70 on 32.
 **Review:** every earlier step still runs. With the cache, closing a program frees no machine code, so only the drills, `pacing` and the sandbox's tests would catch a use after that.
+
+## `TestASaveThatFailedIsTriedAgain` shares its set-up
+
+Two new tests of retried saves use it too. **Review:** its assertions and its limit are unchanged.
