@@ -1266,3 +1266,7 @@ The scripts' programs take modules and machine code from [a cache](a-faster-ci.m
 ## `TestASaveThatFailedIsTriedAgain` shares its set-up
 
 Two new tests of retried saves use it too. **Review:** its assertions and its limit are unchanged.
+
+## `only-a-learner-has-a-snapshot.txtar` waits for the learner's own state
+
+Its wait also matched the state of a peer. It now matches a part of what it matched before, so it is stricter. That was not [the cause of its failure](bugs/vouch-takes-a-learner-for-ahead.md).

@@ -64,6 +64,7 @@ func (r roster) named() (named []client.Replica) {
 }
 
 // newestFirst sorts replicas by the ends of their logs, as Raft ranks them. Equal ones keep their order.
+// Logs may grow meanwhile, so it reads them from last to first. Then none overtakes an earlier one just by being read later.
 func newestFirst(ctx context.Context, config client.Config, members roster) (roster, error) {
 	cluster, err := client.New(config)
 	if err != nil {
@@ -71,7 +72,7 @@ func newestFirst(ctx context.Context, config client.Config, members roster) (ros
 	}
 	defer cluster.Close()
 	ends := map[string]client.LogPosition{}
-	for _, m := range members {
+	for _, m := range slices.Backward(members) {
 		part, err := cluster.ReadLog(ctx, m.Name, 0, client.LogPosition{})
 		if err != nil {
 			return nil, err

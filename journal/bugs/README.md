@@ -346,6 +346,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [`vouch` took a failed question for nothing to lose](vouch-ignores-a-failed-question.md)
 - [`vouch` lost an answered write without asking for `--accept-loss`](vouch-loses-without-consent.md)
 - [`vouch` said that a cluster did not serve, while it did](vouch-says-a-serving-cluster-does-not.md)
+- [`vouch` said that a learner was ahead of the voter that fed it](vouch-takes-a-learner-for-ahead.md)
 - [A witness that a vouched voter left on another machine could undo the override's answers](vouched-voter-left-a-witness.md)
 - [`status --wait` could succeed, and print that a voter does not serve](wait-succeeds-and-shows-a-missing-voter.md)
 - [A valid module of 3 KB halted every replica, and one of 41 KB took 1.6 GB to compile](wide-calls-halt-every-replica.md)
