@@ -32,7 +32,7 @@ func Bug(t *testing.T, sign string) bool {
 	for i, name := range names {
 		names[i] = "^" + regexp.QuoteMeta(name) + "$"
 	}
-	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+strings.Join(names, "/"))
+	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+strings.Join(names, "/"), fmt.Sprint("-test.short=", testing.Short()))
 	again.Env = append(os.Environ(), show+"=1")
 	output, err := again.CombinedOutput()
 	if err := judge(output, err, sign); err != nil {
