@@ -67,9 +67,15 @@ func (c *call) hangUp() {
 	c.finalResponse("BYE")
 }
 
+// awaitBye answers only once both telephones have the proxy's BYE. The first answer
+// ends Kamailio's dialog, and it would then never send a BYE that it had yet to.
 func (c *call) awaitBye() {
-	c.ts.Check(c.accept(c.caller, "BYE"))
-	c.ts.Check(c.accept(c.callee, "BYE"))
+	toCaller, err := await(c.caller, "BYE")
+	c.ts.Check(err)
+	toCallee, err := await(c.callee, "BYE")
+	c.ts.Check(err)
+	c.ts.Check(c.answer(c.caller, toCaller))
+	c.ts.Check(c.answer(c.callee, toCallee))
 }
 
 // request sends one of the caller's requests to the proxy.
@@ -103,22 +109,32 @@ func (c *call) finalResponse(method string) sipMessage {
 
 // accept has a telephone wait for a request of some method, and answer it with 200.
 func (c *call) accept(phone *net.UDPConn, method string) error {
-	for {
-		m, err := receive(phone, story.Patience)
-		if err != nil {
-			return err
-		}
-		if !strings.HasPrefix(m[0], method+" ") {
-			continue
-		}
-		to := m.headers("To")
-		if !strings.Contains(to, ";tag=") {
-			to = strings.TrimSpace(to) + ";tag=callee\r\n"
-		}
-		echoed := m.headers("Via") + m.headers("Record-Route") + m.headers("From") + to + m.headers("Call-ID") + m.headers("CSeq")
-		_, err = phone.WriteTo(fmt.Appendf(nil, "SIP/2.0 200 OK\r\n%sContact: <sip:%v>\r\nContent-Length: 0\r\n\r\n", echoed, phone.LocalAddr()), c.proxy)
+	m, err := await(phone, method)
+	if err != nil {
 		return err
 	}
+	return c.answer(phone, m)
+}
+
+// await returns the next request of some method that a telephone gets.
+func await(phone *net.UDPConn, method string) (sipMessage, error) {
+	for {
+		m, err := receive(phone, story.Patience)
+		if err != nil || strings.HasPrefix(m[0], method+" ") {
+			return m, err
+		}
+	}
+}
+
+// answer sends a 200 for a request.
+func (c *call) answer(phone *net.UDPConn, m sipMessage) error {
+	to := m.headers("To")
+	if !strings.Contains(to, ";tag=") {
+		to = strings.TrimSpace(to) + ";tag=callee\r\n"
+	}
+	echoed := m.headers("Via") + m.headers("Record-Route") + m.headers("From") + to + m.headers("Call-ID") + m.headers("CSeq")
+	_, err := phone.WriteTo(fmt.Appendf(nil, "SIP/2.0 200 OK\r\n%sContact: <sip:%v>\r\nContent-Length: 0\r\n\r\n", echoed, phone.LocalAddr()), c.proxy)
+	return err
 }
 
 // A sipMessage is the lines of a request or a response.
