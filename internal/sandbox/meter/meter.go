@@ -50,7 +50,6 @@ const (
 
 // A Module is a rewritten module, and what a host needs in order to run and reset it.
 type Module struct {
-	Native   *Native // nil until Compile
 	Wasm     []byte
 	Memory   []byte // the guest's initial memory, which the host must copy to Base
 	Base     uint32
