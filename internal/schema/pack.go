@@ -12,10 +12,8 @@ func (g *Guest) Pack(dst []byte, t *Type, at uint64) ([]byte, error) {
 	p := packer{Guest: g, front: dst}
 	g.runs = g.runs[:0]
 	start, fuel := len(dst), g.Fuel
-	if !p.compiled(t.shape, at) {
-		if err := p.valuesAt(t.shape, at, 1); err != nil {
-			return nil, err
-		}
+	if err := p.valuesAt(t.shape, at, 1); err != nil {
+		return nil, err
 	}
 	dst = append(p.front, g.Memory[p.last.from:p.last.to]...)
 	for _, r := range slices.Backward(g.runs) {
