@@ -1,0 +1,11 @@
+//go:build !amd64
+
+package pages
+
+import "unsafe"
+
+// Hint does nothing here.
+func Hint(unsafe.Pointer, uintptr) {}
+
+// HintWrite does nothing here.
+func HintWrite(unsafe.Pointer, uintptr) {}
