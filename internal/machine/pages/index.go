@@ -63,14 +63,11 @@ func (x *Index) Len() int { return int(x.count) }
 // Full reports whether the index must be split before the next Insert.
 func (x *Index) Full() bool { return x.count >= Fullness }
 
-// HomeBits are those of a hash that Home uses.
-const HomeBits = 1<<28 - 1
-
 // Home returns the position at which the search for a hash starts. It goes on,
 // by Next, up to the first empty slot.
 func Home(hash uint32) int {
 	const scatter = 0x9e3779b1 // the hashes of a span differ only in their low bits
-	return int(uint64(hash&HomeBits*scatter) * slots >> 32)
+	return int(uint64(hash*scatter) * slots >> 32)
 }
 
 // Next returns the position after pos.

@@ -38,7 +38,7 @@ func (t *Table) Crowded(accesses []Access) []byte {
 			}
 		}
 		for _, s := range &p.Slots {
-			if s != 0 && crowdOf(hashIn(p.Span(), s)) == crowd {
+			if s != 0 && crowdOf(s.Hash()) == crowd {
 				size++
 			}
 		}

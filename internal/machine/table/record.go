@@ -60,26 +60,9 @@ const (
 
 func cellSize(bodySize int) int { return (cellHeader + bodySize + unit - 1) &^ (unit - 1) }
 
-// Prototype: a partition is at least leastDepth deep, so it implies the top bits of its hashes.
-// In a slot, those bits extend the reference instead, which then reaches 1 TiB.
-const (
-	leastDepth = 4
-	lowBits    = pages.HomeBits
-)
+func cellOf(s pages.Slot) pages.Addr { return pages.Addr(s.Ref()) * unit }
 
-func cellOf(s pages.Slot) pages.Addr {
-	return (pages.Addr(s.Hash()>>(32-leastDepth))<<32 | pages.Addr(s.Ref())) * unit
-}
-
-func slotOf(hash uint32, cell pages.Addr) pages.Slot {
-	return pages.NewSlot(hash&lowBits|uint32(cell/unit>>32)<<(32-leastDepth), uint32(cell/unit))
-}
-
-// low returns as much of its hash as a slot holds.
-func low(s pages.Slot) uint32 { return s.Hash() & lowBits }
-
-// hashIn returns all of it.
-func hashIn(span pages.Span, s pages.Slot) uint32 { return span.First&^lowBits | low(s) }
+func slotOf(hash uint32, cell pages.Addr) pages.Slot { return pages.NewSlot(hash, uint32(cell/unit)) }
 
 // peek returns the size of a slot's cell, and at least the header of its body.
 func peek(pool *pages.Pool, s pages.Slot) (room int, header body) {
