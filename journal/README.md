@@ -49,6 +49,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Executing on several cores](parallel-execution.md): attempt ahead, adopt in order.
 - [Using every core](using-every-core.md): executing, validating and committing blocks, and the designs that lost.
 - [Converting ahead of the sweep](converting-ahead.md): whole partitions, prepared by scouts, which a step only adopts.
+- [The designs that lost](designs-that-lost.md): a replica split over machines, a compiler of our own, and a codec in machine code.
 
 **Rules**
 
