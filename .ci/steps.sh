@@ -39,7 +39,15 @@ step() {
 		echo "=== $name: ${*:2}"
 		grep -v '\[no test files\]$' "$log" || true
 		printf '%-6s %-28s %7d %7d %11d\n' "$verdict" "$name" "$began" "$wall" $((user + system)) | tee -a "$work/steps"
+		[[ $verdict == ok ]] || gist "$name" "$log" >>"$work/failures"
 	} 3>"$work/lock"
+}
+
+# gist NAME LOG prints the start of a step's first failure, for readers who get only the end of the output.
+gist() {
+	echo "=== $1 failed:"
+	{ grep -m1 -A60 -E -e '--- FAIL|^panic:|^fatal error:|DATA RACE' "$2" || tail -n 20 "$2"; } | cut -c1-200
+	grep -E 'FAIL: |^FAIL.' "$2" | head -n 10 | cut -c1-200
 }
 
 # ran_no_test says whether a log is of a go test whose pattern matched nothing.
@@ -51,6 +59,7 @@ report() {
 	printf '\n%-6s %-28s %7s %7s %11s\n' '' step 'began s' 'took s' 'processor s'
 	sort -k3,3n "$work/steps"
 	if grep -q ^FAILED "$work/steps"; then
+		cat "$work/failures"
 		echo "FAILED, after $SECONDS s"
 		return 1
 	fi
