@@ -16,6 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/decimal"
 	"example.com/rulebook/internal/proof/drill"
@@ -29,7 +30,7 @@ import (
 )
 
 type commands struct {
-	Run    runCommand    `cmd:"" default:"withargs" help:"Start seven replicas here, run a workload and check it. This is the default."`
+	Run    runCommand    `cmd:"" default:"withargs" help:"Start replicas here, run a workload and check it. This is the default."`
 	Check  checkCommand  `cmd:"" help:"Lead a drill against a new cluster on other machines, and check what its load processes see."`
 	Load   loadCommand   `cmd:"" help:"Run one share of a workload's clients, for a checker."`
 	Broker brokerCommand `cmd:"" help:"Run franz-go's Kafka broker for tests, as somewhere for rulebook kafka to deliver to."`
@@ -165,10 +166,13 @@ type runCommand struct {
 	resultFlags
 	// KeepLogs leaves evidence of a run that passed. It is off because the logs would pile up.
 	// Set it to trace a slow window. Its gain was not measured. See journal/drill-checks.md.
-	KeepLogs    bool `help:"Keep the replicas' logs even if all goes well."`
-	Observers   uint `help:"Start this many observers too. Clients use them as they do voters."`
-	Cores       uint `xor:"cores" placeholder:"N" help:"Pin each replica to N cores, as on a small machine. Needs taskset."`
-	SharedCores uint `xor:"cores" placeholder:"N" help:"Pin all replicas to the same N cores, and the drill to the rest. Needs taskset."`
+	KeepLogs    bool          `help:"Keep the replicas' logs even if all goes well."`
+	Voters      int           `default:"7" enum:"1,3,7,9" help:"Start this many voters: 1 with no distances, or 3, 7 or 9 in three sites."`
+	Source      string        `placeholder:"DIR" help:"Build rulebook, the rules and the gateways from this checkout, such as an older release's, and not from the drill's own."`
+	Timeout     time.Duration `placeholder:"TIME" help:"Have the Go clients give up a command after this long, such as 1s, and not a minute. That is then counted, and is no violation."`
+	Observers   uint          `help:"Start this many observers too. Clients use them as they do voters."`
+	Cores       uint          `xor:"cores" placeholder:"N" help:"Pin each replica to N cores, as on a small machine. Needs taskset."`
+	SharedCores uint          `xor:"cores" placeholder:"N" help:"Pin all replicas to the same N cores, and the drill to the rest. Needs taskset."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -176,7 +180,11 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Timeout < 0 || c.Timeout > api.DefaultLife || c.Timeout > 0 && c.Via != "go" {
+		return errors.New("--timeout goes with --via go, and is at most a minute")
+	}
 	options := c.options(file)
+	options.Voters, options.Source, options.Timeout = c.Voters, c.Source, c.Timeout
 	options.KeepLogs, options.Observers = c.KeepLogs, int(c.Observers)
 	options.Pinning = rig.Pinning{Cores: int(max(c.Cores, c.SharedCores)), Shared: c.SharedCores > 0}
 	options.Way = c.way(file, nil) // the drill starts its own gateways

@@ -28,6 +28,9 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	if diameter == nil && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Gateway }) {
 		return nil, errors.New("the workload strikes a Diameter gateway: pass --via gy")
 	}
+	if o.Voters == 1 && slices.ContainsFunc(o.File.Events, needsAnotherSite) {
+		return nil, errors.New("the workload strikes a follower, another site or a link, and one voter has none: pass more --voters")
+	}
 	o.SameHost = true
 	d := newDrill(o)
 	shop, err := rig.Open(o.Dir)
@@ -36,16 +39,13 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	}
 	defer func() { err = errors.Join(err, shop.Close()) }()
 	d.sayf("Building rulebook and Lanterna's rules.")
-	built := make(chan error)
-	go func() { built <- shop.BuildBinary(ctx, o.File.HasFaults()) }()
-	d.modules, err = buildModules(ctx, shop, o.File)
-	if err := errors.Join(err, <-built); err != nil {
+	if d.modules, err = build(ctx, shop, o); err != nil {
 		return nil, err
 	}
-	d.sayf("Starting seven voters and %d observers in three sites.", o.Observers)
+	d.sayf("Starting the replicas.")
 	d.cluster, err = shop.Start(ctx, rig.Options{
 		LinkWithinSites: slices.ContainsFunc(o.File.Events, isolatesOne),
-		Observers:       o.Observers, Clients: o.File.Clients, Pinning: o.Pinning,
+		Voters:          o.Voters, Observers: o.Observers, Clients: o.File.Clients, Pinning: o.Pinning,
 		OnCrash: func(name string, err error) { d.violations.Addf("crash", "replica %s ended by itself: %v", name, err) },
 	})
 	if err != nil {
@@ -64,6 +64,7 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	d.operator, _ = configOf(d.cluster.Operator, d.cluster.Callers[home].File, home).Split()
 
 	result, err = d.run(ctx, d.ownLoad)
+	d.result.DrillPeakRSS = rig.OwnUsage().PeakRSS
 	d.cluster.Stop()
 	if o.KeepLogs || ctx.Err() == nil && (err != nil || len(result.Violations) > 0 || result.Unanswered > 0) {
 		logs, keepErr := d.cluster.KeepLogs()
@@ -73,8 +74,28 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	return result, err
 }
 
+func needsAnotherSite(e workload.Event) bool {
+	return e.Target == workload.Follower || e.Target == workload.OtherSite || e.Fault == workload.CutLink || e.Fault == workload.Isolate
+}
+
 func isolatesOne(e workload.Event) bool {
 	return e.Fault == workload.Isolate && (e.Target == workload.Leader || e.Target == workload.Follower || e.Target == workload.FeedSource)
+}
+
+// build builds the binary, and returns the modules.
+func build(ctx context.Context, shop *rig.Workshop, o Options) (map[string][]byte, error) {
+	binary := sync.OnceValue(func() error { return shop.BuildBinary(ctx, o.File.HasFaults()) })
+	if o.Source != "" {
+		if err := shop.UseSource(o.Source); err != nil {
+			return nil, err
+		}
+		if err := binary(); err != nil {
+			return nil, err
+		}
+	}
+	go binary()
+	modules, err := buildModules(ctx, shop, o.File)
+	return modules, errors.Join(err, binary())
 }
 
 // buildModules returns the modules that a workload needs, by label.
@@ -115,7 +136,7 @@ func configOf(credentials *cluster.Credentials, file cluster.File, site string) 
 	return config
 }
 
-// ownLoad is the source that runs every client in this process, a third at each site.
+// ownLoad is the source that runs every client in this process, in equal parts at each site.
 func (d *drill) ownLoad(ctx context.Context) (func(context.Context) error, error) {
 	if err := d.saveDisks(); err != nil {
 		return nil, err
@@ -127,12 +148,14 @@ func (d *drill) ownLoad(ctx context.Context) (func(context.Context) error, error
 	configs := map[int]client.Config{}
 	for number := range d.File.Clients {
 		site := sites[number%len(sites)]
-		configs[number] = configOf(d.cluster.Callers[site], d.cluster.Callers[site].File, site)
+		config := configOf(d.cluster.Callers[site], d.cluster.Callers[site].File, site)
+		config.Timeout = d.Timeout
+		configs[number] = config
 	}
 	l, err := load.Connect(ctx, d.File, d.Way, configs)
 	return func(ctx context.Context) error {
 		defer l.Close()
-		defer rig.ShareCores()()
+		defer d.cluster.ShareCores()()
 		return l.Run(ctx, d.start, 0, d.record)
 	}, err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/rulebook/api"
 	"example.com/rulebook/internal/proof/drill/figures"
 	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/report"
@@ -41,6 +42,7 @@ func (d *drill) measure(ctx context.Context) error {
 	r.ServedWithin2s = all.ServedWithin(servedWithin, d.File.Clients)
 	r.LongestGap = report.Millis(tally.LongestSilence())
 	r.Windows, r.EachSecond = windows(tally, figures.Window, d.File.Clients), windows(tally, time.Second, d.File.Clients)
+	r.Unknown, r.LeastServed = tally.Unknown, leastServed(r.Windows)
 	r.Overload = overload(tally, d.File.Clients)
 	r.WorstWindowP99, r.WorstSlidingWindowP99 = worstWindow(tally, r.Upgrades, figures.Window), worstWindow(tally, r.Upgrades, time.Second)
 	for i, span := range upgrades {
@@ -55,10 +57,27 @@ func (d *drill) measure(ctx context.Context) error {
 
 // checkAnswered requires an answer to every command that had a majority to serve it all its life, unless its caller dropped it.
 func (d *drill) checkAnswered(r *history.Record) {
-	if !r.Fate.Answered() && r.Fate != history.Shed && !d.watch.OutageBetween(d.start.Add(r.Sent), d.start.Add(r.Done)) {
+	if !r.Fate.Answered() && r.Fate != history.Shed && !d.ranOutOfTime(r) && !d.watch.OutageBetween(d.start.Add(r.Sent), d.start.Add(r.Done)) {
 		d.violations.Addf("unanswered", "client %d got no answer (%s) from %v to %v, although a majority served throughout",
 			r.Client, r.Reason, report.Seconds(r.Sent), report.Seconds(r.Done))
 	}
+}
+
+// ranOutOfTime reports whether a client that was given a Timeout waited that long, or was told that it would have to.
+func (d *drill) ranOutOfTime(r *history.Record) bool {
+	code := string(r.Reason)
+	return d.Timeout > 0 && (r.Done-r.Sent >= d.Timeout || code == api.CodeTimeout || code == api.CodeOverloaded)
+}
+
+// leastServed returns the worst of the windows in which any client was answered.
+func leastServed(windows []report.Window) report.Ratio {
+	least := report.Ratio(1)
+	for _, w := range windows {
+		if w.Answered > 0 {
+			least = min(least, w.LeastServed)
+		}
+	}
+	return least
 }
 
 func windows(tally *figures.Tally, length time.Duration, clients int) (list []report.Window) {

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/report"
+	"example.com/rulebook/internal/proof/rig"
 	"example.com/rulebook/internal/proof/rig/clock"
 )
 
@@ -82,30 +82,39 @@ func (d *drill) notePeaks() {
 	}
 }
 
-// cpu returns the processor time of the drill, then of each replica, and then of each gateway.
-func (d *drill) cpu() []time.Duration {
+// processorTimes are what each part of a drill has used so far.
+type processorTimes struct {
+	load, network      time.Duration
+	replicas, gateways []time.Duration
+}
+
+func (d *drill) cpu() (times processorTimes) {
 	if d.cluster == nil {
-		return nil
+		return times
 	}
-	times := []time.Duration{d.cluster.OwnCPU()}
-	for _, r := range slices.Concat(d.cluster.Replicas, d.cluster.Gateways) {
-		times = append(times, r.Usage().CPU)
+	times.load, times.network = rig.OwnUsage().CPU, d.cluster.NetworkCPU()
+	for _, r := range d.cluster.Replicas {
+		times.replicas = append(times.replicas, r.Usage().CPU)
+	}
+	for _, g := range d.cluster.Gateways {
+		times.gateways = append(times.gateways, g.Usage().CPU)
 	}
 	return times
 }
 
-func (d *drill) noteCores(atStart []time.Duration, elapsed time.Duration) {
+func (d *drill) noteCores(atStart processorTimes, elapsed time.Duration) {
 	cores := func(used time.Duration) float64 { return math.Round(100*used.Seconds()/elapsed.Seconds()) / 100 }
+	now, r := d.cpu(), &d.result
+	network := now.network - atStart.network
+	own := now.load - atStart.load + network
+	r.DrillCPU, r.DrillCores, r.NetworkCores = report.Seconds(own), cores(own), cores(network)
 	var all time.Duration
-	for i, now := range d.cpu() {
-		if used := now - atStart[i]; i == 0 {
-			d.result.DrillCores = cores(used)
-		} else if i > len(d.cluster.Replicas) {
-			d.result.GatewayCores = max(d.result.GatewayCores, cores(used))
-		} else {
-			all += used
-			d.result.ReplicaCores = max(d.result.ReplicaCores, cores(used))
-		}
+	for i, used := range now.replicas {
+		all += used - atStart.replicas[i]
+		r.ReplicaCores = max(r.ReplicaCores, cores(used-atStart.replicas[i]))
 	}
-	d.result.AllReplicaCores = cores(all)
+	r.AllReplicaCores = cores(all)
+	for i, used := range now.gateways {
+		r.GatewayCores = max(r.GatewayCores, cores(used-atStart.gateways[i]))
+	}
 }

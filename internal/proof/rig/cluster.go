@@ -5,13 +5,14 @@
 // paused, crashed or robbed of its power, and whose disk can be copied, replaced or damaged.
 // Package wan puts distance and cuts between them.
 //
-// A Cluster is the drill's arrangement of those: seven voters in three sites, with their distances.
+// A Cluster is the drill's arrangement of those: voters in three sites, with their distances.
 // Every replica has its own copy of the cluster file, in which replicas at other
 // sites have the addresses of delaying links. So does each site's clients' copy.
 // Besides that and its share of the cores, nothing about a replica differs from one in production.
 package rig
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,16 @@ import (
 	"example.com/rulebook/internal/proof/rig/wan"
 )
 
-var names = []string{"a1", "a2", "a3", "b1", "b2", "c1", "c2"}
+// usualVoters is how many a cluster has, unless it is told otherwise.
+const usualVoters = 7
+
+// voterNames names the voters of each size of cluster. The letter is the site.
+var voterNames = map[int][]string{
+	1: {"a1"},
+	3: {"a1", "b1", "c1"},
+	7: {"a1", "a2", "a3", "b1", "b2", "c1", "c2"},
+	9: {"a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"},
+}
 
 func siteOf(name string) string { return string(name[0] - 'a' + 'A') }
 
@@ -37,7 +47,7 @@ var roundTrips = map[string]time.Duration{
 // RoundTrip returns the distance between two sites.
 func RoundTrip(a, b string) time.Duration { return roundTrips[min(a, b)+max(a, b)] }
 
-// Cluster is seven voters that run v1, and any observers.
+// Cluster is some voters that run v1, and any observers.
 type Cluster struct {
 	Replicas []*Replica // the voters first
 	// Gateways are Diameter gateways, if they were started. They are killed, paused and measured as replicas are.
@@ -47,8 +57,10 @@ type Cluster struct {
 	// Callers reach the replicas as a client at each site does.
 	Callers map[string]*cluster.Credentials
 
-	shop  *Workshop
-	links []link
+	shop     *Workshop
+	links    []link
+	voters   int
+	ownCores int // that the drill keeps to itself, if it is pinned
 }
 
 // A link leads to a replica from another, or from the clients of a site.
@@ -68,10 +80,12 @@ type Pinning struct {
 
 // Options configure a Cluster.
 type Options struct {
+	// Voters is 1, 3, 7 or 9. The default is 7. One voter makes one site, which has all the clients.
+	Voters int
 	// LinkWithinSites puts links between neighbours too, so that one replica can be isolated.
 	LinkWithinSites bool
 	Observers       int
-	// Clients is how many will connect, a third from each site.
+	// Clients is how many will connect, in equal parts from each site.
 	Clients int
 	Pinning Pinning
 	// OnCrash is told when a replica ends unasked.
@@ -80,16 +94,20 @@ type Options struct {
 
 // Start starts a cluster in a workshop that has built the binary and v1.
 func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
+	names := voterNames[cmp.Or(o.Voters, usualVoters)]
+	if names == nil {
+		return nil, fmt.Errorf("a drill has 1, 3, 7 or 9 voters, and not %d", o.Voters)
+	}
 	dir := filepath.Join(w.Dir, "cluster")
 	ports, err := w.Ports(2 * (len(names) + o.Observers))
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{shop: w, Callers: map[string]*cluster.Credentials{}}
+	c := &Cluster{shop: w, voters: len(names), Callers: map[string]*cluster.Credentials{}}
 	args := []string{"init", "--dir", dir, "--rules", w.modulePath("v1")}
 	for i, name := range names {
 		args = append(args, "--replica", fmt.Sprintf("%s@%s=127.0.0.1:%d:%d", name, siteOf(name), ports[2*i], ports[2*i+1]))
-		c.Replicas = append(c.Replicas, newReplica(name, siteOf(name), w.Serve(filepath.Join(dir, name)), o.OnCrash))
+		c.Replicas = append(c.Replicas, c.newReplica(name, siteOf(name), w.Serve(filepath.Join(dir, name)), o.OnCrash))
 	}
 	if _, err := w.Run(ctx, args...); err != nil {
 		return nil, err
@@ -108,7 +126,7 @@ func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	for _, r := range c.Replicas[:len(names)] {
+	for _, r := range c.Replicas[:c.voters] {
 		if err := errors.Join(c.linkPeers(r, o.LinkWithinSites), c.linkCallers(r.Site, filepath.Join(dir, "caller"), (o.Clients+2)/3)); err != nil {
 			return nil, err
 		}
@@ -122,6 +140,9 @@ func (w *Workshop) Start(ctx context.Context, o Options) (*Cluster, error) {
 	return c, nil
 }
 
+// sites counts those that have a voter.
+func (c *Cluster) sites() int { return min(c.voters, 3) }
+
 // link opens a link from a site to one of a replica's addresses, and returns the address to dial in its place.
 func (c *Cluster) link(site string, from, to *Replica, addr string, connections int) (string, error) {
 	opened, err := c.shop.open(wan.Route{To: addr, RoundTrip: RoundTrip(site, to.Site)}, connections)
@@ -132,7 +153,7 @@ func (c *Cluster) link(site string, from, to *Replica, addr string, connections 
 func (c *Cluster) linkPeers(from *Replica, withinSites bool) error {
 	file := c.Operator.File
 	file.Replicas, file.Observers = slices.Clone(file.Replicas), nil
-	for i, to := range c.Replicas[:len(names)] {
+	for i, to := range c.Replicas[:c.voters] {
 		if to == from || to.Site == from.Site && !withinSites {
 			continue
 		}
@@ -154,7 +175,7 @@ func (c *Cluster) linkCallers(site, folder string, clients int) error {
 		return err
 	}
 	// Each client may come to every voter, but it spreads over a larger cluster.
-	each := clients * len(names) / len(c.Replicas)
+	each := clients * c.voters / len(c.Replicas)
 	for _, list := range [][]cluster.Replica{caller.File.Replicas, caller.File.Observers} {
 		for i := range list {
 			if to := &list[i]; to.Site != site {

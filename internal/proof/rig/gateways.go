@@ -31,7 +31,7 @@ func (c *Cluster) StartGateways(ctx context.Context, onCrash func(name string, e
 	for i, site := range sites {
 		name := "gateway-" + site
 		dir, listen := filepath.Join(c.shop.Dir, name), fmt.Sprint("127.0.0.1:", ports[i])
-		g := newReplica(name, site, c.shop.Program(dir, program, "--credentials", dir, "--site", site, "--listen", listen), onCrash)
+		g := c.newReplica(name, site, c.shop.Program(dir, program, "--credentials", dir, "--site", site, "--listen", listen), onCrash)
 		g.gateway, listens[g] = true, listen
 		if err := os.CopyFS(dir, os.DirFS(filepath.Join(c.shop.Dir, "cluster", "caller"))); err != nil {
 			return nil, err

@@ -11,12 +11,12 @@ import (
 // admitObservers issues their credentials as an operator would, by turns at each site.
 func (c *Cluster) admitObservers(ctx context.Context, dir string, ports []int, o Options) error {
 	for i := range o.Observers {
-		name, site := fmt.Sprint("o", i+1), string(rune('A'+i%3))
+		name, site := fmt.Sprint("o", i+1), string(rune('A'+i%c.sites()))
 		who := fmt.Sprintf("%s@%s=127.0.0.1:%d:%d", name, site, ports[2*i], ports[2*i+1])
 		if _, err := c.shop.Run(ctx, "credentials", who, "--role", "observer", "--front-door", "--dir", dir); err != nil {
 			return err
 		}
-		r := newReplica(name, site, c.shop.Serve(filepath.Join(dir, name)), o.OnCrash)
+		r := c.newReplica(name, site, c.shop.Serve(filepath.Join(dir, name)), o.OnCrash)
 		r.threads = 2 // since there may be hundreds
 		c.Replicas = append(c.Replicas, r)
 	}
@@ -27,7 +27,7 @@ func (c *Cluster) admitObservers(ctx context.Context, dir string, ports []int, o
 // They tell one another their own addresses, so there are no links between them.
 func (c *Cluster) linkObservers() error {
 	bySite := map[string][]cluster.Replica{}
-	for _, from := range c.Replicas[len(names):] {
+	for _, from := range c.Replicas[c.voters:] {
 		path := filepath.Join(from.process.Dir, cluster.FileName)
 		file, err := cluster.Load(path)
 		if err != nil {
@@ -48,7 +48,7 @@ func (c *Cluster) linkObservers() error {
 }
 
 func (c *Cluster) linkToOtherSites(from *Replica, voters []cluster.Replica) (err error) {
-	for i, to := range c.Replicas[:len(names)] {
+	for i, to := range c.Replicas[:c.voters] {
 		if to.Site == from.Site {
 			continue
 		}

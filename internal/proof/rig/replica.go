@@ -32,9 +32,9 @@ type Replica struct {
 	ended         Usage // of its earlier starts
 }
 
-func newReplica(name, site string, p *Process, onCrash func(name string, err error)) *Replica {
+func (c *Cluster) newReplica(name, site string, p *Process, onCrash func(name string, err error)) *Replica {
 	p.OnCrash = func(err error) { onCrash(name, err) }
-	return &Replica{Name: name, Site: site, process: p, threads: share(replicaParts)}
+	return &Replica{Name: name, Site: site, process: p, threads: c.replicaShare()}
 }
 
 func (r *Replica) start() error {

@@ -17,6 +17,7 @@ type Seat struct {
 
 // Seats returns the seven places, those at the leader's site first.
 func (w *Workshop) Seats() ([]Seat, error) {
+	names := voterNames[usualVoters]
 	ports, err := w.Ports(2 * len(names))
 	if err != nil {
 		return nil, err

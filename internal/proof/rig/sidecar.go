@@ -27,7 +27,7 @@ func RunSidecar() {
 	switch os.Getenv(sidecarVariable) {
 	case "network":
 		debug.SetGCPercent(1000)
-		runtime.GOMAXPROCS(share(networkParts))
+		runtime.GOMAXPROCS(share(1, usualVoters))
 		err = wan.Serve(os.Stdin, os.Stdout)
 	case "builder":
 		err = buildModule(os.Args[1], os.Args[2])

@@ -33,9 +33,11 @@ func (r *Replica) usage() Usage {
 	return Usage{r.ended.CPU + now.CPU, now.RSS, max(r.ended.PeakRSS, now.PeakRSS)}
 }
 
-// OwnCPU returns what the drill and its network have used.
-func (c *Cluster) OwnCPU() time.Duration {
-	used := usageOf(os.Getpid()).CPU
+// OwnUsage returns what this process has used.
+func OwnUsage() Usage { return usageOf(os.Getpid()) }
+
+// NetworkCPU returns what the processes that run the links have used.
+func (c *Cluster) NetworkCPU() (used time.Duration) {
 	for _, n := range c.shop.networks {
 		used += usageOf(n.cmd.Process.Pid).CPU
 	}

@@ -49,7 +49,7 @@ func (c *Cluster) pin(ctx context.Context, p Pinning) error {
 				return err
 			}
 		}
-		cores = cores[:taken]
+		c.ownCores, cores = len(cores)-taken, cores[:taken]
 	}
 	for i, r := range c.Replicas {
 		var own []string

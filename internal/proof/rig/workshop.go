@@ -23,6 +23,7 @@ type Workshop struct {
 	Binary string
 
 	source   string
+	foreign  bool // the source is not the one that this program was built from
 	networks []*network
 	janitor  *sidecar
 	claims   []net.PacketConn
@@ -65,13 +66,29 @@ func (w *Workshop) Close() error {
 	return err
 }
 
+// UseSource makes the workshop build from another checkout, such as an older release's.
+// Only that one's rulebook can build its rules, so BuildBinary must then come before BuildModule.
+func (w *Workshop) UseSource(dir string) (err error) {
+	if !isSource(dir) {
+		return fmt.Errorf("%s is not a checkout of Rulebook", dir)
+	}
+	w.foreign = true
+	w.source, err = filepath.Abs(dir)
+	return err
+}
+
+func isSource(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, "examples", "lanterna", "RULES.md"))
+	return err == nil
+}
+
 // findSource returns the repository that this program was built from, or else the one it runs in.
 func findSource() (string, error) {
 	_, thisFile, _, _ := runtime.Caller(0)
 	here, _ := os.Getwd()
 	for _, dir := range []string{thisFile, here} {
 		for ; filepath.IsAbs(dir) && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-			if _, err := os.Stat(filepath.Join(dir, "examples", "lanterna", "RULES.md")); err == nil {
+			if isSource(dir) {
 				return dir, nil
 			}
 		}
@@ -151,6 +168,9 @@ func (w *Workshop) BuildModule(ctx context.Context, label string) ([]byte, error
 	rules := filepath.Join(w.source, "examples", "lanterna", folder)
 	builder := w.command(ctx, w.networks[0].cmd.Path, rules, w.modulePath(label))
 	builder.Env = append(builder.Env, sidecarVariable+"=builder")
+	if w.foreign {
+		builder = w.command(ctx, w.Binary, "build", rules, "-o", w.modulePath(label))
+	}
 	if err := run(builder); err != nil {
 		return nil, err
 	}

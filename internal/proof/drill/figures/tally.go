@@ -60,6 +60,8 @@ func (s *Span) ServedWithin(limit time.Duration, clients int) float64 {
 // Tally gathers the figures of one load.
 type Tally struct {
 	Commands, Unanswered, Refused, Resent, Declined, Failed int
+	// Unknown counts the unanswered commands that may have run.
+	Unknown int
 	// Shed counts the commands that their callers dropped when refused. They have no wait.
 	Shed int
 	// Refusals counts the refused commands by the code of their last refusal.
@@ -102,6 +104,7 @@ func (t *Tally) Add(r *history.Record) {
 		t.Refusals[string(r.Refusal)]++
 	}
 	countIf(&t.Resent, r.Resent)
+	countIf(&t.Unknown, r.Fate == history.Unknown)
 	countIf(&t.Declined, r.Fate == history.Declined)
 	countIf(&t.Failed, r.Fate == history.Failed)
 	t.Lag.Add(r.Sent - r.Due)

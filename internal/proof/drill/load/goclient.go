@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -26,7 +27,7 @@ func (w *GoClient) Connect(ctx context.Context, _ int, config client.Config) (Se
 		return nil, err
 	}
 	own, err := connectClient(ctx, config)
-	return goSender{own, resender}, err
+	return goSender{own, resender, cmp.Or(config.Timeout, api.DefaultLife)}, err
 }
 
 func (w *GoClient) resender(ctx context.Context, config client.Config) (*client.Client, error) {
@@ -70,11 +71,14 @@ func isRefusal(err *client.Error) bool {
 	return true
 }
 
-type goSender struct{ own, resender *client.Client }
+type goSender struct {
+	own, resender *client.Client
+	timeout       time.Duration
+}
 
 func (s goSender) Send(r *Request, done func(Result)) {
 	if r.ID != (client.ID{}) {
-		r.deadline = s.own.Now().Add(api.DefaultLife)
+		r.deadline = s.own.Now().Add(s.timeout)
 	}
 	sendThrough(s.own, "", r, done)
 }

@@ -19,11 +19,15 @@ func (r *Result) lines() []line {
 	}
 	add("commands", "%s on %s accounts: %s unanswered, %s met a refusal, %s resent",
 		Count(r.Commands), Count(r.Accounts), Count(r.Unanswered), Count(r.Refused), Count(r.Resent))
+	if r.Unanswered > 0 {
+		add("unknown", "%s of the unanswered may have run, which is %.2f%% of all commands", Count(r.Unknown), 100*float64(r.Unknown)/float64(r.Commands))
+	}
 	for _, code := range slices.Sorted(maps.Keys(r.Refusals)) {
 		add("refused", "%s as %s", Count(r.Refusals[code]), code)
 	}
 	add("wait", "p50 %v, p99 %v, longest %v", r.P50, r.P99, r.Max)
 	add("worst 5 s", "write p99 %v, or %v in a sliding window", r.WorstWindowP99, r.WorstSlidingWindowP99)
+	add("fairness", "the least-served client got %v of the mean, in the worst window", r.LeastServed)
 	if r.Shed > 0 {
 		add("shed", "%s were dropped when refused; the waits are those of the rest", Count(r.Shed))
 	}
@@ -64,6 +68,7 @@ func (r *Result) lines() []line {
 	}
 	if r.ReplicaPeakRSS > 0 {
 		add("a replica", "at most %.2f cores, %d MiB of memory and %d MiB of disk", r.ReplicaCores, r.ReplicaPeakRSS>>20, r.ReplicaPeakDisk>>20)
+		add("the drill", "%.2f cores during the load, %.2f of them for the delays, and at most %d MiB of memory", r.DrillCores, r.NetworkCores, r.DrillPeakRSS>>20)
 	}
 	add("generator", "late by %v at p99 and %v at most, which the waits include", r.LagP99, r.LagMax)
 	add("checked", "%s answers and %s final accounts against the model, %s digests, %s histories with Porcupine",
@@ -112,7 +117,7 @@ func (r *Result) verdict() string {
 		return "FAILED: promises were broken."
 	}
 	if r.Unanswered > 0 {
-		return fmt.Sprintf("No violations, but %s commands got no answer while no majority served.", Count(r.Unanswered))
+		return fmt.Sprintf("No violations, but %s commands got no answer, for want of a majority or within their --timeout.", Count(r.Unanswered))
 	}
 	return "No violations."
 }
