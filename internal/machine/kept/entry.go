@@ -24,9 +24,9 @@ type Receipt struct {
 // the rest, the id, the low half of the fingerprint and the outcome; the high half, if the
 // outcome is marked wide; then as varints the index, the version, the time left until its bucket ends and the length of the reason;
 // then the reason and the reply. In memory it is padded to a whole number of
-// units, so its length never lies across pages, and a slot's 32 bits reach all of a pool.
+// units, so its length never lies across pages, and a slot can hold its address.
 const (
-	unit       = pages.MaxBytes >> 32
+	unit       = pages.Unit
 	fixedBytes = 16 + 4 + 1
 	maxEntry   = 1 << 20
 	wide       = 0x80
@@ -88,6 +88,6 @@ func read(pool *pages.Pool, a pages.Addr, scratch *[]byte) (fields []byte, room 
 	return pool.Read(a+pages.Addr(n), int(length), scratch), padded(n + int(length))
 }
 
-func addrOf(s pages.Slot) pages.Addr { return pages.Addr(s.Ref()) * unit }
+func addrOf(s pages.Slot) pages.Addr { return s.Addr() }
 
-func slotOf(hash uint32, a pages.Addr) pages.Slot { return pages.NewSlot(hash, uint32(a/unit)) }
+func slotOf(hash uint32, a pages.Addr) pages.Slot { return pages.NewSlot(hash, a) }

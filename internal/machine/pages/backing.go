@@ -7,8 +7,8 @@ import "unsafe"
 const (
 	hugePage = 1 << heapChunks
 	// The lead grows with the pool, since a view makes its table copy every index within seconds.
-	leastLead, leadShare = 4 * hugePage, 32
-	mostBackers          = 4
+	leastLead, mostLead, leadShare = 4 * hugePage, 128 * hugePage, 32
+	mostBackers                    = 4
 )
 
 type backing struct {
@@ -16,7 +16,7 @@ type backing struct {
 	backers int
 }
 
-func (p *Pool) lead() ID { return leastLead + p.highest/leadShare }
+func (p *Pool) lead() ID { return min(leastLead+(p.highest-p.skipped)/leadShare, mostLead) }
 
 // backAhead leaves the work to one goroutine, which takes the least from others, until half of the lead is used up.
 func (p *Pool) backAhead() {

@@ -23,9 +23,12 @@ func (c *Chain) Start() Addr { return addr(c.Pages.first, 0) }
 
 // Append adds b, which is not empty, to the chain and returns its address.
 // Readers of the bytes before it are not disturbed.
-func (p *Pool) Append(c *Chain, b []byte) Addr {
+func (p *Pool) Append(c *Chain, b []byte) Addr { return p.AppendFrom(nil, c, b) }
+
+// AppendFrom is Append with pages from a stock, which may be nil.
+func (p *Pool) AppendFrom(s *Stock, c *Chain, b []byte) Addr {
 	if c.room == 0 {
-		p.extend(c)
+		p.extend(s, c)
 	}
 	at := addr(c.Pages.last, Size-int(c.room))
 	for {
@@ -34,12 +37,12 @@ func (p *Pool) Append(c *Chain, b []byte) Addr {
 		if b = b[n:]; len(b) == 0 {
 			return at
 		}
-		p.extend(c)
+		p.extend(s, c)
 	}
 }
 
-func (p *Pool) extend(c *Chain) {
-	id := p.Take()
+func (p *Pool) extend(s *Stock, c *Chain) {
+	id := p.TakeFrom(s)
 	p.page(id).label = c.Label
 	if c.Pages.first == 0 {
 		c.Pages.first = id
@@ -47,6 +50,7 @@ func (p *Pool) extend(c *Chain) {
 		p.page(c.Pages.last).next = id
 	}
 	c.Pages.last, c.room = id, Size
+	c.Pages.count++
 }
 
 // Label returns the label of the chain that holds a.

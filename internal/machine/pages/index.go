@@ -2,23 +2,31 @@ package pages
 
 import "slices"
 
-// Slot pairs a hash with a reference, which is not zero. The zero Slot is empty.
+// Slot pairs the top bits of a hash with an address that is a multiple of Unit. The zero Slot is empty.
 type Slot uint64
 
-// NewSlot returns the slot that holds hash and ref.
-func NewSlot(hash, ref uint32) Slot { return Slot(hash)<<32 | Slot(ref) }
+const (
+	// Unit is the distance between the addresses that a Slot can hold.
+	Unit = 16
+	// HashMask has the bits of a hash that a Slot keeps. The others make room for the address.
+	HashMask = ^uint32(unitMask >> 32)
+	unitMask = MaxBytes/Unit - 1
+)
 
-// Hash returns the slot's hash. Slots sort by it.
-func (s Slot) Hash() uint32 { return uint32(s >> 32) }
+// NewSlot returns the slot that holds a, and the bits of hash that are in HashMask.
+func NewSlot(hash uint32, a Addr) Slot { return Slot(hash&HashMask)<<32 | Slot(a/Unit) }
 
-// Ref returns the slot's reference.
-func (s Slot) Ref() uint32 { return uint32(s) }
+// Hash returns what the slot keeps of its hash. Slots sort by it.
+func (s Slot) Hash() uint32 { return uint32(s>>32) & HashMask }
+
+// Addr returns the slot's address.
+func (s Slot) Addr() Addr { return Addr(s&unitMask) * Unit }
 
 const (
 	slots = 502 // leaves 56 bytes of the page to the Index's owner
 	// Fullness is the most slots that an Index has in use.
 	Fullness = 400
-	// MaxDepth bounds splitting. Hashes that fill a pool by chance stay well short of it. Chosen or repeated
+	// MaxDepth bounds splitting. A billion random hashes stay short of it. Chosen or repeated
 	// ones do not, so the owner of an index must refuse, or hold elsewhere, what a full one of this depth cannot take.
 	MaxDepth = 22
 )
@@ -67,7 +75,7 @@ func (x *Index) Full() bool { return x.count >= Fullness }
 // by Next, up to the first empty slot.
 func Home(hash uint32) int {
 	const scatter = 0x9e3779b1 // the hashes of a span differ only in their low bits
-	return int(uint64(hash*scatter) * slots >> 32)
+	return int(uint64((hash&HashMask)*scatter) * slots >> 32)
 }
 
 // Next returns the position after pos.

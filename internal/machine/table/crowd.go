@@ -3,7 +3,7 @@ package table
 import "example.com/rulebook/internal/machine/pages"
 
 // A crowd is the keys whose hashes share their top MaxDepth bits. No split can part them, so a table holds
-// at most MaxCrowd of each. A full table's crowds average under 200 of the smallest records, so only keys that were
+// at most MaxCrowd of each. The crowds of a billion records average 240, so only keys that were
 // chosen to collide come near that. The count follows from the keys alone, and not from the partitions.
 const MaxCrowd = pages.Fullness
 
@@ -37,8 +37,9 @@ func (t *Table) Crowded(accesses []Access) []byte {
 				size += accesses[j].arrivals()
 			}
 		}
+		var scratch []byte
 		for _, s := range &p.Slots {
-			if s != 0 && crowdOf(s.Hash()) == crowd {
+			if s != 0 && crowdOf(wholeHash(t.pool, t.seed, p.Span(), s, &scratch)) == crowd {
 				size++
 			}
 		}

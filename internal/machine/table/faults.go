@@ -7,10 +7,11 @@ package table
 func (t *Table) FlipBit(key []byte) bool {
 	hash := t.hash(key)
 	t.recall(hash) // or a sound copy would take its place
-	p := t.partition(hash)
-	pos, b := t.find(p, hash, key, &t.scratch)
+	_, b := t.find(t.partition(hash), hash, key, &t.scratch)
 	if b != nil {
-		t.pool.Peek(t.pool.Skip(cellOf(p.Slots[pos]), cellHeader+len(b)-1))[0] ^= 1
+		t.body = append(t.body[:0], b...)
+		t.body[len(b)-1] ^= 1
+		t.store(&t.writer, hash, t.body, true, Sum{})
 	}
 	return b != nil
 }

@@ -144,6 +144,7 @@ type trial struct {
 	recorder *Recorder
 	sweep    *Sweep
 	cursor   []byte
+	above    pages.Addr // where its pool begins
 }
 
 type mark struct {
@@ -343,7 +344,11 @@ func (tr *trial) countPages(t *rapid.T) {
 	tr.writings = nil
 	table, pool := tr.table, tr.table.pool
 	table.reclaim()
-	counted := 0
+	pool.Return(&table.stock)
+	for i := range table.writers {
+		pool.Return(&table.writers[i].stock)
+	}
+	counted := int(tr.above >> 12)
 	for next := uint64(0); next <= lastHash; {
 		p := table.partition(uint32(next))
 		counted, next = counted+1+(int(p.used)+pages.Size-1)/pages.Size, next+p.Span().Size()
@@ -364,7 +369,8 @@ func (tr *trial) countPages(t *rapid.T) {
 func TestAgainstAModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		bits := rapid.SampledFrom([]int{0, 0, 3, shardBits, 9}).Draw(t, "partition bits")
-		tr := &trial{table: New(seed, bits), model: model{}, random: rand.NewChaCha8([32]byte{})}
+		above := rapid.SampledFrom([]pages.Addr{0, 0, 0, 64<<30 - 64<<10, 512<<30 - 64<<10}).Draw(t, "first address")
+		tr := &trial{table: newIn(pages.NewPoolAbove(above), seed, bits), above: above, model: model{}, random: rand.NewChaCha8([32]byte{})}
 		tr.sweep = tr.table.BeginSweep(1, 2)
 		tr.recorder = tr.table.NewRecorder()
 		tr.mark(t)

@@ -1,0 +1,82 @@
+package table
+
+import "example.com/rulebook/internal/machine/pages"
+
+// A workspace is what one goroutine needs to store records.
+type workspace struct {
+	scratch []byte // a record that is not in one piece
+	cell    []byte // being made
+	stock   pages.Stock
+}
+
+// store writes a body, or removes its key, given what that adds to the sum. It leaves the
+// table's totals alone. It reports false, and changes no record, if the writer must put it off.
+func (t *Table) store(w *writer, hash uint32, b body, exists bool, gain Sum) bool {
+	p := t.writableBy(&w.workspace, hash)
+	pos, existed := seek(t.pool, p, hash, b.key(), &w.scratch)
+	for ; !existed && exists && p.Full(); p = t.partition(hash) {
+		if !w.alone {
+			return false
+		}
+		t.split(p)
+	}
+	p.sum = p.sum.Plus(gain)
+	if existed {
+		_, old := peek(t.pool, p.Slots[pos])
+		p.live -= uint32(cellSize(old.size()))
+	}
+	if exists {
+		p.live += uint32(cellSize(len(b)))
+	}
+	switch {
+	case exists && existed:
+		if t.shared(p) || !w.overwrite(t.pool, p, p.Slots[pos], b) {
+			p.Slots[pos] = slotOf(hash, w.add(t.pool, p, b))
+		}
+	case exists:
+		p.Insert(slotOf(hash, w.add(t.pool, p, b)))
+	case existed:
+		p.Remove(p.Slots[pos])
+	}
+	t.tidy(w, p)
+	return true
+}
+
+// add puts b in a new cell, the smallest that holds it.
+func (w *workspace) add(pool *pages.Pool, p *partition, b body) pages.Addr {
+	w.cell = appendCell(w.cell[:0], b)
+	return w.extend(pool, p, w.cell)
+}
+
+// extend appends whole units to a partition's chain.
+func (w *workspace) extend(pool *pages.Pool, p *partition, units []byte) pages.Addr {
+	p.used += uint32(len(units))
+	return pool.AppendFrom(&w.stock, &p.chain, units)
+}
+
+// overwrite puts b in a cell that nobody else reads, and what does not fit in its tail.
+// It reports false, and changes nothing, if the tail would be over half as long as the cell.
+func (w *workspace) overwrite(pool *pages.Pool, p *partition, s pages.Slot, b body) bool {
+	head := headOf(pool, s)
+	room := head.room()
+	if !head.continued() && cellSize(len(b)) <= room {
+		pool.Write(cellOf(s)+cellHeader, b)
+		return true
+	}
+	content := b[bodyHeader:]
+	inCell := min(len(content), room-unit)
+	rest := content[inCell:]
+	switch tail, tailRoom := head.tail(); {
+	case len(rest) == 0:
+	case len(rest) <= tailRoom:
+		pool.Write(tail, rest)
+	case padded(len(rest)) <= room/2:
+		w.cell = pad(append(w.cell[:0], rest...))
+		head.setTail(w.extend(pool, p, w.cell), len(w.cell))
+	default:
+		return false
+	}
+	copy(head.header(), b)
+	pool.Write(pool.Skip(cellOf(s), unit), content[:inCell])
+	return true
+}
