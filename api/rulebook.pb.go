@@ -493,9 +493,11 @@ type Commands struct {
 	Ping uint64 `protobuf:"varint,3,opt,name=ping,proto3" json:"ping,omitempty"`
 	// The history whose rules encoded these commands' arguments, as Answers last named it. If the replica's is another, it refuses
 	// each as other_history, and a ping tells the cluster's. If it is empty, any will do.
-	History       string `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History string `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
+	// From this message on, the stream brings deflated_descriptions in place of descriptions.
+	DeflateDescriptions bool `protobuf:"varint,20,opt,name=deflate_descriptions,json=deflateDescriptions,proto3" json:"deflate_descriptions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Commands) Reset() {
@@ -556,6 +558,13 @@ func (x *Commands) GetHistory() string {
 	return ""
 }
 
+func (x *Commands) GetDeflateDescriptions() bool {
+	if x != nil {
+		return x.DeflateDescriptions
+	}
+	return false
+}
+
 type Answers struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -563,7 +572,9 @@ type Answers struct {
 	Time int64 `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
 	// A version's encoded description, with the first wire reply that needs it.
 	Descriptions map[uint32][]byte `protobuf:"bytes,3,rep,name=descriptions,proto3" json:"descriptions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Pulse        *Pulse            `protobuf:"bytes,4,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	// The same, compressed as in RFC 1951. After an upgrade every client gets one at once, ahead of its answers.
+	DeflatedDescriptions map[uint32][]byte `protobuf:"bytes,20,rep,name=deflated_descriptions,json=deflatedDescriptions,proto3" json:"deflated_descriptions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Pulse                *Pulse            `protobuf:"bytes,4,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	// The history of all these answers.
 	History string `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
 	// How many commands the client may now have unanswered, or 0 for any number.
@@ -633,6 +644,13 @@ func (x *Answers) GetTime() int64 {
 func (x *Answers) GetDescriptions() map[uint32][]byte {
 	if x != nil {
 		return x.Descriptions
+	}
+	return nil
+}
+
+func (x *Answers) GetDeflatedDescriptions() map[uint32][]byte {
+	if x != nil {
+		return x.DeflatedDescriptions
 	}
 	return nil
 }
@@ -5015,17 +5033,19 @@ const file_rulebook_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\x18\n" +
 	"\aunknown\x18\x04 \x01(\bR\aunknown\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"\x89\x01\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\"\xbc\x01\n" +
 	"\bCommands\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.rulebook.v1.CommandR\bcommands\x12\x1d\n" +
 	"\n" +
 	"want_pulse\x18\x02 \x01(\bR\twantPulse\x12\x12\n" +
 	"\x04ping\x18\x03 \x01(\x04R\x04ping\x12\x18\n" +
-	"\ahistory\x18\x0f \x01(\tR\ahistory\"\xe5\x03\n" +
+	"\ahistory\x18\x0f \x01(\tR\ahistory\x121\n" +
+	"\x14deflate_descriptions\x18\x14 \x01(\bR\x13deflateDescriptions\"\x93\x05\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.rulebook.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12J\n" +
-	"\fdescriptions\x18\x03 \x03(\v2&.rulebook.v1.Answers.DescriptionsEntryR\fdescriptions\x12(\n" +
+	"\fdescriptions\x18\x03 \x03(\v2&.rulebook.v1.Answers.DescriptionsEntryR\fdescriptions\x12c\n" +
+	"\x15deflated_descriptions\x18\x14 \x03(\v2..rulebook.v1.Answers.DeflatedDescriptionsEntryR\x14deflatedDescriptions\x12(\n" +
 	"\x05pulse\x18\x04 \x01(\v2\x12.rulebook.v1.PulseR\x05pulse\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\tR\ahistory\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1c\n" +
@@ -5035,6 +5055,9 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x04pong\x18\f \x01(\v2\x13.rulebook.v1.AnswerR\x04pong\x12&\n" +
 	"\x03end\x18\r \x01(\v2\x14.rulebook.v1.RefusalR\x03end\x1a?\n" +
 	"\x11DescriptionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aG\n" +
+	"\x19DeflatedDescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"W\n" +
 	"\x05Pulse\x12\x14\n" +
@@ -5412,7 +5435,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: rulebook.v1.Outcome
 	(Action)(0),                  // 1: rulebook.v1.Action
@@ -5488,8 +5511,9 @@ var file_rulebook_proto_goTypes = []any{
 	(*RejoinRequest)(nil),        // 71: rulebook.v1.RejoinRequest
 	(*RejoinReply)(nil),          // 72: rulebook.v1.RejoinReply
 	nil,                          // 73: rulebook.v1.Answers.DescriptionsEntry
-	nil,                          // 74: rulebook.v1.FeedPart.DescriptionsEntry
-	nil,                          // 75: rulebook.v1.ReleasedLog.MarksEntry
+	nil,                          // 74: rulebook.v1.Answers.DeflatedDescriptionsEntry
+	nil,                          // 75: rulebook.v1.FeedPart.DescriptionsEntry
+	nil,                          // 76: rulebook.v1.ReleasedLog.MarksEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
@@ -5497,99 +5521,100 @@ var file_rulebook_proto_depIdxs = []int32{
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
 	73, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
-	7,  // 5: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
-	3,  // 6: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
-	4,  // 7: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
-	14, // 8: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	74, // 9: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
-	0,  // 10: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
-	17, // 11: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
-	20, // 12: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
-	21, // 13: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
-	20, // 14: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
-	29, // 15: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
-	31, // 16: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
-	28, // 17: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
-	20, // 18: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
-	30, // 19: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
-	21, // 20: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
-	1,  // 21: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	50, // 22: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	60, // 23: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	60, // 24: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	63, // 25: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	60, // 26: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	60, // 27: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
-	60, // 28: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
-	63, // 29: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
-	75, // 30: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
-	2,  // 31: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	5,  // 32: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	8,  // 33: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
-	10, // 34: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	12, // 35: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
-	15, // 36: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	18, // 37: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	22, // 38: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	24, // 39: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	26, // 40: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	32, // 41: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	34, // 42: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	35, // 43: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	41, // 44: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	43, // 45: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	45, // 46: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
-	47, // 47: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	37, // 48: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	39, // 49: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	48, // 50: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	51, // 51: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	50, // 52: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	64, // 53: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	66, // 54: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	67, // 55: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
-	54, // 56: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	56, // 57: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	58, // 58: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	61, // 59: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	71, // 60: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	69, // 61: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	3,  // 62: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 63: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 64: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 65: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 66: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	16, // 67: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	19, // 68: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	23, // 69: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	25, // 70: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	27, // 71: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	33, // 72: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	33, // 73: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	36, // 74: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	42, // 75: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	44, // 76: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	46, // 77: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	24, // 78: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	38, // 79: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	40, // 80: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	49, // 81: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	52, // 82: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	53, // 83: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	65, // 84: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	65, // 85: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	68, // 86: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
-	55, // 87: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	57, // 88: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	59, // 89: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	62, // 90: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	72, // 91: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	70, // 92: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	62, // [62:93] is the sub-list for method output_type
-	31, // [31:62] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	74, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
+	7,  // 6: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
+	3,  // 7: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
+	4,  // 8: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
+	14, // 9: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
+	75, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	0,  // 11: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
+	17, // 12: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
+	20, // 13: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
+	21, // 14: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
+	20, // 15: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
+	29, // 16: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
+	31, // 17: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
+	28, // 18: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
+	20, // 19: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
+	30, // 20: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
+	21, // 21: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
+	1,  // 22: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
+	50, // 23: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	60, // 24: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	60, // 25: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	63, // 26: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	60, // 27: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	60, // 28: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	60, // 29: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	63, // 30: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	76, // 31: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
+	2,  // 32: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	5,  // 33: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	8,  // 34: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
+	10, // 35: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	12, // 36: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
+	15, // 37: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	18, // 38: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	22, // 39: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	24, // 40: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	26, // 41: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	32, // 42: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	34, // 43: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	35, // 44: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	41, // 45: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	43, // 46: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	45, // 47: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	47, // 48: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	37, // 49: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	39, // 50: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	48, // 51: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	51, // 52: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	50, // 53: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	64, // 54: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	66, // 55: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	67, // 56: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	54, // 57: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	56, // 58: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	58, // 59: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	61, // 60: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	71, // 61: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	69, // 62: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	3,  // 63: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 64: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 65: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 66: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 67: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	16, // 68: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	19, // 69: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	23, // 70: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	25, // 71: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	27, // 72: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	33, // 73: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	33, // 74: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	36, // 75: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	42, // 76: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	44, // 77: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	46, // 78: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	24, // 79: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	38, // 80: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	40, // 81: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	49, // 82: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	52, // 83: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	53, // 84: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	65, // 85: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	65, // 86: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	68, // 87: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	55, // 88: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	57, // 89: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	59, // 90: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	62, // 91: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	72, // 92: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	70, // 93: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	63, // [63:94] is the sub-list for method output_type
+	32, // [32:63] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }
@@ -5604,7 +5629,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   74,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

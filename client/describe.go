@@ -24,10 +24,6 @@ type (
 	Method = schema.Method
 )
 
-// parsed maps an encoded description to its *Description, for the whole process,
-// so that many clients share one copy and its plans for binding structs.
-var parsed sync.Map
-
 // descriptions holds those of the versions that a client, one of its links or a feed has met.
 type descriptions struct {
 	mu    sync.Mutex                  // held to replace known
@@ -56,23 +52,37 @@ func (d *descriptions) get(version uint32) *Description {
 }
 
 func (d *descriptions) add(version uint32, encoded []byte) (*Description, error) {
-	shared, ok := parsed.Load(string(encoded))
-	if !ok {
-		description, err := schema.Parse(encoded)
-		if err != nil {
-			return nil, fmt.Errorf("the description of version %d cannot be read: %w", version, err)
-		}
-		shared, _ = parsed.LoadOrStore(string(encoded), description)
+	description, err := plain.read(version, encoded)
+	if err == nil {
+		d.put(version, description)
 	}
-	added := described{version, shared.(*Description)}
+	return description, err
+}
 
+func (d *descriptions) put(version uint32, description *Description) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	known := slices.DeleteFunc(slices.Clone(d.all()), func(k described) bool { return k.version == version })
-	known = append(known, added)
+	known = append(known, described{version, description})
 	slices.SortFunc(known, func(a, b described) int { return int(b.version) - int(a.version) })
 	d.known.Store(&known)
-	return added.description, nil
+}
+
+// learn keeps the descriptions that a link's stream has brought.
+func (c *Client) learn(l *link, message *api.Answers) error {
+	return cmp.Or(c.learnIn(l, plain, message.Descriptions), c.learnIn(l, deflated, message.DeflatedDescriptions))
+}
+
+func (c *Client) learnIn(l *link, f *form, versions map[uint32][]byte) error {
+	for version, encoded := range versions {
+		description, err := f.read(version, encoded)
+		if err != nil {
+			return err
+		}
+		l.descriptions.put(version, description)
+		c.descriptions.put(version, description)
+	}
+	return nil
 }
 
 // enterHistory notes the history that a link's replica answers in. After an override or a restore, a version's number

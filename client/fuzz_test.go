@@ -30,7 +30,7 @@ func FuzzAnswers(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		synctest.Test(t, func(t *testing.T) {
-			defer parsed.Clear()
+			defer forgetParsed()
 			config := Addresses("a:1")
 			config.Dial = func(ctx context.Context, _ Replica) (net.Conn, error) {
 				<-ctx.Done()
@@ -103,7 +103,7 @@ func FuzzFeed(f *testing.F) {
 	seed, _ := proto.Marshal(&api.FeedPart{Writes: []*api.Write{write}, Through: 7, History: "h", Descriptions: map[uint32][]byte{1: description}})
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		defer parsed.Clear()
+		defer forgetParsed()
 		message := new(api.FeedPart)
 		if proto.Unmarshal(encoded, message) != nil {
 			return
