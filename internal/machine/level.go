@@ -32,7 +32,7 @@ func (m *Machine) raiseLevel(level int) error {
 // A snapshot's first line names its level, so that any binary can tell whether it may read on.
 const levelLine = "rulebook level "
 
-func writeLevel(w *bufio.Writer, level int) { w.WriteString(levelLine + strconv.Itoa(level) + "\n") }
+func appendLevel(dst []byte, level int) []byte { return fmt.Appendf(dst, "%s%d\n", levelLine, level) }
 
 func readLevel(r *bufio.Reader) (int, error) {
 	line, err := r.ReadSlice('\n')

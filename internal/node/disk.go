@@ -18,21 +18,19 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/node/storage"
 	"example.com/rulebook/internal/node/transport"
 	"example.com/rulebook/internal/node/witness"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/consensus"
-	"example.com/rulebook/internal/size"
 )
 
 const snapshotStream, chosenStream = "snapshot", "chosen"
 
 // machineFile names the machine on which a voter's disk was last proven, if it has a witness there.
 const machineFile = "witnessed-on"
-
-// smallPace keeps snapshots to about a fifth of one core.
-var smallPace = storage.Pace{Write: 60e6, Transfer: 100e6}
 
 // disk is the real replica.Disk: storage, and the mesh to fetch snapshots over.
 type disk struct {
@@ -49,7 +47,7 @@ type disk struct {
 	here     string // this machine, if it keeps a witness
 	provenOn string // what machineFile holds
 
-	progress atomic.Int64 // the bytes of all the snapshots that it has written
+	progress atomic.Int64 // the pieces of all the snapshots that it has written
 	metrics  *metrics
 }
 
@@ -66,9 +64,6 @@ func openDisk(ctx context.Context, fs vfs.FS, cfg Config, book *cluster.Book) (*
 		}
 	}
 	d.WaitForFiles(ctx)
-	if size.Small() {
-		d.SetPace(smallPace)
-	}
 	opened := &disk{Disk: d, ctx: ctx, dir: cfg.Data, book: book, log: cfg.Log}
 	if cfg.Self != 0 && cfg.File.EmptyVolumes {
 		if err := d.NameVolume(); err != nil {
@@ -161,30 +156,26 @@ func (d *disk) Snapshot() consensus.SnapshotMeta     { return d.latest().Meta }
 func (d *disk) ReadSnapshot() (io.ReadCloser, error) { return d.Disk.ReadSnapshot(d.latest()) }
 func (d *disk) DiscardSnapshot() error               { return d.Disk.DiscardSnapshot(d.latest()) }
 
-func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state io.WriterTo) (err error) {
+func (d *disk) WriteSnapshot(meta consensus.SnapshotMeta, state *machine.Snapshot) (err error) {
 	yielding(func() { _, err = d.Disk.WriteSnapshot(d.ctx, meta, patient{state, &d.progress}) })
 	d.metrics.noteSnapshot(err, "written", "write_failed")
 	return err
 }
 
-// patient leaves a snapshot's cores to the compiler, since an upgrade waits for the slowest replica.
+// patient leaves a snapshot's cores to the compiler, since an upgrade waits for the
+// slowest replica. It does not once a sweep has overtaken it, since waiting then costs memory.
 type patient struct {
-	state    io.WriterTo
+	*machine.Snapshot
 	progress *atomic.Int64
 }
 
-func (p patient) WriteTo(w io.Writer) (int64, error) {
-	return p.state.WriteTo(patientWriter{countingWriter{w, p.progress}})
-}
-
-type countingWriter struct {
-	io.Writer
-	count *atomic.Int64
-}
-
-func (c countingWriter) Write(b []byte) (int, error) {
-	c.count.Add(int64(len(b)))
-	return c.Writer.Write(b)
+func (p patient) Pieces() table.Pieces {
+	next := p.Snapshot.Pieces()
+	return func() (table.Piece, error) {
+		awaitBeside(func() bool { return p.Overtaken() == 0 })
+		p.progress.Add(1)
+		return next()
+	}
 }
 
 func (d *disk) FetchSnapshot(from cluster.Replica, within time.Duration) (err error) {
@@ -218,7 +209,7 @@ func (d *disk) Chosen() consensus.SnapshotMeta { return d.Disk.Chosen().Meta }
 func (d *disk) AdoptChosen() error             { return d.Disk.AdoptChosen(d.ctx) }
 func (d *disk) DiscardChosen() error           { return d.Disk.DiscardChosen(d.ctx) }
 
-func (d *disk) WriteChosen(meta consensus.SnapshotMeta, state io.WriterTo) (err error) {
+func (d *disk) WriteChosen(meta consensus.SnapshotMeta, state *machine.Snapshot) (err error) {
 	yielding(func() { err = d.Disk.WriteChosen(d.ctx, meta, patient{state, &d.progress}) })
 	d.metrics.noteSnapshot(err, "written", "write_failed")
 	return err

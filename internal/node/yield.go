@@ -1,7 +1,6 @@
 package node
 
 import (
-	"io"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -33,7 +32,7 @@ func yielding(work func()) {
 
 // beside runs work that keeps some goroutines busy for a second or so, and makes
 // much garbage. They get threads of their own, since the kernel lets a command in
-// sooner than Go does, and the collector and any patientWriter wait until they have finished.
+// sooner than Go does, and the collector and any awaitBeside wait until they have finished.
 func beside(goroutines int, work func()) {
 	if !size.Small() {
 		lendThreads(goroutines)
@@ -74,12 +73,9 @@ func postponeCollection() (resume func()) {
 	return resume
 }
 
-// patientWriter is for a long write that nobody waits for. It stands still during the work of beside.
-type patientWriter struct{ io.Writer }
-
-func (p patientWriter) Write(b []byte) (int, error) {
-	for postponed.Load() {
+// awaitBeside is for long work that nobody waits for. It stands still during the work of beside, for as long as it can afford to.
+func awaitBeside(canWait func() bool) {
+	for postponed.Load() && canWait() {
 		time.Sleep(10 * time.Millisecond)
 	}
-	return p.Writer.Write(b)
 }

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"bytes"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,12 +9,12 @@ import (
 func TestAPatientWriterWaitsButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer postponeCollection()()
-		var written bytes.Buffer
-		var writing sync.WaitGroup
 		began := time.Now()
-		writing.Go(func() { patientWriter{&written}.Write([]byte("state")) })
-		if writing.Wait(); written.Len() == 0 || time.Since(began) < longestPostponement {
-			t.Errorf("it wrote %q after %v", &written, time.Since(began))
+		if awaitBeside(func() bool { return false }); time.Since(began) > 0 {
+			t.Errorf("one that could not wait went on after %v", time.Since(began))
+		}
+		if awaitBeside(func() bool { return true }); time.Since(began) < longestPostponement {
+			t.Errorf("it went on after %v", time.Since(began))
 		}
 	})
 }

@@ -123,20 +123,19 @@ func (s *Set) clearSequences(settled int64) {
 	}
 }
 
-// writeSequences writes their count, and then each in order of id.
-func (v *View) writeSequences(w *bufio.Writer) error {
+// appendSequences appends their count, and then each in order of id.
+func (v *View) appendSequences(dst []byte) ([]byte, error) {
 	live := slices.DeleteFunc(v.sequences, func(q Sequence) bool { return q.Until <= v.now })
 	slices.SortFunc(live, func(a, b Sequence) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-	out, seen := binary.AppendUvarint(nil, uint64(len(live))), tally{}
+	out, seen := binary.AppendUvarint(dst, uint64(len(live))), tally{}
 	for _, q := range live {
 		seen.add(q.tally(v.seed))
 		out = q.append(out)
 	}
 	if seen != v.liveSequences {
-		return ErrDamaged
+		return nil, ErrDamaged
 	}
-	_, err := w.Write(out)
-	return err
+	return out, nil
 }
 
 func (s *Set) loadSequences(r *bufio.Reader) error {

@@ -35,3 +35,9 @@ func TestAnOpenViewHoldsOnlyItsOwnReceipts(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Write cuts the view into pieces of a few receipts, so that they end both within buckets and between them.
+func (v *View) Write(w io.Writer) error {
+	_, err := v.Pieces(150).WriteTo(w)
+	return err
+}

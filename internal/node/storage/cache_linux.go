@@ -5,9 +5,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// dropCache advises the kernel to forget a file's synced pages. A snapshot is
-// as large as the state and is rarely read, so caching it would only make the
-// kernel find that much memory again, while commands wait.
+// bypassCache turns direct I/O on or off. A file system that has none refuses, and goes on caching.
+func bypassCache(file vfs.File, on bool) {
+	flags := 0
+	if on {
+		flags = unix.O_DIRECT
+	}
+	if fd := file.Fd(); fd != vfs.InvalidFd {
+		_, _ = unix.FcntlInt(fd, unix.F_SETFL, flags)
+	}
+}
+
+// dropCache advises the kernel to forget a file's synced pages.
 func dropCache(file vfs.File) {
 	if fd := file.Fd(); fd != vfs.InvalidFd {
 		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED)

@@ -33,6 +33,7 @@ import (
 
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/consensus"
+	"example.com/rulebook/internal/size"
 )
 
 const (
@@ -130,7 +131,7 @@ func open(fs vfs.FS, dir string, id Identity, log *slog.Logger, tableSize int) (
 		return nil, err
 	}
 	d := &Disk{root: root, lock: lock, waiting: waiting}
-	d.SetPace(DefaultPace)
+	d.SetPace(PaceFor(size.Cores()))
 	if err := d.load(root, id, log, tableSize); err != nil {
 		lock.Close()
 		if errors.Is(err, syscall.EIO) {

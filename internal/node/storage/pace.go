@@ -1,64 +1,69 @@
 package storage
 
 import (
+	"cmp"
 	"context"
-	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
-// Pace limits the work on snapshots, in bytes a second, so that it leaves the
-// disk, the network and the processor to commands. Zero means no limit.
+// Pace limits the work on snapshots, so that it leaves the disk, the network
+// and the processor to commands. Its zero value is no limit.
 type Pace struct {
 	// Write counts the state's bytes, before they are compressed.
-	Write int64
+	Write Rate
 	// Transfer counts the file's bytes, over all that this disk serves at once.
-	Transfer int64
+	Transfer Rate
 }
 
-// DefaultPace is the pace of a disk that was just opened.
-var DefaultPace = Pace{Write: 350e6, Transfer: 300e6}
+// Rate is a range of bytes a second. Within it, a snapshot of any size takes snapshotTime.
+type Rate struct{ Least, Most float64 }
 
-// SetPace changes the pace, for work under way too.
-func (d *Disk) SetPace(p Pace) {
-	d.writePace.set(p.Write)
-	d.transferPace.set(p.Transfer)
+// snapshotTime bounds the memory that commands replace while a snapshot is written, and the log that passes while one is copied.
+const snapshotTime = 30 * time.Second
+
+func (r Rate) of(size uint64) float64 {
+	return max(min(float64(size)/snapshotTime.Seconds(), r.Most), r.Least)
+}
+
+// PaceFor returns the pace for a machine. The largest snapshots take about an eighth of its cores.
+func PaceFor(cores int) Pace {
+	const write, transfer = 60e6, 40e6 // for each core
+	if cores == 1 {
+		return Pace{Write: Rate{Least: write}, Transfer: Rate{Least: 100e6}}
+	}
+	return Pace{Write: Rate{350e6, write * float64(cores)}, Transfer: Rate{300e6, transfer * float64(cores)}}
+}
+
+// SetPace replaces the pace for this machine. No snapshot may be being written or served.
+func (d *Disk) SetPace(p Pace) { d.writePace.Rate, d.transferPace.Rate = p.Write, p.Transfer }
+
+// haste is how many times its pace a snapshot may go, once a sweep has overtaken it by some bytes, which are then in memory
+// twice. So it settles at the sweep's own speed: one that is three times as fast keeps a thirty-second of the state ahead.
+func haste(overtaken, size uint64) float64 {
+	const share = 64
+	return 1 + share*float64(overtaken)/float64(max(size, 1))
 }
 
 // paceSlack is how much lost time a pacer makes up, since sleeps overshoot.
 const paceSlack = 10 * time.Millisecond
 
+// A pacer holds some work to a Rate. Its zero value holds nothing back.
 type pacer struct {
-	mu        sync.Mutex
-	perSecond int64
-	due       time.Time // when the bytes so far are paid for
+	Rate
+	bucket rate.Limiter
 }
 
-func (p *pacer) set(perSecond int64) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.perSecond = perSecond
-}
+func (p *pacer) unlimited() bool { return p.Rate == Rate{} }
 
-// wait returns once n more bytes are within the limit.
-func (p *pacer) wait(ctx context.Context, n int) error {
-	if delay := p.book(time.Now(), n); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+// wait returns once another chunk of n bytes is within so many bytes a second.
+func (p *pacer) wait(ctx context.Context, n int, perSecond float64) error {
+	if p.unlimited() {
+		return context.Cause(ctx)
 	}
-	return context.Cause(ctx)
-}
-
-func (p *pacer) book(now time.Time, n int) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.perSecond <= 0 {
-		return 0
-	}
-	if earliest := now.Add(-paceSlack); p.due.Before(earliest) {
-		p.due = earliest
-	}
-	p.due = p.due.Add(time.Duration(n) * time.Second / time.Duration(p.perSecond))
-	return p.due.Sub(now)
+	p.bucket.SetLimit(rate.Limit(perSecond))
+	p.bucket.SetBurst(max(int(perSecond*paceSlack.Seconds()), maxChunk))
+	err := p.bucket.WaitN(ctx, n)
+	return cmp.Or(context.Cause(ctx), err)
 }

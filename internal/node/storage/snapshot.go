@@ -3,11 +3,8 @@ package storage
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/rulebook/internal/replica/consensus"
 )
@@ -54,15 +51,16 @@ func (d *Disk) ReadSnapshot(s Snapshot) (io.ReadCloser, error) {
 		file.Close()
 		return nil, ErrNoSnapshot
 	}
-	_, state, err := ReadSnapshotFile(file)
+	ahead := newAheadReader(file)
+	_, state, err := ReadSnapshotFile(ahead)
 	if err != nil {
-		file.Close()
+		ahead.Close()
 		return nil, err
 	}
 	return struct {
 		io.Reader
 		io.Closer
-	}{state, file}, nil
+	}{state, ahead}, nil
 }
 
 // OpenSnapshotFile returns the latest snapshot's file as it is, for a backup.
@@ -93,7 +91,7 @@ func (s *shelf) write(ctx context.Context, meta consensus.SnapshotMeta, state io
 		return Snapshot{}, err
 	}
 	w := newSyncingWriter(file, 0)
-	end, err := encodeSnapshot(w, meta, state, func(n int) error { return pace.wait(ctx, n) })
+	end, err := encodeSnapshot(ctx, w, meta, state, pace)
 	snapshot := Snapshot{meta, end.offset, end.name()}
 	if err = cmp.Or(err, w.close(), context.Cause(ctx)); err == nil {
 		err = s.publish(draftName, snapshot)
@@ -103,42 +101,4 @@ func (s *shelf) write(ctx context.Context, meta consensus.SnapshotMeta, state io
 		return Snapshot{}, fmt.Errorf("write a snapshot: %w", err)
 	}
 	return snapshot, nil
-}
-
-// syncingWriter syncs after every write, so that a sync of the log never finds
-// more than one chunk ahead of it. It works one write behind its caller, who
-// prepares the next meanwhile.
-type syncingWriter struct {
-	file   vfs.File
-	offset int64
-	buffer []byte
-	result chan error // of the last write; empty while that is under way
-}
-
-func newSyncingWriter(file vfs.File, offset int64) *syncingWriter {
-	w := &syncingWriter{file: file, offset: offset, result: make(chan error, 1)}
-	w.result <- nil
-	return w
-}
-
-func (w *syncingWriter) Write(p []byte) (int, error) {
-	if err := <-w.result; err != nil {
-		w.result <- err
-		return 0, err
-	}
-	w.buffer = append(w.buffer[:0], p...)
-	go func() {
-		n, err := w.file.WriteAt(w.buffer, w.offset)
-		w.offset += int64(n)
-		if err == nil {
-			err = w.file.SyncData()
-			dropCache(w.file)
-		}
-		w.result <- err
-	}()
-	return len(p), nil
-}
-
-func (w *syncingWriter) close() error {
-	return errors.Join(<-w.result, w.file.Sync(), w.file.Close())
 }

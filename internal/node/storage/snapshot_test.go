@@ -295,17 +295,28 @@ func TestCloseEndsATransferThatHasStalled(t *testing.T) {
 }
 
 func TestPacerKeepsItsRateAndSavesUpLittle(t *testing.T) {
-	p, now := pacer{perSecond: 1000}, time.Unix(100, 0)
-	got := []time.Duration{p.book(now, 500), p.book(now, 500), p.book(now.Add(time.Hour), 1000)}
-	if want := []time.Duration{time.Second/2 - paceSlack, time.Second - paceSlack, time.Second - paceSlack}; !slices.Equal(got, want) {
-		t.Fatalf("waits of %v, want %v", got, want)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond = 1 << 28
+		p := pacer{Rate: Rate{Least: perSecond}}
+		takes := func(bytes int) time.Duration {
+			began := time.Now()
+			for range bytes / blockSize {
+				check(t, p.wait(t.Context(), blockSize, perSecond))
+			}
+			return time.Since(began).Round(10 * time.Microsecond)
+		}
+		takes(blockSize)
+		time.Sleep(time.Hour)
+		got := []time.Duration{takes(perSecond / 2), takes(perSecond / 2)}
+		if want := []time.Duration{time.Second/2 - paceSlack, time.Second / 2}; !slices.Equal(got, want) {
+			t.Fatalf("waits of %v, want %v", got, want)
+		}
+	})
 }
 
 func encoded(t testing.TB, data []byte) []byte {
 	var file bytes.Buffer
-	_, err := encodeSnapshot(&file, consensus.SnapshotMeta{}, bytes.NewReader(data), func(int) error { return nil })
-	check(t, err)
+	check(t, WriteSnapshotFile(&file, consensus.SnapshotMeta{}, bytes.NewReader(data)))
 	return file.Bytes()
 }
 

@@ -73,12 +73,13 @@ func (d *Disk) serve(s *shelf, stream io.ReadWriter) error {
 
 func (d *Disk) send(peer io.Writer, file *loan, from chain) error {
 	file.offset = from.offset
+	perSecond := d.transferPace.of(uint64(file.image.Size))
 	for chunks := (chunkReader{chain: from, r: file}); chunks.offset < file.image.Size; {
 		c, err := chunks.next()
 		if err != nil {
 			return err
 		}
-		if err := d.transferPace.wait(d.shelf.ctx, len(c)); err != nil {
+		if err := d.transferPace.wait(d.shelf.ctx, len(c), perSecond); err != nil {
 			return err
 		}
 		if _, err := peer.Write(c); err != nil {

@@ -43,7 +43,7 @@ type Disk interface {
 	Snapshot() consensus.SnapshotMeta
 	// ReadSnapshot and its reader report proven damage, and only that, as consensus.ErrDamaged.
 	ReadSnapshot() (io.ReadCloser, error)
-	WriteSnapshot(consensus.SnapshotMeta, io.WriterTo) error
+	WriteSnapshot(consensus.SnapshotMeta, *machine.Snapshot) error
 	// FetchSnapshot replaces the snapshot with a copy of another replica's. Unless
 	// within is 0, it gives up as soon as it is plain that it would take longer, with context.DeadlineExceeded.
 	FetchSnapshot(from cluster.Replica, within time.Duration) error
@@ -53,7 +53,7 @@ type Disk interface {
 
 	// Chosen returns zero if there is none. Writing or fetching one replaces the last.
 	Chosen() consensus.SnapshotMeta
-	WriteChosen(consensus.SnapshotMeta, io.WriterTo) error
+	WriteChosen(consensus.SnapshotMeta, *machine.Snapshot) error
 	FetchChosen(from cluster.Replica, order uint64) error
 	// AdoptChosen makes it the snapshot, atomically.
 	AdoptChosen() error
