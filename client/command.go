@@ -258,7 +258,7 @@ func (c *Client) Do(ctx context.Context, command Command) (answer Answer, err er
 		answer, err = a, failure
 		close(finished)
 	}}
-	if ctx.Err() == nil {
+	if k.contextEnds, _ = ctx.Deadline(); ctx.Err() == nil {
 		c.start(k)
 	}
 	select {

@@ -17,6 +17,7 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/order"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -43,6 +44,8 @@ func (b *severable) Submit(_ []byte, done func(machine.Receipt, error)) {
 		go done(machine.Receipt{Index: 1, Version: 1, Time: time.Now().UnixNano(), Outcome: machine.OK}, nil)
 	}
 }
+
+func (b *severable) SubmitAll(calls order.Bundle) { servertest.OneByOne(calls, b.Submit) }
 
 // The real server and the real client run on a clock that moves only when both wait for it.
 func TestACutOffReplicaRefusesAtOnce(t *testing.T) {

@@ -8,7 +8,9 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/order"
 	"example.com/rulebook/internal/server"
+	"example.com/rulebook/internal/server/servertest"
 )
 
 // doctored is a replica whose statuses, and perhaps commands, pass through a test.
@@ -31,6 +33,8 @@ func (d doctored) Submit(command []byte, done func(machine.Receipt, error)) {
 	}
 	d.Backend.Submit(command, done)
 }
+
+func (d doctored) SubmitAll(calls order.Bundle) { servertest.OneByOne(calls, d.Submit) }
 
 // serve returns its address.
 func (d doctored) serve(t *testing.T) string {

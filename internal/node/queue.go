@@ -1,9 +1,6 @@
 package node
 
-import (
-	"errors"
-	"sync"
-)
+import "sync"
 
 // queue hands items to one goroutine in runs, and never blocks the sender.
 type queue[T any] struct {
@@ -14,27 +11,19 @@ type queue[T any] struct {
 	hushed bool // new items wake nobody
 }
 
-var errFull = errors.New("the queue is full")
-
 func newQueue[T any](wake chan<- struct{}) *queue[T] { return &queue[T]{wake: wake} }
 
-// put adds an item whose sender bounds how many it has under way.
-func (q *queue[T]) put(item T) { _ = q.offer(item, -1) }
-
-// offer adds an item, unless limit are waiting or the queue is closed.
-func (q *queue[T]) offer(item T, limit int) error {
+// put adds an item, unless the queue is closed. Its sender bounds how many it has under way.
+func (q *queue[T]) put(item T) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	switch {
-	case q.closed:
-		return errClosed
-	case len(q.items) == limit:
-		return errFull
+	if q.closed {
+		return false
 	}
 	if q.items = append(q.items, item); len(q.items) == 1 {
 		q.ring()
 	}
-	return nil
+	return true
 }
 
 // hush says whether the taker will soon look again unasked.

@@ -96,6 +96,7 @@ func (r *voting) govern() {
 	for _, voter := range r.plan.Elsewhere {
 		elsewhere = append(elsewhere, r.roster.Name(voter))
 	}
+	r.advice.SetBacklog(r.plan.Backlog)
 	r.advice.SetUnready(r.plan.Unready)
 	r.advice.SetLags(r.plan.Lags && r.roster.VotesHere()) // a learner may not call in the names of others
 	r.advice.SetMajorityHeardAt(r.roster.MajorityHeardAt())

@@ -9,6 +9,7 @@ import (
 
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/govern"
+	"example.com/rulebook/internal/replica/order"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -22,6 +23,8 @@ type detained struct {
 func (d detained) Submit(command []byte, done func(machine.Receipt, error)) {
 	d.waiting <- func() { d.Backend.Submit(command, done) }
 }
+
+func (d detained) SubmitAll(calls order.Bundle) { servertest.OneByOne(calls, d.Submit) }
 
 // Otherwise a caller with a short timeout could fill the replica's queue, which all callers share.
 func TestACallCountsAgainstItsCallerEvenIfThatGivesUp(t *testing.T) {

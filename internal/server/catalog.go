@@ -15,7 +15,7 @@ func (s *Server) version(ctx context.Context, number uint32) (*machine.Version, 
 	catalog := s.backend.Catalog()
 	if catalog == nil || number > catalog.Active().Number {
 		var refusal *api.Refusal
-		if _, catalog, refusal = s.ping(ctx); refusal != nil {
+		if _, catalog, refusal = s.look(ctx); refusal != nil {
 			return nil, refusal
 		}
 	}
@@ -27,7 +27,7 @@ func (s *Server) version(ctx context.Context, number uint32) (*machine.Version, 
 
 // versionAt finds the version that ruled an index, or the active one for index 0.
 func (s *Server) versionAt(ctx context.Context, index uint64) (*machine.Version, *api.Refusal) {
-	now, catalog, refusal := s.ping(ctx)
+	now, catalog, refusal := s.look(ctx)
 	switch {
 	case refusal != nil:
 		return nil, refusal
@@ -46,7 +46,7 @@ func (s *Server) versionNamed(ctx context.Context, request *api.DescribeRequest)
 	case request.Version == 0:
 		return s.versionAt(ctx, request.Index)
 	case request.Index == 0:
-		if _, _, refusal := s.ping(ctx); refusal != nil { // this replica's history may have been lost
+		if _, _, refusal := s.look(ctx); refusal != nil { // this replica's history may have been lost
 			return nil, refusal
 		}
 		return s.version(ctx, request.Version)
@@ -70,7 +70,7 @@ func (s *Server) describe(ctx context.Context, request *api.DescribeRequest) (*a
 }
 
 func (s *Server) versions(ctx context.Context) (*api.VersionList, *api.Refusal) {
-	now, catalog, refusal := s.ping(ctx)
+	now, catalog, refusal := s.look(ctx)
 	if refusal != nil {
 		return nil, refusal
 	}

@@ -30,6 +30,24 @@ func TestAnHTTPCallerMayStateADeadline(t *testing.T) {
 	}
 }
 
+func TestACallThatTheBacklogWouldMakeLateIsRefusedAtOnce(t *testing.T) {
+	t.Parallel()
+	l, _ := startLaggard(t, servertest.Start(t, false, "a"), false)
+	l.advice.SetBacklog(2 * time.Minute)
+	const add, pay = "POST /v1/call/add", `{"account": "ann", "amount": 1}`
+	in := func(d time.Duration) string { return time.Now().Add(d).Format(time.RFC3339) }
+	for version, key := range map[int]string{1: "one", 2: "two"} {
+		c := speaking(t, version, l.address, nil)
+		c.want(t, `503 {"code":"overloaded"..."retryable":true,"unknown":false}`, add, pay, "Idempotency-Key", key, "Idempotency-Deadline", in(2*time.Minute))
+		go func() {
+			l.run(<-l.held)
+			l.run(<-l.held)
+		}()
+		first := c.want(t, "200 ", add, pay, "Idempotency-Key", key, "Idempotency-Deadline", in(4*time.Minute))
+		c.want(t, first, add, pay, "Idempotency-Key", key, "Idempotency-Deadline", in(-time.Minute))
+	}
+}
+
 // A call that has lain behind a stream's full window must not get a deadline as if it were new.
 func TestAStreamThatWasHeldBackCannotDateItsCalls(t *testing.T) {
 	t.Parallel()

@@ -156,7 +156,7 @@ func (s *service) Progress(ctx context.Context, request *api.ProgressRequest) (*
 			return nil, grpcError(refusal)
 		}
 	}
-	_, catalog, refusal := s.ping(ctx)
+	_, catalog, refusal := s.look(ctx)
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}

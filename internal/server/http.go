@@ -113,8 +113,8 @@ type endpoint func(*http.Request) (body any, refusal *api.Refusal)
 
 func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, refusal := e(r)
-	if c := connIn(r.Context()); c != nil && refusal != nil && !refusal.Retryable && isCall(r.URL.Path) {
-		c.pace.reading.spend(requestCost, mostOwed)
+	if c := connIn(r.Context()); c != nil && isCall(r.URL.Path) {
+		c.chargeFor(refusal)
 	}
 	w.Header().Set("Content-Type", "application/json")
 	var text []byte

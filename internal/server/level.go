@@ -15,7 +15,7 @@ func (s *service) RaiseLevel(ctx context.Context, r *api.RaiseLevelRequest) (*ap
 	if refusal := s.mayChange(); refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	_, catalog, refusal := s.ping(ctx)
+	_, catalog, refusal := s.look(ctx)
 	if refusal == nil && int(r.Level) > catalog.Level {
 		refusal = checkSupport(int(r.Level), s.surveyor.Survey(ctx, &console.Vitals{Status: s.backend.Status()}, 0).Replicas)
 	}

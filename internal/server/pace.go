@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/rulebook/api"
@@ -60,8 +61,11 @@ func (s *Server) paceOf(m cluster.Member) pace {
 type purse struct {
 	now    func() time.Time
 	mu     sync.Mutex
-	paidAt time.Time // when it will have earned all that it has spent
+	paidAt time.Time   // when it will have earned all that it has spent
+	owed   atomic.Bool // something, when it last looked. Sound calls read only this
 }
+
+func (p *purse) mayOwe() bool { return p != nil && p.owed.Load() }
 
 // spend returns for how long the purse is then in debt. If that is above the limit, it spends nothing.
 func (p *purse) spend(cost, limit time.Duration) time.Duration {
@@ -74,6 +78,7 @@ func (p *purse) spend(cost, limit time.Duration) time.Duration {
 	debt := min(max(p.paidAt.Sub(now), -mostSaved)+cost, mostOwed)
 	if debt <= limit {
 		p.paidAt = now.Add(debt)
+		p.owed.Store(debt > 0)
 	}
 	return debt
 }
@@ -106,8 +111,18 @@ func wait(ctx context.Context, debt time.Duration) bool {
 
 // payToRead is pay for the one goroutine that reads an HTTP connection.
 func (c *conn) payToRead(cost time.Duration) {
+	if cost == 0 && !c.pace.reading.mayOwe() {
+		return
+	}
 	if began := time.Now(); c.pace.reading.pay(c.untilCut, cost) {
 		c.backlog.fallBehind(c, began)
+	}
+}
+
+// chargeFor has a name pay for an HTTP call that has been refused for good.
+func (c *conn) chargeFor(refusal *api.Refusal) {
+	if refusal != nil && !refusal.Retryable {
+		c.pace.reading.spend(requestCost, mostOwed)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 	"strings"
-	"time"
 
 	"golang.org/x/net/http2/hpack"
 
@@ -42,12 +41,11 @@ func (s *Server) serveHTTP2(c *conn) {
 // quickCall is a call over HTTP/2 that has no goroutine of its own.
 type quickCall struct {
 	single
-	server *Server
-	call   api.Command
+	call api.Command
 }
 
-// takeCall is the short way for a call about which nothing is unusual. It refuses one only for overload,
-// before it looks at the body. Any other doubt leaves the call to postCall, which does the same work and explains.
+// takeCall starts a call about whose request nothing is unusual. It refuses one for overload before it looks at the body.
+// It leaves any other request to the handlers, which explain what is wrong with it.
 func (s *Server) takeCall(from *conn, r *h2.Request) bool {
 	path, quoted := strings.CutSuffix(r.Path, "?integers=strings")
 	method, isCall := strings.CutPrefix(path, "/v1/call/")
@@ -55,31 +53,24 @@ func (s *Server) takeCall(from *conn, r *h2.Request) bool {
 	if !isCall || r.Method != http.MethodPost || fromPage || s.permit(from, needMember, path) != nil || s.stopping.Err() != nil {
 		return false
 	}
-	k := &quickCall{server: s, single: single{arrived: time.Now()}, call: api.Command{Method: method, IntegersAsStrings: quoted}}
-	if !from.line.enter(s.advice) {
+	k := &quickCall{single: single{from: &from.singles}, call: api.Command{Method: method, IntegersAsStrings: quoted}}
+	if from.singles.line.Places() <= 0 {
 		k.refusal, from.socket.refused = tooMany, true
 		r.Reply(k, 0)
 		from.payToRead(frameCost)
 		return true
 	}
-	command := k.encode(from, r)
-	if command == nil {
-		from.line.leave()
-		return false
+	if s.findMethod(method) == nil || len(r.Body) > api.MaxMessageBytes || readKey(&k.call, r.Lookup) != nil {
+		return false // A path with anything odd in it names no method.
 	}
-	k.command, k.done = &k.call, func() { r.Reply(k, len(k.receipt.Reply)+len(k.answer.GetJson())) }
-	s.submit(from, &k.single, command)
-	return true
-}
-
-// encode returns nil unless the call is sound. A path with anything odd in it names no method.
-func (k *quickCall) encode(from *conn, r *h2.Request) []byte {
 	k.call.Json = cmp.Or(string(r.Body), "{}")
-	if len(r.Body) > api.MaxMessageBytes || readKey(&k.call, r.Lookup) != nil {
-		return nil
+	k.command, k.done = &k.call, func() {
+		from.chargeFor(k.refusal)
+		r.Reply(k, len(k.receipt.Reply)+len(k.answer.GetJson()))
 	}
-	command, _, _ := k.server.encode(from, &k.call, k.server.backend.Catalog())
-	return command
+	k.start()
+	from.payToRead(0)
+	return true
 }
 
 var (
@@ -91,7 +82,7 @@ var (
 
 // Respond implements h2.Responder.
 func (k *quickCall) Respond(buffer []byte) h2.Response {
-	answer, refusal := k.server.outcome(k.server.stopped, &k.single, new(api.Answer))
+	answer, refusal := k.from.outcome(k.from.ctx, &k.single, new(api.Answer))
 	switch {
 	case refusal == nil:
 		return h2.Response{Status: http.StatusOK, Header: plainHeader, Body: appendAnswer(buffer, answer)}

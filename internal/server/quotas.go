@@ -18,7 +18,7 @@ func (s *service) SetQuotas(ctx context.Context, r *api.SetQuotasRequest) (*api.
 	if refusal := s.mayChange(); refusal != nil {
 		return nil, grpcError(refusal)
 	}
-	_, catalog, refusal := s.ping(ctx)
+	_, catalog, refusal := s.look(ctx)
 	if refusal != nil {
 		return nil, grpcError(refusal)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/schema"
 )
 
 // A single is a call that came by itself, and not on a stream.
@@ -21,7 +22,8 @@ import (
 // A neighbour's refusal may be meant for this replica, so it never reaches the caller: the call is then served here.
 // A replica that is cut off answers nothing, so a neighbour's answer is held until this one has heard a majority since the call arrived.
 type single struct {
-	from    *conn
+	from    *entrance
+	ticket  *ticket // until no try is under way
 	command *api.Command
 	inJSON  bool
 	arrived time.Time
@@ -39,6 +41,8 @@ type single struct {
 }
 
 const (
+	// singleBytes is half as much again as the budget is charged for an open call over HTTP/2.
+	singleBytes = 12 << 10
 	// reviewEvery is how often the waiting calls are looked at, while there are any.
 	reviewEvery = 20 * time.Millisecond
 	// A larger call is never passed on. It would have to be kept, and no budget counts it once its caller has hung up.
@@ -59,10 +63,34 @@ type waiting struct {
 	due   bool // a review will come
 }
 
-// submit starts a call that its caller has room for, and gives that room back when no try is under way any more.
-func (s *Server) submit(from *conn, k *single, encoded []byte) {
-	c := k.command
-	k.from, k.inJSON, k.tries = from, c.Json != "", 1
+// call runs one method, from start to finish.
+func (s *Server) call(ctx context.Context, from *conn, c *api.Command) (*api.Answer, *api.Refusal) {
+	ended := make(chan struct{})
+	k := &single{from: &from.singles, command: c, done: func() { close(ended) }}
+	k.start()
+	select {
+	case <-ended:
+		return s.outcome(ctx, k, new(api.Answer))
+	case <-ctx.Done():
+	case <-time.After(answerWithin):
+	}
+	return s.outcome(ctx, &single{refusal: timedOut}, nil)
+}
+
+// start never waits. A caller cannot be held back as a stream's client can, so a call that finds no place is refused.
+func (k *single) start() {
+	from := k.from
+	k.inJSON, k.arrived, k.tries = k.command.Json != "", time.Now(), 1
+	if from.stopping.Err() != nil {
+		k.settle(stopping, nil)
+	} else if from.enter(k, k.arrived.Sub(from.began), k.command) == 0 {
+		k.settle(tooMany, nil)
+	}
+}
+
+func (k *single) send(t *ticket) {
+	s, c := k.from.Server, k.command
+	k.ticket = t
 	passable := k.inJSON && c.Sequence == 0 && sizeOf(c) <= passableBytes
 	if !passable { // Only what shapes the answer is kept.
 		*c = api.Command{Tag: c.Tag, Method: c.Method, IntegersAsStrings: c.IntegersAsStrings}
@@ -72,41 +100,46 @@ func (s *Server) submit(from *conn, k *single, encoded []byte) {
 		if repeatable {
 			s.keepWaiting(k)
 		}
-		s.tryHere(k, encoded)
+		s.backend.SubmitAll(t.bundle())
 		return
 	}
 	s.pass(k, func(unknown bool) {
 		if unknown && !repeatable {
 			k.settle(timedOut, nil)
 		} else {
-			s.tryHere(k, encoded)
+			s.backend.SubmitAll(t.bundle())
 		}
 	})
 }
 
-func (s *Server) tryHere(k *single, encoded []byte) {
-	s.send(k.from, encoded, func(receipt machine.Receipt, err error) {
-		if refusal := refusalOf(&receipt, err); refusal != nil {
-			k.settle(refusal, nil)
-		} else {
-			k.settle(nil, func() { k.receipt = receipt })
-		}
-	})
+func (k *single) deliver(t *ticket) {
+	k.ticket = t
+	if receipt, refusal := t.outcome(0); refusal != nil {
+		k.settle(refusal, nil)
+	} else {
+		own := *receipt
+		k.settle(nil, func() { k.receipt = own })
+	}
+}
+
+// findMethod returns one of the active version's, or nil.
+func (s *Server) findMethod(name string) *schema.Method {
+	catalog := s.backend.Catalog()
+	if catalog == nil {
+		return nil
+	}
+	return catalog.Active().Description.Find(name)
 }
 
 func (s *Server) onlyReads(name string) bool {
-	catalog := s.backend.Catalog()
-	if catalog == nil {
-		return false
-	}
-	method := catalog.Active().Description.Find(name)
+	method := s.findMethod(name)
 	return method != nil && method.ReadOnly
 }
 
 // pass tries a neighbour. If that gives no answer, failed must see to it that the try is settled.
 func (s *Server) pass(k *single, failed func(unknown bool)) {
 	s.passed.Add(1)
-	s.neighbours.Pass(k.from.member.Name, k.command, func(answer *api.Answer, unknown bool) {
+	s.neighbours.Pass(k.from.conn.member.Name, k.command, func(answer *api.Answer, unknown bool) {
 		if answer != nil {
 			s.handBack(k, answer, time.Now())
 			return
@@ -143,8 +176,8 @@ func (k *single) settle(refusal *api.Refusal, keep func()) {
 	last := k.tries == 0
 	ends := !k.ended && (keep != nil || last)
 	k.ended, k.refused = k.ended || ends, cmp.Or(refusal, k.refused)
-	if k.mu.Unlock(); last {
-		k.from.line.leave()
+	if k.mu.Unlock(); last && k.ticket != nil {
+		k.ticket.giveUp()
 	}
 	if !ends {
 		return

@@ -18,6 +18,7 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/govern"
+	"example.com/rulebook/internal/replica/order"
 	"example.com/rulebook/internal/server"
 	"example.com/rulebook/internal/server/servertest"
 )
@@ -38,6 +39,8 @@ type heldCommand struct {
 func (l *laggard) Submit(command []byte, done func(machine.Receipt, error)) {
 	l.held <- heldCommand{command, done}
 }
+
+func (l *laggard) SubmitAll(calls order.Bundle) { servertest.OneByOne(calls, l.Submit) }
 
 // run lets a command go on, and returns when the replica has ended it.
 func (l *laggard) run(h heldCommand) {

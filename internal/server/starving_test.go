@@ -1,85 +1,99 @@
 package server_test
 
 import (
-	"errors"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/api/protocol"
-	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/node"
-	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/order"
 	"example.com/rulebook/internal/server"
+	"example.com/rulebook/internal/server/fair"
 	"example.com/rulebook/internal/server/servertest"
 )
 
-// swamped is a replica that other clients keep full, so that only its reserve has room.
-type swamped struct{ *node.Node }
-
-func (swamped) Submit(_ []byte, done func(machine.Receipt, error)) {
-	done(machine.Receipt{}, &replica.Unserved{Code: protocol.Overloaded, Message: "others have taken all the room"})
+// swamped is a replica that never gets round to large commands, so they keep it full.
+type swamped struct {
+	server.Backend
+	bytes atomic.Int64
 }
 
-// A real replica behaves like swamped. The simulator shows that it answers in time, in TestAFullReplicaAnswersAFirstCommand.
-func TestAFullReplicaTakesOnlyFirstCommands(t *testing.T) {
-	t.Parallel()
-	n := servertest.Start(t, false, "a").Replicas[0].Node
-	ping := (&machine.Command{Kind: machine.Ping}).Append(nil)
-	large := (&machine.Command{Kind: machine.Call, Method: "add", Args: make([]byte, 64<<10)}).Append(nil)
-	ordinary, first := make(chan error, 1), make(chan error, 1)
-	n.Submit(ping, func(machine.Receipt, error) { // on the replica's loop, so that nothing is answered meanwhile
-		for range 300 {
-			n.Submit(large, func(machine.Receipt, error) {})
+func (s *swamped) SubmitAll(calls order.Bundle) {
+	if len(calls.Commands) < largeBytes {
+		s.Backend.SubmitAll(calls)
+	} else {
+		s.bytes.Add(int64(len(calls.Commands)))
+	}
+}
+
+const largeBytes = 16 << 10
+
+// swamp fills a replica with large commands, on as many streams as that takes, and returns the refusal of one more.
+func swamp(t *testing.T, rpc api.RulebookClient, backend *swamped) *api.Refusal {
+	large := &api.Command{Method: "add", Arguments: make([]byte, largeBytes-len("add"))}
+	for range 4 {
+		stream, err := rpc.Stream(t.Context())
+		must(t, err)
+		for range fair.Room / 4 / largeBytes {
+			must(t, stream.Send(&api.Commands{Commands: []*api.Command{large}}))
 		}
-		n.Submit(ping, func(_ machine.Receipt, err error) { ordinary <- err })
-		n.SubmitFirst(ping, func(_ machine.Receipt, err error) { first <- err })
-	})
-	refused := func(err error) bool {
-		var why *replica.Unserved
-		return errors.As(err, &why) && !why.Unknown // which it is once the command has gone to the leader
 	}
-	if err := <-ordinary; !refused(err) {
-		t.Errorf("an ordinary command got %v", err)
+	servertest.Eventually(t, "the replica is full", func() bool { return backend.bytes.Load() >= fair.Room })
+	stream, err := rpc.Stream(t.Context())
+	must(t, err)
+	for range fair.Room / 4 / largeBytes {
+		must(t, stream.Send(&api.Commands{Commands: []*api.Command{large}}))
 	}
-	if err := <-first; refused(err) {
-		t.Errorf("a first command got %v", err)
+	return nextAnswer(t, stream).Refusal
+}
+
+func nextAnswer(t *testing.T, stream api.Rulebook_StreamClient) *api.Answer {
+	for {
+		got, err := stream.Recv()
+		if must(t, err); len(got.Answers) > 0 {
+			return got.Answers[0]
+		}
 	}
 }
 
 func TestEveryConnectionIsServedByAReplicaThatOthersKeepFull(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, true, "a")
-	s := server.New(server.Config{Backend: swamped{cluster.Replicas[0].Node}, Credentials: cluster.Credentials(t, "a1"), Log: slog.New(slog.DiscardHandler)})
+	backend := &swamped{Backend: cluster.Replicas[0].Node}
+	s := server.New(server.Config{Backend: backend, Credentials: cluster.Credentials(t, "a1"), Log: slog.New(slog.DiscardHandler)})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go s.Serve(listener)
 	defer s.Stop()
 	address := listener.Addr().String()
+	connect := func(name string) api.RulebookClient {
+		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(cluster.Credentials(t, name).ClientTLS(""))), grpc.WithNoProxy())
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		return api.NewRulebookClient(conn)
+	}
+	if refusal := swamp(t, connect("caller"), backend); refusal.GetCode() != api.CodeOverloaded || !refusal.Retryable || refusal.Unknown {
+		t.Fatalf("a full replica said %v", refusal)
+	}
+	if took := backend.bytes.Load(); took > fair.Room*5/4 {
+		t.Errorf("the replica took %d bytes", took)
+	}
 	for _, version := range []int{1, 2} {
 		c := speaking(t, version, address, cluster.Credentials(t, "caller").ClientTLS(""))
 		for _, line := range []string{"GET /v1/describe", "POST /v1/call/add", "POST /v1/call/add"} {
 			c.want(t, `200 {`, line, `{"account": "ann"}`)
 		}
 	}
-	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(cluster.Credentials(t, "operator").ClientTLS(""))), grpc.WithNoProxy())
-	must(t, err)
-	defer conn.Close()
-	rpc := api.NewRulebookClient(conn)
+	rpc := connect("operator")
 	stream, err := rpc.Stream(t.Context())
 	must(t, err)
 	for tag := range uint64(2) {
 		must(t, stream.Send(&api.Commands{Commands: []*api.Command{{Tag: tag, Method: "add", Json: `{"account": "ann"}`}}}))
-		got := new(api.Answers)
-		for len(got.Answers) == 0 {
-			got, err = stream.Recv()
-			must(t, err)
-		}
-		if refusal := got.Answers[0].Refusal; refusal != nil {
+		if refusal := nextAnswer(t, stream).Refusal; refusal != nil {
 			t.Errorf("a stream's only command got %v", refusal)
 		}
 	}

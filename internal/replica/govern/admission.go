@@ -17,6 +17,8 @@ const (
 	windows = 3
 	// overloadTicks is how long an overload lasts after a queue last stood at the leader.
 	overloadTicks = 100
+	// longestBacklog bounds that estimate, since the speeds that it rests on fall towards zero during one long turn.
+	longestBacklog = time.Second
 	// NoLimit is more than any client has unanswered.
 	NoLimit = 1 << 16
 
@@ -45,15 +47,22 @@ func (c *Cluster) admit(p *Plan, last Plan) {
 	if p.overload = max(last.overload-1, 0); queued > p.Window/2 {
 		p.overload, waiting = overloadTicks, max(waiting, queued+p.Window)
 	}
+	wanted := windows * p.Window
 	if p.overload == 0 {
 		p.Window += int(burst * max(1-c.usual((*Voter).busy), 0))
+		wanted = max(windows*p.Window, burst)
 	} else {
 		p.TopSpeed = c.topSpeed(p, last, behind)
 	}
 
+	if p.overload > 0 || c.usual((*Voter).busy) > halfBusy {
+		seconds := min(float64(waiting)*c.usual((*Voter).cost), longestBacklog.Seconds())
+		p.Backlog = time.Duration(seconds * float64(time.Second)).Round(time.Millisecond)
+	}
+
 	// Scale the largest client's unanswered commands by the factor that would bring the total
 	// to what is wanted. Smaller clients never feel that, and those that want more get equal shares.
-	p.share = clamp(float64(largest)*float64(max(windows*p.Window, burst))/float64(max(waiting, 1)), 1, NoLimit)
+	p.share = clamp(float64(largest)*float64(wanted)/float64(max(waiting, 1)), 1, NoLimit)
 	if last.overload > 0 {
 		// The largest client takes up a rise before the total shows it, which would call for another.
 		p.share = min(p.share, last.share*(1+gain))

@@ -10,6 +10,7 @@ import (
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/replica/order"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/server"
 )
@@ -86,6 +87,9 @@ func (m *Manual) Submit(command []byte, done func(machine.Receipt, error)) {
 		m.t.Error(err)
 	}
 }
+
+// SubmitAll applies each of a bundle.
+func (m *Manual) SubmitAll(calls order.Bundle) { OneByOne(calls, m.Submit) }
 
 // loaded is the machine's only program. The machine asks for it again within its first call, whose client may time out.
 type loaded struct{ program *sandbox.Program }

@@ -20,8 +20,10 @@ import (
 	"example.com/rulebook/internal/proof/drill/figures"
 	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/workload"
+	"example.com/rulebook/internal/replica/order"
 	"example.com/rulebook/internal/sandbox"
 	"example.com/rulebook/internal/server"
+	"example.com/rulebook/internal/server/servertest"
 )
 
 func must(t testing.TB, err error) {
@@ -78,6 +80,9 @@ type instant struct {
 func (b *instant) Submit(_ []byte, done func(machine.Receipt, error)) {
 	done(machine.Receipt{Index: b.index.Add(1), Version: 1, Time: time.Now().UnixNano(), Reply: make([]byte, 12)}, nil)
 }
+
+func (b *instant) SubmitAll(calls order.Bundle) { servertest.OneByOne(calls, b.Submit) }
+
 func (b *instant) History() string           { return "" }
 func (b *instant) Index() uint64             { return b.index.Load() }
 func (b *instant) Now() time.Time            { return time.Now() }
