@@ -1270,3 +1270,10 @@ Two new tests of retried saves use it too. **Review:** its assertions and its li
 ## `only-a-learner-has-a-snapshot.txtar` waits for the learner's own state
 
 Its wait also matched the state of a peer. It now matches a part of what it matched before, so it is stricter. That was not [the cause of its failure](bugs/vouch-takes-a-learner-for-ahead.md).
+
+Fourteen other scripts had the same wait, and now have the same remedy.
+
+## `kamailio.txtar`'s telephones answer only when both have the BYE
+
+The story timed out once, and Kamailio logged that it could not end one side of a dialog. It sends the two BYEs one after the other, and our caller had answered the first before it sent the second.
+That ended the dialog, so the second was never sent. The fault is Kamailio's, and the gateway has no part in it. The story still requires both BYEs, and the same bill.
