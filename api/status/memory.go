@@ -1,6 +1,54 @@
 package status
 
-import "fmt"
+import (
+	"fmt"
+	"sort"
+)
+
+const gib = 1 << 30
+
+// The usual quotas, which suit a machine of 32 GiB.
+const (
+	UsualRecords      = 16 * gib
+	UsualReceipts     = 4 * gib
+	UsualLongReceipts = UsualReceipts / LongShare
+)
+
+// LongShare is the part of the quota of receipts, one in so many, that long-lived ones usually have again.
+const LongShare = 8
+
+// The Go heap may take a fifth as much as the state. It holds calls in flight, which do not grow
+// with the state, so it stops at plentyOfHeap until that is only a tenth.
+const plentyOfHeap = 6 * gib
+
+// HeapOf returns the part of a machine's memory that MemoryFor leaves to the Go heap.
+func HeapOf(memory int64) int64 { return min(memory/6, max(plentyOfHeap, memory/11)) }
+
+// MemoryFor returns the bytes that a replica needs when quotas of these sizes are full.
+func MemoryFor(records, receipts, longReceipts int64) float64 {
+	state := stateFor(float64(records), float64(receipts)+float64(longReceipts))
+	return state + min(state/5, max(plentyOfHeap, state/10))
+}
+
+// stateFor allows records a sixth more for the gaps that they leave as they are rewritten, and the receipts their overdraft.
+// Up to the usual quota it allows a twelfth more, for what a sweep holds twice, which does not grow with the state.
+func stateFor(records, allReceipts float64) float64 {
+	return records + records/6 + min(records, UsualRecords)/12 + allReceipts*(1+1.0/Overdraft)
+}
+
+// QuotasFor returns the largest quotas that fit a machine. Up to the usual ones they keep those proportions.
+// Beyond, records get eight times as much more as receipts, which follow the traffic and not the machine.
+func QuotasFor(memory int64) (records, receipts, longReceipts int64) {
+	const step = 8 << 20 // of receipts
+	quotas := func(steps int) (records, receipts, longReceipts int64) {
+		receipts = int64(steps) * step
+		records = min(receipts, UsualReceipts)*(UsualRecords/UsualReceipts) + 8*max(receipts-UsualReceipts, 0)
+		return records, receipts, receipts / LongShare
+	}
+	const mostSteps = 1 << 24
+	tooMany := sort.Search(mostSteps, func(steps int) bool { return MemoryFor(quotas(steps)) > float64(memory) })
+	return quotas(max(tooMany-1, 1))
+}
 
 // A Machine is the memory of a voter. The zero value stands for one that is unknown.
 type Machine struct {

@@ -22,3 +22,26 @@ func TestOnlyAStateThatNearsItsMachineIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestDerivedQuotasFillTheirMachineAndNoMore(t *testing.T) {
+	for memory := int64(4 * gib); memory < 2000*gib; memory += memory / 17 {
+		records, receipts, long := QuotasFor(memory)
+		if share := MemoryFor(records, receipts, long) / float64(memory); share > 1 || share < 0.98 {
+			t.Errorf("the quotas for %d MiB need %.3f of it", memory>>20, share)
+		}
+		if left := memory - int64(stateFor(float64(records), float64(receipts+long))); left < HeapOf(memory) {
+			t.Errorf("of %d MiB, the state leaves %d, and the heap may take %d", memory>>20, left>>20, HeapOf(memory)>>20)
+		}
+	}
+}
+
+func TestAMachineOf64GiBTakesANationalCarrier(t *testing.T) {
+	const account, receipt = 325 + 32, 61       // Lanterna's, after its first rewrite
+	records, receipts, _ := QuotasFor(62 * gib) // the system keeps the rest
+	if q := (Quota{Records, 100e6 * account, records}); q.Alarm() != "" {
+		t.Errorf("100 million accounts: %s", q.Alarm())
+	}
+	if q := (Quota{Receipts, 300_000 * (300 + 60) * receipt, receipts}); q.Full() {
+		t.Errorf("five minutes of keys, with their grace, need %d%% of the quota", q.Percent())
+	}
+}

@@ -19,12 +19,6 @@ type Quota struct {
 // Overdraft is the part of their quota, one in so many, by which receipts, or records that are converted, may exceed it.
 const Overdraft = 8
 
-// MemoryFor returns the bytes that a replica needs when quotas of these sizes are full.
-// Records leave gaps as they are rewritten, and a sixth of a machine is for the Go heap.
-func MemoryFor(records, receipts, longReceipts int64) float64 {
-	return (1.25*float64(records) + (float64(receipts)+float64(longReceipts))*(1+1.0/Overdraft)) * 6 / 5
-}
-
 // nearlyFull is the percentage from which a quota raises an alarm.
 const nearlyFull = 85
 

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/node"
+	"example.com/rulebook/internal/size"
 )
 
 const (
@@ -87,7 +87,7 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 		if c.Restore != "" {
 			_, err = c.restore(ctx, out, c.Restore, draft, file, nil)
 		} else {
-			err = createDisks(ctx, out, draft, file, c.Rules, machine.Limits{})
+			err = createDisks(ctx, out, draft, file, c.Rules, firstQuotas(size.Memory(), len(replicas)).Limits())
 		}
 		if err != nil {
 			return err

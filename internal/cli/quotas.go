@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -12,13 +13,16 @@ import (
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/server"
+	"example.com/rulebook/internal/size"
 )
 
 type quotasCommand struct {
-	Records      quota `placeholder:"SIZE" help:"Let the records take this much."`
-	Receipts     quota `placeholder:"SIZE" help:"Let the answers that are kept for resends take this much."`
-	LongReceipts quota `placeholder:"SIZE" help:"The same for answers that are kept for over six minutes, and for batches."`
+	Records      quota `placeholder:"SIZE" xor:"records" help:"Let the records take this much."`
+	Receipts     quota `placeholder:"SIZE" xor:"receipts" help:"Let the answers that are kept for resends take this much."`
+	LongReceipts quota `placeholder:"SIZE" xor:"long" help:"The same for answers that are kept for over six minutes, and for batches."`
+	Fit          bool  `xor:"records,receipts,long" help:"Set all three to the largest that fit the replica with the least memory."`
 	target
 }
 
@@ -26,7 +30,8 @@ func (*quotasCommand) Help() string {
 	return `With no size, it shows how full each quota is. A change needs an operator's credentials, and takes effect at one index, while the cluster serves. It is refused if the full quotas would not fit in every replica's memory. Lowering a quota below what it holds discards nothing, and refuses only what would add to it.
 
 	rulebook quotas
-	rulebook quotas --receipts 6GiB --long-receipts 1GiB`
+	rulebook quotas --fit
+	rulebook quotas --records 12GiB --receipts 6GiB --long-receipts 1GiB`
 }
 
 type quotasReport struct {
@@ -40,8 +45,14 @@ func (c *quotasCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	defer cluster.Close()
+	change := client.Quotas{Records: int64(c.Records), Receipts: int64(c.Receipts), LongReceipts: int64(c.LongReceipts)}
+	if c.Fit {
+		if change, err = c.fitting(ctx); err != nil {
+			return err
+		}
+	}
 	var changed client.QuotasChanged
-	if change := (client.Quotas{Records: int64(c.Records), Receipts: int64(c.Receipts), LongReceipts: int64(c.LongReceipts)}); change != (client.Quotas{}) {
+	if change != (client.Quotas{}) {
 		if err := c.checkObservers(ctx, change); err != nil {
 			return err
 		}
@@ -71,10 +82,7 @@ func (c *quotasCommand) Run(ctx context.Context, out *output) error {
 
 // checkObservers adds to the voters' check of memory, which misses an observer that nobody feeds.
 func (c *quotasCommand) checkObservers(ctx context.Context, change client.Quotas) error {
-	config, members, err := c.survey(ctx)
-	if err == nil {
-		members, err = c.withAllObservers(ctx, config, members)
-	}
+	members, err := c.allMembers(ctx)
 	if err != nil {
 		return err
 	}
@@ -84,4 +92,38 @@ func (c *quotasCommand) checkObservers(ctx context.Context, change client.Quotas
 		}
 	}
 	return nil
+}
+
+func (c *quotasCommand) allMembers(ctx context.Context) (roster, error) {
+	config, voters, err := c.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.withAllObservers(ctx, config, voters)
+}
+
+// fitting returns the largest quotas that fit every replica that answers.
+func (c *quotasCommand) fitting(ctx context.Context) (client.Quotas, error) {
+	all, err := c.allMembers(ctx)
+	if err != nil {
+		return client.Quotas{}, err
+	}
+	least, level := int64(size.Unknown), 0
+	for _, m := range all.where(func(m member) bool { return m.Status != nil && m.Status.Memory > 0 }) {
+		least, level = min(least, m.Status.Memory), max(level, m.Status.Level)
+	}
+	if least == size.Unknown {
+		return client.Quotas{}, errors.New("no replica knows how much memory it has. No quota was changed: give their sizes instead")
+	}
+	return client.Quotas(machine.QuotasFor(least, level)), nil
+}
+
+// firstQuotas returns those of a new cluster, of which some replicas share a machine's memory. They are never below the usual ones,
+// since a cluster is often made on a smaller machine than it runs on. The replicas' own guard protects those that are smaller.
+func firstQuotas(memory int64, replicas int) machine.Quotas {
+	fitting := machine.QuotasFor(memory/int64(replicas), release.Highest)
+	if memory == size.Unknown || fitting.Records < status.UsualRecords {
+		return machine.Quotas{Records: status.UsualRecords, Receipts: status.UsualReceipts, LongReceipts: status.UsualLongReceipts}
+	}
+	return fitting
 }

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/cluster"
 	"example.com/rulebook/internal/node"
 	"example.com/rulebook/internal/server"
@@ -87,7 +88,7 @@ func serve(ctx context.Context, host, monitor string, config node.Config) error 
 		debug.SetGCPercent(300)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(max(size.Memory()/6, 512<<20)) // the rest is the state's
+		debug.SetMemoryLimit(max(status.HeapOf(size.Memory()), 512<<20)) // the rest is the state's
 	}
 	config.Log = config.Log.With("replica", config.Who().Name)
 	for {

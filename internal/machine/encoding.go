@@ -132,7 +132,7 @@ func (u *upgrades) encodeWork(e *encoder) {
 		e.count(u.level)
 		e.voters(u.voters)
 	}
-	for _, f := range u.limits.each() {
+	for _, f := range u.limits.each(u.level) {
 		e.int64(*f.value)
 	}
 	e.strings(u.relays.list)
@@ -153,10 +153,10 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
 		d.require(d.uint64() == uint64(u.level))
 		u.voters = d.voters()
 	}
-	for _, f := range u.limits.each() {
+	for _, f := range u.limits.each(u.level) {
 		*f.value = d.int64()
 	}
-	d.require(u.limits.complete() == nil)
+	d.require(u.limits.completeAt(u.level) == nil)
 	var err error
 	u.relays, err = newRelays(d.strings(), u.level)
 	d.require(err == nil)

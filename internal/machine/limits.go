@@ -3,7 +3,9 @@ package machine
 import (
 	"fmt"
 
+	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/release"
 )
 
 // Limits bound what the state may hold and what a command may do. They are replicated,
@@ -48,20 +50,21 @@ type limit struct {
 	usual, most int64
 }
 
-// each lists the limits, in the order of their encoding.
-func (l *Limits) each() []limit {
+// each lists the limits of a format level, in the order of their encoding.
+func (l *Limits) each(level int) []limit {
 	const minute, hour = 60e9, 3600e9
+	most := MostQuotasAt(level)
 	return []limit{
 		{"KeyBytes", &l.KeyBytes, table.MaxKey, table.MaxKey},
 		{"RecordBytes", &l.RecordBytes, table.MaxValue, table.MaxValue},
 		{"ArgsBytes", &l.ArgsBytes, 64 << 10, 1 << 20},
 		{"ReplyBytes", &l.ReplyBytes, 128 << 10, 128 << 10},
 		{"Touches", &l.Touches, 128, 1 << 16},
-		{"StateBytes", &l.StateBytes, 16 << 30, MostStateBytes},
+		{"StateBytes", &l.StateBytes, status.UsualRecords, most.Records},
 		{"ShortLife", &l.ShortLife, 6 * minute, hour},
 		{"LongLife", &l.LongLife, 25 * hour, 8 * 24 * hour},
-		{"ReceiptBytes", &l.ReceiptBytes, 4 << 30, MostReceiptBytes},
-		{"LongReceiptBytes", &l.LongReceiptBytes, 512 << 20, MostReceiptBytes},
+		{"ReceiptBytes", &l.ReceiptBytes, status.UsualReceipts, most.Receipts},
+		{"LongReceiptBytes", &l.LongReceiptBytes, status.UsualLongReceipts, most.LongReceipts},
 		{"ModuleBytes", &l.ModuleBytes, 16 << 20, 64 << 20},
 		{"StagedModules", &l.StagedModules, 8, 64},
 		{"StagedBytes", &l.StagedBytes, 64 << 20, 1 << 30},
@@ -72,8 +75,10 @@ func (l *Limits) each() []limit {
 }
 
 // complete fills in the defaults and checks the rest.
-func (l *Limits) complete() error {
-	for _, f := range l.each() {
+func (l *Limits) complete() error { return l.completeAt(release.Highest) }
+
+func (l *Limits) completeAt(level int) error {
+	for _, f := range l.each(level) {
 		if *f.value == 0 {
 			*f.value = f.usual
 		}

@@ -78,3 +78,9 @@ const (
 	// ProbationNeedsAWayBack refuses a probation for rules that keep the layout and make a method read-only, since it could undo nothing.
 	ProbationNeedsAWayBack Behaviour = 4
 )
+
+// Level 4: quotas.
+const (
+	// LargeQuotas lets the quota of records reach 256 GiB, and those of receipts 128 GiB. Before, they end at 24 and 12.
+	LargeQuotas Behaviour = 4
+)
