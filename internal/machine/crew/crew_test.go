@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 )
 
 // The race detector checks that Start and Stop order the other workers' work with the caller's.
@@ -13,16 +14,9 @@ func TestNobodyWorksAfterStop(t *testing.T) {
 	defer c.Close()
 	var pieces [4]int
 	for round := range 2000 {
-		var taken atomic.Int32
-		work := func(worker int) bool {
-			if taken.Add(1) > 100 {
-				return false
-			}
-			pieces[worker]++
-			return true
-		}
-		c.Start(1+round%c.Size(), work)
-		for work(0) {
+		c.Expect(round % 3 * 2)
+		c.Start(1+round%c.Size(), 100, func(worker, _ int) { pieces[worker]++ })
+		for c.Help() {
 		}
 		c.Stop()
 		if sum := pieces[0] + pieces[1] + pieces[2] + pieces[3]; sum != 100 {
@@ -35,14 +29,18 @@ func TestNobodyWorksAfterStop(t *testing.T) {
 func TestEveryWorkerComes(t *testing.T) {
 	c := New(4)
 	defer c.Close()
-	came := make(chan int, c.Size())
-	c.Start(c.Size(), func(worker int) bool {
-		came <- worker
-		return false
+	came, leave := make(chan int), make(chan struct{})
+	c.Start(c.Size(), c.Size(), func(worker, _ int) {
+		select {
+		case came <- worker:
+			<-leave
+		case <-leave:
+		}
 	})
 	if sum := <-came + <-came + <-came; sum != 1+2+3 {
 		t.Errorf("the workers' numbers add up to %d", sum)
 	}
+	close(leave)
 	c.Stop()
 }
 
@@ -59,9 +57,10 @@ func TestAJobInterruptsBackgroundWork(t *testing.T) {
 	})
 	c.WakeBackground(5)
 	<-busy
-	c.Start(2, func(int) bool {
-		close(helped)
-		return false
+	c.Start(2, 2, func(_, part int) {
+		if part == 1 {
+			close(helped)
+		}
 	})
 	<-helped
 	c.Stop()
@@ -80,4 +79,43 @@ func TestSpreadDoesEachPartOnce(t *testing.T) {
 			t.Fatalf("round %d did its parts %v times", round, done)
 		}
 	}
+}
+
+func TestAStalledWorkerHoldsUpOnlyItsOwnPart(t *testing.T) {
+	const parts = 100
+	c := New(2)
+	defer c.Close()
+	stalled, resume := make(chan struct{}), make(chan struct{})
+	var done [2]int
+	c.Start(2, parts, func(worker, _ int) {
+		if worker == 1 {
+			close(stalled)
+			<-resume
+		}
+		done[worker]++
+	})
+	<-stalled
+	for c.Help() {
+	}
+	close(resume)
+	c.Stop()
+	if done != [2]int{parts - 1, 1} {
+		t.Errorf("the workers did %v parts", done)
+	}
+}
+
+// synctest.Wait returns only once every worker is asleep.
+func TestWorkersSleepThoughTheJobThatTheyExpectNeverComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(4)
+		defer c.Close()
+		c.Expect(c.Size())
+		var done atomic.Int32
+		c.Start(c.Size(), 10, func(_, _ int) { done.Add(1) })
+		synctest.Wait()
+		c.Stop()
+		if done.Load() != 10 {
+			t.Errorf("they slept after %d parts", done.Load())
+		}
+	})
 }
