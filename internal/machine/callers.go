@@ -77,10 +77,10 @@ func (m *Machine) revoke(c *Command) {
 
 // refuseRevoked answers a command in a revoked name, and reports whether it was one. This comes
 // before looking for a resend, so even a replica that has yet to hear of it gives no receipt away.
-func (m *Machine) refuseRevoked(by []byte) bool {
-	r, revoked := m.upgrades.revoked.byName[string(by)]
+func (u *upgrades) refuseRevoked(d *draft) bool {
+	r, revoked := u.revoked.byName[string(d.by)]
 	if revoked {
-		m.refuse(protocol.Revoked, "the credentials of %s were revoked at index %d; ask an operator for new ones", r.Name, r.Index)
+		d.receipt.refuse(protocol.Revoked, "the credentials of %s were revoked at index %d; ask an operator for new ones", r.Name, r.Index)
 	}
 	return revoked
 }

@@ -34,10 +34,6 @@ type recollection struct {
 	bytes   int
 }
 
-// Recalled returns the first answer, if Emit is hearing the refusal of a copy of a sequence's call and
-// the machine remembers that answer. Otherwise it returns nil. The result is valid until Emit returns.
-func (m *Machine) Recalled() *Receipt { return m.recalled }
-
 // note remembers the answer to a call that has just had its turn.
 func (c *recall) note(id ID, number, fingerprint uint64, r *Receipt) {
 	if c.room == 0 {

@@ -70,10 +70,10 @@ func (m *Machine) setRelays(list []string) {
 
 // refuseUnlisted answers a command that came through an observer which may not pass it on, and reports
 // whether it was one. Its sender may be innocent, and can go to a voter.
-func (m *Machine) refuseUnlisted(e *envelope) bool {
-	unlisted := len(e.stamps) > 0 && !m.upgrades.relays.allow(e, m.upgrades.level)
+func (u *upgrades) refuseUnlisted(d *draft) bool {
+	unlisted := len(d.stamps) > 0 && !u.relays.allow(&d.envelope, u.level)
 	if unlisted {
-		m.refuseForNow(protocol.NotRelayed, "observers may not pass on this %v for %.64q; send it to a voter, or have an operator run `rulebook relays`", e.Kind, e.by)
+		d.receipt.refuseForNow(protocol.NotRelayed, "observers may not pass on this %v for %.64q; send it to a voter, or have an operator run `rulebook relays`", d.Kind, d.by)
 	}
 	return unlisted
 }

@@ -120,15 +120,15 @@ func (m *Machine) Unschedule() {
 
 // applyOnSchedule applies a command, after the schedule if that is due. The schedule takes no
 // index of its own, so that every command logged from its time on runs the new version.
-func (m *Machine) applyOnSchedule(o *order, r *result) error {
+func (m *Machine) applyOnSchedule(d *draft) error {
 	if !m.Catalog().Due(m.time) {
-		return m.apply(o, r)
+		return m.apply(d)
 	}
 	before := m.head
 	err := m.keepSchedule()
 	if err == nil {
 		m.followUpgrades() // the command is a block of its own, so the other workers are idle
-		err = m.apply(o, r)
+		err = m.apply(d)
 	}
 	if err != nil {
 		m.head = before

@@ -147,7 +147,7 @@ func TestWorkersHoldFewLargeReplies(t *testing.T) {
 		apply(t, m, call(t, m, "set", `{"key": "k", "note": %q}`, strings.Repeat("x", 50_000)))
 		get, add := call(t, m, "get", `{"key": "k"}`), call(t, m, "add", `{"key": "k", "amount": 1}`)
 		err := m.Apply(0, slices.Repeat([][]byte{get.Append(nil), add.Append(nil)}, 100), func(i int, _ *Receipt) {
-			if held := m.block.results[i].executed; held && i > mostHeld/50_000+1 {
+			if held := m.latest().executed; held && i > mostHeld/50_000+1 {
 				t.Fatalf("a worker held the reply of call %d", i)
 			}
 		})

@@ -89,7 +89,6 @@ func (l *ledger) apply(commands ...machine.Command) {
 		encoded = append(encoded, c.Append(nil))
 	}
 	must(0, l.Apply(l.Time()+1e6, encoded, func(i int, r *machine.Receipt) {
-		l.memory.Hear(i, r)
 		kept := *r
 		kept.Reply = bytes.Clone(r.Reply)
 		l.receipts[r.Index] = kept

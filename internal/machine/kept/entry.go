@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"example.com/rulebook/internal/machine/pages"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // Receipt is what is kept of a command's answer.
@@ -49,6 +50,45 @@ func appendFields(dst []byte, r *Receipt) []byte {
 	dst = binary.AppendUvarint(dst, uint64(r.Until-r.Time))
 	dst = binary.AppendUvarint(dst, uint64(len(r.Reason)))
 	return append(append(dst, r.Reason...), r.Reply...)
+}
+
+// An Entry is a receipt that is ready to be kept: encoded, hashed and placed.
+type Entry struct {
+	stored []byte
+	sum    table.Sum
+	until  int64
+	bytes  uint32 // that it counts against its quota
+	hash   uint32
+	shard  uint8
+	class  Class
+}
+
+// Prepare makes the entry for a receipt, whose Until comes from the function of that name. The entry's
+// bytes are those that hold returns a copy of. Any goroutine may call it, with a scratch of its own.
+func (s *Set) Prepare(r *Receipt, c Class, scratch *[]byte, hold func([]byte) []byte) Entry {
+	fields := appendFields((*scratch)[:0], r)
+	*scratch = appendStored(fields, fields)
+	return s.entryOf(hold((*scratch)[len(fields):]), fields, r.Until, c)
+}
+
+func (s *Set) entryOf(stored, fields []byte, until int64, c Class) Entry {
+	t := tallyOf(fields, until, c, s.seed)
+	hash, shard := s.place(fields)
+	return Entry{stored, t.sum, until, uint32(t.bytes), hash, shard, c}
+}
+
+// Bytes returns the entry as it is stored.
+func (e *Entry) Bytes() []byte { return e.stored }
+
+func appendStored(dst, fields []byte) []byte {
+	start := len(dst)
+	dst = append(binary.AppendUvarint(dst, uint64(len(fields))), fields...)
+	size := len(dst) - start
+	return append(dst, make([]byte, padded(size)-size)...)
+}
+
+func tallyOf(fields []byte, until int64, c Class, seed uint64) tally {
+	return tally{table.Hash(fields, seed+uint64(until)+uint64(c)), 1, uint64(len(fields)) + indexBytes}
 }
 
 // parseFields reads what appendFields wrote: an entry without its length.

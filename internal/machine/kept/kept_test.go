@@ -46,6 +46,11 @@ func sideBySide(parts int, do func(part int)) {
 	wg.Wait()
 }
 
+func keepIn(s *Set, r *Receipt, c Class, u *Undo) {
+	e := s.Prepare(r, c, &s.scratch, func(b []byte) []byte { return b })
+	s.Keep(&e, u)
+}
+
 func commit(s *Set) {
 	for shard := range Shards {
 		s.CommitShard(shard)
@@ -115,7 +120,7 @@ func (tr *trial) apply(t *rapid.T) {
 		}
 		deadline := m.now + life + int64(n%3)*1e9
 		r := Receipt{idOf(n), uint64(n) << (n % 2 * 32), uint8(n % 3), uint64(m.now), uint32(from), m.now, Until(deadline, class), []byte("why")[:n%4], reply}
-		tr.set.Keep(&r, class, &b.undo)
+		keepIn(tr.set, &r, class, &b.undo)
 		m.receipts[r.ID] = expiring{r, deadline - deadline%grain[class] + grain[class]}
 	}
 	m.sum, tr.unsettled = tr.set.Sum(), append(tr.unsettled, b)
@@ -185,7 +190,7 @@ func TestMemoryIsReused(t *testing.T) {
 	for n := range 5 * life * perSecond {
 		now := int64(n) * 1e9 / perSecond
 		s.SetTime(now)
-		s.Keep(&Receipt{ID: idOf(n), Index: 1<<30 + uint64(n), Version: 3, Time: now, Until: Until(now+life*1e9, Short), Reply: make([]byte, 10)}, Short, &u)
+		keepIn(s, &Receipt{ID: idOf(n), Index: 1<<30 + uint64(n), Version: 3, Time: now, Until: Until(now+life*1e9, Short), Reply: make([]byte, 10)}, Short, &u)
 		u.Reset()
 		s.Clear(now, 2)
 		commit(s)
@@ -198,7 +203,7 @@ func TestMemoryIsReused(t *testing.T) {
 func TestWriteFindsDamage(t *testing.T) {
 	for _, offset := range []int{0, 5, 28} {
 		s := New(seed, 0)
-		s.Keep(&Receipt{Until: 1e9, Reply: make([]byte, 10)}, Short, new(Undo))
+		keepIn(s, &Receipt{Until: 1e9, Reply: make([]byte, 10)}, Short, new(Undo))
 		s.pool.Peek(s.buckets[0].chain.Start())[offset] ^= 0x40
 		if err := s.View().Write(bufio.NewWriter(io.Discard)); !errors.Is(err, ErrDamaged) {
 			t.Errorf("with byte %d damaged, Write = %v", offset, err)
@@ -219,7 +224,7 @@ func BenchmarkKeyedCalls(b *testing.B) {
 					now := int64(n) * 1e9 / perSecond
 					s.SetTime(now)
 					for i := range perBatch {
-						s.Keep(&Receipt{ID: idOf(n + i), Index: 1<<30 + uint64(n+i), Version: 3, Time: now, Until: Until(now+life, Short), Reply: reply}, Short, u)
+						keepIn(s, &Receipt{ID: idOf(n + i), Index: 1<<30 + uint64(n+i), Version: 3, Time: now, Until: Until(now+life, Short), Reply: reply}, Short, u)
 					}
 					u.Reset()
 					s.Clear(now, 2*perBatch)

@@ -15,13 +15,13 @@ func TestAnIdMayHaveAnyNumberOfExpiredReceipts(t *testing.T) {
 	for use := range int64(uses) {
 		s.SetTime(use * 1e9)
 		r, u := Receipt{ID: idOf(1), Index: uint64(use), Time: s.now, Until: Until(s.now, Short)}, new(Undo)
-		s.Keep(&r, Short, u)
+		keepIn(s, &r, Short, u)
 		commit(s)
 		s.Revert(u)
 		if got, found := find(); found {
 			t.Fatalf("use %d was taken back, and %+v is found", use, got)
 		}
-		s.Keep(&r, Short, u)
+		keepIn(s, &r, Short, u)
 		commit(s)
 		if got, found := find(); !found || got.Index != r.Index {
 			t.Fatalf("use %d finds %+v, %v", use, got, found)

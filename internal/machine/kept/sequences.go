@@ -79,14 +79,15 @@ func (s *Set) Sequence(id [16]byte) Sequence {
 	return Sequence{ID: id}
 }
 
-// KeepSequence replaces a sequence, and returns when it will expire. It notes in u how to take that back.
-func (s *Set) KeepSequence(q Sequence, u *Undo) (until int64) {
-	q.Until = ((s.now+SequenceLife)/day + 1) * day
+// SequenceUntil returns when a sequence expires, given the time of its latest call.
+func SequenceUntil(now int64) int64 { return ((now+SequenceLife)/day + 1) * day }
+
+// KeepSequence replaces a sequence, whose Until comes from SequenceUntil. It notes in u how to take that back.
+func (s *Set) KeepSequence(q Sequence, u *Undo) {
 	before := s.sequences.byID[q.ID]
 	before.ID = q.ID
 	u.sequences = append(u.sequences, before)
 	s.putSequence(q)
-	return q.Until
 }
 
 func (s *Set) putSequence(q Sequence) {

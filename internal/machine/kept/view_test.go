@@ -14,7 +14,7 @@ func TestAnOpenViewHoldsOnlyItsOwnReceipts(t *testing.T) {
 	ids := 0
 	keep := func(deadline int64, reply []byte) {
 		ids++
-		s.Keep(&Receipt{ID: idOf(ids), Time: s.now, Until: Until(deadline, Short), Reply: reply}, Short, new(Undo))
+		keepIn(s, &Receipt{ID: idOf(ids), Time: s.now, Until: Until(deadline, Short), Reply: reply}, Short, new(Undo))
 	}
 	for second := range int64(seconds) { // so that the view has a bucket for every deadline
 		keep(second*1e9, nil)

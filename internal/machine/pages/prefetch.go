@@ -27,6 +27,9 @@ func (p *Prefetcher) Add(b []byte) {
 	}
 }
 
+// BytesOf returns the memory of a value, to be added.
+func BytesOf[T any](v *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
+
 // AddSearch adds an index's header, and the start of the search for a hash.
 func (p *Prefetcher) AddSearch(x *Index, hash uint32) {
 	// Taking a field's address would check x for nil, by a load that waits for memory.

@@ -1,6 +1,10 @@
 package table
 
-import "example.com/rulebook/internal/machine/pages"
+import (
+	"math"
+
+	"example.com/rulebook/internal/machine/pages"
+)
 
 // A crowd is the keys whose hashes share their top MaxDepth bits. No split can part them, so a table holds
 // at most MaxCrowd of each. The crowds of a billion records average 240, so only keys that were
@@ -20,6 +24,20 @@ func (a *Access) arrivals() int {
 	return -1
 }
 
+// vacancies returns a number of keys that the table can surely add to a hash's crowd.
+// It looks no further than it takes to find room for the wanted ones, and for a few from other calls.
+func (t *Table) vacancies(hash uint32, wanted int, scratch *[]byte) uint8 {
+	const others = 4
+	p, enough := t.partition(hash), min(wanted+others, math.MaxUint8)
+	found := MaxCrowd - p.Len()
+	for pos := 0; found < enough && pos < len(p.Slots); pos++ {
+		if s := p.Slots[pos]; s != 0 && crowdOf(wholeHash(t.pool, t.seed, p.Span(), s, scratch)) != crowdOf(hash) {
+			found++
+		}
+	}
+	return uint8(min(found, math.MaxUint8))
+}
+
 // Crowded returns a key that a call's writes, after the pending ones, would add to a full crowd. It returns nil if they fit.
 func (t *Table) Crowded(accesses []Access) []byte {
 	for i := range accesses {
@@ -27,9 +45,9 @@ func (t *Table) Crowded(accesses []Access) []byte {
 		if a.arrivals() <= 0 {
 			continue
 		}
-		p, crowd := t.partition(a.hash), crowdOf(a.hash)
+		crowd := crowdOf(a.hash)
 		size := t.arrivals[crowd]
-		if p.Len()+size+len(accesses) <= MaxCrowd {
+		if size+len(accesses) <= int(a.vacancies) {
 			continue
 		}
 		for j := range accesses {
@@ -38,6 +56,7 @@ func (t *Table) Crowded(accesses []Access) []byte {
 			}
 		}
 		var scratch []byte
+		p := t.partition(a.hash)
 		for _, s := range &p.Slots {
 			if s != 0 && crowdOf(wholeHash(t.pool, t.seed, p.Span(), s, &scratch)) == crowd {
 				size++

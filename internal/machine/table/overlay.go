@@ -10,6 +10,7 @@ type Overlay struct {
 
 type write struct {
 	hash   uint32
+	change int32 // in the table's own overlay: the key's latest change in its shard, from 1
 	access *Access
 }
 
@@ -68,12 +69,18 @@ func (w *write) meets(a *Access) bool {
 	return w.hash == a.hash && (w.access == a.saw || bytes.Equal(w.access.Key(), a.Key()))
 }
 
-func (o *Overlay) add(a *Access) {
+// add returns the key's write, which is valid until the next is added.
+func (o *Overlay) add(a *Access) *write {
 	if w := o.find(a); w != nil {
 		w.access = a
-		return
+		return w
 	}
-	o.writes = append(o.writes, write{a.hash, a})
+	o.writes = append(o.writes, write{hash: a.hash, access: a})
+	o.indexLast()
+	return &o.writes[len(o.writes)-1]
+}
+
+func (o *Overlay) indexLast() {
 	n, indexed := len(o.writes), len(o.writes)-1
 	switch {
 	case n <= fewWrites:

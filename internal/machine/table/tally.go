@@ -23,7 +23,7 @@ func (t *tally) count(layout uint32, size, sign int) {
 
 // follow counts a write.
 func (t *tally) follow(a *Access) {
-	t.sum, t.bytes = t.sum.Plus(a.gain), t.bytes+uint64(a.growth)
+	t.sum, t.bytes = t.sum.Plus(a.is).Minus(a.was), t.bytes+uint64(a.growth)
 	if a.existed && a.exists && a.from == a.to {
 		return
 	}

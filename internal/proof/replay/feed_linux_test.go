@@ -10,7 +10,9 @@ import (
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/apply"
 	"example.com/rulebook/internal/replica/recent"
+	"example.com/rulebook/internal/replica/wire"
 )
 
 // BenchmarkFeed applies the headline's commands until a replica's window has filled. It reports how many commands that
@@ -38,7 +40,7 @@ func BenchmarkFeed(b *testing.B) {
 		defer window.Close()
 		first := r.machine.Index()
 		window.Load(recent.Place{Batch: 1, Index: first}, recent.Place{})
-		emits := [2]func(int, *machine.Receipt){func(_ int, receipt *machine.Receipt) { window.Hear(r.machine, receipt) }, func(int, *machine.Receipt) {}}
+		listeners := [2]machine.Listener{apply.NewResults(new(wire.Batch), nil, window, nil), nil}
 		const calls = 960
 		var with, added []time.Duration
 		for c := range file.Commands() {
@@ -48,7 +50,7 @@ func BenchmarkFeed(b *testing.B) {
 			var took [2]time.Duration
 			for turn := range 2 {
 				i, began := (turn+len(with))%2, time.Now()
-				check(b, rigs[i].machine.Apply(r.now, r.batch, emits[i]))
+				check(b, rigs[i].machine.ApplyAll([]machine.Batch{{Time: r.now, Commands: r.batch, Listener: listeners[i]}}))
 				rigs[i].machine.Settle(rigs[i].machine.Index())
 				took[i] = time.Since(began)
 			}

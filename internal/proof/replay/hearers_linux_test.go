@@ -1,11 +1,11 @@
 package replay
 
 import (
-	"slices"
-
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/rehearsal/past"
+	"example.com/rulebook/internal/replica/apply"
 	"example.com/rulebook/internal/replica/recent"
+	"example.com/rulebook/internal/replica/wire"
 )
 
 // Of a batch's parcels, which have this many commands, one in three came through this replica, which keeps their replies.
@@ -17,8 +17,8 @@ type hearers struct {
 	window  *recent.Window
 	past    past.Memory
 	ends    []uint64 // of the batches that are not settled
-	replies []machine.Receipt
-	refused *machine.Receipt
+	logged  wire.Batch
+	results []*apply.Results
 }
 
 func newHearers(m *machine.Machine) *hearers {
@@ -29,26 +29,27 @@ func newHearers(m *machine.Machine) *hearers {
 }
 
 func (h *hearers) batch(time int64, commands [][]byte) machine.Batch {
-	var small []byte
-	emit := func(i int, r *machine.Receipt) {
-		h.past.Hear(i, r)
-		h.window.Hear(h.machine, r)
-		if i/parcelCalls%ownParcels != 0 {
-			return
-		}
-		if i%parcelCalls == 0 {
-			h.replies = make([]machine.Receipt, parcelCalls)
-		}
-		kept := &h.replies[i%parcelCalls]
-		*kept, small = *r, append(small, r.Reply...)
-		kept.Reply = slices.Clip(small[len(small)-len(r.Reply):])
-		if r.Outcome > machine.Declined {
-			h.refused = kept
-		}
+	h.logged.Parcels = h.logged.Parcels[:0]
+	for first := 0; first < len(commands); first += parcelCalls {
+		p := wire.Span{Boot: uint64(first / parcelCalls), First: first, End: min(first+parcelCalls, len(commands))}
+		h.logged.Parcels = append(h.logged.Parcels, p)
 	}
+	results := apply.NewResults(&h.logged, func(boot uint64) bool { return boot%ownParcels == 0 }, h.window, new(64<<20))
+	h.results = append(h.results, results)
 	done := func() {
 		h.past.Note(h.machine, commands)
 		h.ends = append(h.ends, h.machine.Index())
 	}
-	return machine.Batch{Time: time, Commands: commands, Emit: emit, Done: done}
+	return machine.Batch{Time: time, Commands: commands, Listener: results, Done: done}
+}
+
+// refusal returns one from the turn just taken, or nil. It looks at a sample, since the chain covers them all.
+func (h *hearers) refusal() (refused *machine.Receipt) {
+	for _, results := range h.results {
+		if r := &results.Parcels[0].Receipts[0]; r.Index == 0 || r.Outcome > machine.Declined {
+			refused = r
+		}
+	}
+	h.results = h.results[:0]
+	return refused
 }

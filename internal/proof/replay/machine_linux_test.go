@@ -172,7 +172,7 @@ func (r *lane) apply(job ...machine.Batch) {
 	}
 	check(r.b, r.machine.ApplyAll(job))
 	r.hearers.window.Publish(r.machine.Index())
-	if refused := r.hearers.refused; refused != nil {
+	if refused := r.hearers.refusal(); refused != nil {
 		r.b.Fatalf("%+v", *refused)
 	}
 }

@@ -23,7 +23,7 @@ func TestMemoryIsBoundedAndLeavesWhatItLent(t *testing.T) {
 	y, batch := Memory{Size: 64 << 10}, calls(10)
 	fill := func() {
 		for range 1000 {
-			y.add(0, batch, new(table.Undo))
+			y.add(0, batch, nil, new(table.Undo))
 			y.index += uint64(len(batch))
 		}
 	}
@@ -48,7 +48,7 @@ func TestLargeBatchesNeitherEmptyTheMemoryNorSwellIt(t *testing.T) {
 	y := Memory{Size: 64 << 10}
 	for _, batch := range [][][]byte{calls(10), calls(400), calls(10)} { // 400 take nearly half of it
 		for i := range 200 {
-			y.add(0, batch, new(table.Undo))
+			y.add(0, batch, nil, new(table.Undo))
 			y.index += uint64(len(batch))
 			var taken int
 			for _, p := range slices.Concat(y.pages, y.spare) {
@@ -74,6 +74,6 @@ func BenchmarkRemember(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		y.add(0, batch, replaced)
+		y.add(0, batch, nil, replaced)
 	}
 }

@@ -31,21 +31,22 @@ type context struct {
 	time    int64
 	version uint32
 	caller  []byte
+	vague   bool // the next record must not inherit the time, the version or the caller
 }
 
 // append encodes a write, and becomes the context of the next.
 func (c *context) append(b []byte, r *machine.Receipt, w *machine.Written) []byte {
 	flags := len(b)
 	b = binary.AppendUvarint(append(b, byte(r.Outcome)), r.Index-c.index)
-	if r.Time != c.time {
+	if c.vague || r.Time != c.time {
 		b[flags] |= newTime
 		b = binary.AppendUvarint(b, uint64(r.Time-c.time))
 	}
-	if r.Version != c.version {
+	if c.vague || r.Version != c.version {
 		b[flags] |= newVersion
 		b = binary.AppendUvarint(b, uint64(r.Version))
 	}
-	if !bytes.Equal(w.By, c.caller) {
+	if c.vague || !bytes.Equal(w.By, c.caller) {
 		b[flags] |= newCaller
 		b = wire.AppendSized(b, w.By)
 		c.caller = b[len(b)-len(w.By):]
@@ -54,7 +55,7 @@ func (c *context) append(b []byte, r *machine.Receipt, w *machine.Written) []byt
 		b[flags] |= hasReason
 		b = append(binary.AppendUvarint(b, uint64(len(r.Reason))), r.Reason...)
 	}
-	c.index, c.time, c.version = r.Index, r.Time, r.Version
+	c.index, c.time, c.version, c.vague = r.Index, r.Time, r.Version, false
 	b = wire.AppendSized(wire.AppendSized(binary.AppendUvarint(b, uint64(w.Method)), w.Args), r.Reply)
 	b = binary.AppendUvarint(b, uint64(len(w.Accesses)))
 	for i := range w.Accesses {
@@ -123,12 +124,12 @@ func (r *record) fill(w *feed.Write, catalog *machine.Catalog) {
 // WriteOf is for a replay, which has no window. Called from a batch's Emit, it reports whether the
 // command belongs in the feed, and if so fills in w, which is valid until Emit returns.
 func WriteOf(m *machine.Machine, r *machine.Receipt, w *feed.Write) bool {
-	ran := m.Written()
-	if ran == nil {
+	ran, ok := m.Written()
+	if !ok {
 		return false
 	}
 	own := record{
-		context: context{r.Index, r.Time, r.Version, ran.By},
+		context: context{index: r.Index, time: r.Time, version: r.Version, caller: ran.By},
 		outcome: r.Outcome, method: ran.Method, reason: []byte(r.Reason), args: ran.Args, reply: r.Reply, keys: w.Keys[:0],
 	}
 	for i := range ran.Accesses {

@@ -1,7 +1,7 @@
 // Package recent keeps the latest writes for readers of the feed, in a fixed amount of memory.
 //
-// The machine lane appends each write as it runs, in the form that the machine has it. That is a copy of
-// a few dozen bytes, into pages outside the Go heap, and it is all that the feed costs while nobody reads.
+// The machine's workers encode the writes in the form that the machine has them, and the machine lane appends them
+// in runs. That is a copy of a few dozen bytes each, into pages outside the Go heap, and it is all that the feed costs while nobody reads.
 // The loop does nothing. A reader copies one block at a time, and decodes it on its own goroutine.
 //
 // Four rules make what a reader gets right:
@@ -67,13 +67,6 @@ func (b *block) footprint() int { return (b.bytes + pages.Size - 1) / pages.Size
 
 // New returns an empty window of so many bytes, which it takes as they are needed.
 func New(size int) *Window { return &Window{size: size, pool: pages.NewPool()} }
-
-// Hear takes each receipt, from a batch's Emit.
-func (w *Window) Hear(m *machine.Machine, r *machine.Receipt) {
-	if ran := m.Written(); ran != nil {
-		w.add(r, ran)
-	}
-}
 
 func (w *Window) add(r *machine.Receipt, ran *machine.Written) {
 	if r.Index <= w.heard {

@@ -1,0 +1,138 @@
+package machine
+
+import (
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/kept"
+	"example.com/rulebook/internal/machine/table"
+)
+
+// Why a block's results are those of one command at a time:
+//
+//  1. Only accept changes the state for a call or a ping, and it takes the drafts in order, on one goroutine.
+//     So when it comes to a draft, the state is what the commands before it have left.
+//  2. A draft is a pure function of its command, the block's upgrades and its standpoint's answers. A block ends as soon
+//     as another version is active or due, and no other change that a call can make to the upgrades alters a draft.
+//  3. For each answer that was guessed, suspect checks whether the state now gives the same. If all do, deciding
+//     again would make the same draft. Otherwise the command gets a turn, in which it is decided on the state itself.
+//
+// A false suspicion costs only time. On one worker nothing is decided ahead, and every command gets a turn.
+
+// suspect reports whether a draft may differ from what its command comes to now.
+func (m *Machine) suspect(d *draft) bool {
+	switch {
+	case !d.decided:
+		return true
+	case d.named && m.receipts.MayBeNew(&d.lookup):
+		return true
+	case d.admitted && !(inTurn{m}).admits(d):
+		return true
+	}
+	return d.called && (!m.stands(&d.execution) || m.table.Crowded(d.accesses) != nil)
+}
+
+// stands reports whether a call read what it would read now, and has the room that it needs.
+func (m *Machine) stands(e *execution) bool {
+	return e.needs <= m.room() && m.table.Pending().Validate(e.accesses)
+}
+
+// inTurn is the standpoint of the command at the machine's next index.
+type inTurn struct{ *Machine }
+
+func (m inTurn) firstCopy(d *draft) (kept.Receipt, bool) { return m.receipts.Find(&d.lookup) }
+
+func (m inTurn) admits(d *draft) bool {
+	return m.hasRoom(d.class, m.upgrades.quota(d.class), d.lookup.ID)
+}
+
+func (m inTurn) progress(d *draft) (kept.Sequence, *Receipt) {
+	q := m.receipts.Sequence(d.lookup.ID)
+	if d.Sequence > q.Ran {
+		return q, nil
+	}
+	return q, m.recall.find(q.ID, d.Sequence, d.fingerprint)
+}
+
+// call runs the rules only if no earlier execution stands.
+func (m inTurn) call(d *draft) error {
+	if !d.executed || !m.stands(&d.execution) {
+		if d.executed {
+			m.block.plan.learn(&d.envelope, d.accesses)
+		}
+		if err := m.workers[0].execute(&d.order, m.table.Pending(), m.room(), &d.execution); err != nil {
+			return err
+		}
+	}
+	if key := m.table.Crowded(d.accesses); key != nil {
+		d.execution = execution{}
+		d.refuse(protocol.KeyCollides, "the key %.64q hashes like %d others, which only keys that were chosen to collide do; use another", key, table.MaxCrowd)
+	}
+	return nil
+}
+
+// apply applies the command at the next index, or changes nothing.
+func (m *Machine) apply(d *draft) error {
+	if m.suspect(d) {
+		m.turns++
+		if d.malformed != nil {
+			return d.malformed
+		}
+		if err := m.workers[0].decide(d, inTurn{m}); err != nil {
+			return err
+		}
+	}
+	return m.accept(d)
+}
+
+// accept makes a draft's changes. The state's totals count them at once, and the commit stores them.
+func (m *Machine) accept(d *draft) error {
+	if d.called {
+		if err := m.acceptCall(&d.execution); err != nil {
+			return err
+		}
+	}
+	if d.keeps {
+		m.receipts.Keep(&d.entry, &m.undo.receipts)
+	}
+	if d.advances {
+		m.receipts.KeepSequence(d.sequence, &m.undo.receipts)
+		m.recall.note(d.sequence.ID, d.sequence.Ran, d.fingerprint, &d.receipt)
+	}
+	m.advance(d.link)
+	return nil
+}
+
+func (m *Machine) acceptCall(e *execution) error {
+	if e.reports {
+		for _, f := range e.failures {
+			m.options.OnFailure(m.index+1, f.method, f.reason, f.printed)
+		}
+	}
+	if err := m.watch(e.outcome); err != nil {
+		return err
+	}
+	m.table.Accept(e.accesses, &m.undo.records)
+	m.dropStuck(e.accesses)
+	if m.upgrades.migration != nil && m.unconverted() == 0 {
+		m.endMigration()
+	}
+	m.fuel = e.fuel
+	m.effort.count(e)
+	return nil
+}
+
+// advance counts a command, and links its receipt and the state's sums into the chain.
+func (m *Machine) advance(link []byte) {
+	m.index++
+	b := m.chain.Append(m.buf[:0])
+	b = m.table.Sum().Plus(m.receipts.Sum()).Plus(m.upgrades.sum).Append(b)
+	m.buf = append(b, link...)
+	m.chain = table.Hash(m.buf, m.seed)
+	if m.index%uint64(m.upgrades.limits.DigestEvery) == 0 {
+		m.recordDigest()
+	}
+}
+
+func (m *Machine) recordDigest() {
+	m.checkpoint = Checkpoint{m.index, m.Digest()}
+	m.chain = table.Hash(append(m.chain.Append(nil), m.checkpoint.Digest[:]...), m.seed)
+}

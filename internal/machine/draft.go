@@ -1,0 +1,71 @@
+package machine
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"example.com/rulebook/internal/machine/kept"
+	"example.com/rulebook/internal/machine/pages"
+)
+
+// A draft is a command and all that it comes to: its receipt, and its changes to the state, encoded and hashed.
+// It has no effect until it is accepted.
+//
+// Its fields are ordered by who reads them, since a cache line takes longer to come from another core than a draft takes to accept.
+type draft struct {
+	// Checking and accepting an ordinary draft read only these, up to the execution's reply.
+	decision
+	named  bool        // it has an id
+	lookup kept.Lookup // of its private id
+	execution
+
+	receipt Receipt
+	order
+	fingerprint uint64        // tells a resend from another command with that id
+	executed    bool          // ahead of its turn
+	malformed   error         // if it could not be parsed
+	sequence    kept.Sequence // as it leaves that, if it advances one
+	recalled    *Receipt      // see Machine.Recalled
+}
+
+// An order is a parsed command, with its place in the history.
+type order struct {
+	envelope
+	index uint64
+	time  int64
+}
+
+// A decision is what a draft changes beside the records, and what it took for granted.
+type decision struct {
+	decided  bool // ahead of its turn, on no guess but those that suspect checks
+	admitted bool // the receipts of its class had room
+	class    kept.Class
+	called   bool // the execution counts
+	keeps    bool // the entry does
+	advances bool // the sequence does
+	entry    kept.Entry
+	link     []byte // what the chain takes from the receipt
+}
+
+// summary returns the part that is read of an ordinary draft, in order to prefetch it.
+func (d *draft) summary() []byte {
+	return pages.BytesOf(d)[:unsafe.Offsetof(d.execution)+unsafe.Offsetof(d.execution.reply)]
+}
+
+// link encodes a draft's part in the chain, which also makes its reply last until the block ends.
+// Detail is left out: its wording may differ between binaries.
+func (w *worker) link(d *draft) {
+	r := &d.receipt
+	b := binary.LittleEndian.AppendUint64(w.buf[:0], uint64(d.time))
+	b = binary.LittleEndian.AppendUint64(b, r.Index)
+	b = binary.LittleEndian.AppendUint64(b, uint64(r.Time))
+	b = binary.LittleEndian.AppendUint64(b, uint64(r.KeptUntil))
+	b = binary.LittleEndian.AppendUint32(b, r.Version)
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(r.Reason)))
+	b = append(b, byte(r.Outcome), flag(r.Retryable))
+	w.buf = append(append(b, r.Reason...), r.Reply...)
+	d.link = w.recorder.Hold(w.buf)
+	if len(r.Reply) > 0 {
+		r.Reply = d.link[len(d.link)-len(r.Reply):]
+	}
+}

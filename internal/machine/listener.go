@@ -1,0 +1,126 @@
+package machine
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/rulebook/internal/machine/pages"
+	"example.com/rulebook/internal/machine/table"
+)
+
+// A Listener hears a batch's receipts in runs, while their block is committed. That may be after the batch is Done,
+// but is before the machine returns. It must ask the machine nothing.
+type Listener interface {
+	// Prepare does the listener's work on a run. Workers call it for several runs at once, in any order.
+	Prepare(*Run)
+	// Hear follows for each run in order, on the machine's goroutine, and should be quick.
+	Hear(*Run)
+}
+
+// longestRun, in commands, is some tens of microseconds of work.
+const longestRun = 64
+
+// A Run is consecutive commands of one batch, which have been applied. All that it gives is valid until it has been heard.
+type Run struct {
+	First int // the position in the batch of its first command
+	// Prepared is empty at first, and carries whatever Prepare appends to it to Hear.
+	Prepared []byte
+
+	listener Listener
+	position int // of its first command in the block
+	drafts   []draft
+	_        [40]byte // keeps two runs out of one cache line
+}
+
+// Len returns the number of commands.
+func (r *Run) Len() int { return len(r.drafts) }
+
+// Receipt returns the receipt of the ith command.
+func (r *Run) Receipt(i int) *Receipt { return &r.drafts[i].receipt }
+
+// Answer returns what the sender of the ith command is told: the first answer if that is Recalled, and otherwise the receipt.
+func (r *Run) Answer(i int) *Receipt { return cmp.Or(r.drafts[i].recalled, r.Receipt(i)) }
+
+// Written is like the machine's, for the ith command.
+func (r *Run) Written(i int) (Written, bool) { return r.drafts[i].written() }
+
+// Written is what a receipt does not say of a write that ran.
+type Written struct {
+	Method   int // its position in the description of the receipt's version
+	By, Args []byte
+	Accesses []table.Access // in the order in which the call first touched each key
+}
+
+// Written returns the command whose receipt Emit is hearing, if that is a call of a method that may write, and
+// has just run. It reports false for a read, a resend or a refusal. The result is valid until Emit returns.
+func (m *Machine) Written() (Written, bool) { return m.latest().written() }
+
+// Recalled returns the first answer, if Emit is hearing the refusal of a copy of a sequence's call and
+// the machine remembers that answer. Otherwise it returns nil. The result is valid until Emit returns.
+func (m *Machine) Recalled() *Receipt { return m.latest().recalled }
+
+// Idle returns the positions of the commands that ran no method, in the batch just applied. A batch's Done may call it.
+func (m *Machine) Idle() []int { return m.idle }
+
+func (m *Machine) latest() *draft { return &m.block.drafts[m.index-m.block.after-1] }
+
+// ran reports whether a method of the rules ran to its end.
+func (d *draft) ran() bool { return d.called && d.outcome != Refused }
+
+func (d *draft) written() (Written, bool) {
+	if !d.ran() || d.readOnly {
+		return Written{}, false
+	}
+	return Written{int(d.position), d.by, d.args, d.accesses}, true
+}
+
+// cutRuns makes runs of the drafts between two positions, which begin at a position in a batch.
+func (b *block) cutRuns(from, to, first int, listener Listener) {
+	for drafts := range slices.Chunk(b.drafts[from:to], longestRun) {
+		b.runs = slices.Grow(b.runs, 1)[:len(b.runs)+1]
+		r := &b.runs[len(b.runs)-1]
+		*r = Run{First: first, Prepared: r.Prepared[:0], listener: listener, position: from, drafts: drafts}
+		from, first = from+len(drafts), first+len(drafts)
+	}
+}
+
+// prepareRun is a part of the commit.
+func (m *Machine) prepareRun(r *Run) {
+	if m.block.shared {
+		r.prefetch()
+	}
+	for i := range r.drafts {
+		d := &r.drafts[i]
+		var accesses []table.Access
+		if d.called {
+			accesses = d.accesses
+		}
+		m.trace.note(d.index, m.block.chains[r.position+i], accesses)
+	}
+	if r.listener != nil {
+		r.listener.Prepare(r)
+	}
+}
+
+// prefetch draws in what other cores have made of a run's commands.
+func (r *Run) prefetch() {
+	var f pages.Prefetcher
+	for i := range r.drafts {
+		f.Add(pages.BytesOf(&r.drafts[i]))
+	}
+	f.Fetch()
+	for i := range r.drafts {
+		if d := &r.drafts[i]; d.called && len(d.accesses) > 0 {
+			f.Add(pages.BytesOf(&d.accesses[0]))
+			f.Add(d.link[len(d.link)-1:])
+			f.Add(d.args[:min(len(d.args), 1)])
+		}
+	}
+	f.Fetch()
+	for i := range r.drafts {
+		if d := &r.drafts[i]; d.called && len(d.accesses) > 0 {
+			f.Add(d.accesses[0].Key())
+		}
+	}
+	f.Fetch()
+}
