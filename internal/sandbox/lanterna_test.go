@@ -47,6 +47,7 @@ func startInstance(t testing.TB, wasm []byte, o Options) *Instance {
 	t.Helper()
 	key := loadedKey{&wasm[0], o.Interpreter, o.Profile, o.plain}
 	if loaded[key] == nil {
+		o.Whole = true // so that no test depends on how far the compiler has got
 		loaded[key] = must(Load(wasm, o))(t)
 	}
 	in := must(loaded[key].NewInstance())(t)

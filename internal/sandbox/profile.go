@@ -76,7 +76,7 @@ func account(ctx context.Context) *profile {
 	in := ctx.(*callContext).instance
 	p := in.profile
 	if p != nil {
-		left := max(int64(in.fuel.Get()), 0)
+		left := max(int64(in.whole.fuel.Get()), 0)
 		p.spent(p.stack, p.left-left)
 		p.left = left
 	}

@@ -42,9 +42,9 @@ func (p *Program) At(level int) (*Program, error) {
 }
 
 // Flaw returns a *Refusal for a module that was loaded as Screened, but should not become a version at a format level.
-// Either it is interpreted, since its detours are too many to compile, or it runs without them, since it starts only so.
+// Either it is interpreted, since it or its detours are too much to compile, or it runs without detours, since it starts only so.
 func (p *Program) Flaw(level int) error {
-	if release.EngineDetours.At(level) {
+	if release.EngineDetours.At(level) || p.module.PlainHazard != nil {
 		return p.flaw
 	}
 	return nil

@@ -30,8 +30,7 @@ type ending struct {
 func endingOf(t *testing.T, config wazero.RuntimeConfig, m Module, wasm []byte) ending {
 	runtime := wazero.NewRuntimeWithConfig(ctx, config)
 	defer runtime.Close(ctx)
-	m.Wasm = wasm
-	g := newGuest(t, runtime, &m)
+	g := guestOf(t, runtime, &m, wasm)
 	_, err := g.call(t, "run", 1_000_000, 12345)
 	end := ending{trapped: err != nil, fuel: g.fuel(), memory: sha256.Sum256(g.memory())}
 	for _, name := range m.Globals {
@@ -47,7 +46,7 @@ func checkCrowded(t *testing.T, seed uint64) (*Module, ending) {
 		t.Fatalf("seed %d: %v", seed, err)
 	}
 	want := endingOf(t, wazero.NewRuntimeConfigInterpreter(), *m, m.Plain)
-	if got := endingOf(t, wazero.NewRuntimeConfigCompiler(), *m, m.Wasm); got != want {
+	if got := endingOf(t, wazero.NewRuntimeConfigCompiler(), *m, m.Detoured()); got != want {
 		t.Errorf("seed %d, on instruction %#x: the compiler leaves\n%v, and the interpreter\n%v", seed, subjectOf(seed).op, got, want)
 	}
 	return m, want

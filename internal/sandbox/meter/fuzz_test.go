@@ -44,7 +44,7 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 		for _, engine := range engines {
-			compile("rewritten, in the "+engine.name, engine.config, m.Wasm)
+			compile("rewritten, in the "+engine.name, engine.config, m.Detoured())
 		}
 		compile("as given", wazero.NewRuntimeConfigInterpreter(), withoutCustomSections(wasm))
 	})

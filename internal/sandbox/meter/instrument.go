@@ -25,24 +25,26 @@ type instrumenter struct {
 	body      buf
 }
 
-// rewrite adds a function to a share.
-func (w *instrumenter) rewrite(to *share, body []byte, signature Signature) {
+// rewrite adds a function to a tally. A module is judged by its plain code alone.
+func (w *instrumenter) rewrite(to *tally, body []byte, signature Signature, detoured bool) {
 	f := w.validator.validate(body, signature)
 	f.code, w.spare = straighten(w.spare[:0], f), f.code
 	f.code, w.spare = unroll(w.spare[:0], f), f.code
+	if detoured {
+		w.instrument(f, countDetours(f) > 0)
+		to.code.sized(w.body)
+		return
+	}
 	to.effort += effort(f, len(w.validator.globals))
 	if w.instrument(f, false); len(w.body) > maxRewrittenFunction {
 		refuse("a function is too long once it is metered: split it")
 	}
 	values, detours := w.validator.values(f), countDetours(f)
+	to.detours += detours
 	to.plainHazard = cmp.Or(to.plainHazard, hazard(values, frameSize(f, w.costs)))
 	to.hazard = cmp.Or(to.hazard, to.plainHazard, detourHazard(values, detours))
-	to.plain.sized(w.body)
-	to.check()
-	if detours > 0 {
-		w.instrument(f, true)
-	}
 	to.code.sized(w.body)
+	to.check()
 }
 
 func (w *instrumenter) instrument(f *function, detours bool) {

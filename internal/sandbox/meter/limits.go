@@ -136,17 +136,17 @@ func detourHazard(values, detours int64) error {
 	return nil
 }
 
-// A share is the rewritten code of some functions.
-type share struct {
-	code   buf
-	plain  buf // the same without detours
-	effort int64
+// A tally is the rewritten code of the functions so far, and what counts against it.
+type tally struct {
+	code            buf
+	start           int // of the first function
+	effort, detours int64
 
 	hazard, plainHazard error // the first of each
 }
 
-func (s *share) check() {
-	if len(s.plain) > maxRewrittenCode {
+func (s *tally) check() {
+	if len(s.code)-s.start > maxRewrittenCode {
 		refuse("its code is too long once it is metered: the limit is %d bytes", maxRewrittenCode)
 	}
 	if s.effort > maxEffort {

@@ -50,8 +50,7 @@ const (
 
 // A Module is a rewritten module, and what a host needs in order to run and reset it.
 type Module struct {
-	Wasm     []byte
-	Plain    []byte // Wasm without its detours, which an engine may compile wrongly; old logs hold what it then computed
+	Plain    []byte // the whole module without detours, which an engine may compile wrongly; old logs hold what it then computed
 	Memory   []byte // the guest's initial memory, which the host must copy to Base
 	Base     uint32
 	MaxPages uint32 // the most that the guest's memory can grow to
@@ -61,6 +60,20 @@ type Module struct {
 	// Hazard, if not nil, says why the module might take gigabytes to compile, or overflow
 	// an engine's stack before its own. No such module should become a version. PlainHazard says the same of Plain.
 	Hazard, PlainHazard error
+
+	HasDetours bool // whether Detoured differs from Plain
+
+	source *source
+}
+
+// Shed frees Plain and Memory, which take megabytes.
+func (m *Module) Shed() { m.Plain, m.Memory, m.source.memory = nil, nil, nil }
+
+// Detoured returns the whole module as an engine's compiler should get it.
+func (m *Module) Detoured() []byte {
+	w := newRewriter(m.source)
+	w.detours = true
+	return w.rewrite().Plain
 }
 
 // An Import is a function that a module needs from its host.
@@ -90,7 +103,10 @@ func Rewrite(wasm []byte, maxPages uint32) (m *Module, err error) {
 	if len(wasm) > MaxModuleSize {
 		refuse("it is %d bytes long, and the limit is %d", len(wasm), MaxModuleSize)
 	}
-	return newRewriter(decode(wasm, maxPages)).rewrite(), nil
+	s := decode(wasm, maxPages)
+	m = newRewriter(s).rewrite()
+	m.source = s
+	return m, nil
 }
 
 // ExportNames lists what a module exports. It judges nothing else, so it can read a module that

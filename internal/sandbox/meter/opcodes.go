@@ -32,6 +32,7 @@ const (
 	opI32Popcnt, opI64Popcnt, opI64And                  = 0x69, 0x7b, 0x83
 	opF32Copysign, opF64Copysign                        = 0x98, 0xa6
 	opF32ConvertI64U, opF64ConvertI64U                  = 0xb5, 0xba
+	opI32Eq, opI64Eq, opF64Ge                           = 0x46, 0x51, 0x66
 	opPrefix                                            = 0xfc
 
 	remainderToDivision = 2 // how far the opcode of each division lies before that of its remainder

@@ -31,7 +31,12 @@ func instantiate(runtime wazero.Runtime, wasm []byte) (api.Module, error) {
 
 func newGuest(t testing.TB, runtime wazero.Runtime, m *Module) *guest {
 	t.Helper()
-	instance, err := instantiate(runtime, m.Wasm)
+	return guestOf(t, runtime, m, m.Detoured())
+}
+
+func guestOf(t testing.TB, runtime wazero.Runtime, m *Module, wasm []byte) *guest {
+	t.Helper()
+	instance, err := instantiate(runtime, wasm)
 	if err != nil {
 		t.Fatalf("the engine refuses a rewritten module: %v", err)
 	}
@@ -60,16 +65,22 @@ func (g *guest) call(t testing.TB, name string, fuel int64, args ...uint64) ([]u
 	clear(memoryOf(g.instance)[:len(g.memory())/ChunkSize])
 	before := bytes.Clone(g.memory()[:min(len(g.memory()), 4*PageSize)])
 	results, err := g.instance.ExportedFunction(name).Call(ctx, args...)
-	marks, after := memoryOf(g.instance), g.memory()
-	if bytes.Equal(before, after[:len(before)]) {
-		return results, err
-	}
-	for at := range before {
-		if before[at] != after[at] && marks[at/ChunkSize]|marks[max(at-ReachAbove, 0)/ChunkSize]|marks[(at+ReachBelow)/ChunkSize] == 0 {
-			t.Fatalf("%s wrote at %d, and left no mark", name, at)
-		}
+	if at := unmarked(memoryOf(g.instance), before, g.memory()); at >= 0 {
+		t.Fatalf("%s wrote at %d, and left no mark", name, at)
 	}
 	return results, err
+}
+
+// unmarked returns the first address that has changed out of reach of a mark, or -1.
+func unmarked(marks, before, after []byte) int {
+	for at := 0; at < len(before); at++ {
+		if at%ChunkSize == 0 && bytes.Equal(before[at:][:ChunkSize], after[at:][:ChunkSize]) {
+			at += ChunkSize - 1
+		} else if before[at] != after[at] && marks[at/ChunkSize]|marks[max(at-ReachAbove, 0)/ChunkSize]|marks[(at+ReachBelow)/ChunkSize] == 0 {
+			return at
+		}
+	}
+	return -1
 }
 
 // assemble builds a module with one page of memory that can grow to two, and functions from i32 to

@@ -1,6 +1,9 @@
 package meter
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // A function is a valid body, without the code that cannot be reached.
 type function struct {
@@ -9,6 +12,7 @@ type function struct {
 	code         []instr
 	branchTables [][]uint32 // the labels of each br_table, with the default last
 	height       int        // the most that its operand stack holds
+	discards     bool       // whether a branch may leave operands behind
 }
 
 func (f *function) labels(table *instr) []uint32 { return f.branchTables[table.index] }
@@ -109,12 +113,12 @@ func (v *validator) control() {
 		v.pushAll(f.Results)
 	case opBr:
 		v.in.index = v.r.index("label", len(v.frames))
-		v.popAll(v.carried(v.in.index))
+		v.branch(v.in.index)
 		v.finish()
 	case opBrIf:
 		v.in.index = v.r.index("label", len(v.frames))
 		v.pop(i32)
-		v.popAll(v.carried(v.in.index))
+		v.branch(v.in.index)
 		v.pushAll(v.carried(v.in.index))
 	case opBrTable:
 		v.branchTable()
@@ -164,7 +168,7 @@ func (v *validator) branchTable() {
 			refuse("type mismatch: the labels of a br_table differ")
 		}
 	}
-	v.popAll(v.carried(labels[0]))
+	v.branch(slices.Max(labels))
 	v.finish()
 }
 
@@ -270,6 +274,12 @@ func (v *validator) carried(label uint32) string {
 		return f.Params
 	}
 	return f.Results
+}
+
+// branch takes the operands that a branch to a label takes along.
+func (v *validator) branch(label uint32) {
+	v.popAll(v.carried(label))
+	v.discards = v.discards || len(v.operands) > v.frames[len(v.frames)-1-int(label)].floor
 }
 
 func (v *validator) open(op byte, signature Signature, dead bool) {

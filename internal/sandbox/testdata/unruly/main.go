@@ -153,10 +153,24 @@ func act(_ sdk.Tx[Reply], r Request) (reply Reply, _ error) {
 	return reply, nil
 }
 
+// tally misbehaves in the midst of its work on records.
+func tally(tx sdk.Tx[Reply], r Request) (Reply, error) {
+	before, _ := tx.Get("tally")
+	tx.Put("tally", &Reply{append(before.Numbers, uint64(len(before.Numbers)))})
+	_, had := tx.Get("token")
+	tx.Delete("token")
+	_, err := act(tx, r)
+	if !had {
+		tx.Put("token", before)
+	}
+	after, _ := tx.Get("tally")
+	return *after, err
+}
+
 func init() {
 	sdk.Register(sdk.Rules[Reply]{
 		Name: "unruly", Label: "v1", Layout: 1,
-		Methods: []sdk.Method[Reply]{sdk.Write("act", "Misbehaves.", act)},
+		Methods: []sdk.Method[Reply]{sdk.Write("act", "Misbehaves.", act), sdk.Write("tally", "Counts its calls.", tally)},
 	})
 }
 

@@ -1,0 +1,151 @@
+package sandbox
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/rulebook/internal/sandbox/meter"
+)
+
+// A module from Go has two forms: see [meter.Module.Lean]. A call begins in the lean one. If that quits, as it does for a
+// panic or a goroutine, the call begins again in the whole one. No result depends on which of them finished it.
+//
+// Load compiles only the lean form, and starts the module in the interpreter. The interpreter also runs the calls that
+// quit, until the whole form has been compiled beside them. journal/lean-modules.md has the reasons.
+
+// settling is about how long a program goes without its compiled whole form, if no call needs it. The interpreter's code
+// takes six times the memory. By then its upgrade is over, and no two replicas are likely to compile at once.
+const settling = 3 * time.Minute
+
+// A fallback holds a program's whole form.
+type fallback struct {
+	form   atomic.Pointer[form]
+	needed atomic.Bool // see NeedsWhole
+	asked  sync.Once
+
+	mu      sync.Mutex
+	compile func() // nil if there is nothing to compile
+	timer   *time.Timer
+	closed  bool
+}
+
+// NeedsWhole reports whether the rules have finished a call that their lean form could not. Their next version had better be loaded with Options.Whole.
+func (p *Program) NeedsWhole() bool { return p.whole.needed.Load() }
+
+func (p *Program) compileLean(o Options) (err error) {
+	defer survive("meter", &err)
+	p.lean, err = newForm(p.module.Lean(p.image.memory, p.image.globals, entries[:]...), p.module.Imports, fuelAsOperand, o)
+	return err
+}
+
+// postpone prepares to replace the interpreter's form. If the compiler fails, the interpreter stays.
+func (f *fallback) postpone(module *meter.Module, o Options) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	o.Workers = 1
+	compile := func() { f.replace(compileWhole(module, o)) }
+	if f.compile = compile; o.Beside != nil {
+		f.compile = func() { _ = o.Beside(compile) } // Nothing waits for it.
+		f.timer = time.AfterFunc(settling/2+rand.N(settling), f.ask)
+	}
+}
+
+func compileWhole(module *meter.Module, o Options) (_ *form, err error) {
+	defer survive("meter", &err)
+	wasm := module.Plain // The interpreter needs no detours, and so is a check on them.
+	if !o.plain && !o.Interpreter {
+		wasm = module.Detoured()
+	}
+	return newForm(wasm, module.Imports, fuelAsGlobal, o)
+}
+
+// ask begins what was postponed.
+func (f *fallback) ask() {
+	f.asked.Do(func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.compile != nil && !f.closed {
+			go f.compile()
+		}
+	})
+}
+
+// replace leaves the interpreter's form to the collector, since calls may be running in it.
+func (f *fallback) replace(compiled *form, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		compiled.close()
+	} else if err == nil {
+		f.form.Store(compiled)
+	}
+}
+
+func (f *fallback) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed = true; f.timer != nil {
+		f.timer.Stop()
+	}
+	f.form.Load().close()
+}
+
+// enterLean is enter for the lean form. The arguments are in in.stack.
+func (in *Instance) enterLean(e entry, arguments int) {
+	in.stack[arguments] = uint64(in.guest.Fuel)
+	err := in.lean.gate(e).CallWithStack(in.ctx, in.stack[:])
+	switch fuel := int64(in.stack[1]); {
+	case in.ended():
+	case err != nil && !isTrap(err) && !isOverflow(err):
+		in.classify(err)
+	case err != nil, fuel < meter.Quit:
+		in.repeating = true
+	default:
+		in.guest.Fuel = fuel
+	}
+}
+
+// A tape stands between a call and its records, so that they see each step once, though the call may begin again.
+// The second attempt takes the same steps as the first, as far as that got, and is given the same answers.
+type tape struct {
+	Records // nil outside a method
+	steps   []step
+	values  []byte
+	replay  []step // those that are yet to be repeated
+}
+
+// A step is a Get, with where its value lies in the tape, or else a Put or a Delete.
+type step struct {
+	from, to int
+	found    bool
+}
+
+func (t *tape) record(r Records) {
+	t.Records, t.steps, t.values, t.replay = r, t.steps[:0], t.values[:0], t.replay[:0]
+}
+
+func (t *tape) rewind() { t.replay = t.steps }
+
+func (t *tape) get(key []byte) (value []byte, found bool, err error) {
+	if len(t.replay) > 0 {
+		s := t.replay[0]
+		t.replay = t.replay[1:]
+		return t.values[s.from:s.to], s.found, nil
+	}
+	value, found, err = t.Get(key)
+	t.steps = append(t.steps, step{len(t.values), len(t.values) + len(value), found})
+	t.values = append(t.values, value...)
+	return value, found, err
+}
+
+// written reports whether the records have had the next write already.
+func (t *tape) written() bool {
+	if len(t.replay) > 0 {
+		t.replay = t.replay[1:]
+		return true
+	}
+	t.steps = append(t.steps, step{})
+	return false
+}

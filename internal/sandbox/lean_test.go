@@ -1,0 +1,89 @@
+package sandbox
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+)
+
+// A witness notes all that is asked of a shelf.
+type witness struct {
+	shelf
+	story []string
+}
+
+func (w *witness) Get(key []byte) ([]byte, bool, error) {
+	w.story = append(w.story, "get "+string(key))
+	return w.shelf.Get(key)
+}
+
+func (w *witness) Put(key, value []byte) error {
+	w.story = append(w.story, fmt.Sprintf("put %s %x", key, value))
+	clear(w.records[string(key)]) // What Get returned is valid no longer.
+	return w.shelf.Put(key, value)
+}
+
+func (w *witness) Delete(key []byte) error {
+	w.story = append(w.story, "delete "+string(key))
+	return w.shelf.Delete(key)
+}
+
+// tally has the unruly rules do some deeds between their steps on records. It returns what happened, and for which deeds the lean form quit.
+func tally(t *testing.T, in *Instance, deeds ...string) (story, quits []string) {
+	w := &witness{shelf: shelf{records: map[string][]byte{}}}
+	for _, deed := range deeds {
+		r := newRequest(t, in, "tally", `{"do": %q}`, deed)
+		result := must(in.Call(r.method, nil, r.args, noon, w))(t)
+		if w.story = append(w.story, describeResult(result)); in.repeating {
+			quits = append(quits, deed)
+		}
+		checkReset(t, in, deed)
+	}
+	return w.story, quits
+}
+
+func TestACallThatQuitsShowsItsRecordsEachStepOnce(t *testing.T) {
+	proceed, compiled := make(chan struct{}), make(chan struct{})
+	p := must(Load(unruly(t), Options{Beside: func(compile func()) error {
+		<-proceed
+		compile()
+		close(compiled)
+		return nil
+	}}))(t)
+	defer p.Close()
+	in, interpreter := must(p.NewInstance())(t), p.whole.form.Load()
+
+	if _, quits := tally(t, in, "remember", "range", "nan", "spin", "panic"); !slices.Equal(quits, []string{"panic"}) || p.NeedsWhole() {
+		t.Errorf("the lean form quit for %q, and the rules need the whole one: %v", quits, p.NeedsWhole())
+	}
+	deeds := slices.AppendSeq([]string{"grow", "nan", "climb", "rescue", "range", "relay", "churn", "meddle"}, maps.Keys(misdeeds))
+	want, _ := tally(t, startInstance(t, unruly(t), Options{Interpreter: true}), deeds...)
+	if got, quits := tally(t, in, deeds...); !slices.Equal(got, want) || !p.NeedsWhole() || in.whole.form != interpreter {
+		t.Errorf("before the whole form is compiled, it quit for %q\n got %q\nwant %q", quits, got, want)
+	}
+	close(proceed)
+	<-compiled
+	if got, quits := tally(t, in, deeds...); !slices.Equal(got, want) || in.whole.form == interpreter {
+		t.Errorf("once it is compiled, it quit for %q\n got %q\nwant %q", quits, got, want)
+	}
+}
+
+func TestLanternaNeverLeavesItsLeanForm(t *testing.T) {
+	p := must(Load(lanternaV3(t), Options{}))(t)
+	defer p.Close()
+	in := must(p.NewInstance())(t)
+	s := provision(t, startInstance(t, lanternaV1(t), Options{Interpreter: true}))
+	for key, old := range s.records {
+		s.records[key] = slices.Clone(must(in.Convert([]byte(key), old, noon))(t).Reply)
+		must(in.Shares(make([]int64, len(p.description.Totals)), s.records[key]))(t)
+	}
+	for n, r := range traffic(t, in, 500) {
+		if result := must(in.Call(r.method, nil, r.args, noon+int64(n)*60e9, s))(t); result.Outcome == Failed {
+			t.Fatal(describeResult(result))
+		}
+	}
+	if in.whole != nil {
+		t.Error("a call quit")
+	}
+}

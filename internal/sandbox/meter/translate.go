@@ -1,0 +1,430 @@
+package meter
+
+import "slices"
+
+// A translator turns graphs into the functions of a lean module, one after another. This file gives the code its structure again.
+//
+// Each block is emitted inside the one that dominates it. If only one edge leads to it, it takes that edge's place.
+// Otherwise it follows the end of a label that encloses all those edges.
+type translator struct {
+	*leaner
+	out      []instr
+	locals   []byte // their types
+	scratch  scratch
+	depth    uint32 // the locals with the stack and the fuel that are left
+	fuelLeft uint32
+	stack    int64 // the most that the function takes, with those that are inlined in it
+	areas    []area
+	unknowns uint32
+
+	labels     []*label
+	quits, dry *label
+
+	*activation
+	state
+	operands []operand
+}
+
+// An activation is a graph that is being emitted, as a function or inside another.
+type activation struct {
+	*graph
+	caller *activation
+	places []uint32 // the local that stands for each of its own
+	sp     uint32   // as it was on entry
+	stack  int64    // that it takes together with its callers
+	exit   *label   // nil unless it is inlined
+	result uint32   // the local in which it then leaves its result
+
+	heads, joins map[*block]*label
+	carriers     map[[2]int]uint32 // the local for each height of the operand stack, and type
+}
+
+// A state is what is known at a point in the code.
+type state struct {
+	symbols []symbol // of the activation's locals
+	sp      uint32   // the stack pointer, from where it was when the function was entered
+	unpaid  int64    // fuel that has been used, and not yet taken from its local
+	facts   *fact
+	carried []uint32 // the locals that hold the operands between two blocks
+}
+
+// A label can be branched to. It gathers what is known on all the branches so far.
+type label struct {
+	state
+	reached bool
+}
+
+func (t *translator) translate(g *graph) *buf {
+	s := g.inLean()
+	params := uint32(len(s.Params))
+	*t = translator{leaner: t.leaner, out: t.out[:0], scratch: scratch(params), depth: params - 2, fuelLeft: params - 1, unknowns: frameUnknown}
+	t.locals = slices.Concat([]byte(s.Params), scratchTypes, detourTypes)
+	t.areas = []area{{symbol: symbol{unknown: frameUnknown}, anchor: params - 3}}
+	t.activate(g)
+	for i := range params - 3 {
+		t.places[i], t.symbols[i] = i, t.fresh()
+	}
+
+	t.dry, t.quits = t.open(opBlock), t.open(opBlock)
+	t.emit(opEnter, 0)
+	t.emit(opBrIf, t.distance(t.quits))
+	t.tree(g.entry)
+	t.close()
+	t.put(constant(i64, 3<<62), instr{op: opLocalSet, index: t.fuelLeft}) // twice Quit
+	t.close()
+	for _, typ := range []byte(s.Results[:len(s.Results)-1]) {
+		t.put(constant(typ, 0))
+	}
+	t.emit(opLocalGet, t.fuelLeft)
+	return t.encode()
+}
+
+// activate begins a graph, with all its locals zero.
+func (t *translator) activate(g *graph) {
+	a := &activation{graph: g, caller: t.activation, sp: t.state.sp, stack: g.frame, heads: map[*block]*label{}, joins: map[*block]*label{}, carriers: map[[2]int]uint32{}}
+	if a.caller != nil {
+		a.stack += a.caller.stack
+	}
+	for _, typ := range g.locals {
+		a.places = append(a.places, t.local(typ))
+	}
+	t.activation, t.symbols, t.stack = a, make([]symbol, len(g.locals)), max(t.stack, a.stack)
+}
+
+func (t *translator) local(typ byte) uint32 {
+	t.locals = append(t.locals, typ)
+	return uint32(len(t.locals) - 1)
+}
+
+func (t *translator) put(code ...instr)          { t.out = append(t.out, code...) }
+func (t *translator) emit(op byte, index uint32) { t.put(instr{op: op, index: index}) }
+
+func (t *translator) open(op byte) *label {
+	t.put(instr{op: op, value: voidBlock})
+	t.labels = append(t.labels, &label{})
+	return t.labels[len(t.labels)-1]
+}
+
+func (t *translator) close() {
+	t.emit(opEnd, 0)
+	t.labels = t.labels[:len(t.labels)-1]
+}
+
+func (t *translator) distance(l *label) uint32 {
+	return uint32(len(t.labels) - 1 - slices.Index(t.labels, l))
+}
+
+func (t *translator) quit() { t.emit(opBr, t.distance(t.quits)) }
+
+func (t *translator) checkFuel() {
+	t.put(instr{op: opLocalGet, index: t.fuelLeft}, constant(i64, 0), instr{op: opI64LtS}, instr{op: opBrIf, index: t.distance(t.dry)})
+}
+
+// pushFuel leaves the fuel that is truly left on the operand stack.
+func (t *translator) pushFuel() {
+	if t.emit(opLocalGet, t.fuelLeft); t.unpaid != 0 {
+		t.put(constant(i64, uint64(t.unpaid)), instr{op: opI64Sub})
+	}
+	t.unpaid = 0
+}
+
+// prepay takes what is unpaid from the fuel, and some more in advance.
+func (t *translator) prepay(advance int64) {
+	if t.unpaid += advance; t.unpaid != 0 {
+		t.pushFuel()
+		t.emit(opLocalSet, t.fuelLeft)
+	}
+	t.unpaid = -advance
+}
+
+// tree emits a block and all that it dominates. Control never falls out of it.
+func (t *translator) tree(b *block) {
+	if b.loops {
+		t.prepay(0)
+		t.forgetWhatLoopsChange()
+		t.heads[b] = t.open(opLoop)
+		t.heads[b].gather(t.state)
+		t.checkFuel()
+	}
+	for _, join := range slices.Backward(b.joins) {
+		t.joins[join] = t.open(opBlock)
+	}
+	t.block(b)
+	for _, join := range b.joins {
+		if t.resume(t.joins[join]) {
+			t.tree(join)
+		}
+	}
+	if b.loops {
+		t.close()
+	}
+}
+
+// forgetWhatLoopsChange keeps only the copy of the stack pointer. A round that changes it quits.
+func (t *translator) forgetWhatLoopsChange() {
+	for i, s := range t.symbols {
+		if s.unknown != frameUnknown || i != stackPointerCopy || !t.goCall {
+			t.symbols[i] = symbol{unknown: differs}
+		}
+	}
+	t.learn(fact{kind: met})
+}
+
+// resume ends a label, and goes on from there if any branch led to it.
+func (t *translator) resume(l *label) bool {
+	if t.close(); !l.reached {
+		t.emit(opUnreachable, 0)
+		return false
+	}
+	t.state = l.state
+	t.learn(fact{kind: met})
+	return true
+}
+
+// gather notes one more branch to a label, on which all fuel has been paid.
+func (l *label) gather(s state) {
+	if !l.reached {
+		l.state, l.reached = state{symbols: slices.Clone(s.symbols), sp: s.sp, facts: s.facts, carried: s.carried}, true
+		return
+	}
+	for i := range l.symbols {
+		if l.symbols[i] != s.symbols[i] {
+			l.symbols[i] = symbol{unknown: differs}
+		}
+	}
+	l.facts = commonFacts(l.facts, s.facts)
+}
+
+func (t *translator) block(b *block) {
+	t.operands = t.operands[:0]
+	for _, local := range t.carried {
+		t.emit(opLocalGet, local)
+		t.push(t.locals[local], t.fresh())
+	}
+	for i, in := range b.code {
+		if t.unpaid += b.costs[i]; !t.instruction(in) {
+			t.quit()
+			return
+		}
+	}
+	switch t.unpaid += b.costs[len(b.code)]; len(b.edges) {
+	case 0:
+		t.leave()
+	case 1:
+		t.carry()
+		t.take(b, b.edges[0])
+	default:
+		t.fork(b)
+	}
+}
+
+// carry moves the operands to locals. Only Go's assembly has any at a branch.
+func (t *translator) carry() {
+	t.carried = make([]uint32, len(t.operands))
+	for height, o := range slices.Backward(t.operands) {
+		key := [2]int{height, int(o.typ)}
+		if t.carriers[key] == 0 {
+			t.carriers[key] = t.local(o.typ)
+		}
+		t.carried[height] = t.carriers[key]
+		t.emit(opLocalSet, t.carried[height])
+	}
+}
+
+// destination returns the label that an edge branches to, or nil if its block takes its place.
+func (t *translator) destination(from *block, e edge) *label {
+	switch {
+	case e.to == nil:
+		return t.quits
+	case e.to.order <= from.order:
+		head := t.heads[e.to]
+		if t.state.sp != head.sp || !slices.EqualFunc(head.symbols, t.symbols, func(was, is symbol) bool { return was.unknown == differs || was == is }) {
+			return t.quits
+		}
+		return head
+	case e.to.arrivals == 1:
+		return nil
+	}
+	join := t.joins[e.to]
+	if join.reached && t.state.sp != join.sp {
+		return t.quits
+	}
+	join.gather(t.state)
+	return join
+}
+
+func (t *translator) take(from *block, e edge) {
+	t.unpaid += e.fuel
+	switch to := t.destination(from, e); to {
+	case nil:
+		t.tree(e.to)
+	case t.quits:
+		t.quit()
+	default:
+		t.prepay(0)
+		t.emit(opBr, t.distance(to))
+	}
+}
+
+func (t *translator) fork(b *block) {
+	if condition := t.pop(); condition.unknown == 0 {
+		t.discard(condition)
+		t.carry()
+		t.take(b, b.edges[1-min(condition.plus, 1)])
+		return
+	}
+	if t.carried = nil; len(t.operands) > 0 {
+		t.emit(opLocalSet, t.scratch.value(i32))
+		t.carry()
+		t.emit(opLocalGet, t.scratch.value(i32))
+	}
+	first := 1 - b.likely
+	to := t.destination(b, b.edges[first])
+	if to == nil || b.edges[b.likely].to == nil {
+		first = b.likely
+		to = t.destination(b, b.edges[first])
+	}
+	if first == 1 {
+		t.negate()
+	}
+	switch to {
+	case nil:
+		before := t.state
+		t.symbols = slices.Clone(t.symbols)
+		t.open(opIf)
+		t.take(b, b.edges[first])
+		t.close()
+		t.state = before
+	case t.quits:
+		t.emit(opBrIf, t.distance(to))
+	default:
+		t.prepay(b.edges[first].fuel)
+		t.emit(opBrIf, t.distance(to))
+	}
+	t.take(b, b.edges[1-first])
+}
+
+// popped is how far a function moves the stack pointer: one of Go's takes its return address off.
+func (g *graph) popped() uint32 {
+	if g.goCall {
+		return word
+	}
+	return 0
+}
+
+// leave returns from the activation.
+func (t *translator) leave() {
+	a := t.activation
+	if len(t.operands) != len(a.Results) || t.state.sp != a.sp+a.popped() || a.goCall && !t.dropZero() {
+		t.quit()
+		return
+	}
+	if a.exit == nil {
+		t.pushFuel()
+		t.emit(opReturn, 0)
+		return
+	}
+	if len(t.operands) > 0 {
+		t.emit(opLocalSet, a.result)
+	}
+	t.prepay(0)
+	a.exit.gather(t.state)
+	t.emit(opBr, t.distance(a.exit))
+}
+
+// call emits one, and reports whether control can come back.
+func (t *translator) call(function uint32) bool {
+	s := t.functions[function]
+	if t.imported(function) {
+		t.pushFuel()
+		t.put(instr{op: opCall, index: function}, instr{op: opLocalSet, index: t.fuelLeft})
+		t.apply(s)
+		return true
+	}
+	g := t.leaner.graph(function)
+	if g == nil || g.goCall && !t.dropZero() {
+		return false
+	}
+	if t.inlines(g) {
+		return t.inline(g)
+	}
+	t.passCounters()
+	t.put(instr{op: opCall, index: t.number(function)}, instr{op: opLocalSet, index: t.fuelLeft})
+	t.checkFuel()
+	t.state.sp += g.popped()
+	t.returned(g)
+	return true
+}
+
+func (t *translator) callIndirect(s Signature) bool {
+	g, slot := &graph{Signature: s, goCall: true}, t.scratch.value(i32)
+	t.pop()
+	if t.emit(opLocalSet, slot); s != goSignature || !t.dropZero() {
+		return false
+	}
+	t.passCounters()
+	t.put(instr{op: opLocalGet, index: slot}, instr{op: opCallIndirect, index: t.typeOf(g.inLean())}, instr{op: opLocalSet, index: t.fuelLeft})
+	t.checkFuel()
+	t.state.sp += g.popped()
+	t.returned(g)
+	return true
+}
+
+func (t *translator) passCounters() {
+	t.put(instr{op: opFrame, value: int64(int32(t.state.sp))}, instr{op: opLocalGet, index: t.depth})
+	t.pushFuel()
+}
+
+// returned puts the results of a call in the place of its arguments.
+func (t *translator) returned(g *graph) {
+	if g.goCall {
+		t.pushKnown(symbol{})
+	} else {
+		t.apply(g.Signature)
+	}
+}
+
+// Limits on inlining, in instructions.
+const (
+	maxInlinedFunction = 150
+	maxInliningCaller  = 10_000
+	maxInlined         = 100_000 // in the whole module
+)
+
+func (t *translator) inlines(g *graph) bool {
+	for a := t.activation; a != nil; a = a.caller {
+		if a.graph == g {
+			return false
+		}
+	}
+	return len(g.Results) <= 1 && g.size <= maxInlinedFunction && len(t.out) <= maxInliningCaller && t.inlined <= maxInlined
+}
+
+func (t *translator) inline(g *graph) bool {
+	symbols, operands, before := t.symbols, t.operands, len(t.out)
+	t.activate(g)
+	a := t.activation
+	t.operands, t.carried = nil, nil
+	for i, typ := range slices.Backward(g.locals) {
+		if i < len(g.Params) && !g.goCall {
+			t.symbols[i] = t.fresh()
+		} else {
+			t.put(constant(typ, 0))
+		}
+		t.emit(opLocalSet, a.places[i])
+	}
+	gives := len(g.Results) > 0 && !g.goCall
+	if gives {
+		a.result = t.local(g.Results[0])
+	}
+	a.exit = t.open(opBlock)
+	t.tree(g.entry)
+	back := t.resume(a.exit)
+	t.activation, t.symbols, t.operands = a.caller, symbols, operands
+	t.inlined += len(t.out) - before
+	if gives {
+		t.emit(opLocalGet, a.result)
+	}
+	t.returned(g)
+	return back
+}
