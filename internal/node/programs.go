@@ -2,8 +2,10 @@ package node
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/sandbox"
@@ -24,6 +26,7 @@ type program struct {
 	*sandbox.Program
 	err  error
 	done chan struct{}
+	rest *time.Timer // compiles what was left for later; nil if nothing was
 }
 
 func newPrograms() *programs {
@@ -56,6 +59,9 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 func (ps *programs) compile(h protocol.Hash, p *program, wasm []byte) {
 	// One worker is this goroutine, on which a panic of the compiler is an error. On any other it would end the process.
 	options := sandbox.Options{Screened: true, Spares: workers(), Workers: 1, Beside: ps.beside}
+	if !ps.needWhole() {
+		options.Later = p.later
+	}
 	beside(options.Workers, func() { p.Program, p.err = ps.load(wasm, options) })
 	ps.mu.Lock()
 	if _, refused := errors.AsType[*sandbox.Refusal](p.err); p.err != nil && !refused {
@@ -66,6 +72,45 @@ func (ps *programs) compile(h protocol.Hash, p *program, wasm []byte) {
 	ps.mu.Unlock()
 	if closed {
 		ps.Keep(nil)
+	}
+}
+
+// needWhole reports whether any rules here do what a module's lean form cannot. Then the next probably will, and interpreting that would be too slow.
+func (ps *programs) needWhole() bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, p := range ps.byHash {
+		if p.finished() && p.Program != nil && p.NeedsWhole() {
+			return true
+		}
+	}
+	return false
+}
+
+// settling is about how long the rest of a module waits to be compiled, unless a call needs it. Until then the interpreter's
+// code takes some 60 MB. By then the upgrade is over, and no two voters are likely to compile at once.
+const settling = 3 * time.Minute
+
+func (p *program) later(compile func()) (hurry func()) {
+	p.rest = time.AfterFunc(settling/2+rand.N(settling), func() { beside(1, compile) })
+	return func() { p.rest.Reset(0) }
+}
+
+func (p *program) finished() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *program) close() {
+	if p.rest != nil {
+		p.rest.Stop()
+	}
+	if p.Program != nil {
+		p.Close()
 	}
 }
 
@@ -96,15 +141,9 @@ func (ps *programs) Keep(modules []protocol.Hash) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for h, p := range ps.byHash {
-		select {
-		case <-p.done:
-		default:
-			continue
-		}
-		if !slices.Contains(modules, h) && !slices.Contains(ps.rehearsed, h) {
-			if delete(ps.byHash, h); p.Program != nil {
-				p.Close()
-			}
+		if p.finished() && !slices.Contains(modules, h) && !slices.Contains(ps.rehearsed, h) {
+			delete(ps.byHash, h)
+			p.close()
 		}
 	}
 }

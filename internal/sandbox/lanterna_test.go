@@ -47,7 +47,6 @@ func startInstance(t testing.TB, wasm []byte, o Options) *Instance {
 	t.Helper()
 	key := loadedKey{&wasm[0], o.Interpreter, o.Profile, o.plain}
 	if loaded[key] == nil {
-		o.Whole = true // so that no test depends on how far the compiler has got
 		loaded[key] = must(Load(wasm, o))(t)
 	}
 	in := must(loaded[key].NewInstance())(t)
@@ -167,7 +166,7 @@ func BenchmarkLoad(b *testing.B) {
 				var loading errgroup.Group
 				for range c.replicas {
 					loading.Go(func() error {
-						p, err := Load(wasm, Options{Workers: c.workers})
+						p, err := Load(wasm, Options{Workers: c.workers, Later: never})
 						if err == nil {
 							p.Close()
 						}

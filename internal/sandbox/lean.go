@@ -1,10 +1,8 @@
 package sandbox
 
 import (
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.com/rulebook/internal/sandbox/meter"
 )
@@ -12,26 +10,20 @@ import (
 // A module from Go has two forms: see [meter.Module.Lean]. A call begins in the lean one. If that quits, as it does for a
 // panic or a goroutine, the call begins again in the whole one. No result depends on which of them finished it.
 //
-// Load compiles only the lean form, and starts the module in the interpreter. The interpreter also runs the calls that
-// quit, until the whole form has been compiled beside them. journal/lean-modules.md has the reasons.
-
-// settling is about how long a program goes without its compiled whole form, if no call needs it. The interpreter's code
-// takes six times the memory. By then its upgrade is over, and no two replicas are likely to compile at once.
-const settling = 3 * time.Minute
+// Given Options.Later, Load compiles only the lean form, and starts the module in the interpreter. That also runs the calls
+// that quit, until the whole form has been compiled beside them. journal/lean-modules.md has the reasons.
 
 // A fallback holds a program's whole form.
 type fallback struct {
 	form   atomic.Pointer[form]
 	needed atomic.Bool // see NeedsWhole
-	asked  sync.Once
+	hurry  func()      // asks for it to be compiled
 
-	mu      sync.Mutex
-	compile func() // nil if there is nothing to compile
-	timer   *time.Timer
-	closed  bool
+	mu     sync.Mutex
+	closed bool
 }
 
-// NeedsWhole reports whether the rules have finished a call that their lean form could not. Their next version had better be loaded with Options.Whole.
+// NeedsWhole reports whether the rules have finished a call that their lean form could not. Their next version had better be loaded without Options.Later.
 func (p *Program) NeedsWhole() bool { return p.whole.needed.Load() }
 
 func (p *Program) compileLean(o Options) (err error) {
@@ -42,14 +34,7 @@ func (p *Program) compileLean(o Options) (err error) {
 
 // postpone prepares to replace the interpreter's form. If the compiler fails, the interpreter stays.
 func (f *fallback) postpone(module *meter.Module, o Options) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	o.Workers = 1
-	compile := func() { f.replace(compileWhole(module, o)) }
-	if f.compile = compile; o.Beside != nil {
-		f.compile = func() { _ = o.Beside(compile) } // Nothing waits for it.
-		f.timer = time.AfterFunc(settling/2+rand.N(settling), f.ask)
-	}
+	f.hurry = sync.OnceFunc(o.Later(sync.OnceFunc(func() { f.replace(compileWhole(module, o)) })))
 }
 
 func compileWhole(module *meter.Module, o Options) (_ *form, err error) {
@@ -59,17 +44,6 @@ func compileWhole(module *meter.Module, o Options) (_ *form, err error) {
 		wasm = module.Detoured()
 	}
 	return newForm(wasm, module.Imports, fuelAsGlobal, o)
-}
-
-// ask begins what was postponed.
-func (f *fallback) ask() {
-	f.asked.Do(func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		if f.compile != nil && !f.closed {
-			go f.compile()
-		}
-	})
 }
 
 // replace leaves the interpreter's form to the collector, since calls may be running in it.
@@ -86,9 +60,7 @@ func (f *fallback) replace(compiled *form, err error) {
 func (f *fallback) close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.closed = true; f.timer != nil {
-		f.timer.Stop()
-	}
+	f.closed = true
 	f.form.Load().close()
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 )
 
+func never(func()) (hurry func()) { return func() {} }
+
 // A witness notes all that is asked of a shelf.
 type witness struct {
 	shelf
@@ -44,12 +46,11 @@ func tally(t *testing.T, in *Instance, deeds ...string) (story, quits []string) 
 }
 
 func TestACallThatQuitsShowsItsRecordsEachStepOnce(t *testing.T) {
-	proceed, compiled := make(chan struct{}), make(chan struct{})
-	p := must(Load(unruly(t), Options{Beside: func(compile func()) error {
-		<-proceed
-		compile()
-		close(compiled)
-		return nil
+	var compile func()
+	var hurried int
+	p := must(Load(unruly(t), Options{Later: func(rest func()) func() {
+		compile = rest
+		return func() { hurried++ }
 	}}))(t)
 	defer p.Close()
 	in, interpreter := must(p.NewInstance())(t), p.whole.form.Load()
@@ -62,15 +63,16 @@ func TestACallThatQuitsShowsItsRecordsEachStepOnce(t *testing.T) {
 	if got, quits := tally(t, in, deeds...); !slices.Equal(got, want) || !p.NeedsWhole() || in.whole.form != interpreter {
 		t.Errorf("before the whole form is compiled, it quit for %q\n got %q\nwant %q", quits, got, want)
 	}
-	close(proceed)
-	<-compiled
+	if compile(); hurried != 1 {
+		t.Errorf("the compiler was hurried %d times", hurried)
+	}
 	if got, quits := tally(t, in, deeds...); !slices.Equal(got, want) || in.whole.form == interpreter {
 		t.Errorf("once it is compiled, it quit for %q\n got %q\nwant %q", quits, got, want)
 	}
 }
 
 func TestLanternaNeverLeavesItsLeanForm(t *testing.T) {
-	p := must(Load(lanternaV3(t), Options{}))(t)
+	p := must(Load(lanternaV3(t), Options{Later: never}))(t)
 	defer p.Close()
 	in := must(p.NewInstance())(t)
 	s := provision(t, startInstance(t, lanternaV1(t), Options{Interpreter: true}))
