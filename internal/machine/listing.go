@@ -6,10 +6,11 @@ import (
 	"io"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/kept"
 	"example.com/rulebook/internal/machine/table"
 )
 
-// A Listing reads the records of a snapshot as they stream past, and keeps none of them in memory.
+// A Listing reads the records of a snapshot as they stream past, and keeps neither them nor the receipts in memory.
 type Listing struct {
 	Index   uint64
 	Time    int64
@@ -23,7 +24,7 @@ type Listing struct {
 // OpenListing reads a snapshot up to its first record.
 func OpenListing(r io.Reader) (*Listing, error) {
 	rest := bufio.NewReaderSize(r, bufferBytes)
-	m, digest, err := readUpToRecords(rest, Options{TraceSteps: 1})
+	m, digest, err := readUpToRecords(rest, Options{TraceSteps: 1}, (*kept.Set).Skim)
 	if err != nil {
 		return nil, fmt.Errorf("reading a snapshot: %w", err)
 	}
@@ -40,5 +41,5 @@ func (l *Listing) Read(take func([]table.Record) error) error {
 	return checkEnd(l.rest, l.machine.digestWith(sum), l.Digest)
 }
 
-// Close frees the snapshot's receipts.
+// Close frees what little it holds.
 func (l *Listing) Close() { l.machine.Close() }

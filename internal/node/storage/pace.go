@@ -27,11 +27,11 @@ func (r Rate) of(size uint64) float64 {
 	return max(min(float64(size)/snapshotTime.Seconds(), r.Most), r.Least)
 }
 
-// PaceFor returns the pace for a machine. The largest snapshots take about an eighth of its cores.
+// PaceFor returns the pace for a machine. The largest snapshots take about a sixth of its cores.
 func PaceFor(cores int) Pace {
-	const write, transfer = 60e6, 40e6 // for each core
+	const write, transfer = 75e6, 40e6 // for each core
 	if cores == 1 {
-		return Pace{Write: Rate{Least: write}, Transfer: Rate{Least: 100e6}}
+		return Pace{Write: Rate{Least: 60e6}, Transfer: Rate{Least: 100e6}}
 	}
 	return Pace{Write: Rate{350e6, write * float64(cores)}, Transfer: Rate{300e6, transfer * float64(cores)}}
 }
