@@ -91,8 +91,14 @@ type Sizes struct {
 	// LogKept is how much log stays for replicas that are away, and LogMost how
 	// much for those that are present and catching up.
 	LogKept, LogMost uint64
+	// A large state raises the first to KeptShare of its size. Heavy traffic raises the second, up to MostShare of that size.
+	KeptShare, MostShare float64
 	// SnapshotEvery is the time between snapshots of a small state.
 	SnapshotEvery time.Duration
+	// Restart is the time within which a snapshot should be loaded, and the log after it replayed.
+	Restart time.Duration
+	// Doubled is the bytes of records that any snapshot may keep in memory after a sweep has replaced them, or 0 for no limit.
+	Doubled uint64
 	// Shortcut is what it takes to copy and load the smallest snapshot, and compile its rules.
 	Shortcut time.Duration
 	// SnapshotRate is what snapshots may cost on average, and LoadRate how fast one
@@ -266,6 +272,7 @@ func (k *Keeper) load() {
 			l.Log.Info("snapshot loaded", "index", meta.Command, "version", meta.Version, "took", l.Elapsed()-began)
 			k.phase, k.Forks.pastFork = Live, 0
 			k.Trimmer.released = 0
+			k.Snapshots.backlog.age, k.Snapshots.backlog.work = 0, 0
 			k.cfg.OnLoaded(r.Staged)
 		}
 	})

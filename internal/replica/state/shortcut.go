@@ -14,7 +14,8 @@ type shortcut struct {
 	from, head uint64 // batches; 0 unless the replica is catching up
 	took       time.Duration
 	tried      bool // a copy that proved no use would not be of more the next time
-	// spent is the time that shortcuts have left the replica without a state, since it was last caught up.
+	// spent is the time that copies and shortcuts have left the replica without a state, since it was last caught up.
+	// So the copy with which an empty replica begins shows what another would cost.
 	spent time.Duration
 }
 
@@ -34,7 +35,8 @@ func (k *Keeper) WeighShortcut(caughtUp bool) {
 		return
 	}
 	if !k.Live() {
-		if *s = (shortcut{spent: s.spent}); s.spent > 0 {
+		*s = shortcut{spent: s.spent}
+		if s.spent > 0 || k.Phase() == Fetching {
 			s.spent += consensus.TickInterval
 		}
 		return
@@ -46,7 +48,7 @@ func (k *Keeper) WeighShortcut(caughtUp bool) {
 	if s.head = head.Index; k.cfg.Applier.Working() {
 		s.took += consensus.TickInterval
 	}
-	loading := time.Duration(float64(head.Usage.Bytes+head.Usage.ReceiptBytes) / k.cfg.Sizes.LoadRate * float64(time.Second))
+	loading := k.cfg.Sizes.loading(head.Usage.Size())
 	// The pace and the cost are guesses, and after each load there may be a newer snapshot. So a shortcut
 	// must also save all that the earlier ones have spent, or a replica that guesses wrong would skip ahead for ever.
 	cost := k.cfg.Sizes.Shortcut + 2*loading + s.spent

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"sort"
+
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/replica/apply"
 	"example.com/rulebook/internal/replica/consensus"
@@ -23,6 +25,10 @@ type Trimmer struct {
 	milestones []milestone
 	released   uint64 // bytes since the present state was loaded
 	trimAt     uint64 // while it is halted: the batch that the next snapshot must reach, or 0
+
+	size uint64 // of the state, when there last was one
+	// reach is the bytes of the log after the snapshot at the batch reachFrom, and lastReach what that came to for the snapshot before.
+	reachFrom, reach, lastReach uint64
 }
 
 // milestone is a place at which the log may be trimmed.
@@ -78,15 +84,38 @@ func (t *Trimmer) Tick(readersWant func() uint64) {
 	if t.trimAt = 0; !t.keeper.Live() {
 		return
 	}
-	wanted, sizes := t.wantedFrom(readersWant()), t.cfg.Sizes
+	t.measure()
+	wanted := t.wantedFrom(readersWant())
 	for len(t.milestones) > 1 {
 		m, after := t.milestones[0], t.kept()
-		if m.index > t.keeper.Snapshots.onDisk.Index || after < sizes.LogKept || m.index > wanted && after < sizes.LogMost {
+		if m.index > t.keeper.Snapshots.onDisk.Index || after < t.least() || m.index > wanted && after < t.most() {
 			return
 		}
 		t.cfg.Log.Trim(m.index)
 		t.milestones = t.milestones[1:]
 	}
+}
+
+// measure notes the state's size, and how much log passes in a snapshot's life.
+func (t *Trimmer) measure() {
+	t.size = t.cfg.Applier.Head().Usage.Size()
+	if snapshot := t.keeper.Snapshots.onDisk.Index; snapshot != t.reachFrom {
+		t.reachFrom, t.lastReach = snapshot, t.reach
+	}
+	next := sort.Search(len(t.milestones), func(i int) bool { return t.milestones[i].index > t.reachFrom })
+	t.reach = t.logged - t.milestones[max(next-1, 0)].logged
+}
+
+// least returns the log that stays for replicas that are away. The larger the state, the more is worth replaying to save a copy of it.
+func (t *Trimmer) least() uint64 {
+	return max(t.cfg.Sizes.LogKept, uint64(t.cfg.Sizes.KeptShare*float64(t.size)))
+}
+
+// most returns the log that stays for those that are present. One that copies a snapshot at
+// the end of its life needs all the log since, and all that comes during the copy, for which this leaves two more lives.
+func (t *Trimmer) most() uint64 {
+	const lives = 3
+	return max(t.cfg.Sizes.LogMost, min(lives*max(t.reach, t.lastReach), uint64(t.cfg.Sizes.MostShare*float64(t.size))))
 }
 
 // wantedFrom lowers a batch to the first that a voter may still need: to catch

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/replica"
+)
+
+// The times are a twentieth of those of 100 million accounts. There, 4 GiB holds 180 s of the log at 600,000 commands a second.
+func TestAWipedVoterCatchesUpUnderLoadWithOneCopy(t *testing.T) {
+	t.Parallel()
+	const second, logPerSecond = time.Second / 20, 3 << 10
+	sizes := replica.Sizes{
+		LogCache: 1 << 30, LogKept: 45 * logPerSecond, LogMost: 180 * logPerSecond, SnapshotEvery: 160 * second, Shortcut: 62 * second,
+		MostShare: 1e5, // since the state here is tiny
+	}
+	for name, c := range map[string]struct{ copies, within time.Duration }{
+		"at 300 MB a second": {75 * second, 480 * second},
+		"at 100 MB a second": {220 * second, 900 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &story{world: newWorld(rules(t), rand.New(rand.NewPCG(1, 0)), 7, tracer())}
+			s.weather, s.censor = fairWeather, s.passes
+			err := s.play(sizes, func() {
+				s.call("open", args{Amount: accounts}, func() {})
+				s.do("elect r1")
+				s.settle("at the start")
+				s.each(func(h *host) { h.snapshotsIn = 35 * second })
+				s.trickle(line{hosts: s.machines[2:3], words: []string{"for", (400*second + c.within).String()}})
+				s.runFor(400 * second)
+
+				// A turn takes 64 batches at most, and 500 come in each second. So the load is 60% of what this voter can do.
+				wiped := s.machines[7]
+				wiped.executesIn = 64 * time.Second / 500 * 60 / 100
+				wiped.snapshotsIn, wiped.copiesIn, wiped.loadsIn = 0, c.copies, 30*second
+				s.do("wipe r7")
+				began, before := s.now, s.stats["snapshot fetched"]
+				caughtUp := s.runUntil(c.within, func() bool { return wiped.boot.replica.Index()+100 > s.machines[1].boot.replica.Index() })
+				copies := s.stats["snapshot fetched"] - before
+				if !caughtUp || copies != 1 {
+					t.Errorf("after %d copies it is at index %d of %d", copies, wiped.boot.replica.Index(), s.machines[1].boot.replica.Index())
+				}
+				t.Logf("it took %d s at full size", (s.now-began)/second)
+				wiped.executesIn = 0
+				s.do(`until r7 says "serving"`)
+				s.do("pay 3")
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func TestASnapshotThatASweepOvertakesIsGivenUpAndWrittenAfterIt(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, nil, func(s *story) {
+		r3 := s.machines[3]
+		r3.sizes.Doubled, r3.sizes.SnapshotEvery, r3.snapshotsIn = 1, year, 20*time.Second
+		s.do("relaunch r3")
+		s.do(`until r3 says "serving"`)
+		s.do("upgrade 2")
+		before := r3.disk.meta
+		r3.owesSnapshot = true
+		s.runFor(100 * time.Millisecond)
+		r3.owesSnapshot = false
+		s.do("upgrade 3")
+		s.runUntil(time.Minute, func() bool { return r3.disk.meta != before })
+		if got := r3.disk.meta; got.Version != 3 || got.Unconverted != 0 {
+			t.Errorf("its next snapshot is of version %d, with %d records to convert", got.Version, got.Unconverted)
+		}
+		if got := r3.boot.replica.Status(); got.State != status.Serving || len(got.Alarms) > 0 {
+			t.Errorf("it is %s, with the alarms %q", got.State, got.Alarms)
+		}
+	})
+}

@@ -1,0 +1,52 @@
+package state
+
+import (
+	"time"
+
+	"example.com/rulebook/internal/replica/consensus"
+)
+
+// A restart loads the snapshot, and then does again all that the machine has done since that was taken. So the
+// time between snapshots is as long as their cost asks for, unless the machine is so busy that a restart would take too long.
+
+// backlog measures what a restart would replay, in the time that it took the first time. A replay has larger turns, and so is quicker.
+type backlog struct {
+	age, work time.Duration // since the last snapshot was taken, or the state was loaded
+	writing   time.Duration // what the last one took
+}
+
+func (b *backlog) tick(working bool) {
+	b.age += consensus.TickInterval
+	if working {
+		b.work += consensus.TickInterval
+	}
+}
+
+// after returns the work that there will be at some age, if the machine stays as busy.
+func (b *backlog) after(age time.Duration) time.Duration {
+	return time.Duration(float64(age) * float64(b.work) / float64(max(b.age, 1)))
+}
+
+// loading returns how long it takes to load a state of some size.
+func (s Sizes) loading(size uint64) time.Duration {
+	return time.Duration(float64(size) / s.LoadRate * float64(time.Second))
+}
+
+// period returns the time between snapshots. It is SnapshotEvery times a power of two, so that voters tend to agree on it,
+// and their turns stay apart. untilTurn says when this replica's next turn would come, if a period were chosen.
+func (s Sizes) period(size uint64, voters int, b backlog, untilTurn func(period time.Duration) time.Duration) time.Duration {
+	period := s.SnapshotEvery
+	for (2*period).Seconds()*s.SnapshotRate <= float64(size) {
+		period *= 2
+	}
+	writing := max(b.writing, s.loading(size))
+	// No replica writes for more than half of the time, and no more than two voters write at once.
+	shortest := max(s.SnapshotEvery, 2*writing, writing*time.Duration(voters)/2)
+	restart := func() time.Duration {
+		return s.loading(size) + b.after(max(period, b.age+untilTurn(period))+writing)
+	}
+	for period/2 >= shortest && restart() > s.Restart {
+		period /= 2
+	}
+	return period
+}
