@@ -33,6 +33,8 @@ type Config struct {
 	SnapshotEvery, Keep time.Duration
 	// SnapshotRate bounds the bytes a second of a snapshot, so that segments and commands get past it. 0 is no bound.
 	SnapshotRate int64
+	// SnapshotWithin, unless it is 0, raises that rate for a state that would take longer to move.
+	SnapshotWithin time.Duration
 	// PingAfter is how long the log may stand still. Only a later command shows that a state is the last before some time. 0 is no bound.
 	PingAfter time.Duration
 	// AlarmAfter is the lag at which the replicas raise an alarm.

@@ -127,19 +127,33 @@ func (a *Archive) load(ctx context.Context, s Snapshot, rate int64) (*State, err
 
 // check is load for a snapshot that is only to be verified. It keeps no record in memory.
 func (a *Archive) check(ctx context.Context, name string, s Snapshot, rate int64) error {
-	return a.readSnapshot(ctx, name, s, rate, func(file io.Reader) (held Point, err error) {
-		_, state, err := storage.ReadSnapshotFile(file)
-		if err != nil {
-			return held, err
-		}
-		listing, err := machine.OpenListing(state)
-		if err != nil {
-			return held, err
-		}
-		defer listing.Close()
-		held = Point{listing.Index, time.Unix(0, listing.Time).UTC(), listing.Catalog.Active().Number, listing.Digest.String()}
-		return held, listing.Read(func([]table.Record) error { return nil })
+	return a.readSnapshot(ctx, name, s, rate, func(file io.Reader) (Point, error) {
+		held, _, err := CheckSnapshot(file)
+		return held, err
 	})
+}
+
+// CheckSnapshot reads a snapshot's file to its end, and recomputes its digest. It keeps no record in memory.
+func CheckSnapshot(file io.Reader) (held Point, unconverted uint64, err error) {
+	_, state, err := storage.ReadSnapshotFile(file)
+	if err != nil {
+		return held, 0, err
+	}
+	listing, err := machine.OpenListing(state)
+	if err != nil {
+		return held, 0, err
+	}
+	defer listing.Close()
+	active := listing.Catalog.Active()
+	err = listing.Read(func(records []table.Record) error {
+		for i := range records {
+			if records[i].Layout != active.Description.Layout {
+				unconverted++
+			}
+		}
+		return nil
+	})
+	return Point{listing.Index, time.Unix(0, listing.Time).UTC(), active.Number, listing.Digest.String()}, unconverted, err
 }
 
 // readSnapshot tells a flaw in the snapshot from a failure of the store, or of this host.

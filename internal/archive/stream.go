@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Pipe runs write on another goroutine, and returns what it writes. Closing that waits for write to return.
@@ -29,33 +32,27 @@ func (p *pipe) Close() error {
 }
 
 type pacedReader struct {
-	ctx  context.Context
-	from io.Reader
-	rate int64 // bytes a second, or 0 for any
-	due  time.Time
+	ctx    context.Context
+	from   io.Reader
+	bucket *rate.Limiter
 }
 
 // pacedBytes is the most that passes at once.
 const pacedBytes = 256 << 10
 
 // Paced returns a reader that ends with ctx, and reads at most so many bytes a second, unless that is 0.
-func Paced(ctx context.Context, from io.Reader, rate int64) io.Reader {
-	return &pacedReader{ctx: ctx, from: from, rate: rate}
+func Paced(ctx context.Context, from io.Reader, perSecond int64) io.Reader {
+	limit := cmp.Or(rate.Limit(perSecond), rate.Inf)
+	// It makes up for a tenth of a second, since a snapshot is written and sent in bursts.
+	return &pacedReader{ctx, from, rate.NewLimiter(limit, int(cmp.Or(perSecond/10, pacedBytes)))}
 }
 
 func (r *pacedReader) Read(p []byte) (int, error) {
-	if err := sleep(r.ctx, time.Until(r.due)); err != nil {
+	if err := context.Cause(r.ctx); err != nil {
 		return 0, err
 	}
-	n, err := r.from.Read(p[:min(len(p), pacedBytes)])
-	if r.rate > 0 {
-		// It makes up for a tenth of a second, since a snapshot is written and sent in bursts.
-		if earliest := time.Now().Add(-100 * time.Millisecond); r.due.Before(earliest) {
-			r.due = earliest
-		}
-		r.due = r.due.Add(time.Duration(n) * time.Second / time.Duration(r.rate))
-	}
-	return n, err
+	n, err := r.from.Read(p[:min(len(p), pacedBytes, r.bucket.Burst())])
+	return n, cmp.Or(err, sleep(r.ctx, r.bucket.ReserveN(time.Now(), n).Delay()))
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

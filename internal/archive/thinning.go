@@ -59,14 +59,14 @@ func (k *keeper) leads(ctx context.Context, archive *Archive, from, to Snapshot,
 		if err != nil {
 			return err
 		}
-		if before = next; k.SnapshotRate > 0 {
-			sleep(ctx, time.Duration(next.size())*time.Second/time.Duration(k.SnapshotRate))
+		if before = next; k.rate() > 0 {
+			sleep(ctx, time.Duration(next.size())*time.Second/time.Duration(k.rate()))
 		}
 	}
 	if _, err := archive.place(ctx, from); err != nil || !whole {
 		return err
 	}
-	return archive.check(ctx, from.Name(), from, k.SnapshotRate)
+	return archive.check(ctx, from.Name(), from, k.rate())
 }
 
 // checker returns what prune needs. Like thinning, it is left to the next snapshot while the keeper has yet to catch up.

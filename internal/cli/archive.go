@@ -16,12 +16,15 @@ import (
 // archivePingAfter is how long a quiet cluster's archive may refuse --until-time.
 const archivePingAfter = 5 * time.Minute
 
+// Unless it is told a rate, an archiver moves a snapshot at the first, or faster if its state would then take longer than the second.
+const archiveRate, archiveWithin = 64e6, 160 * time.Second
+
 type archiveCommand struct {
 	To            string        `required:"" placeholder:"PLACE" help:"A folder, or s3://BUCKET/PREFIX."`
 	SnapshotEvery time.Duration `default:"10m" placeholder:"TIME" help:"The time between snapshots, which bounds the log that a restore must replay (default ${default})."`
 	Keep          time.Duration `default:"168h" placeholder:"TIME" help:"How far back it must be possible to restore (default ${default}). With 0, only the newest snapshot and the log after it stay."`
 	AlarmAfter    time.Duration `default:"10s" placeholder:"TIME" help:"The lag at which the replicas raise an alarm (default ${default})."`
-	SnapshotRate  quota         `default:"64MB" placeholder:"BYTES" help:"How much of a snapshot may be moved each second (default ${default})."`
+	SnapshotRate  quota         `placeholder:"BYTES" help:"How much of a snapshot may be moved each second (default 64MB, and more for a state above 10 GB)."`
 	// Retire frees the log, up to 4 GiB, that each replica keeps for an archive. It is off because that archive would get a gap if it went on.
 	// Set it once, when an archive is given up. Its gain was not measured. See journal/bugs/power-cut-makes-a-gap-in-the-archive.md.
 	Retire bool `help:"Have the replicas forget the archive in that place, and keep no log for it. Its files stay. Stop its archivers first. It needs an operator."`
@@ -57,8 +60,12 @@ func (c *archiveCommand) Run(ctx context.Context, out *output) error {
 	} else if err != nil {
 		return err
 	}
+	rate, within := int64(c.SnapshotRate), time.Duration(0)
+	if rate == 0 {
+		rate, within = archiveRate, archiveWithin
+	}
 	return archive.Run(ctx, archive.Config{
-		Cluster: config, Store: s, SnapshotEvery: c.SnapshotEvery, Keep: c.Keep, SnapshotRate: int64(c.SnapshotRate),
+		Cluster: config, Store: s, SnapshotEvery: c.SnapshotEvery, Keep: c.Keep, SnapshotRate: rate, SnapshotWithin: within,
 		PingAfter: archivePingAfter, AlarmAfter: c.AlarmAfter, Log: out.logger(),
 		Ready: func(index uint64) {
 			out.result(map[string]any{"ready": true, "archive": s.String(), "index": index}, func(w io.Writer) {
