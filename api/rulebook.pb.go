@@ -586,6 +586,9 @@ type Answers struct {
 	// Set while the replica gets more messages than it cares to. The client should let this
 	// long pass between two of its own, so that more commands share each. Nothing enforces it.
 	GapMicroseconds uint32 `protobuf:"varint,9,opt,name=gap_microseconds,json=gapMicroseconds,proto3" json:"gap_microseconds,omitempty"`
+	// Set while messages would take time from execution. The client should keep this gap even if
+	// answers are quick, unless all its callers are waiting, so that no more commands can gather.
+	LeastGapMicroseconds uint32 `protobuf:"varint,10,opt,name=least_gap_microseconds,json=leastGapMicroseconds,proto3" json:"least_gap_microseconds,omitempty"`
 	// The list of voters in JSON, as in a status. Once they have changed, it comes
 	// at the start of a stream and after each change, so that the client can follow.
 	Voters string `protobuf:"bytes,14,opt,name=voters,proto3" json:"voters,omitempty"`
@@ -686,6 +689,13 @@ func (x *Answers) GetElsewhere() []string {
 func (x *Answers) GetGapMicroseconds() uint32 {
 	if x != nil {
 		return x.GapMicroseconds
+	}
+	return 0
+}
+
+func (x *Answers) GetLeastGapMicroseconds() uint32 {
+	if x != nil {
+		return x.LeastGapMicroseconds
 	}
 	return 0
 }
@@ -5040,7 +5050,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"want_pulse\x18\x02 \x01(\bR\twantPulse\x12\x12\n" +
 	"\x04ping\x18\x03 \x01(\x04R\x04ping\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\tR\ahistory\x121\n" +
-	"\x14deflate_descriptions\x18\x14 \x01(\bR\x13deflateDescriptions\"\x93\x05\n" +
+	"\x14deflate_descriptions\x18\x14 \x01(\bR\x13deflateDescriptions\"\xc9\x05\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.rulebook.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12J\n" +
@@ -5050,7 +5060,9 @@ const file_rulebook_proto_rawDesc = "" +
 	"\ahistory\x18\x0f \x01(\tR\ahistory\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1c\n" +
 	"\telsewhere\x18\x06 \x03(\tR\telsewhere\x12)\n" +
-	"\x10gap_microseconds\x18\t \x01(\rR\x0fgapMicroseconds\x12\x16\n" +
+	"\x10gap_microseconds\x18\t \x01(\rR\x0fgapMicroseconds\x124\n" +
+	"\x16least_gap_microseconds\x18\n" +
+	" \x01(\rR\x14leastGapMicroseconds\x12\x16\n" +
 	"\x06voters\x18\x0e \x01(\tR\x06voters\x12'\n" +
 	"\x04pong\x18\f \x01(\v2\x13.rulebook.v1.AnswerR\x04pong\x12&\n" +
 	"\x03end\x18\r \x01(\v2\x14.rulebook.v1.RefusalR\x03end\x1a?\n" +

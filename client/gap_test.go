@@ -1,7 +1,10 @@
 package client
 
 import (
+	"math/rand/v2"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/rulebook/api"
@@ -39,6 +42,48 @@ func TestTheGapShrinksWhenWaitsAreLongOnlyByDistance(t *testing.T) {
 	}
 	if gap := after(1000, 40*ms); gap > 3*ms {
 		t.Errorf("once they are steady again, the gap is %v", gap)
+	}
+}
+
+func TestTheLeastGapHoldsUpOnlyCallersWhoDoNotWait(t *testing.T) {
+	const answerAfter, leastGap = 2 * time.Millisecond, 20 * time.Millisecond
+	// run counts a second's messages and commands. Each of the callers waits for its answer, and then for as long as think says.
+	run := func(callers int, think func() time.Duration) (messages, commands int) {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDesk(t)
+			l := d.link
+			l.ctx, l.wake, l.hurry, d.learnedAt = t.Context(), make(chan struct{}, 1), make(chan struct{}, 1), time.Now()
+			d.preferred = []Replica{{}}
+			d.hear(l, &api.Answers{Descriptions: map[uint32][]byte{1: []byte(`{"name": "bank", "layout": 1, "record": {"kind": "struct"},
+				"methods": [{"name": "get", "args": {"kind": "struct"}, "reply": {"kind": "struct"}}]}`)}})
+			go d.write(l, func(m *api.Commands) error {
+				messages, commands = messages+1, commands+len(m.Commands)
+				back := &api.Answers{Time: 1, LeastGapMicroseconds: uint32(leastGap.Microseconds())}
+				for _, c := range m.Commands {
+					back.Answers = append(back.Answers, &api.Answer{Tag: c.Tag})
+				}
+				time.AfterFunc(answerAfter, func() { d.hear(l, back) })
+				return nil
+			})
+			var all sync.WaitGroup
+			for range callers {
+				all.Go(func() {
+					for began := time.Now(); ; d.Do(t.Context(), Command{Method: "get"}) {
+						if time.Sleep(think()); time.Since(began) > time.Second {
+							return
+						}
+					}
+				})
+			}
+			all.Wait()
+		})
+		return messages, commands
+	}
+	if _, commands := run(8, func() time.Duration { return rand.N(100 * time.Microsecond) }); commands < 8*400 {
+		t.Errorf("8 callers who call again at once made only %d calls", commands)
+	}
+	if messages, commands := run(200, func() time.Duration { return rand.N(time.Second) }); messages > 100 || commands < 250 {
+		t.Errorf("%d calls that came at random took %d messages", commands, messages)
 	}
 }
 

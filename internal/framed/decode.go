@@ -100,6 +100,8 @@ func DecodeAnswers(b []byte, use func(*api.Answers) error) error {
 			m.Limit = uint32(r.number)
 		case 9<<3 | varint:
 			m.GapMicroseconds = uint32(r.number)
+		case 10<<3 | varint:
+			m.LeastGapMicroseconds = uint32(r.number)
 		case 15<<3 | sized:
 			m.History = d.word(&r, m)
 		default:

@@ -3,6 +3,7 @@ package server
 import (
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -47,4 +48,32 @@ func TestClientsThatIgnoreTheGapCannotMakeItLong(t *testing.T) {
 	if g.get() != longestGap {
 		t.Errorf("the gap is %v", g.get())
 	}
+}
+
+func TestTheGapsFollowABurstAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clients = 150
+		g := gap{wanted: 10_000, most: 20_000, began: time.Now(), latestWait: func() time.Duration { return 0 }}
+		// offer returns the messages a second at its end.
+		offer := func(commands float64, lasting time.Duration) (messages float64) {
+			for began := time.Now(); time.Since(began) < lasting; g.heard() {
+				length, between := g.get().Seconds(), clients/commands
+				messages = clients / (length + between*math.Exp(-length/between))
+				time.Sleep(time.Second / time.Duration(messages))
+			}
+			return messages
+		}
+		if offer(5000, time.Second); g.get() != 0 {
+			t.Errorf("before the burst, the gap is %v", g.get())
+		}
+		if offer(50_000, 25*time.Millisecond); g.least.Load() == 0 {
+			t.Error("no gap is needed, with too many messages")
+		}
+		if messages := offer(50_000, 45*time.Millisecond); messages > 1.25*g.wanted {
+			t.Errorf("after 70 ms, a gap of %v leaves %.0f messages a second", g.get(), messages)
+		}
+		if offer(5000, 100*time.Millisecond); g.get() >= gapUnit || g.least.Load() != 0 {
+			t.Errorf("100 ms after the burst, the gaps are %v and %d", g.get(), g.least.Load())
+		}
+	})
 }

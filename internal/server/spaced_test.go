@@ -18,6 +18,7 @@ func (e *eager) Read(b []byte) (int, error) { return min(e.waiting, len(b)), nil
 func TestASocketIsReadOnceInEachGapUnlessItIsFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		socket, g := &eager{waiting: 1}, new(gap)
+		g.reviewing.Lock() // so that it stays as the test sets it
 		g.length.Store(int64(10 * time.Millisecond))
 		s := &spaced{Conn: socket, gap: g}
 		read := func(what string, want time.Duration) {

@@ -1,0 +1,60 @@
+package client
+
+import "time"
+
+// A message costs far more than a command in it, so a busy replica asks for a gap between messages.
+
+// peakMemory is about how long a client remembers the most calls that it had at once.
+const peakMemory = 500 * time.Millisecond
+
+// gapAfter returns how long to wait after the message that has just been filled. It is at
+// most half of the usual wait, so a caller that waits for each answer is never held up.
+// A gap delays a command by half its length, on average, and can save it no more than its time in queues.
+func (c *Client) gapAfter(l *link) time.Duration {
+	if len(l.queue) > 0 {
+		return 0 // the message is full
+	}
+	return min(l.gap, c.waits.usual/2, 2*c.waits.queueing())
+}
+
+// leastGapAfter returns how long to wait even so, unless the callers all come to wait meanwhile.
+func (l *link) leastGapAfter() time.Duration {
+	select {
+	case <-l.hurry: // which was for this message
+	default:
+	}
+	if len(l.queue) > 0 {
+		return 0
+	}
+	return l.leastGap
+}
+
+// pause waits out both gaps.
+func (l *link) pause(timer *time.Timer, gap, least time.Duration) {
+	if least > gap {
+		began := time.Now()
+		timer.Reset(least)
+		select {
+		case <-timer.C:
+			return
+		case <-l.hurry:
+			gap -= time.Since(began)
+		}
+	}
+	time.Sleep(gap)
+}
+
+// peak is the most calls that a client has lately had at once. Callers that wait for each answer
+// reach it whenever they have all called again, and others seldom do.
+type peak struct {
+	calls, before int
+	until         time.Time
+}
+
+func (p *peak) reached(now time.Time, calls int) bool {
+	if now.After(p.until) {
+		*p = peak{before: p.calls, until: now.Add(peakMemory)}
+	}
+	p.calls = max(p.calls, calls)
+	return calls >= max(p.calls, p.before)
+}
