@@ -153,7 +153,7 @@ func (k *call) encode(method *Method) *Error {
 	case json.RawMessage:
 		arguments, err = method.Args.FromJSON(nil, args)
 	default:
-		arguments, err = method.Args.Marshal(make([]byte, 0, 64), args)
+		arguments, err = method.Args.Marshal(k.room(), args)
 	}
 	if errors.Is(err, schema.ErrNotStruct) {
 		err = fmt.Errorf("%w, or a json.RawMessage", err)

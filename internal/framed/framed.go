@@ -7,11 +7,11 @@
 package framed
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -30,14 +30,14 @@ type Reader struct {
 	// is made for it, and the opposite once the message has been taken.
 	Hold func(bytes int)
 
-	from  *bufio.Reader
-	limit int
-	room  []byte
+	from   io.Reader
+	limit  int
+	header [lengthBytes]byte
 }
 
-// NewReader returns a Reader of messages of at most limit bytes.
+// NewReader returns a Reader of messages of at most limit bytes. It reads each in two parts, so from should have a buffer, as TLS does.
 func NewReader(from io.Reader, limit int) *Reader {
-	return &Reader{from: bufio.NewReaderSize(from, 1<<10), limit: limit}
+	return &Reader{from: from, limit: limit}
 }
 
 // Each calls take with every message, which is valid until take returns. It returns the first error of either.
@@ -57,10 +57,9 @@ func (r *Reader) next(take func([]byte) error) error {
 		r.Hold(length)
 		defer r.Hold(-length)
 	}
-	message := slices.Grow(r.room[:0], length)[:length]
-	if cap(message) <= keptBytes {
-		r.room = message
-	}
+	room := frames.Get().(*[keptBytes]byte)
+	defer frames.Put(room)
+	message := slices.Grow(room[:0], length)[:length]
 	if _, err := io.ReadFull(r.from, message); err != nil {
 		return err
 	}
@@ -68,37 +67,34 @@ func (r *Reader) next(take func([]byte) error) error {
 }
 
 func (r *Reader) length() (int, error) {
-	header, err := r.from.Peek(lengthBytes)
-	if err != nil {
+	if _, err := io.ReadFull(r.from, r.header[:]); err != nil {
 		return 0, err
 	}
-	length := binary.BigEndian.Uint32(header)
+	length := binary.BigEndian.Uint32(r.header[:])
 	if int64(length) > int64(r.limit) {
 		return 0, fmt.Errorf("a message has %d bytes, and the limit is %d", length, r.limit)
 	}
-	r.from.Discard(lengthBytes)
 	return int(length), nil
 }
 
 // Writer sends one end's messages, each in one write. One goroutine uses it at a time.
-type Writer struct {
-	to   io.Writer
-	room []byte
-}
+type Writer struct{ to io.Writer }
+
+// frames are shared by all connections. One of a connection's own would have left the processor's cache between two messages.
+var frames = sync.Pool{New: func() any { return new([keptBytes]byte) }}
 
 // NewWriter returns a Writer.
 func NewWriter(to io.Writer) *Writer { return &Writer{to: to} }
 
 // Send sends a message.
 func (w *Writer) Send(m proto.Message) error {
-	frame, err := proto.MarshalOptions{}.MarshalAppend(append(w.room[:0], 0, 0, 0, 0), m)
+	room := frames.Get().(*[keptBytes]byte)
+	defer frames.Put(room)
+	frame, err := appendMessage(room[:lengthBytes], m)
 	if err != nil {
 		return err
 	}
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
-	if cap(frame) <= keptBytes {
-		w.room = frame
-	}
 	_, err = w.to.Write(frame)
 	return err
 }

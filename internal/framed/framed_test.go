@@ -31,8 +31,8 @@ func TestMessagesArriveWholeAndLeaveLittleBehind(t *testing.T) {
 		got = append(got, len(m.Value))
 		return err
 	})
-	if err != io.EOF || !slices.Equal(got, want) || held != 0 || max(cap(w.room), cap(r.room)) > keptBytes {
-		t.Errorf("got sizes %v and %v, with %d bytes held, and buffers of %d and %d", got, err, held, cap(w.room), cap(r.room))
+	if err != io.EOF || !slices.Equal(got, want) || held != 0 {
+		t.Errorf("got sizes %v and %v, with %d bytes held", got, err, held)
 	}
 }
 

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,7 +12,6 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/order"
-	"example.com/rulebook/internal/replica/wire"
 	"example.com/rulebook/internal/server/fair"
 )
 
@@ -169,9 +170,12 @@ func (t *ticket) add(c *api.Command, least int) {
 	t.size, t.weight = t.size+size, t.weight+max(size, least)
 }
 
+// addEncoded does what wire.AppendSized would, without a second buffer.
 func (t *ticket) addEncoded(c *machine.Command) {
-	var room [256]byte
-	t.commands = wire.AppendSized(t.commands, c.Append(room[:0]))
+	start := len(t.commands)
+	t.commands = c.Append(t.commands)
+	var room [binary.MaxVarintLen64]byte
+	t.commands = slices.Insert(t.commands, start, binary.AppendUvarint(room[:0], uint64(len(t.commands)-start))...)
 }
 
 func (t *ticket) take() { t.line.Take(len(t.calls), t.weight) }
