@@ -76,6 +76,7 @@ func TestTheLeastGapHoldsUpOnlyCallersWhoDoNotWait(t *testing.T) {
 				})
 			}
 			all.Wait()
+			time.Sleep(leastGap) // for the writer
 		})
 		return messages, commands
 	}

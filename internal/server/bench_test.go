@@ -18,7 +18,10 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
+	"example.com/rulebook/api"
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/replica/govern"
 	"example.com/rulebook/internal/server"
@@ -82,11 +85,41 @@ func BenchmarkHTTP(b *testing.B) {
 					})
 				}
 				all.Wait()
-				b.ReportMetric(float64((processorTime()-began).Microseconds())/float64(b.N), "cpu-µs/call")
-				b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "calls/s")
+				reportCalls(b, began)
 			})
 		}
 	}
+}
+
+// BenchmarkGRPC is BenchmarkHTTP for the method Call, with 8 under way on each of 35 connections. Its clients are gRPC's own.
+func BenchmarkGRPC(b *testing.B) {
+	address, config := startFull(b, false)
+	var sent atomic.Int64
+	var all sync.WaitGroup
+	b.ResetTimer()
+	began := processorTime()
+	for range 35 {
+		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithNoProxy())
+		must(b, err)
+		defer conn.Close()
+		for range 8 {
+			all.Go(func() {
+				for rpc := api.NewRulebookClient(conn); sent.Add(1) <= int64(b.N); {
+					id := client.NewID()
+					if _, err := rpc.Call(b.Context(), &api.Command{Method: "add", Json: payment, Id: id[:]}); err != nil {
+						b.Error(err)
+					}
+				}
+			})
+		}
+	}
+	all.Wait()
+	reportCalls(b, began)
+}
+
+func reportCalls(b *testing.B, began time.Duration) {
+	b.ReportMetric(float64((processorTime()-began).Microseconds())/float64(b.N), "cpu-µs/call")
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "calls/s")
 }
 
 func callHTTP1(conn net.Conn, _ int, more func() bool) error {

@@ -28,6 +28,8 @@ import (
 const (
 	maxCallsPerConnection = 128 // gRPC calls at once; more wait in the client
 	maxHeaderBytes        = 16 << 10
+	// keptGoroutines serve one call after another, so that their stacks need not grow for each. Further calls get new ones.
+	keptGoroutines = 512
 )
 
 func (s *Server) newGRPC() *grpc.Server {
@@ -42,6 +44,7 @@ func (s *Server) newGRPC() *grpc.Server {
 		grpc.StaticConnWindowSize(api.WindowBytes),
 		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
+		grpc.NumStreamWorkers(keptGoroutines),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(greetWithin),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),

@@ -47,29 +47,40 @@ type quickCall struct {
 // takeCall starts a call about whose request nothing is unusual. It refuses one for overload before it looks at the body.
 // It leaves any other request to the handlers, which explain what is wrong with it.
 func (s *Server) takeCall(from *conn, r *h2.Request) bool {
-	path, quoted := strings.CutSuffix(r.Path, "?integers=strings")
-	method, isCall := strings.CutPrefix(path, "/v1/call/")
-	fromPage := r.Header("origin") != "" || r.Header("sec-fetch-site") != "" || s.credentials == nil && !namesLoopback(r.Authority)
-	if !isCall || r.Method != http.MethodPost || fromPage || s.permit(from, needMember, path) != nil || s.stopping.Err() != nil {
+	if !s.mayCallPlainly(from, &r.Message) {
 		return false
 	}
-	k := &quickCall{single: single{from: &from.singles}, call: api.Command{Method: method, IntegersAsStrings: quoted}}
+	k := &quickCall{single: single{from: &from.singles}}
 	if from.singles.line.Places() <= 0 {
 		k.refusal, from.socket.refused = tooMany, true
 		r.Reply(k, 0)
 		from.payToRead(frameCost)
 		return true
 	}
-	if s.findMethod(method) == nil || len(r.Body) > api.MaxMessageBytes || readKey(&k.call, r.Lookup) != nil {
-		return false // A path with anything odd in it names no method.
+	if !s.readCall(&r.Message, &k.call) {
+		return false
 	}
-	k.call.Json = cmp.Or(string(r.Body), "{}")
 	k.command, k.done = &k.call, func() {
 		from.chargeFor(k.refusal)
-		r.Reply(k, len(k.receipt.Reply)+len(k.answer.GetJson()))
+		r.Reply(k, k.replyBytes())
 	}
 	k.start()
 	from.payToRead(0)
+	return true
+}
+
+func (s *Server) mayCallPlainly(from *conn, r *h2.Message) bool {
+	fromPage := r.Header("origin") != "" || r.Header("sec-fetch-site") != "" || s.credentials == nil && !namesLoopback(r.Authority)
+	return isCall(r.Path) && r.Method == http.MethodPost && !fromPage && s.permit(from, needMember, r.Path) == nil
+}
+
+// readCall reports whether a request is sound, but for its arguments. A path with anything odd in it names no method.
+func (s *Server) readCall(r *h2.Message, c *api.Command) bool {
+	c.Method, c.IntegersAsStrings = strings.CutSuffix(strings.TrimPrefix(r.Path, "/v1/call/"), "?integers=strings")
+	if s.findMethod(c.Method) == nil || len(r.Body) > api.MaxMessageBytes || readKey(c, r.Lookup) != nil {
+		return false
+	}
+	c.Json = cmp.Or(string(r.Body), "{}")
 	return true
 }
 
@@ -83,6 +94,11 @@ var (
 // Respond implements h2.Responder.
 func (k *quickCall) Respond(buffer []byte) h2.Response {
 	answer, refusal := k.from.outcome(k.from.ctx, &k.single, new(api.Answer))
+	k.letGo()
+	return responseTo(buffer, answer, refusal)
+}
+
+func responseTo(buffer []byte, answer *api.Answer, refusal *api.Refusal) h2.Response {
 	switch {
 	case refusal == nil:
 		return h2.Response{Status: http.StatusOK, Header: plainHeader, Body: appendAnswer(buffer, answer)}

@@ -5,12 +5,12 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"example.com/rulebook/api"
-	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/schema"
 )
 
@@ -22,14 +22,14 @@ import (
 // A neighbour's refusal may be meant for this replica, so it never reaches the caller: the call is then served here.
 // A replica that is cut off answers nothing, so a neighbour's answer is held until this one has heard a majority since the call arrived.
 type single struct {
-	from    *entrance
-	ticket  *ticket // until no try is under way
-	command *api.Command
-	inJSON  bool
-	arrived time.Time
-	// done is called once, when receipt, answer or refusal has been set.
+	from     *entrance
+	ticket   *ticket
+	halfFree atomic.Bool // see letGo
+	command  *api.Command
+	inJSON   bool
+	arrived  time.Time
+	// done is called once, when answer or refusal has been set, or else the ticket has a receipt.
 	done    func()
-	receipt machine.Receipt
 	answer  *api.Answer // from a neighbour
 	refusal *api.Refusal
 
@@ -68,6 +68,7 @@ func (s *Server) call(ctx context.Context, from *conn, c *api.Command) (*api.Ans
 	ended := make(chan struct{})
 	k := &single{from: &from.singles, command: c, done: func() { close(ended) }}
 	k.start()
+	defer k.letGo()
 	select {
 	case <-ended:
 		return s.outcome(ctx, k, new(api.Answer))
@@ -114,11 +115,11 @@ func (k *single) send(t *ticket) {
 
 func (k *single) deliver(t *ticket) {
 	k.ticket = t
-	if receipt, refusal := t.outcome(0); refusal != nil {
+	_, refusal := t.outcome(0)
+	if refusal != nil {
 		k.settle(refusal, nil)
 	} else {
-		own := *receipt
-		k.settle(nil, func() { k.receipt = own })
+		k.settle(nil, func() {})
 	}
 }
 
@@ -162,6 +163,13 @@ func (s *Server) handBack(k *single, answer *api.Answer, given time.Time) {
 	}
 }
 
+// letGo is called twice: when no try is under way any more, and when the caller has been answered or has gone. The later gives up the ticket.
+func (k *single) letGo() {
+	if k.halfFree.Swap(true) && k.ticket != nil {
+		k.ticket.giveUp()
+	}
+}
+
 func (k *single) doubt(unknown bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -176,8 +184,8 @@ func (k *single) settle(refusal *api.Refusal, keep func()) {
 	last := k.tries == 0
 	ends := !k.ended && (keep != nil || last)
 	k.ended, k.refused = k.ended || ends, cmp.Or(refusal, k.refused)
-	if k.mu.Unlock(); last && k.ticket != nil {
-		k.ticket.giveUp()
+	if k.mu.Unlock(); last {
+		k.letGo()
 	}
 	if !ends {
 		return
@@ -221,6 +229,14 @@ func (s *Server) reviewWaiting() {
 	})...)
 }
 
+// replyBytes returns what a call holds once it has ended.
+func (k *single) replyBytes() int {
+	if k.answer == nil && k.refusal == nil {
+		return k.ticket.unread()
+	}
+	return len(k.answer.GetJson())
+}
+
 // outcome returns and counts what a call that has ended comes to. It may use room for the answer.
 func (s *Server) outcome(ctx context.Context, k *single, room *api.Answer) (*api.Answer, *api.Refusal) {
 	if k.answer != nil {
@@ -229,7 +245,7 @@ func (s *Server) outcome(ctx context.Context, k *single, room *api.Answer) (*api
 	refusal := k.refusal
 	if refusal == nil {
 		room.Tag, room.History = k.command.Tag, s.backend.History()
-		if fillAnswer(room, &k.receipt); k.inJSON {
+		if fillAnswer(room, &k.ticket.receipts[0]); k.inJSON {
 			refusal = s.replyAsJSON(ctx, room, k.command.Method, k.command.IntegersAsStrings)
 		}
 	}

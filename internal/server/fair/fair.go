@@ -99,6 +99,9 @@ func (l *Line) Limit() int {
 	q := l.queue
 	each := int64(q.advice.Limit())
 	others := q.clients.Load() - l.caller.busy.Load()
+	if others == 0 {
+		return int(each)
+	}
 	// The first bound keeps callers from raising each other's limits, so the governor can always lower them.
 	part := min(2*each*others, q.all.places.Load()) / l.caller.among(&q.all.busy)
 	return int(max(each, part/l.client.among(&l.caller.busy)))

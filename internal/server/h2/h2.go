@@ -80,11 +80,19 @@ type Service struct {
 	Log  *slog.Logger
 }
 
-// Request is a whole request.
-type Request struct {
+// Field is a header, with its name in lower case.
+type Field = hpack.HeaderField
+
+// Message is what a request says.
+type Message struct {
 	Method, Authority, Path string // the path has its query, and is not unescaped
 	Body                    []byte
-	fields                  []hpack.HeaderField
+	Fields                  []Field
+}
+
+// Request is a whole request.
+type Request struct {
+	Message
 
 	// The rest is the state of its stream, under the connection's lock.
 	conn      *connection
@@ -112,14 +120,14 @@ const (
 )
 
 // Header returns the first value of a header, whose name must be in lower case.
-func (r *Request) Header(name string) string {
+func (r *Message) Header(name string) string {
 	value, _ := r.Lookup(name)
 	return value
 }
 
 // Lookup is Header, but tells an empty header from a missing one.
-func (r *Request) Lookup(name string) (value string, sent bool) {
-	for _, field := range r.fields {
+func (r *Message) Lookup(name string) (value string, sent bool) {
+	for _, field := range r.Fields {
 		if field.Name == name {
 			return field.Value, true
 		}
@@ -137,6 +145,7 @@ type Response struct {
 }
 
 // A Responder makes a response, on the connection's writer. It may append the body to buffer, and must not use the body again.
+// It is asked exactly once, even if the connection has ended.
 type Responder interface {
 	Respond(buffer []byte) Response
 }
@@ -146,6 +155,10 @@ func (r *Request) Reply(responder Responder, bytes int) {
 	c := r.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.ended {
+		go responder.Respond(nil)
+		return
+	}
 	r.responder, c.ready = responder, append(c.ready, r)
 	r.hold(bytes)
 	c.wakeWriter()
@@ -173,6 +186,7 @@ type connection struct {
 	usedAt   time.Time
 	leaving  bool // no new request is taken
 	broken   bool // nor is any finished
+	ended    bool // the writer has gone
 
 	ready, stalled []*Request // for their responders, and for the client's windows
 	window         int64      // the connection's

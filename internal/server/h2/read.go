@@ -130,13 +130,13 @@ func (c *connection) open(f *http2.MetaHeadersFrame) (*Request, error) {
 		return nil, errProtocol
 	}
 	r := &Request{
-		Method: f.PseudoValue("method"), Authority: f.PseudoValue("authority"), Path: f.PseudoValue("path"), fields: f.RegularFields(),
-		conn: c, id: f.StreamID, since: time.Now(), more: true,
+		Message: Message{Method: f.PseudoValue("method"), Authority: f.PseudoValue("authority"), Path: f.PseudoValue("path"), Fields: f.RegularFields()},
+		conn:    c, id: f.StreamID, since: time.Now(), more: true,
 	}
 	switch {
 	case c.leaving || len(c.requests) >= c.MaxRequests:
 		return nil, http2.StreamError{StreamID: r.id, Code: http2.ErrCodeRefusedStream}
-	case f.Priority.StreamDep == r.id, !f.Truncated && (r.Method == "" || r.Path == "" || f.PseudoValue("scheme") == "" || slices.ContainsFunc(r.fields, forbidden)):
+	case f.Priority.StreamDep == r.id, !f.Truncated && (r.Method == "" || r.Path == "" || f.PseudoValue("scheme") == "" || slices.ContainsFunc(r.Fields, forbidden)):
 		return nil, http2.StreamError{StreamID: r.id, Code: http2.ErrCodeProtocol}
 	}
 	c.requests[r.id], c.latest, c.usedAt = r, r.id, r.since

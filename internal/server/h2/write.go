@@ -24,7 +24,10 @@ func (c *connection) write(leave <-chan struct{}) {
 	defer func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.broken = true
+		c.broken, c.ended = true, true
+		for _, r := range c.ready {
+			go r.responder.Respond(nil)
+		}
 		c.written.Signal()
 	}()
 	patrol := time.NewTicker(c.RequestWithin / 4)

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"example.com/rulebook/api"
+	"example.com/rulebook/internal/server/h1"
+	"example.com/rulebook/internal/server/h2"
+)
+
+// A request goes to net/http if it is longer than this, or if its parts are this far apart.
+const plainBytes, plainWithin = 2 << 10, 100 * time.Millisecond
+
+// serveHTTP1 answers a connection's requests for as long as they are plain calls. From the first that is not, net/http has the connection.
+func (p *port) serveHTTP1(c *conn, first []byte) {
+	unread, open := p.server.servePlainCalls(c, first)
+	if !open {
+		c.Close()
+		return
+	}
+	c.raw.SetDeadline(time.Time{})
+	c.Conn = c.account.HTTP1(&peeked{c.plain, unread})
+	p.http.hand(c)
+}
+
+func (s *Server) servePlainCalls(c *conn, first []byte) (unread []byte, open bool) {
+	s.servingDirectly.RLock()
+	defer s.servingDirectly.RUnlock()
+	defer context.AfterFunc(s.stopping, func() { c.raw.SetReadDeadline(time.Now()) })()
+	defer context.AfterFunc(s.stopped, c.cut)()
+	c.account.Hold(2 * plainBytes) // as they are read, and as they are parsed
+	defer c.account.Hold(-2 * plainBytes)
+
+	var request h2.Message
+	for unread = append(make([]byte, 0, plainBytes), first...); ; {
+		switch length := h1.Parse(unread, &request); {
+		case length == 0, length > plainBytes:
+			return unread, true
+		case length > len(unread):
+			n, err := s.readMore(c, unread)
+			if unread = unread[:len(unread)+n]; n == 0 && err != nil {
+				return unread, len(unread) > 0
+			}
+		default:
+			call := new(api.Command)
+			if !s.mayCallPlainly(c, &request) || !s.readCall(&request, call) {
+				return unread, true
+			}
+			if s.answerPlainCall(c, call) != nil {
+				return nil, false
+			}
+			unread = unread[:copy(unread, unread[length:])]
+		}
+	}
+}
+
+// readMore reads into the room beyond what has been read already.
+func (s *Server) readMore(c *conn, read []byte) (int, error) {
+	patience := plainWithin
+	if len(read) == 0 {
+		patience = idleWithin
+	}
+	if c.raw.SetReadDeadline(time.Now().Add(patience)); s.stopping.Err() != nil {
+		return 0, s.stopping.Err()
+	}
+	return c.plain.Read(read[len(read):cap(read)])
+}
+
+func (s *Server) answerPlainCall(c *conn, call *api.Command) error {
+	c.payToRead(0)
+	answer, refusal := s.call(c.singles.ctx, c, call)
+	c.chargeFor(refusal)
+	response := h1.AppendResponse(make([]byte, 0, 512), responseTo(make([]byte, 0, 256), answer, refusal))
+	c.account.Hold(len(response))
+	defer c.account.Hold(-len(response))
+	c.raw.SetWriteDeadline(time.Now().Add(readWithin))
+	_, err := c.plain.Write(response)
+	return err
+}
