@@ -17,9 +17,8 @@ import (
 )
 
 const (
-	// A rehearsal takes this share of a replica's cores, and at most mostRunners of them.
-	coreShare   = 0.25
-	mostRunners = 3
+	// A rehearsal takes this share of a replica's cores.
+	coreShare = 0.25
 
 	fuelBetweenRests = 1_000_000 // about a millisecond
 	longestRest      = 10 * time.Millisecond
@@ -44,7 +43,7 @@ func (j *job) newRunner() *runner {
 	return &runner{ctx: j.ctx, limits: &j.catalog.Limits, level: j.catalog.Level, rest: rest, wokeAt: time.Now()}
 }
 
-func (j *job) runners() int { return min(max(int(coreShare*float64(j.host.Cores)), 1), mostRunners) }
+func (j *job) runners() int { return max(int(coreShare*float64(j.host.Cores)), 1) }
 
 // start returns an instance that lasts until close.
 func (p *runner) start(program *sandbox.Program) (*sandbox.Instance, error) {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/replica"
+	"example.com/rulebook/internal/replica/consensus"
 )
 
 // The times are a twentieth of those of 100 million accounts. There, 4 GiB holds 180 s of the log at 600,000 commands a second.
@@ -74,6 +75,28 @@ func TestASnapshotThatASweepOvertakesIsGivenUpAndWrittenAfterIt(t *testing.T) {
 		}
 		if got := r3.boot.replica.Status(); got.State != status.Serving || len(got.Alarms) > 0 {
 			t.Errorf("it is %s, with the alarms %q", got.State, got.Alarms)
+		}
+	})
+}
+
+// With small parts, an archiver 10 ms away could not keep up with 600,000 commands a second.
+func TestAnArchiverThatIsBehindGetsLargerParts(t *testing.T) {
+	t.Parallel()
+	withThreeVoters(t, nil, func(s *story) {
+		r := s.machines[1].boot.replica
+		after := must(r.ReadLog(0, consensus.Position{})).Last
+		for _, c := range []struct{ batches, least, most int }{{200, 240 << 10, 256 << 10}, {100, 1000 << 10, 1 << 20}} {
+			for range c.batches {
+				s.do("flood r1 1 of 4000 random")
+				s.runFor(20 * time.Millisecond)
+			}
+			bytes := 0
+			for _, b := range must(r.ReadReleased(after)).Batches {
+				bytes += len(b.Data)
+			}
+			if bytes < c.least || bytes > c.most {
+				t.Errorf("a part of %d bytes, want %d to %d", bytes, c.least, c.most)
+			}
 		}
 	})
 }
