@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"sync"
 	"time"
@@ -57,7 +56,7 @@ func (m *Mesh) SendUp(to cluster.Replica, frame []byte) {
 		m.up.byName[to.Name] = b
 		m.running.Go(func() {
 			if c, err := m.dial(b.ctx, to, branchPurpose); err == nil {
-				b.run(c, to.Name, m.config.Parents)
+				m.runBranch(b, c, to.Name, m.config.Parents)
 			} else if m.ctx.Err() == nil {
 				m.complain("cannot reach a replica to feed this one", "peer", to.Name, "error", err)
 			}
@@ -87,7 +86,7 @@ func (m *Mesh) serveBranch(name string, c *conn) {
 	}
 	m.down.byName[name] = b
 	m.down.mu.Unlock()
-	b.run(c, name, m.config.Children)
+	m.runBranch(b, c, name, m.config.Children)
 	m.down.forget(b, name, m.config.Children)
 }
 
@@ -104,13 +103,14 @@ func (bs *branches) forget(b *branch, name string, to Branches) {
 	}
 }
 
-// run carries frames until the connection fails or falls silent.
-func (b *branch) run(c *conn, name string, to Branches) {
+// runBranch carries frames until the connection fails or falls silent.
+func (m *Mesh) runBranch(b *branch, c *conn, name string, to Branches) {
 	group, ctx := errgroup.WithContext(b.ctx)
 	context.AfterFunc(ctx, c.abandon)
-	group.Go(func() error { return b.write(ctx, bufio.NewWriterSize(c, branchBuffer), nil) })
+	w := newWriter(c, branchBuffer)
+	group.Go(func() error { return b.write(ctx, c, w) })
 	group.Go(func() error {
-		return readFrames(bufio.NewReaderSize(patientReader{c, branchSilence}, branchBuffer), func(frame []byte) { to.OnMessage(name, frame) })
+		return m.readFrames(c, branchBuffer, branchSilence, func(frame []byte) { to.OnMessage(name, frame) })
 	})
 	group.Wait()
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 )
 
 // A frame is a big-endian 32-bit length and that many bytes.
@@ -43,15 +44,45 @@ func readFrame(r io.Reader, limit uint32) ([]byte, error) {
 	return frame, nil
 }
 
-// readFrames delivers frames until a read fails.
-func readFrames(r io.Reader, deliver func([]byte)) error {
-	for {
+// readFrames delivers frames until a read fails, or meets a silence.
+func (m *Mesh) readFrames(c *conn, size int, silence time.Duration, deliver func([]byte)) error {
+	source := &patientReader{conn: c, silence: silence, onLull: m.config.OnLull}
+	defer source.lull()
+	for r := bufio.NewReaderSize(source, size); ; {
 		frame, err := readFrame(r, MaxFrame)
 		if err != nil {
 			return err
 		}
 		if frame != nil {
 			deliver(frame)
+			source.delivered = true
 		}
 	}
+}
+
+// patientReader fails a read that meets a silence, or up to a tenth more. Time spent between reads does not count.
+type patientReader struct {
+	conn     *conn
+	silence  time.Duration
+	deadline time.Time
+
+	onLull    func() // may be nil
+	delivered bool   // a frame, since that was last called
+}
+
+func (r *patientReader) Read(p []byte) (int, error) {
+	r.lull()
+	// Moving a deadline may wake a thread, so it is not done for every read.
+	if time.Until(r.deadline) < r.silence {
+		r.deadline = time.Now().Add(r.silence + r.silence/10)
+		r.conn.SetReadDeadline(r.deadline)
+	}
+	return r.conn.Read(p)
+}
+
+func (r *patientReader) lull() {
+	if r.delivered && r.onLull != nil {
+		r.onLull()
+	}
+	r.delivered = false
 }
