@@ -179,6 +179,19 @@ func (r *Roster) Self() int { return r.self }
 // Boot returns the one by which the others know this replica.
 func (r *Roster) Boot() uint64 { return r.boot }
 
+// ByBoot returns the member whose present boot that is, which may be this one, or 0.
+func (r *Roster) ByBoot(boot uint64) int {
+	if boot == r.boot {
+		return r.self
+	}
+	for member := range (r.voters | r.learners).All() {
+		if r.peers[member].reportedBy == boot {
+			return member
+		}
+	}
+	return 0
+}
+
 // Own returns the last report that this voter sent.
 func (r *Roster) Own() *Report { return &r.own }
 

@@ -121,6 +121,15 @@ func Stamp(parcels, stamp []byte, limit int) (stamped []byte) {
 	return stamped
 }
 
+// Boots returns those that sent the parcels. One may come up more than once.
+func (b *Batch) Boots() []uint64 {
+	boots := make([]uint64, len(b.Parcels))
+	for i, p := range b.Parcels {
+		boots[i] = p.Boot
+	}
+	return slices.Compact(boots)
+}
+
 // Parse reads a batch, reusing b's memory. The commands share memory with data,
 // or with the next batch that b reads. The entries that consensus adds hold no commands.
 func (b *Batch) Parse(data []byte) error {
