@@ -66,6 +66,14 @@ func (c *Conn) Offer(p []byte) (int, error) {
 	return c.run("write", &c.out, c.raw.Write, p, false)
 }
 
+// CloseWrite ends the sending half, if the connection has halves.
+func (c *Conn) CloseWrite() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return nil
+}
+
 func (c *Conn) run(op string, t *transfer, poll func(func(uintptr) bool) error, p []byte, patient bool) (int, error) {
 	t.Lock()
 	defer t.Unlock()
