@@ -76,6 +76,9 @@ func TestDamageNeverYieldsWrongData(t *testing.T) {
 		u, r := newUsedDisk(t, closed), rand.New(rand.NewPCG(1, 1))
 		sizes, outcomes := files(t, u.fs, testDir), map[string]int{}
 		for _, path := range slices.Sorted(maps.Keys(sizes)) {
+			if strings.HasSuffix(path, walSuffix) {
+				sizes[path] = withoutPaving(t, u.fs, path)
+			}
 			for _, harm := range slices.Sorted(maps.Keys(harms)) {
 				for range min(sizes[path], int64(scaled(12))) {
 					fs, at := u.copy(), int(r.Int64N(sizes[path]))

@@ -119,6 +119,9 @@ func TestHarmToAnyLogFileIsAdmitted(t *testing.T) {
 		if u.verdict(t, fs) == "silent loss" {
 			t.Errorf("the removal of %s went unnoticed", path)
 		}
+		if strings.HasSuffix(path, walSuffix) {
+			size = withoutPaving(t, u.fs, path)
+		}
 		for i := range min(size, 4) {
 			fs := u.copy()
 			edit(t, fs, path, func(data []byte) []byte { data[(size-1)*i/3] ^= 1; return data })

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -46,7 +47,7 @@ func (p *Process) Damage(random *rand.Rand) (string, error) {
 	}
 	path := paths[int(pick*float64(len(paths)))]
 	data, _ := os.ReadFile(path) // a folder has none, and is removed
-	at := int(where * float64(len(data)))
+	at := int(where * float64(usedBytes(path, data)))
 	switch {
 	case len(data) == 0 || how == 0:
 		return "removed " + path, os.RemoveAll(path)
@@ -57,18 +58,27 @@ func (p *Process) Damage(random *rand.Rand) (string, error) {
 	return fmt.Sprintf("flipped %s at %d of %d", path, at, len(data)), os.WriteFile(path, data, 0o644)
 }
 
+// usedBytes leaves out the zeros that are written ahead of a write-ahead file's records, where harm would test nothing.
+func usedBytes(path string, data []byte) int {
+	if filepath.Ext(path) != ".log" {
+		return len(data)
+	}
+	return len(bytes.TrimRight(data, "\x00"))
+}
+
 // DamageTail harms the last 20 kB of a stopped replica's newest write-ahead file, in one of these ways: "flip", "cut", "zero" or "remove".
 func (p *Process) DamageTail(how string, random *rand.Rand) (string, error) {
 	paths, _ := filepath.Glob(filepath.Join(p.Data(), "log/*.log"))
 	for _, path := range slices.Backward(paths) {
 		data, err := os.ReadFile(path)
-		if len(data) == 0 && err == nil {
+		used := usedBytes(path, data)
+		if used == 0 && err == nil {
 			continue
 		}
 		if err != nil || how == "remove" {
 			return "removed " + path, errors.Join(err, os.Remove(path))
 		}
-		at := len(data) - 1 - random.IntN(min(len(data), 20_000))
+		at := used - 1 - random.IntN(min(used, 20_000))
 		did := fmt.Sprintf("%s %s at %d of %d", how, path, at, len(data))
 		switch how {
 		case "flip":

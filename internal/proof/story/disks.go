@@ -17,12 +17,14 @@ import (
 )
 
 // flip-log DATA N changes one bit, N bytes before the end of the newest write-ahead file in a replica's data folder.
+// The zeros that are written ahead of the records do not count.
 func flipLog(ts *testscript.TestScript, _ bool, args []string) {
 	paths, err := filepath.Glob(filepath.Join(ts.MkAbs(args[0]), "log", "*.log"))
 	ts.Check(err)
 	newest := slices.Max(paths)
 	data := []byte(ts.ReadFile(newest))
-	data[len(data)-number(ts, args[1])] ^= 1
+	end := len(bytes.TrimRight(data, "\x00"))
+	data[end-number(ts, args[1])] ^= 1
 	ts.Check(os.WriteFile(newest, data, 0o600))
 }
 
