@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"time"
 
 	"example.com/rulebook/internal/replica/attest"
 	"example.com/rulebook/internal/replica/consensus"
@@ -11,8 +12,8 @@ import (
 
 const (
 	everyone = ^consensus.Set(0)
-	// After staleTicks without an attestation a member gets the next, even if it does not wait for it. So sparse commands reach every feed at once.
-	staleTicks = 3
+	// After attestEvery without an attestation a member gets the next, even if it does not wait for it. So sparse commands reach every feed at once.
+	attestEvery = 30 * time.Millisecond
 )
 
 // corroborate tells those who wait for it our hash at the last batch that we may vouch for.
@@ -30,10 +31,10 @@ func (r *voting) corroborate() {
 	if !news {
 		return
 	}
-	waiting := r.waitingFor(last, p)
+	waiting, now := r.waitingFor(last, p), r.loop.Elapsed()
 	for voter := range r.roster.Everyone() {
-		if waiting.Has(voter) || r.loop.Ticks() >= r.attestedToAt[voter]+staleTicks {
-			r.attestedToAt[voter] = r.loop.Ticks()
+		if waiting.Has(voter) || now >= r.attestedToAt[voter]+attestEvery {
+			r.attestedToAt[voter] = now
 			r.send(voter, Packet{Attestation: a})
 		}
 	}
@@ -43,16 +44,14 @@ func (r *voting) corroborate() {
 
 // waitingFor returns who waits for the batches after last, up to next: the leader, which paces
 // and seals the log by attestations, and each member whose commands they hold.
-// Everyone waits for anything unusual, such as a new term, new rules, or the seal that begins a lull.
 func (r *voting) waitingFor(last, next consensus.Position) consensus.Set {
-	forgotten := last.Index+1 < r.applier.Base().Index
-	if forgotten || last.Term != next.Term || r.raft.Leader() == 0 || r.applier.Through(next.Index).Catalog != r.attestedCatalog {
+	if r.concernsEveryone(last, next) {
 		return everyone
 	}
 	waiting := consensus.Set(0).With(r.raft.Leader())
 	for index := last.Index + 1; index <= next.Index; index++ {
 		boots := r.applier.Through(index).Boots
-		if len(boots) == 0 {
+		if len(boots) == 0 { // a roll, or the seal that begins a lull
 			return everyone
 		}
 		for _, boot := range boots {
@@ -64,6 +63,15 @@ func (r *voting) waitingFor(last, next consensus.Position) consensus.Set {
 		}
 	}
 	return waiting
+}
+
+// concernsEveryone reports whether those batches are out of the ordinary, or may be.
+func (r *voting) concernsEveryone(last, next consensus.Position) bool {
+	forgotten := last.Index+1 < r.applier.Base().Index
+	newLeader := last.Term != next.Term || r.raft.Leader() == 0
+	newCatalog := r.applier.Through(next.Index).Catalog != r.attestedCatalog
+	disputes, _ := r.applier.Tally().Dispute()
+	return forgotten || newLeader || newCatalog || disputes > 0
 }
 
 // count notes an attestation. A leader with no state can release nothing, but it still paces the log by them.
