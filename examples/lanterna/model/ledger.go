@@ -4,37 +4,33 @@
 // up as a disagreement. A command works on a copy of an account, which is stored only if the
 // command ends ok.
 //
-// Two things keep 30 million accounts small, and neither can be seen from outside. A provisioned
-// account is only a pointer to its seed until it is first written. And an account is converted
+// Two things keep 100 million accounts small, and neither can be seen from outside. A provisioned
+// account is only its seed, and what has changed since. And an account is converted
 // when it is next loaded, with the time of the activation that it missed.
 package model
 
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"strconv"
+	"sync/atomic"
 	"time"
 )
 
 // Ledger holds every account and the active version. Read-only commands and comparisons may run
-// concurrently, and so may commands that open no account and share none. Anything else needs the
-// ledger to itself.
+// concurrently, and so may commands that share no account and open none, except by provision within
+// the numbers given to NewFor. Anything else needs the ledger to itself.
 type Ledger struct {
 	version   Version
 	activated [4]int64 // when each layout became active
 	opened    map[string]*account
-	pages     map[uint64]*page // provisioned accounts, by number / pageSize
-	size      int
-}
+	size      atomic.Int64
 
-const pageSize = 32
-
-// A page holds the slots of consecutive account numbers.
-type page [pageSize]slot
-
-type slot struct {
-	origin  *origin  // nil if this number was never provisioned
-	written *account // nil until the first write
+	// Provisioned accounts are in pages, by number / pageSize.
+	pages         map[uint64]*page
+	expected      []page // those from firstExpected on, which are not in the map
+	firstExpected uint64
 }
 
 // New returns an empty ledger on v1.
@@ -42,11 +38,18 @@ func New() *Ledger {
 	return &Ledger{version: Version{Number: 1}, opened: map[string]*account{}, pages: map[uint64]*page{}}
 }
 
+// NewFor is like New, but has room ready for so many accounts to be provisioned, from a first number on.
+func NewFor(first, count uint64) *Ledger {
+	l := New()
+	l.firstExpected, l.expected = first/pageSize, make([]page, count/pageSize+2)
+	return l
+}
+
 // Version returns the active version.
 func (l *Ledger) Version() Version { return l.version }
 
 // Len returns the number of accounts.
-func (l *Ledger) Len() int { return l.size }
+func (l *Ledger) Len() int { return int(l.size.Load()) }
 
 // Activate switches to v, as if every record were converted at that instant. It changes nothing
 // and returns an error unless v has the active layout or the next.
@@ -70,9 +73,9 @@ func (l *Ledger) Names() iter.Seq[string] {
 				return
 			}
 		}
-		for index, p := range l.pages {
-			for i, s := range p {
-				if s.origin != nil && !yield(strconv.FormatUint(index*pageSize+uint64(i), 10)) {
+		for index, p := range l.everyPage {
+			for n := index * pageSize; n < (index+1)*pageSize; n++ {
+				if p.has(n) && !yield(strconv.FormatUint(n, 10)) {
 					return
 				}
 			}
@@ -80,21 +83,26 @@ func (l *Ledger) Names() iter.Seq[string] {
 	}
 }
 
+func (l *Ledger) everyPage(yield func(index uint64, p *page) bool) {
+	for i := range l.expected {
+		if !yield(l.firstExpected+uint64(i), &l.expected[i]) {
+			return
+		}
+	}
+	maps.All(l.pages)(yield)
+}
+
 // Clone returns a ledger that goes its own way from here.
 func (l *Ledger) Clone() *Ledger {
 	c := New()
-	c.version, c.activated, c.size = l.version, l.activated, l.size
+	c.version, c.activated = l.version, l.activated
+	c.size.Store(l.size.Load())
 	for name, a := range l.opened {
 		c.opened[name] = new(*a)
 	}
-	for index, p := range l.pages {
-		p = new(*p)
-		for i, s := range p {
-			if s.written != nil {
-				p[i].written = new(*s.written)
-			}
-		}
-		c.pages[index] = p
+	for index, p := range l.everyPage {
+		c.pages[index] = new(page)
+		p.copyTo(c.pages[index])
 	}
 	return c
 }
@@ -102,7 +110,7 @@ func (l *Ledger) Clone() *Ledger {
 // Equal reports whether two ledgers have the same version and the same accounts, and so will
 // answer alike for ever.
 func (l *Ledger) Equal(other *Ledger) bool {
-	if l.version != other.version || l.size != other.size {
+	if l.version != other.version || l.Len() != other.Len() {
 		return false
 	}
 	for name := range l.Names() {
@@ -114,26 +122,21 @@ func (l *Ledger) Equal(other *Ledger) bool {
 	return true
 }
 
-// Discard frees the memory of an account that nothing will ask about again. Len still counts it.
+// Discard forgets a provisioned account that nothing should ask about again. Len still counts it.
 func (l *Ledger) Discard(name string) {
-	if s, _ := l.provisioned(name); s != nil {
-		*s = slot{}
+	if p, n := l.pageNamed(name); p != nil {
+		p.discard(n)
 	}
 }
 
 // load copies the named account into a, in the active layout, and reports whether it exists.
 func (l *Ledger) load(name string, a *account) bool {
-	switch s, n := l.provisioned(name); {
-	case s == nil:
+	if p, n := l.pageNamed(name); p == nil || !p.load(n, a) {
 		stored := l.opened[name]
 		if stored == nil {
 			return false
 		}
 		*a = *stored
-	case s.written == nil:
-		s.origin.expand(n, a)
-	default:
-		*a = *s.written
 	}
 	for int(a.layout) < l.version.Layout() {
 		a.convert(l.activated[a.layout+1])
@@ -143,50 +146,47 @@ func (l *Ledger) load(name string, a *account) bool {
 
 // store saves a copy of a, as a new account if there is none of that name.
 func (l *Ledger) store(name string, a *account) {
-	switch s, _ := l.provisioned(name); {
-	case s == nil:
-		if l.opened[name] == nil {
-			l.opened[name] = new(account)
-			l.size++
-		}
-		*l.opened[name] = *a
-	case s.written == nil:
-		s.written = new(*a)
-	default:
-		*s.written = *a
+	if a.origin != nil {
+		p, n := l.pageNamed(name)
+		p.store(n, a)
+		return
 	}
+	if l.opened[name] == nil {
+		l.opened[name] = new(account)
+		l.size.Add(1)
+	}
+	*l.opened[name] = *a
 }
 
-// plant provisions account n, unless it exists.
+// plant provisions account n, unless it exists. The caller counts it.
 func (l *Ledger) plant(n uint64, o *origin) bool {
 	var name [20]byte
 	if l.opened[string(strconv.AppendUint(name[:0], n, 10))] != nil {
 		return false
 	}
-	p := l.pages[n/pageSize]
+	p := l.pageOf(n)
 	if p == nil {
 		p = new(page)
 		l.pages[n/pageSize] = p
 	}
-	if p[n%pageSize].origin != nil {
-		return false
-	}
-	p[n%pageSize].origin = o
-	l.size++
-	return true
+	return p.plant(n, o)
 }
 
-// provisioned returns an account's slot and number, or nil if provision did not open it.
-func (l *Ledger) provisioned(name string) (*slot, uint64) {
+// pageOf returns the page that has a place for account n, or nil.
+func (l *Ledger) pageOf(n uint64) *page {
+	if i := n/pageSize - l.firstExpected; i < uint64(len(l.expected)) {
+		return &l.expected[i]
+	}
+	return l.pages[n/pageSize]
+}
+
+// pageNamed is pageOf for a name, and returns the account's number too.
+func (l *Ledger) pageNamed(name string) (*page, uint64) {
 	n, ok := number(name)
 	if !ok {
 		return nil, 0
 	}
-	p := l.pages[n/pageSize]
-	if p == nil || p[n%pageSize].origin == nil {
-		return nil, 0
-	}
-	return &p[n%pageSize], n
+	return l.pageOf(n), n
 }
 
 // number reads a name that provision could have made: up to 16 digits, with no leading zero.

@@ -2,6 +2,7 @@ package model
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"strconv"
 	"testing"
@@ -134,4 +135,55 @@ func BenchmarkApply(b *testing.B) {
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc)/float64(l.Len()), "B/account")
+}
+
+// Every field is spoilt in turn, by reflection, so a new one cannot be forgotten.
+func TestAPageGivesBackWhatItWasGiven(t *testing.T) {
+	var p page
+	var want [pageSize]account
+	o, r := &origin{ProvisionArgs{Seed: 5, PooledEvery: 7}, noon, 1}, rand.New(rand.NewPCG(3, 4))
+	for n := range uint64(pageSize) {
+		p.plant(n, o)
+		o.expand(n, &want[n])
+	}
+	packed := 0
+	for range 5000 {
+		n := r.Uint64N(pageSize)
+		a := &want[n]
+		o.expand(n, a)
+		a.reservations = make([]reservation, r.IntN(mostPacked+2))
+		for range r.IntN(4) {
+			spoil(reflect.ValueOf(&a.figures).Elem(), r)
+			spoil(reflect.ValueOf(a.reservations), r)
+		}
+		if p.store(n, a); p.whole == nil || p.whole[n] == nil {
+			packed++
+		}
+		for n := range uint64(pageSize) {
+			var got account
+			if !p.load(n, &got) || !got.equal(&want[n]) {
+				t.Fatalf("account %d is %+v, and was stored as %+v", n, got, want[n])
+			}
+		}
+	}
+	if packed < 1000 || packed > 4000 {
+		t.Errorf("%d of 5000 accounts were packed, so one form was hardly tried", packed)
+	}
+}
+
+// spoil changes one number or flag within v.
+func spoil(v reflect.Value, r *rand.Rand) {
+	switch v.Kind() {
+	case reflect.Struct:
+		field := v.Field(r.IntN(v.NumField()))
+		spoil(reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem(), r)
+	case reflect.Array, reflect.Slice:
+		if v.Len() > 0 {
+			spoil(v.Index(r.IntN(v.Len())), r)
+		}
+	case reflect.Bool:
+		v.SetBool(!v.Bool())
+	default:
+		v.Set(reflect.ValueOf(r.Uint64() >> r.IntN(64)).Convert(v.Type()))
+	}
 }

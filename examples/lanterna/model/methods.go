@@ -245,5 +245,6 @@ func (c *command) provision(args *ProvisionArgs) Answer {
 			reply.Credited += down(a.credited)
 		}
 	}
+	c.ledger.size.Add(reply.Opened)
 	return ok(reply)
 }

@@ -18,7 +18,7 @@ import (
 	"example.com/rulebook/internal/proof/drill/watch"
 )
 
-// The final accounts are read in parts, of 1 GB or of 170 MB as summaries. So many may wait on disk for the replay to reach them.
+// The final accounts are read in parts, of 170 MB as summaries, or else of 1 GB. So many may wait on disk for the replay to reach them.
 const auditPart, partsAhead = 1 << 21, 15
 
 // verify works out the figures, and checks the history, the final accounts and the replicas.

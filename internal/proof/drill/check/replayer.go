@@ -56,7 +56,7 @@ type lane struct {
 }
 
 func newReplayer(run *Run, violations *Violations) *replayer {
-	return &replayer{run: run, violations: violations, ledger: model.New()}
+	return &replayer{run: run, violations: violations, ledger: model.NewFor(run.People.First(), uint64(run.People.Accounts))}
 }
 
 func (p *replayer) add(s step) {
@@ -109,13 +109,13 @@ func (p *replayer) launch() {
 }
 
 func (b *batch) deal() {
-	joined, opens := partners{}, false
+	joined, opens := partners{}, 0
 	for i := range b.steps {
 		switch op := &b.steps[i].op; op.Kind {
 		case workload.Transfer:
 			joined.join(op.Account, op.To)
 		case workload.Provision:
-			opens = true
+			opens++
 		}
 	}
 	for n := range b.byLane {
@@ -123,7 +123,7 @@ func (b *batch) deal() {
 	}
 	for i := range b.steps {
 		s, n := &b.steps[i], uint32(0)
-		if !opens { // which needs the ledger to itself
+		if opens == 0 || opens == len(b.steps) { // a provision's accounts are no other's, but any other command may use them
 			n = joined.root(s.op.Account) % laneCount
 		}
 		b.byLane[n] = append(b.byLane[n], s)
@@ -134,7 +134,7 @@ func (p *replayer) replay(l *lane, s *step) {
 	args := p.run.People.Args(s.op)
 	want := p.ledger.Apply(time.Unix(0, s.Time), args)
 	if final, ok := args.(*model.AccountArgs); ok {
-		p.ledger.Discard(final.Account) // which halves the collector's work over the audit
+		p.ledger.Discard(final.Account) // so that one read twice cannot stand in for another
 	}
 	got, err := p.run.answer(s.op, &s.Receipt, args.Method())
 	if err != nil {

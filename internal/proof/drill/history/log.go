@@ -87,7 +87,7 @@ func (l *Log) ScanOnEveryCore(ctx context.Context, visit func(*Record)) error {
 
 // Replay is like Scan, but visits only the answered records, in order of index.
 func (l *Log) Replay(ctx context.Context, visit func(*Record)) error {
-	runs := make(chan []entry, 2)
+	runs := make(chan func() []entry, runsAhead)
 	var err error
 	go func() {
 		defer close(runs)
@@ -95,7 +95,7 @@ func (l *Log) Replay(ctx context.Context, visit func(*Record)) error {
 	}()
 	var r Record
 	for run := range runs {
-		for _, e := range run {
+		for _, e := range run() {
 			(&decoder{rest: e.packed}).record(&r)
 			visit(&r)
 		}
@@ -108,12 +108,22 @@ type entry struct {
 	packed []byte
 }
 
-// runLength is the least that merge reads between sorts.
-const runLength = 1 << 16
+// runLength is the least that merge reads between sorts. So many runs may be sorted at once.
+const runLength, runsAhead = 1 << 16, 6
+
+// sortAhead starts to sort a run, and returns a function that waits for it.
+func sortAhead(run []entry) func() []entry {
+	sorted := sync.OnceValue(func() []entry {
+		slices.SortFunc(run, func(a, b entry) int { return cmp.Compare(a.index, b.index) })
+		return run
+	})
+	go sorted()
+	return sorted
+}
 
 // merge reads the blocks in order of their lowest index. Whatever it has read
 // that is below the next block's lowest can be overtaken by nothing.
-func (l *Log) merge(ctx context.Context, runs chan<- []entry) error {
+func (l *Log) merge(ctx context.Context, runs chan<- func() []entry) error {
 	blocks := slices.DeleteFunc(slices.Clone(l.blocks), func(e extent) bool { return e.answered == 0 })
 	slices.SortFunc(blocks, func(a, b extent) int { return cmp.Compare(a.lowest, b.lowest) })
 	var held []entry
@@ -132,7 +142,7 @@ func (l *Log) merge(ctx context.Context, runs chan<- []entry) error {
 		if len(blocks) > 0 {
 			horizon = blocks[0].lowest
 		}
-		var run, later []entry
+		run, later := held[:0], make([]entry, 0, len(held)+len(held)/4)
 		for _, e := range held {
 			if e.index < horizon || len(blocks) == 0 {
 				run = append(run, e)
@@ -140,8 +150,7 @@ func (l *Log) merge(ctx context.Context, runs chan<- []entry) error {
 				later = append(later, e)
 			}
 		}
-		slices.SortFunc(run, func(a, b entry) int { return cmp.Compare(a.index, b.index) })
-		runs <- run
+		runs <- sortAhead(run)
 		held = later
 	}
 	return nil

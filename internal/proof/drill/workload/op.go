@@ -87,6 +87,9 @@ func (f *File) Population() Population {
 	}
 }
 
+// First returns the number that is the name of account 0.
+func (p Population) First() uint64 { return p.first }
+
 // Name returns an account's name.
 func (p Population) Name(account uint32) string {
 	return strconv.FormatUint(p.first+uint64(account), 10)
