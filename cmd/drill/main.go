@@ -20,8 +20,6 @@ import (
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/decimal"
 	"example.com/rulebook/internal/proof/drill"
-	"example.com/rulebook/internal/proof/drill/load"
-	"example.com/rulebook/internal/proof/drill/pgw"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/proof/rig"
@@ -150,14 +148,8 @@ func (f wayFlags) Validate() error {
 	return nil
 }
 
-func (f wayFlags) way(file *workload.File, gateways map[string][]string) load.Way {
-	switch f.Via {
-	case "http":
-		return &load.HTTP{NoRetry: f.NoRetry, Lean: f.Lean, FirstTry: f.FirstTry}
-	case "gy":
-		return &pgw.Way{People: file.Population(), Gateways: gateways, Rest: load.HTTP{Lean: f.Lean, FirstTry: f.FirstTry}}
-	}
-	return new(load.GoClient)
+func (f wayFlags) via(gateways map[string][]string) drill.Via {
+	return drill.Via{Protocol: f.Via, NoRetry: f.NoRetry, Lean: f.Lean, FirstTry: f.FirstTry, Gateways: gateways}
 }
 
 type runCommand struct {
@@ -187,7 +179,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	options.Voters, options.Source, options.Timeout = c.Voters, c.Source, c.Timeout
 	options.KeepLogs, options.Observers = c.KeepLogs, int(c.Observers)
 	options.Pinning = rig.Pinning{Cores: int(max(c.Cores, c.SharedCores)), Shared: c.SharedCores > 0}
-	options.Way = c.way(file, nil) // the drill starts its own gateways
+	options.Via = c.via(nil) // the drill starts its own gateways
 	return c.present(drill.Run(ctx, options))
 }
 
@@ -252,5 +244,5 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	if (c.Via == "gy") != (len(c.Gateway) > 0) {
 		return errors.New("--via gy and --gateway go together")
 	}
-	return drill.Share{File: file, Way: c.way(file, map[string][]string{c.Site: c.Gateway}), Caller: config, Checker: c.Checker, Number: c.Share, Of: c.Shares}.Run(ctx)
+	return drill.Share{File: file, Via: c.via(map[string][]string{c.Site: c.Gateway}), Caller: config, Checker: c.Checker, Number: c.Share, Of: c.Shares}.Run(ctx)
 }

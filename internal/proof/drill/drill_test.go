@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/rulebook/internal/proof/drill/drilltest"
-	"example.com/rulebook/internal/proof/drill/pgw"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/proof/rig"
@@ -72,7 +71,7 @@ func startElsewhere(t *testing.T, file *workload.File, faults bool) (*rig.Worksh
 // Sessions go on through a price change and two rewrites, while gateways and then a whole site are lost.
 func TestFailoverThroughDiameter(t *testing.T) {
 	file := drilltest.Read(t, "testdata/gateways.json")
-	result, err := Run(t.Context(), Options{File: file, Way: &pgw.Way{People: file.Population()}, Progress: t.Output()})
+	result, err := Run(t.Context(), Options{File: file, Via: Via{Protocol: Diameter}, Progress: t.Output()})
 	if drilltest.MustPass(t, file, result, err); result.Declined > result.Commands/4 {
 		t.Errorf("%d of %d commands were declined, so sessions are being lost", result.Declined, result.Commands)
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"example.com/rulebook/internal/proof/drill/stream"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/proof/rig"
+	"example.com/rulebook/internal/size"
 )
 
 // Checker is the process that leads a drill against a cluster on other machines.
@@ -57,27 +59,30 @@ func (c Checker) Run(ctx context.Context) (*report.Result, error) {
 	if d.modules, err = c.modules(ctx); err != nil {
 		return nil, err
 	}
-	hangUp := func() {}
-	defer func() { hangUp() }()
 	return d.run(ctx, func(ctx context.Context) (func(context.Context) error, error) {
 		d.sayf("Waiting at %s for %d shares of the load.", c.Listener.Addr(), c.Shares)
-		receiver, err := stream.Gather(ctx, c.Listener, c.File, c.Shares)
-		if err != nil {
-			return nil, err
-		}
-		hangUp = receiver.Close
-		d.readElsewhere = func(ctx context.Context, from, to uint32, sink stream.Sink) error {
-			return receiver.Read(ctx, from, to, shareWindow(c.Shares), sink)
-		}
-		return func(ctx context.Context) error {
-			late, err := receiver.Receive(ctx, d.start, d.record)
-			d.doubts = []time.Duration{0}
-			for _, roundTrip := range late {
-				d.doubts = append(d.doubts, roundTrip+c.Drift)
-			}
-			return err
-		}, nil
+		return d.gather(ctx, c.Listener, c.Shares, c.Drift)
 	})
+}
+
+// gather is the source of a load that comes from so many processes. It hangs up on them when ctx ends.
+func (d *drill) gather(ctx context.Context, listener net.Listener, shares int, drift time.Duration) (func(context.Context) error, error) {
+	receiver, err := stream.Gather(ctx, listener, d.File, shares)
+	if err != nil {
+		return nil, errors.Join(context.Cause(ctx), err)
+	}
+	context.AfterFunc(ctx, receiver.Close)
+	d.readElsewhere = func(ctx context.Context, from, to uint32, sink stream.Sink) error {
+		return receiver.Read(ctx, from, to, shareWindow(shares), sink)
+	}
+	return func(ctx context.Context) error {
+		late, err := receiver.Receive(ctx, d.start, d.record)
+		d.doubts = []time.Duration{0}
+		for _, roundTrip := range late {
+			d.doubts = append(d.doubts, roundTrip+drift)
+		}
+		return err
+	}, nil
 }
 
 func (c Checker) modules(ctx context.Context) (modules map[string][]byte, err error) {
@@ -104,14 +109,15 @@ func shareWindow(shares int) int { return max(2*auditWindow/shares, 1) }
 // Share is a process that runs some of a workload's clients for a Checker.
 type Share struct {
 	File *workload.File
-	// Way is how its commands are sent. The default is through the Go client.
-	Way load.Way
+	Via  Via
 	// Caller reaches the cluster, and names the site of these clients.
 	Caller client.Config
 	// Checker is the address of its listener.
 	Checker string
 	// This share has the clients whose number leaves Number when divided by Of.
 	Number, Of int
+
+	sameHost bool // as the checker and all other shares
 }
 
 // Run connects the clients, waits for the checker's word, streams their history to it, and reads its part of the final accounts.
@@ -126,7 +132,8 @@ func (s Share) Run(ctx context.Context) error {
 	for number := s.Number; number < s.File.Clients; number += s.Of {
 		configs[number] = s.Caller
 	}
-	l, err := load.Connect(ctx, s.File, s.Way, configs)
+	defer load.PrepareHeap(s.File, s.Of, s.roomForGarbage())()
+	l, err := load.Connect(ctx, s.File, s.Via.way(s.File), configs)
 	if err != nil {
 		return err
 	}
@@ -137,9 +144,25 @@ func (s Share) Run(ctx context.Context) error {
 	}
 	voters, _ := s.Caller.Split()
 	bulk := load.Bulk{Config: voters, People: s.File.Population(), Window: shareWindow(s.Of), Start: sender.Start, Clock: uint32(1 + s.Number)}
+	if s.sameHost {
+		bulk.Start, bulk.Clock = sender.ExactStart, 0
+	}
 	sender.Read = func(accounts iter.Seq[uint32], sink stream.Sink) error {
 		return bulk.Run(ctx, workload.Summaries(accounts), sink)
 	}
-	err = l.Run(ctx, sender.Start, bulk.Clock, sender.Send)
+	err = l.Run(ctx, bulk.Start, bulk.Clock, sender.Send)
+	l.Close()
+	if s.sameHost {
+		runtime.GOMAXPROCS(max(size.Cores()/s.Of, 1)) // for reading
+	}
 	return errors.Join(err, sender.Close(err == nil))
+}
+
+// roomForGarbage keeps the shares of a machine within an eighth of its memory.
+// A small share needs less, since its collector has little to do and holds up few clients.
+func (s Share) roomForGarbage() int64 {
+	if s.sameHost {
+		return min(size.Memory()/8/int64(s.Of), 512<<20)
+	}
+	return min(size.Memory()/8, 16<<30)
 }

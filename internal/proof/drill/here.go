@@ -3,7 +3,6 @@ package drill
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 
@@ -11,8 +10,6 @@ import (
 
 	"example.com/rulebook/client"
 	"example.com/rulebook/internal/cluster"
-	"example.com/rulebook/internal/proof/drill/load"
-	"example.com/rulebook/internal/proof/drill/pgw"
 	"example.com/rulebook/internal/proof/drill/report"
 	"example.com/rulebook/internal/proof/drill/workload"
 	"example.com/rulebook/internal/proof/rig"
@@ -24,8 +21,8 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	if o.Observers < 1 && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Observer }) {
 		return nil, errors.New("the workload strikes an observer: pass --observers")
 	}
-	diameter, _ := o.Way.(*pgw.Way)
-	if diameter == nil && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Gateway }) {
+	diameter := o.Via.Protocol == Diameter
+	if !diameter && slices.ContainsFunc(o.File.Events, func(e workload.Event) bool { return e.Target == workload.Gateway }) {
 		return nil, errors.New("the workload strikes a Diameter gateway: pass --via gy")
 	}
 	if o.Voters == 1 && slices.ContainsFunc(o.File.Events, needsAnotherSite) {
@@ -51,10 +48,10 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if diameter != nil {
+	if diameter {
 		d.sayf("Starting a Diameter gateway at each site.")
 		onCrash := func(name string, err error) { d.violations.Addf("crash", "%s ended by itself: %v", name, err) }
-		if diameter.Gateways, err = d.cluster.StartGateways(ctx, onCrash); err != nil {
+		if d.Via.Gateways, err = d.cluster.StartGateways(ctx, onCrash); err != nil {
 			d.cluster.Stop()
 			return nil, err
 		}
@@ -64,7 +61,6 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 	d.operator, _ = configOf(d.cluster.Operator, d.cluster.Callers[home].File, home).Split()
 
 	result, err = d.run(ctx, d.ownLoad)
-	d.result.DrillPeakRSS = rig.OwnUsage().PeakRSS
 	d.cluster.Stop()
 	if o.KeepLogs || ctx.Err() == nil && (err != nil || len(result.Violations) > 0 || result.Unanswered > 0) {
 		logs, keepErr := d.cluster.KeepLogs()
@@ -134,28 +130,4 @@ func configOf(credentials *cluster.Credentials, file cluster.File, site string) 
 		config.Replicas = append(config.Replicas, client.Replica{Name: r.Name, Site: r.Site, Address: r.Client, Observer: i >= len(file.Replicas)})
 	}
 	return config
-}
-
-// ownLoad is the source that runs every client in this process, in equal parts at each site.
-func (d *drill) ownLoad(ctx context.Context) (func(context.Context) error, error) {
-	if err := d.saveDisks(); err != nil {
-		return nil, err
-	}
-	if err := d.settle(ctx); err != nil {
-		return nil, err
-	}
-	sites := slices.Sorted(maps.Keys(d.cluster.Callers))
-	configs := map[int]client.Config{}
-	for number := range d.File.Clients {
-		site := sites[number%len(sites)]
-		config := configOf(d.cluster.Callers[site], d.cluster.Callers[site].File, site)
-		config.Timeout = d.Timeout
-		configs[number] = config
-	}
-	l, err := load.Connect(ctx, d.File, d.Way, configs)
-	return func(ctx context.Context) error {
-		defer l.Close()
-		defer d.cluster.ShareCores()()
-		return l.Run(ctx, d.start, 0, d.record)
-	}, err
 }

@@ -9,7 +9,6 @@ import (
 
 	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/report"
-	"example.com/rulebook/internal/proof/rig"
 	"example.com/rulebook/internal/proof/rig/clock"
 )
 
@@ -92,7 +91,7 @@ func (d *drill) cpu() (times processorTimes) {
 	if d.cluster == nil {
 		return times
 	}
-	times.load, times.network = rig.OwnUsage().CPU, d.cluster.NetworkCPU()
+	times.load, times.network = d.cluster.OwnUsage().CPU, d.cluster.NetworkCPU()
 	for _, r := range d.cluster.Replicas {
 		times.replicas = append(times.replicas, r.Usage().CPU)
 	}

@@ -60,7 +60,8 @@ type Cluster struct {
 	shop     *Workshop
 	links    []link
 	voters   int
-	ownCores int // that the drill keeps to itself, if it is pinned
+	ownCores int   // that the drill keeps to itself, if it is pinned
+	loads    []int // the ids of the load processes
 }
 
 // A link leads to a replica from another, or from the clients of a site.
@@ -145,7 +146,11 @@ func (c *Cluster) sites() int { return min(c.voters, 3) }
 
 // link opens a link from a site to one of a replica's addresses, and returns the address to dial in its place.
 func (c *Cluster) link(site string, from, to *Replica, addr string, connections int) (string, error) {
-	opened, err := c.shop.open(wan.Route{To: addr, RoundTrip: RoundTrip(site, to.Site)}, connections)
+	pool := crowds
+	if from != nil {
+		pool = min(site, to.Site) + max(site, to.Site)
+	}
+	opened, err := c.shop.open(pool, wan.Route{To: addr, RoundTrip: RoundTrip(site, to.Site)}, connections)
 	c.links = append(c.links, link{site, from, to, opened})
 	return opened.addr, err
 }
@@ -186,8 +191,14 @@ func (c *Cluster) linkCallers(site, folder string, clients int) error {
 		}
 	}
 	c.Callers[site] = caller
-	return nil
+	if err := os.CopyFS(c.CallerFolder(site), os.DirFS(folder)); err != nil {
+		return err
+	}
+	return caller.File.Save(filepath.Join(c.CallerFolder(site), cluster.FileName))
 }
+
+// CallerFolder holds what Callers does for a site, for another process to load.
+func (c *Cluster) CallerFolder(site string) string { return filepath.Join(c.shop.Dir, "caller-"+site) }
 
 func (c *Cluster) named(name string) *Replica {
 	return c.Replicas[slices.IndexFunc(c.Replicas, func(r *Replica) bool { return r.Name == name })]

@@ -5,11 +5,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
-
-	"example.com/rulebook/internal/cluster"
 )
 
 // gatewayConnections is a generous count of those from one site's clients to one gateway.
@@ -31,14 +28,8 @@ func (c *Cluster) StartGateways(ctx context.Context, onCrash func(name string, e
 	for i, site := range sites {
 		name := "gateway-" + site
 		dir, listen := filepath.Join(c.shop.Dir, name), fmt.Sprint("127.0.0.1:", ports[i])
-		g := c.newReplica(name, site, c.shop.Program(dir, program, "--credentials", dir, "--site", site, "--listen", listen), onCrash)
+		g := c.newReplica(name, site, c.shop.Program(dir, program, "--credentials", c.CallerFolder(site), "--site", site, "--listen", listen), onCrash)
 		g.gateway, listens[g] = true, listen
-		if err := os.CopyFS(dir, os.DirFS(filepath.Join(c.shop.Dir, "cluster", "caller"))); err != nil {
-			return nil, err
-		}
-		if err := c.Callers[site].File.Save(filepath.Join(dir, cluster.FileName)); err != nil {
-			return nil, err
-		}
 		if err := g.start(); err != nil {
 			return nil, err
 		}

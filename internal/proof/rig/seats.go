@@ -35,7 +35,7 @@ func (w *Workshop) Delay(to string, roundTrip time.Duration) (string, error) {
 	if roundTrip == 0 {
 		return to, nil
 	}
-	l, err := w.open(wan.Route{To: to, RoundTrip: roundTrip}, peerConnections)
+	l, err := w.open(crowds, wan.Route{To: to, RoundTrip: roundTrip}, peerConnections)
 	return l.addr, err
 }
 

@@ -2,7 +2,10 @@ package rig
 
 import (
 	"cmp"
-	"runtime"
+	"context"
+	"fmt"
+	"io"
+	"strings"
 
 	"example.com/rulebook/internal/size"
 )
@@ -19,8 +22,22 @@ func share(parts, of int) int {
 
 func (c *Cluster) replicaShare() int { return share(1, max(c.voters, 2)) }
 
-// ShareCores keeps this process to the load's share of the cores, until undo is called. If it is pinned, that is all of its own.
-func (c *Cluster) ShareCores() (undo func()) {
-	before := runtime.GOMAXPROCS(cmp.Or(c.ownCores, share(2, max(c.voters, 4))))
-	return func() { runtime.GOMAXPROCS(before) }
+// LoadCores returns the load's share of the cores. If the drill is pinned, that is all of its own.
+func (c *Cluster) LoadCores() int { return cmp.Or(c.ownCores, share(3, max(c.voters+1, 6))) }
+
+// StartLoad starts a sidecar that sends load, and lasts at most until ctx ends.
+func (c *Cluster) StartLoad(ctx context.Context, job string, input io.Reader, onFailure func(error)) error {
+	var complaints strings.Builder
+	cmd := c.shop.ownCopy(ctx, job)
+	cmd.Stdin, cmd.Stderr = input, &complaints
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	c.loads = append(c.loads, cmd.Process.Pid)
+	go func() {
+		if err := cmd.Wait(); err != nil {
+			onFailure(fmt.Errorf("%w: %s", err, &complaints))
+		}
+	}()
+	return nil
 }

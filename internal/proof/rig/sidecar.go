@@ -20,27 +20,37 @@ import (
 // sidecarVariable names the job of a program that was started as a sidecar.
 const sidecarVariable = "RULEBOOK_DRILL_SIDECAR"
 
+var jobs = map[string]func() error{
+	"network": func() error { return serveLinks(os.Args[1]) },
+	"builder": func() error { return buildModule(os.Args[1], os.Args[2]) },
+	"janitor": func() error { return sweepUp(os.Args[1], os.Args[2]) },
+}
+
+// AddSidecar adds a job that a copy of this program can be started for. Call it while packages are initialized.
+func AddSidecar(name string, job func() error) { jobs[name] = job }
+
 // RunSidecar does a sidecar's work and exits, if this process was started as one.
 // A program that opens a Workshop must call it first.
 func RunSidecar() {
-	var err error
-	switch os.Getenv(sidecarVariable) {
-	case "network":
-		debug.SetGCPercent(1000)
-		runtime.GOMAXPROCS(share(1, usualVoters))
-		err = wan.Serve(os.Stdin, os.Stdout)
-	case "builder":
-		err = buildModule(os.Args[1], os.Args[2])
-	case "janitor":
-		err = sweepUp(os.Args[1], os.Args[2])
-	default:
+	job := jobs[os.Getenv(sidecarVariable)]
+	if job == nil {
 		return
 	}
-	if err != nil {
+	if err := job(); err != nil {
 		fmt.Fprintln(os.Stderr, "drill:", err)
 		os.Exit(1)
 	}
 	os.Exit(0)
+}
+
+func serveLinks(threads string) error {
+	count, err := strconv.Atoi(threads)
+	if err != nil {
+		return err
+	}
+	debug.SetGCPercent(1000)
+	runtime.GOMAXPROCS(count)
+	return wan.Serve(os.Stdin, os.Stdout)
 }
 
 // buildModule runs in a process of its own so that the compiler dies with the workshop.

@@ -33,8 +33,15 @@ func (r *Replica) usage() Usage {
 	return Usage{r.ended.CPU + now.CPU, now.RSS, max(r.ended.PeakRSS, now.PeakRSS)}
 }
 
-// OwnUsage returns what this process has used.
-func OwnUsage() Usage { return usageOf(os.Getpid()) }
+// OwnUsage returns what this process and its load processes have used, together.
+func (c *Cluster) OwnUsage() Usage {
+	sum := usageOf(os.Getpid())
+	for _, pid := range c.loads {
+		one := usageOf(pid)
+		sum = Usage{sum.CPU + one.CPU, sum.RSS + one.RSS, sum.PeakRSS + one.PeakRSS}
+	}
+	return sum
+}
 
 // NetworkCPU returns what the processes that run the links have used.
 func (c *Cluster) NetworkCPU() (used time.Duration) {

@@ -36,7 +36,7 @@ func Open(parent string) (*Workshop, error) {
 		return nil, err
 	}
 	w := &Workshop{source: source}
-	if err := w.addNetwork(); err != nil {
+	if _, err := w.addNetwork(crowds); err != nil {
 		return nil, err
 	}
 	if w.Dir, err = os.MkdirTemp(parent, "drill-"); err == nil {
@@ -105,6 +105,13 @@ func (w *Workshop) command(ctx context.Context, program string, args ...string) 
 	return cmd
 }
 
+// ownCopy prepares a copy of this program to do a sidecar's job, in the workshop's process group.
+func (w *Workshop) ownCopy(ctx context.Context, job string, args ...string) *exec.Cmd {
+	cmd := w.command(ctx, w.networks[0].cmd.Path, args...)
+	cmd.Env = append(cmd.Env, sidecarVariable+"="+job)
+	return cmd
+}
+
 func run(cmd *exec.Cmd) error {
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("%v: %w\n%s", cmd, err, output)
@@ -166,8 +173,7 @@ func (w *Workshop) BuildModule(ctx context.Context, label string) ([]byte, error
 		folder = filepath.Join("bad", strings.TrimPrefix(version, "v1"))
 	}
 	rules := filepath.Join(w.source, "examples", "lanterna", folder)
-	builder := w.command(ctx, w.networks[0].cmd.Path, rules, w.modulePath(label))
-	builder.Env = append(builder.Env, sidecarVariable+"=builder")
+	builder := w.ownCopy(ctx, "builder", rules, w.modulePath(label))
 	if w.foreign {
 		builder = w.command(ctx, w.Binary, "build", rules, "-o", w.modulePath(label))
 	}

@@ -12,7 +12,6 @@ import (
 
 	"example.com/rulebook/internal/proof/drill"
 	"example.com/rulebook/internal/proof/drill/drilltest"
-	"example.com/rulebook/internal/proof/drill/load"
 	"example.com/rulebook/internal/proof/rig"
 )
 
@@ -35,7 +34,7 @@ func TestStutterACutLinkAndAVerySlowDisk(t *testing.T) { run(t, "testdata/slow-a
 
 func TestFailoverOverHTTP(t *testing.T) {
 	file := drilltest.Read(t, "testdata/failover.json")
-	result, err := drill.Run(t.Context(), drill.Options{File: file, Way: new(load.HTTP), Progress: t.Output()})
+	result, err := drill.Run(t.Context(), drill.Options{File: file, Via: drill.Via{Protocol: drill.HTTP}, Progress: t.Output()})
 	drilltest.MustPass(t, file, result, err)
 }
 

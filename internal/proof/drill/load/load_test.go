@@ -124,6 +124,7 @@ func BenchmarkOffer(b *testing.B) {
 	for number := range file.Clients {
 		configs[number] = config
 	}
+	defer PrepareHeap(file, 1, 4<<30)()
 	l, err := Connect(b.Context(), file, new(GoClient), configs)
 	must(b, err)
 	defer l.Close()

@@ -1,4 +1,4 @@
-// Package stream carries histories from load processes on other machines to the checker.
+// Package stream carries histories from load processes, which may be on other machines, to the checker.
 //
 // A load process says which share of which workload it runs, is told when to
 // start, and then sends blocks of history until it is done. That time is relative,
@@ -40,6 +40,7 @@ type hello struct {
 type welcome struct {
 	Refusal  string
 	StartsIn time.Duration
+	StartsAt clock.Instant // for a share on the same machine
 }
 
 // A part is a block, or the end. The first is empty, and answers the welcome.
@@ -75,6 +76,8 @@ func wrap(conn net.Conn) *connection {
 type Sender struct {
 	// Start is when the load starts.
 	Start time.Time
+	// ExactStart is not late at all, but means something only on the checker's own machine.
+	ExactStart time.Time
 	// Read, if it is set, reads accounts for the checker, once the load is complete.
 	Read func(accounts iter.Seq[uint32], sink Sink) error
 
@@ -102,7 +105,7 @@ func Join(ctx context.Context, addr string, file *workload.File, share, shares i
 		c.Close()
 		return nil, fmt.Errorf("the checker did not start the load: %w", err)
 	}
-	s := &Sender{Start: time.Now().Add(w.StartsIn), conn: c, parts: make(chan part), done: make(chan error, 1)}
+	s := &Sender{Start: time.Now().Add(w.StartsIn), ExactStart: w.StartsAt.Time(), conn: c, parts: make(chan part), done: make(chan error, 1)}
 	go func() {
 		err := c.out.Encode(part{})
 		for p := range s.parts {
@@ -204,7 +207,7 @@ func (r *Receiver) Receive(ctx context.Context, start time.Time, sink Sink) ([]t
 		group.Go(func() error {
 			told := time.Now()
 			var p part
-			err := errors.Join(c.out.Encode(welcome{StartsIn: start.Sub(told)}), c.in.Decode(&p))
+			err := errors.Join(c.out.Encode(welcome{StartsIn: start.Sub(told), StartsAt: clock.InstantOf(start)}), c.in.Decode(&p))
 			if late[share] = time.Since(told); err == nil {
 				err = c.drain(sink)
 			}

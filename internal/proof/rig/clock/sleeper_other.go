@@ -2,7 +2,14 @@
 
 package clock
 
-import "time"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// machineClock runs at the rate of the one that the runtime reads on macOS.
+const machineClock = unix.CLOCK_MONOTONIC_RAW
 
 // Sleeper uses the runtime's timers, since kqueue's timeout is in nanoseconds.
 type Sleeper struct{}
