@@ -7,7 +7,6 @@ import (
 	"net"
 	"testing"
 
-	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"example.com/rulebook/examples/lanterna/gy/credit"
@@ -34,7 +33,7 @@ func TestCopiesThatWait(t *testing.T) {
 			one := credit.Service{Label: credit.RatingGroup(uint32(credit.Events) + 1), Asks: true, Requested: credit.Amount(1, credit.Events)}
 			peer.Send((&credit.Request{Session: args[1], Kind: credit.Event, Subscriber: args[0], Context: credit.SMS, Services: []credit.Service{one}}).Message(node))
 			go func() {
-				peer.Run(func(m *diam.Message) { heard <- fmt.Sprint("result ", credit.ReadAnswer(m).Result) })
+				peer.Run(func(m *diameter.Message) { heard <- fmt.Sprint("result ", credit.ReadAnswer(m).Result) })
 				heard <- "closed"
 			}()
 		},

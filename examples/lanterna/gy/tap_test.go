@@ -68,7 +68,7 @@ func (t *tap) pass(from, to net.Conn) {
 	}
 }
 
-func (t *tap) note(m *diam.Message) {
+func (t *tap) note(m *diameter.Message) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if m.Header.CommandFlags&diam.RequestFlag != 0 {

@@ -56,13 +56,13 @@ func charged(ts *testscript.TestScript, _ bool, args []string) {
 
 var pgw = diameter.Node{Host: "pgw.lanterna.example", Realm: "lanterna.example"}
 
-func greeting(from diameter.Node, application uint64) *diam.Message {
+func greeting(from diameter.Node, application uint64) *diameter.Message {
 	m := from.Request(diam.CapabilitiesExchange, 0, "")
-	m.AddAVP(diameter.AuthApplicationID.Number(application))
+	m.Add(diameter.AuthApplicationID.Number(application))
 	return m
 }
 
-func ccr(subscriber, session string, kind credit.Kind, number uint32, services ...credit.Service) *diam.Message {
+func ccr(subscriber, session string, kind credit.Kind, number uint32, services ...credit.Service) *diameter.Message {
 	r := credit.Request{Session: session, Kind: kind, Number: number, Subscriber: subscriber, Context: credit.PacketData, Services: services}
 	r.Made = uint32(time.Now().Unix())
 	return r.Message(pgw)
@@ -73,21 +73,21 @@ func asking(label credit.Label, n int64, unit credit.Unit) credit.Service {
 }
 
 // requests provoke every kind of answer that a working gateway gives.
-func requests() []*diam.Message {
+func requests() []*diameter.Message {
 	const rich, poor = "447700900001", "447700900002"
 	data, endless := asking(credit.RatingGroup(1), 1e6, credit.Octets), asking(credit.RatingGroup(2), 1e9, credit.Seconds)
 	var sixteen []credit.Service
 	for group := range uint32(16) {
 		sixteen = append(sixteen, asking(credit.RatingGroup(100+group), 1e6, credit.Octets))
 	}
-	without := func(code uint32) *diam.Message {
+	without := func(code uint32) *diameter.Message {
 		m := ccr(rich, "incomplete", credit.Initial, 0)
-		m.DeleteAVP(code, 0)
+		m.AVP = bytes.Replace(m.AVP, m.AVP.Find(diameter.Attribute{Code: code}), nil, 1)
 		return m
 	}
 	short := ccr(rich, "short", credit.Initial, 0)
-	short.AddAVP(diameter.AuthApplicationID.Text("?"))
-	return []*diam.Message{
+	short.Add(diameter.AuthApplicationID.Text("?"))
+	return []*diameter.Message{
 		ccr(rich, "text", credit.Event, 0, asking(credit.Label{Bare: true}, 1, credit.Events)),
 		ccr(rich, "bare", credit.Initial, 0, asking(credit.Label{Bare: true}, 30, credit.Seconds)),
 		ccr(rich, "s", credit.Initial, 0, data),
@@ -125,7 +125,7 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(err)
 	defer dump.Close()
 	// converse sends each message and records what comes next. For a nil one, it only listens.
-	converse := func(messages ...*diam.Message) {
+	converse := func(messages ...*diameter.Message) {
 		socket, err := net.Dial("tcp", args[0])
 		ts.Check(err)
 		defer socket.Close()
@@ -149,7 +149,7 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 			converse(greeting(diameter.Node{Host: "stranger.example.net", Realm: "example.net"}, diameter.Application))
 			converse(greeting(pgw, diam.GX_CHARGING_CONTROL_APP_ID))
 		case "requests":
-			converse(append([]*diam.Message{hello}, requests()...)...)
+			converse(append([]*diameter.Message{hello}, requests()...)...)
 		case "request":
 			converse(hello, ccr("447700900001", "late", credit.Initial, 0))
 		case "silence":

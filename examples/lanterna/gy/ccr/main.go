@@ -83,7 +83,7 @@ func (o *options) ask() (answer credit.Answer, err error) {
 	}
 	context.AfterFunc(ctx, conn.Close)
 	conn.Send(o.request().Message(node))
-	err = conn.Run(func(m *diam.Message) {
+	err = conn.Run(func(m *diameter.Message) {
 		answer = credit.ReadAnswer(m)
 		conn.Disconnect()
 	})

@@ -1,7 +1,6 @@
 package credit
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam"
@@ -16,7 +15,7 @@ type Answer struct {
 	Grants  []Grant
 	Receipt *Receipt
 
-	failed *diam.AVP // what was wrong with the request
+	failed diameter.AVP // what was wrong with the request
 }
 
 // A Grant is what an answer says about one service.
@@ -38,34 +37,34 @@ type Receipt struct {
 }
 
 // Blame makes an entry of the request the answer's Failed-AVP, unless it has one. RFC 6733, section 7.5, asks only for the first.
-func (a *Answer) Blame(entry Label) { a.failed = cmp.Or(a.failed, entry.source) }
+func (a *Answer) Blame(entry Label) { a.failed = a.failed.Or(entry.source) }
 
 // Message writes the answer to a request.
-func (a *Answer) Message(from diameter.Node, request *diam.Message) *diam.Message {
+func (a *Answer) Message(from diameter.Node, request *diameter.Message) *diameter.Message {
 	const failoverSupported, retryAndTerminate = 1, 2
 	m := from.Answer(request, a.Result)
-	m.AddAVP(diameter.AuthApplicationID.Number(diameter.Application))
-	asked := diameter.AVPs(request.AVP)
+	m.Add(diameter.AuthApplicationID.Number(diameter.Application))
+	asked := request.AVP
 	for _, echoed := range [...]diameter.Attribute{requestType, requestNumber} {
 		if asked.Has(echoed) {
-			m.AddAVP(echoed.Number(asked.Number(echoed)))
+			m.Add(echoed.Number(asked.Number(echoed)))
 		}
 	}
 	if a.Result == diam.Success && Kind(asked.Number(requestType)) == Initial {
 		// Without these, a client ends its sessions when their gateway dies.
-		diameter.Add(m, sessionFailover.Number(failoverSupported), failureHandling.Number(retryAndTerminate))
+		m.Add(sessionFailover.Number(failoverSupported), failureHandling.Number(retryAndTerminate))
 	}
 	for i := range a.Grants {
 		a.Grants[i].addTo(m)
 	}
 	if a.Reason != "" {
-		m.AddAVP(diameter.ErrorMessage.Text(a.Reason))
+		m.Add(diameter.ErrorMessage.Text(a.Reason))
 	}
 	if a.failed != nil {
-		m.AddAVP(diameter.FailedAVP.Group(a.failed))
+		m.Add(diameter.FailedAVP.Group(a.failed))
 	}
 	if r := a.Receipt; r != nil {
-		m.AddAVP(receipt.Group(
+		m.Add(receipt.Group(
 			receiptIndex.Number(r.Index), receiptVersion.Number(uint64(r.Version)), receiptTime.Number(uint64(r.Time.UnixNano())),
 			receiptOutcome.Text(r.Outcome), receiptCharged.Number(uint64(r.Charged)), receiptBalance.Number(uint64(r.Balance)),
 		))
@@ -73,36 +72,36 @@ func (a *Answer) Message(from diameter.Node, request *diam.Message) *diam.Messag
 	return m
 }
 
-func (g *Grant) addTo(m *diam.Message) {
+func (g *Grant) addTo(m *diameter.Message) {
 	const terminate = 0
-	entry := make(diameter.AVPs, 0, 6)
+	entry := make(diameter.AVPs, 0, 128)
 	if g.Units != (Units{}) {
-		entry = append(entry, g.Units.as(grantedUnits))
+		entry = append(entry, g.Units.as(grantedUnits)...)
 	}
 	entry = append(entry, g.names...)
 	if g.ValidFor > 0 {
-		entry = append(entry, validityTime.Number(uint64(g.ValidFor/time.Second)))
+		entry = append(entry, validityTime.Number(uint64(g.ValidFor/time.Second))...)
 	}
 	if !g.Bare {
-		entry = append(entry, diameter.ResultCode.Number(uint64(g.Result)))
+		entry = append(entry, diameter.ResultCode.Number(uint64(g.Result))...)
 	}
 	if g.Final {
-		entry = append(entry, finalUnit.Group(finalUnitAction.Number(terminate)))
+		entry = append(entry, finalUnit.Group(finalUnitAction.Number(terminate))...)
 	}
 	g.place(m, entry)
 }
 
 // ReadAnswer reads an answer.
-func ReadAnswer(m *diam.Message) Answer {
-	avps := diameter.AVPs(m.AVP)
+func ReadAnswer(m *diameter.Message) Answer {
+	avps := m.AVP
 	a := Answer{Result: uint32(avps.Number(diameter.ResultCode)), Reason: avps.Text(diameter.ErrorMessage)}
 	for v := range avps.All(multipleServices) {
-		a.Grants = append(a.Grants, readGrant(diameter.Members(v), readLabel(v)))
+		a.Grants = append(a.Grants, readGrant(v.Members(), readLabel(v)))
 	}
 	if avps.Has(grantedUnits) {
 		a.Grants = append(a.Grants, readGrant(avps, Label{Bare: true}))
 	}
-	if r := avps.Group(receipt); r != nil {
+	if r := avps.Group(receipt); len(r) > 0 {
 		a.Receipt = &Receipt{
 			Index: r.Number(receiptIndex), Version: uint32(r.Number(receiptVersion)), Time: time.Unix(0, int64(r.Number(receiptTime))),
 			Outcome: r.Text(receiptOutcome), Charged: int64(r.Number(receiptCharged)), Balance: int64(r.Number(receiptBalance)),

@@ -9,7 +9,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 
 	"example.com/rulebook/examples/lanterna/gy/diameter"
@@ -121,7 +120,7 @@ func readUnits(avps diameter.AVPs, a diameter.Attribute) (u Units) {
 	var directed uint64
 	var sides [3]struct{ total, directed uint64 } // before, after, and indeterminate
 	for v := range avps.All(a) {
-		group := diameter.Members(v)
+		group := v.Members()
 		for unit, counter := range counters {
 			if group.Has(counter) {
 				u.add(group.Number(counter), Unit(unit))
@@ -144,14 +143,14 @@ func readUnits(avps diameter.AVPs, a diameter.Attribute) (u Units) {
 	return u
 }
 
-func (u Units) as(a diameter.Attribute) *diam.AVP {
-	var members []*diam.AVP
+func (u Units) as(a diameter.Attribute) diameter.AVP {
+	members := make(diameter.AVPs, 0, 64)
 	for unit, counter := range counters {
 		if u.named[unit] {
-			members = append(members, counter.Number(uint64(u.amounts[unit])))
+			members = append(members, counter.Number(uint64(u.amounts[unit]))...)
 		}
 	}
-	return a.Group(members...)
+	return a.GroupOf(members)
 }
 
 // A Label says which service an entry of a message is about.
@@ -161,12 +160,12 @@ type Label struct {
 	// names are the Service-Identifier and Rating-Group AVPs, which an answer repeats.
 	names diameter.AVPs
 	// source is the AVP that the entry was read from, for an answer that blames it.
-	source *diam.AVP
+	source diameter.AVP
 }
 
 // RatingGroup returns the label of a rating group.
 func RatingGroup(group uint32) Label {
-	return Label{names: diameter.AVPs{ratingGroup.Number(uint64(group))}}
+	return Label{names: diameter.AVPs(ratingGroup.Number(uint64(group)))}
 }
 
 // Group returns the rating group, or 0. So the services that have none share one.
@@ -185,7 +184,7 @@ func (l Label) FormerGroup() uint32 {
 func (l Label) Part() uint64 {
 	var services []uint64
 	for id := range l.names.All(serviceID) {
-		services = append(services, diameter.AVPs{id}.Number(serviceID))
+		services = append(services, id.Number())
 	}
 	switch len(services) {
 	case 0:
@@ -199,22 +198,22 @@ func (l Label) Part() uint64 {
 }
 
 // readLabel reads that of a Multiple-Services-Credit-Control.
-func readLabel(v *diam.AVP) Label {
-	l, entry := Label{source: v}, diameter.Members(v)
+func readLabel(v diameter.AVP) Label {
+	l, entry := Label{source: v}, v.Members()
 	for id := range entry.All(serviceID) {
-		l.names = append(l.names, id)
+		l.names = append(l.names, id...)
 	}
 	if group := entry.Find(ratingGroup); group != nil {
-		l.names = append(l.names, group)
+		l.names = append(l.names, group...)
 	}
 	return l
 }
 
 // place puts an entry's AVPs into a message, where its label says.
-func (l Label) place(m *diam.Message, entry diameter.AVPs) {
+func (l Label) place(m *diameter.Message, entry diameter.AVPs) {
 	if l.Bare {
-		diameter.Add(m, entry...)
+		m.AVP = append(m.AVP, entry...)
 	} else {
-		m.AddAVP(multipleServices.Group(entry...))
+		m.Add(multipleServices.GroupOf(entry))
 	}
 }

@@ -73,8 +73,8 @@ type Service struct {
 
 // ReadRequest reads a request. If it is malformed, the answer that refuses it is returned too.
 // AVPs that are not needed are ignored, even with the M flag, since real requests carry dozens.
-func ReadRequest(m *diam.Message) (Request, *Answer) {
-	avps := diameter.AVPs(m.AVP)
+func ReadRequest(m *diameter.Message) (Request, *Answer) {
+	avps := m.AVP
 	r := Request{
 		Session:      avps.Text(diameter.SessionID),
 		Kind:         Kind(avps.Number(requestType)),
@@ -84,17 +84,17 @@ func ReadRequest(m *diam.Message) (Request, *Answer) {
 		Network:      cmp.Or(avps.Group(serviceInformation).Group(psInformation).Text(servingNetwork), avps.Text(servingNetwork)),
 		Made:         unixTime(uint32(avps.Number(eventTimestamp))),
 		WantsReceipt: avps.Number(receiptWanted) != 0,
-		Long:         m.Header.MessageLength > maxKept,
+		Long:         m.Len() > maxKept,
 	}
-	besideServices := int(m.Header.MessageLength)
+	besideServices := m.Len()
 	for v := range avps.All(multipleServices) {
-		besideServices -= v.Length
-		r.Services = append(r.Services, readService(diameter.Members(v), readLabel(v)))
+		besideServices -= v.Len()
+		r.Services = append(r.Services, readService(v.Members(), readLabel(v)))
 	}
 	bare := readService(avps, Label{Bare: true})
 	standsAlone := len(r.Services) == 0 && (avps.Has(usedUnits) || r.Kind == Event)
 	if bare.Asks || !bare.Used.IsZero() || standsAlone {
-		bare.source = cmp.Or(avps.Find(requestedUnits), avps.Find(usedUnits), Amount(0, Events).as(requestedUnits)) // the last is an example of what is missing
+		bare.source = avps.Find(requestedUnits).Or(avps.Find(usedUnits)).Or(Amount(0, Events).as(requestedUnits)) // the last is an example of what is missing
 		r.Services = append(r.Services, bare)
 	}
 	return r, r.refusal(m, besideServices)
@@ -115,10 +115,10 @@ func readService(entry diameter.AVPs, label Label) Service {
 	return Service{Label: label, Used: readUnits(entry, usedUnits), Asks: entry.Has(requestedUnits), Requested: readUnits(entry, requestedUnits)}
 }
 
-func (r *Request) refusal(m *diam.Message, besideServices int) *Answer {
+func (r *Request) refusal(m *diameter.Message, besideServices int) *Answer {
 	const directDebiting = 0
-	avps := diameter.AVPs(m.AVP)
-	missing := func(name string, example *diam.AVP) *Answer {
+	avps := m.AVP
+	missing := func(name string, example diameter.AVP) *Answer {
 		return &Answer{Result: diam.MissingAVP, Reason: "every request needs a " + name, failed: example}
 	}
 	switch {
@@ -143,8 +143,8 @@ func (r *Request) refusal(m *diam.Message, besideServices int) *Answer {
 }
 
 // RefuseDate returns the answer to a request whose Event-Timestamp cannot be accepted.
-func RefuseDate(request *diam.Message, reason string) *Answer {
-	return &Answer{Result: diam.InvalidAVPValue, Reason: reason, failed: diameter.AVPs(request.AVP).Find(eventTimestamp)}
+func RefuseDate(request *diameter.Message, reason string) *Answer {
+	return &Answer{Result: diam.InvalidAVPValue, Reason: reason, failed: request.AVP.Find(eventTimestamp)}
 }
 
 // RefuseUndated returns the answer to a request that lacks an Event-Timestamp.
@@ -155,7 +155,7 @@ func RefuseUndated(reason string) *Answer {
 // phoneNumber prefers an E.164 Subscription-Id, and otherwise takes the user of a SIP address.
 func phoneNumber(avps diameter.AVPs) (number string) {
 	for v := range avps.All(subscription) {
-		id := diameter.Members(v)
+		id := v.Members()
 		switch kind, data := id.Number(subscriptionType), id.Text(subscriptionData); {
 		case kind == e164 && id.Has(subscriptionType):
 			return strings.TrimPrefix(strings.TrimPrefix(data, "tel:"), "+")
@@ -178,36 +178,36 @@ func numberIn(uri string) string {
 	return user
 }
 
-func subscriber(kind uint64, data string) *diam.AVP {
+func subscriber(kind uint64, data string) diameter.AVP {
 	return subscription.Group(subscriptionType.Number(kind), subscriptionData.Text(data))
 }
 
 // Message writes the request, as a client would send it to a server in its own realm.
-func (r *Request) Message(from diameter.Node) *diam.Message {
+func (r *Request) Message(from diameter.Node) *diameter.Message {
 	m := from.Request(diam.CreditControl, diameter.Application, r.Session)
 	m.Header.CommandFlags |= diam.ProxiableFlag
-	diameter.Add(m,
+	m.Add(
 		diameter.DestinationRealm.Text(from.Realm), diameter.AuthApplicationID.Number(diameter.Application), serviceContext.Text(r.Context),
 		requestType.Number(uint64(r.Kind)), requestNumber.Number(uint64(r.Number)), subscriber(e164, r.Subscriber),
 	)
 	for _, s := range r.Services {
 		var entry diameter.AVPs
 		if s.Asks {
-			entry = append(entry, s.Requested.as(requestedUnits))
+			entry = append(entry, s.Requested.as(requestedUnits)...)
 		}
 		if s.Used != (Units{}) {
-			entry = append(entry, s.Used.as(usedUnits))
+			entry = append(entry, s.Used.as(usedUnits)...)
 		}
 		s.place(m, append(entry, s.names...))
 	}
 	if r.Made != 0 {
-		m.AddAVP(eventTimestamp.Number(uint64(r.Made + ntpEra)))
+		m.Add(eventTimestamp.Number(uint64(r.Made + ntpEra)))
 	}
 	if r.Network != "" {
-		m.AddAVP(serviceInformation.Group(psInformation.Group(servingNetwork.Text(r.Network))))
+		m.Add(serviceInformation.Group(psInformation.Group(servingNetwork.Text(r.Network))))
 	}
 	if r.WantsReceipt {
-		m.AddAVP(receiptWanted.Number(1))
+		m.Add(receiptWanted.Number(1))
 	}
 	return m
 }

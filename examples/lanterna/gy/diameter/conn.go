@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +41,7 @@ type Conn struct {
 	end context.CancelCauseFunc
 
 	mu            sync.Mutex
-	queue         []*diam.Message
+	queue         []byte
 	unsent        int           // the bytes of the answers in queue
 	queued, taken chan struct{} // each holds one signal
 }
@@ -58,14 +57,14 @@ func newConn(socket net.Conn, local Node, watchdog time.Duration) *Conn {
 }
 
 // Send queues a message, and never blocks. If the connection ends first, the message is lost.
-func (c *Conn) Send(m *diam.Message) {
+func (c *Conn) Send(m *Message) {
 	if c.ctx.Err() != nil {
 		return
 	}
 	c.mu.Lock()
-	c.queue = append(c.queue, m)
+	c.queue = m.Append(c.queue)
 	if !isRequest(m) {
-		c.unsent += int(m.Header.MessageLength)
+		c.unsent += m.Len()
 	}
 	c.mu.Unlock()
 	signal(c.queued)
@@ -88,7 +87,7 @@ func (c *Conn) Close() { c.end(net.ErrClosed) }
 func (c *Conn) Disconnect() {
 	const rebooting = 0
 	request := c.local.Request(diam.DisconnectPeer, 0, "")
-	request.AddAVP(disconnectCause.Number(rebooting))
+	request.Add(disconnectCause.Number(rebooting))
 	c.Send(request)
 	c.part()
 }
@@ -97,7 +96,7 @@ func (c *Conn) part() { time.AfterFunc(parting, func() { c.end(errDisconnected) 
 
 // Run serves the connection until it ends, and returns why. It calls handle with each message of
 // credit control, one at a time, so handle must not wait.
-func (c *Conn) Run(handle func(*diam.Message)) error {
+func (c *Conn) Run(handle func(*Message)) error {
 	c.heard.Store(int64(time.Since(c.began)))
 	go c.guard(c.write)
 	go c.guard(c.watch)
@@ -120,7 +119,7 @@ func survive(err *error) {
 	}
 }
 
-func (c *Conn) read(handle func(*diam.Message)) error {
+func (c *Conn) read(handle func(*Message)) error {
 	for {
 		m, err := c.reader.Read()
 		if err != nil {
@@ -140,7 +139,7 @@ func (c *Conn) read(handle func(*diam.Message)) error {
 }
 
 // answerBase answers any request but one for credit.
-func (c *Conn) answerBase(request *diam.Message) *diam.Message {
+func (c *Conn) answerBase(request *Message) *Message {
 	switch application, command := request.Header.ApplicationID, request.Header.CommandCode; {
 	case application != 0 && application != Application:
 		return c.local.Answer(request, diam.ApplicationUnsupported)
@@ -174,8 +173,7 @@ func (c *Conn) awaitRoom() {
 }
 
 func (c *Conn) write() error {
-	var batch []*diam.Message
-	var bytes []byte
+	var batch []byte
 	for {
 		select {
 		case <-c.queued:
@@ -186,17 +184,7 @@ func (c *Conn) write() error {
 		batch, c.queue, c.unsent = c.queue, batch[:0], 0
 		c.mu.Unlock()
 		signal(c.taken)
-
-		bytes = bytes[:0]
-		for _, m := range batch {
-			at, length := len(bytes), int(m.Header.MessageLength)
-			bytes = slices.Grow(bytes, length)[:at+length]
-			if err := m.SerializeTo(bytes[at:]); err != nil {
-				return err
-			}
-		}
-		clear(batch)
-		if _, err := c.socket.Write(bytes); err != nil {
+		if _, err := c.socket.Write(batch); err != nil {
 			return err
 		}
 	}

@@ -48,9 +48,9 @@ func addressOf(a net.Addr) netip.Addr {
 	return address.Addr().Unmap().WithZone("")
 }
 
-func (c *Conn) withCapabilities(m *diam.Message) *diam.Message {
-	Add(m,
-		hostIPAddress.with(datatype.Address(addressOf(c.socket.LocalAddr()).AsSlice())),
+func (c *Conn) withCapabilities(m *Message) *Message {
+	m.Add(
+		hostIPAddress.Text(string(datatype.Address(addressOf(c.socket.LocalAddr()).AsSlice()).Serialize())),
 		vendorID.Number(0),
 		productName.Text("Lanterna Gy"),
 		supportedVendorID.Number(Vendor3GPP),
@@ -63,12 +63,12 @@ func (c *Conn) withCapabilities(m *diam.Message) *diam.Message {
 // speaksCreditControl reports whether capabilities name that application, or relaying.
 func speaksCreditControl(capabilities AVPs) bool {
 	for id := range capabilities.All(AuthApplicationID) {
-		if n := numberIn(id); n == Application || n == relay {
+		if n := id.Number(); n == Application || n == relay {
 			return true
 		}
 	}
 	for group := range capabilities.All(vendorApplication) {
-		if speaksCreditControl(Members(group)) {
+		if speaksCreditControl(group.Members()) {
 			return true
 		}
 	}
@@ -86,17 +86,17 @@ func (c *Conn) greet(allowed func(host string) bool) error {
 	if !isRequest(request) || request.Header.CommandCode != diam.CapabilitiesExchange {
 		return errors.New("its first message was not a capabilities exchange request")
 	}
-	c.Peer = AVPs(request.AVP).Text(OriginHost)
+	c.Peer = request.AVP.Text(OriginHost)
 	result, refusal := c.judge(request, allowed)
 	answer := c.withCapabilities(c.local.Answer(request, result))
 	if refusal != nil {
-		answer.AddAVP(ErrorMessage.Text(refusal.Error()))
+		answer.Add(ErrorMessage.Text(refusal.Error()))
 	}
 	_, err = answer.WriteTo(c.socket)
 	return cmp.Or(refusal, err)
 }
 
-func (c *Conn) judge(request *diam.Message, allowed func(host string) bool) (result uint32, refusal error) {
+func (c *Conn) judge(request *Message, allowed func(host string) bool) (result uint32, refusal error) {
 	switch {
 	case request.DecodeErr != nil:
 		return diam.InvalidAVPLenght, errors.New("an AVP has the wrong length")
@@ -143,7 +143,7 @@ func (c *Conn) introduce() error {
 	if err != nil {
 		return err
 	}
-	answer := AVPs(m.AVP)
+	answer := m.AVP
 	if result := answer.Number(ResultCode); result != diam.Success {
 		return fmt.Errorf("result %d: %s", result, answer.Text(ErrorMessage))
 	}

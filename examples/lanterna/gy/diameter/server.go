@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fiorix/go-diameter/v4/diam"
 	"golang.org/x/time/rate"
 )
 
@@ -26,7 +25,7 @@ type Server struct {
 	// Watchdog is DefaultWatchdog if it is zero.
 	Watchdog time.Duration
 	// Handle must not wait. It may answer later, from any goroutine.
-	Handle func(from *Conn, request *diam.Message)
+	Handle func(from *Conn, request *Message)
 	Log    *slog.Logger
 
 	lobby     lobby
@@ -89,7 +88,7 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 	defer s.connected.Add(-1)
 	defer context.AfterFunc(ctx, c.Disconnect)()
 	s.peers.log(log.Info, "a peer connected")
-	err = c.Run(func(m *diam.Message) {
+	err = c.Run(func(m *Message) {
 		if isRequest(m) {
 			s.Handle(c, m)
 		}

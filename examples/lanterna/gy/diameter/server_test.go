@@ -23,8 +23,8 @@ var gateway, pgw = Node{"gy.example.net", "example.net"}, Node{"pgw.example.net"
 // serve starts a server that grants every request, and panics at the session "panic".
 func serve(t *testing.T, s *Server, secure *tls.Config) (address string, stop func()) {
 	s.Node, s.Log = gateway, slog.New(slog.DiscardHandler)
-	s.Handle = func(from *Conn, m *diam.Message) {
-		if AVPs(m.AVP).Text(SessionID) == "panic" {
+	s.Handle = func(from *Conn, m *Message) {
+		if m.AVP.Text(SessionID) == "panic" {
 			panic("a bug")
 		}
 		from.Send(gateway.Answer(m, diam.Success))
@@ -63,9 +63,9 @@ func dial(t *testing.T, address string) wire {
 	return wire{t, socket, NewReader(socket)}
 }
 
-func greeting(from Node, application uint64) *diam.Message {
+func greeting(from Node, application uint64) *Message {
 	m := from.Request(diam.CapabilitiesExchange, 0, "")
-	m.AddAVP(AuthApplicationID.Number(application))
+	m.Add(AuthApplicationID.Number(application))
 	return m
 }
 
@@ -75,19 +75,19 @@ func connect(t *testing.T, address string) wire {
 	return w
 }
 
-func (w wire) next() *diam.Message {
+func (w wire) next() *Message {
 	w.Helper()
 	m, err := w.reader.Read()
 	must(w.T, err)
 	return m
 }
 
-func (w wire) ask(request *diam.Message, result uint32) *diam.Message {
+func (w wire) ask(request *Message, result uint32) *Message {
 	w.Helper()
 	_, err := request.WriteTo(w)
 	must(w.T, err)
 	answer := w.next()
-	if got := binary.BigEndian.Uint32(AVPs(answer.AVP).Find(ResultCode).Data.Serialize()); got != result || answer.Header.HopByHopID != request.Header.HopByHopID {
+	if got := binary.BigEndian.Uint32(answer.AVP.Find(ResultCode).Data()); got != result || answer.Header.HopByHopID != request.Header.HopByHopID {
 		w.Fatalf("wanted result %d to %v, and got %v", result, request.Header, answer)
 	}
 	return answer
@@ -100,14 +100,14 @@ func (w wire) isClosed() {
 	}
 }
 
-func ccr(session string) *diam.Message { return pgw.Request(diam.CreditControl, Application, session) }
+func ccr(session string) *Message { return pgw.Request(diam.CreditControl, Application, session) }
 
 func TestOnlyListedPeersOfCreditControlAreAdmitted(t *testing.T) {
 	var here, elsewhere Peer
 	must(t, errors.Join(here.UnmarshalText([]byte("PGW.example.net@127.0.0.0/8")), elsewhere.UnmarshalText([]byte("ims.example.net@192.0.2.1"))))
 	address, _ := serve(t, &Server{Peers: []Peer{here, elsewhere}}, nil)
 	dial(t, address).ask(greeting(pgw, relay), diam.Success)
-	for result, request := range map[uint32]*diam.Message{
+	for result, request := range map[uint32]*Message{
 		diam.UnknownPeer:         greeting(Node{Host: "ims.example.net"}, Application),
 		diam.NoCommonApplication: greeting(pgw, diam.GX_CHARGING_CONTROL_APP_ID),
 		diam.MissingAVP:          greeting(Node{}, Application),
@@ -151,14 +151,14 @@ func TestAnAnswerCopiesWhatAgentsNeed(t *testing.T) {
 	address, _ := serve(t, new(Server), nil)
 	request := ccr("s")
 	request.Header.CommandFlags |= diam.ProxiableFlag | diam.RetransmittedFlag
-	Add(request, ProxyInfo.Text("first"), ProxyInfo.Text("second"))
+	request.Add(ProxyInfo.Text("first"), ProxyInfo.Text("second"))
 	w := connect(t, address)
 	answer := w.ask(request, diam.Success)
 	var proxies string
-	for info := range AVPs(answer.AVP).All(ProxyInfo) {
-		proxies += string(info.Data.Serialize())
+	for info := range answer.AVP.All(ProxyInfo) {
+		proxies += string(info.Data())
 	}
-	if answer.Header.CommandFlags != diam.ProxiableFlag || answer.AVP[0].Code != SessionID.Code || proxies != "firstsecond" {
+	if answer.Header.CommandFlags != diam.ProxiableFlag || AVP(answer.AVP).id().code != SessionID.Code || proxies != "firstsecond" {
 		t.Errorf("the answer is %v", answer)
 	}
 	if flags := w.ask(pgw.Request(diam.ReAuth, Application, "s"), diam.CommandUnsupported).Header.CommandFlags; flags != diam.ErrorFlag {
@@ -184,7 +184,7 @@ func TestEitherEndMayDisconnect(t *testing.T) {
 	leaving.isClosed()
 	stop()
 	request := staying.next()
-	if request.Header.CommandCode != diam.DisconnectPeer || !AVPs(request.AVP).Has(disconnectCause) {
+	if request.Header.CommandCode != diam.DisconnectPeer || !request.AVP.Has(disconnectCause) {
 		t.Fatalf("got %v", request)
 	}
 	pgw.Answer(request, diam.Success).WriteTo(staying)
@@ -194,7 +194,7 @@ func TestEitherEndMayDisconnect(t *testing.T) {
 func TestOnePeerCannotHarmAnother(t *testing.T) {
 	address, _ := serve(t, new(Server), nil)
 	good := connect(t, address)
-	panics, _ := ccr("panic").Serialize()
+	panics := ccr("panic").Append(nil)
 	for _, bytes := range []string{"GET / HTTP/1.1\r\n\r\n", "\x01\xff\xff\xfc", "\x01\x00\x00\x04", "\x01\x00\x00\x15", string(panics)} {
 		bad := connect(t, address)
 		bad.Write([]byte(bytes))
@@ -204,7 +204,7 @@ func TestOnePeerCannotHarmAnother(t *testing.T) {
 
 	// One that never reads is held back, long before its answers could fill the memory.
 	deaf := connect(t, address)
-	large, _ := ccr(strings.Repeat("x", 60_000)).Serialize()
+	large := ccr(strings.Repeat("x", 60_000)).Append(nil)
 	for sent := 0; ; sent += len(large) {
 		deaf.Conn.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
 		if _, err := deaf.Write(large); err != nil {

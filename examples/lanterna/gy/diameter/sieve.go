@@ -2,44 +2,57 @@ package diameter
 
 import (
 	"encoding/binary"
-
-	"github.com/fiorix/go-diameter/v4/diam/avp"
+	"errors"
 )
 
 // maxDepth is how deeply the groups that we read may nest.
 const maxDepth = 4
 
-// sieve appends to kept those of some encoded AVPs whose attributes were defined, and does the same within groups.
-// Most of a real request is of no use here, and decoding an unknown AVP costs more than decoding a known one.
-// From an AVP whose length is wrong, everything is kept, so that the decoder reports it.
-func sieve(kept, avps []byte, depth int) []byte {
-	for len(avps) >= 8 {
-		id, header := attributeID{code: binary.BigEndian.Uint32(avps)}, 8
-		if avps[4]&avp.Vbit != 0 {
-			header = 12
+var errMalformed = errors.New("an AVP has the wrong length, or is nested too deeply")
+
+// A sieve is the only code that reads a peer's AVPs. It keeps those whose attributes were defined, within groups too,
+// since most of a real request is of no use here. Whatever it is given, what it keeps is soundly framed and padded.
+type sieve struct {
+	kept []byte
+	err  error
+}
+
+func (s *sieve) sift(avps []byte, depth int) {
+	for len(avps) > 0 {
+		v := AVP(avps)
+		if len(v) < shortHeader || v.Len() < v.headerLen() || v.Len() > len(v) {
+			s.err = errMalformed // and nobody can tell where the next would begin
+			return
 		}
-		length := lengthIn(avps[4:])
-		if length < header || length > len(avps) {
-			break
+		if kind, wanted := defined[v.id()]; wanted {
+			s.keep(v, kind, depth)
 		}
-		if header == 12 {
-			id.vendor = binary.BigEndian.Uint32(avps[8:])
-		}
-		switch kind, wanted := defined[id]; {
-		case kind == Grouped && depth < maxDepth:
-			start := len(kept)
-			kept = sieve(append(kept, avps[:header]...), avps[header:length], depth+1)
-			setLength(kept[start+4:], len(kept)-start)
-		case wanted:
-			kept = append(kept, avps[:length]...)
-		}
-		kept = append(kept, make([]byte, -len(kept)&3)...)
-		avps = avps[min(length+(-length&3), len(avps)):]
+		avps = avps[min(padded(v.Len()), len(avps)):]
 	}
-	return append(kept, avps...)
+}
+
+func (s *sieve) keep(v AVP, kind Type, depth int) {
+	start := len(s.kept)
+	s.kept = append(s.kept, v[:v.headerLen()]...)
+	switch {
+	case kind == Grouped && depth < maxDepth:
+		s.sift(v.Data(), depth+1)
+	case kind == Text || kind != Grouped && len(v.Data()) == kind.size():
+		s.kept = append(s.kept, v.Data()...)
+	default:
+		s.err = errMalformed // and it is kept empty
+	}
+	s.kept = seal(s.kept, start)
 }
 
 // lengthIn reads the three bytes of length that follow a message's version, or an AVP's flags.
 func lengthIn(word []byte) int { return int(binary.BigEndian.Uint32(word) & 0xffffff) }
 
-func setLength(word []byte, n int) { binary.BigEndian.PutUint32(word, uint32(word[0])<<24|uint32(n)) }
+func padded(length int) int { return (length + 3) &^ 3 }
+
+// seal ends the AVP that runs from start to the end of b, with its length and its padding.
+func seal(b []byte, start int) []byte {
+	length := len(b) - start
+	binary.BigEndian.PutUint32(b[start+4:], uint32(b[start+4])<<24|uint32(length))
+	return append(b, make([]byte, padded(length)-length)...)
+}

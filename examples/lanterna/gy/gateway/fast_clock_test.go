@@ -33,7 +33,7 @@ type site struct {
 	peer    *diameter.Conn
 	answers chan credit.Answer
 	gateway *Gateway
-	handle  func(*diameter.Conn, *diam.Message) // the gateway's, unless a test replaces it
+	handle  func(*diameter.Conn, *diameter.Message) // the gateway's, unless a test replaces it
 }
 
 const payer = "447700900001"
@@ -53,7 +53,7 @@ func newSite(t *testing.T, level int, keepEvents time.Duration) *site {
 	log := slog.New(slog.DiscardHandler)
 	g := New(s.cluster, Config{Limits: Limits{Pending: 100, Wait: time.Minute}, KeepEvents: keepEvents, Log: log})
 	s.gateway, s.handle = g, g.Handle
-	handle := func(peer *diameter.Conn, m *diam.Message) { s.handle(peer, m) }
+	handle := func(peer *diameter.Conn, m *diameter.Message) { s.handle(peer, m) }
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go (&diameter.Server{Node: diameter.Node{Host: "gy.example", Realm: "example"}, Handle: handle, Log: log}).Serve(t.Context(), listener)
@@ -62,7 +62,7 @@ func newSite(t *testing.T, level int, keepEvents time.Duration) *site {
 	s.peer, err = diameter.Open(t.Context(), socket, smsc, time.Minute)
 	must(t, err)
 	go func() {
-		s.peer.Run(func(m *diam.Message) { s.answers <- credit.ReadAnswer(m) })
+		s.peer.Run(func(m *diameter.Message) { s.answers <- credit.ReadAnswer(m) })
 		close(s.answers)
 	}()
 	return s

@@ -20,7 +20,7 @@ type session struct {
 	*testing.T
 	book    *sdktest.Book
 	context string
-	last    *diam.Message // the latest answer
+	last    *diameter.Message // the latest answer
 }
 
 func newSession(t *testing.T, context string, money int64) *session {
@@ -68,13 +68,12 @@ func (s *session) expect(results []uint32, kind credit.Kind, number uint32, avps
 // blames checks what the latest answer has in its Failed-AVP.
 func (s *session) blames(want *diam.AVP) {
 	s.Helper()
-	failed := diameter.AVPs(s.last.AVP).Find(diameter.FailedAVP)
+	failed := s.last.AVP.Find(diameter.FailedAVP)
 	if failed == nil {
 		s.Fatal("the answer has no Failed-AVP")
 	}
-	got, _ := failed.Serialize()
-	if wanted, _ := diameter.FailedAVP.Group(want).Serialize(); !slices.Equal(got, wanted) {
-		s.Errorf("the Failed-AVP is %x, and not %x", got, wanted)
+	if wanted, _ := group(avp.FailedAVP, want).Serialize(); !slices.Equal(failed, wanted) {
+		s.Errorf("the Failed-AVP is %x, and not %x", failed, wanted)
 	}
 }
 
@@ -89,9 +88,9 @@ func resultsOf(a credit.Answer) []uint32 {
 }
 
 // keepsPromises checks what holds of every answer: a 5031 has a Failed-AVP, and whatever asks gets units or a failure.
-func keepsPromises(r *credit.Request, answer *diam.Message) error {
+func keepsPromises(r *credit.Request, answer *diameter.Message) error {
 	a := credit.ReadAnswer(answer)
-	if slices.Contains(resultsOf(a), credit.RatingFailed) && !diameter.AVPs(answer.AVP).Has(diameter.FailedAVP) {
+	if slices.Contains(resultsOf(a), credit.RatingFailed) && !answer.AVP.Has(diameter.FailedAVP) {
 		return fmt.Errorf("a 5031 has no Failed-AVP: %+v", a)
 	}
 	if a.Result != diam.Success || r.Kind == credit.Termination {

@@ -63,8 +63,10 @@ func request(kind credit.Kind, context string, avps ...*diam.AVP) []byte {
 
 func undated(kind credit.Kind, context string, avps ...*diam.AVP) []byte {
 	m := diam.NewRequest(diam.CreditControl, diameter.Application, nil)
-	diameter.Add(m, text(avp.SessionID, "s"), text(avp.ServiceContextID, context), u32(avp.CCRequestType, uint32(kind)), u32(avp.CCRequestNumber, 1))
-	diameter.Add(m, avps...)
+	start := []*diam.AVP{text(avp.SessionID, "s"), text(avp.ServiceContextID, context), u32(avp.CCRequestType, uint32(kind)), u32(avp.CCRequestNumber, 1)}
+	for _, v := range append(start, avps...) {
+		m.AddAVP(v)
+	}
 	wire, _ := m.Serialize()
 	return wire
 }
@@ -167,7 +169,7 @@ var (
 	}
 )
 
-func decode(wire []byte) (*diam.Message, error) {
+func decode(wire []byte) (*diameter.Message, error) {
 	return diameter.NewReader(bytes.NewReader(wire)).Read()
 }
 
@@ -176,7 +178,7 @@ const voiceGroup = 70
 
 var terms = Terms{Home: []string{"001"}, Groups: map[uint32]credit.Unit{voiceGroup: credit.Seconds}}
 
-func translate(m *diam.Message) (r credit.Request, c *call, refusal *credit.Answer) {
+func translate(m *diameter.Message) (r credit.Request, c *call, refusal *credit.Answer) {
 	if r, refusal = credit.ReadRequest(m); refusal == nil {
 		c, refusal = terms.callOf(&r)
 	}
@@ -238,9 +240,9 @@ func FuzzRequest(f *testing.F) {
 		if err := keepsPromises(&r, sent); err != nil {
 			t.Fatal(err)
 		}
-		wire, err = sent.Serialize()
-		if err != nil || len(wire) != int(sent.Header.MessageLength) {
-			t.Fatalf("the answer has %d bytes, and claims %d: %v", len(wire), sent.Header.MessageLength, err)
+		wire = sent.Append(nil)
+		if header, err := diam.DecodeHeader(wire); err != nil || len(wire) != int(header.MessageLength) {
+			t.Fatalf("the answer has %d bytes, and the header %v: %v", len(wire), header, err)
 		}
 		if len(wire) > diameter.MaxMessage || m.Header.ApplicationID != diameter.Application {
 			return
@@ -259,7 +261,7 @@ func BenchmarkTranslation(b *testing.B) {
 		wire.Reset(requests["Open5GS"].wire)
 		m, _ := reader.Read()
 		r, c, _ := translate(m)
-		c.answerOf(&r, &client.Answer{Outcome: client.OK}, &reply).Message(diameter.Node{Host: "gy", Realm: "example"}, m).Serialize()
+		c.answerOf(&r, &client.Answer{Outcome: client.OK}, &reply).Message(diameter.Node{Host: "gy", Realm: "example"}, m).Append(nil)
 	}
 }
 

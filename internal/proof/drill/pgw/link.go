@@ -109,7 +109,7 @@ func dial(ctx context.Context, address string) (conn *diameter.Conn, last error)
 func (l *link) keep(ctx context.Context, gateway int, address string, conn *diameter.Conn) {
 	for conn != nil {
 		stop := context.AfterFunc(ctx, conn.Close)
-		conn.Run(func(m *diam.Message) { l.receive(conn, m) })
+		conn.Run(func(m *diameter.Message) { l.receive(conn, m) })
 		stop()
 		l.set(gateway, nil)
 		conn, _ = dial(ctx, address) // which fails only when ctx ends
@@ -194,7 +194,7 @@ func (l *link) begin(c *call, from int) {
 	l.attempt(c, from)
 }
 
-func (l *link) receive(from *diameter.Conn, m *diam.Message) {
+func (l *link) receive(from *diameter.Conn, m *diameter.Message) {
 	answer := credit.ReadAnswer(m)
 	if c := l.settle(from, m.Header.HopByHopID, &answer); c != nil {
 		c.done(resultOf(c.request, &answer, l.method))
