@@ -128,7 +128,7 @@ func writePage(path string, result *report.Result) error {
 
 // wayFlags say how the load is sent.
 type wayFlags struct {
-	Via string `default:"go" enum:"go,http,gy" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), or with usage and charges in Diameter and the rest as JSON (gy)."`
+	Via string `default:"go" enum:"go,http,grpc,gy" help:"Send the load this way: through the Go client (go), as JSON with a key on every write (http), as one gRPC Call each (grpc), or with usage and charges in Diameter and the rest as JSON (gy)."`
 	// NoRetry keeps up an overload that polite callers would end. It is off because callers are told to retry.
 	// Set it to test admission control. It gains no speed. journal/http.md has a run at 1.25 times the capacity.
 	NoRetry bool `help:"With --via http, be callers that never slow down: drop a call that is refused as overloaded, and count only the waits of the others."`
@@ -142,7 +142,7 @@ type wayFlags struct {
 
 // Validate implements kong's check of a command line.
 func (f wayFlags) Validate() error {
-	if f.NoRetry && f.Via != "http" || (f.Lean || f.FirstTry > 0) && f.Via == "go" {
+	if f.NoRetry && f.Via != "http" || (f.Lean || f.FirstTry > 0) && f.Via != "http" && f.Via != "gy" {
 		return errors.New("--no-retry goes with --via http, and --lean and --first-try with --via http or gy")
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 // The protocols in which a load can be sent, beside the Go client's.
 const (
 	HTTP     = "http"
+	GRPC     = "grpc"
 	Diameter = "gy"
 )
 
@@ -26,8 +27,8 @@ type Via struct {
 
 func (v Via) way(file *workload.File) load.Way {
 	switch v.Protocol {
-	case HTTP:
-		return &load.HTTP{NoRetry: v.NoRetry, Lean: v.Lean, FirstTry: v.FirstTry}
+	case HTTP, GRPC:
+		return &load.HTTP{GRPC: v.Protocol == GRPC, NoRetry: v.NoRetry, Lean: v.Lean, FirstTry: v.FirstTry}
 	case Diameter:
 		return &pgw.Way{People: file.Population(), Gateways: v.Gateways, Rest: load.HTTP{Lean: v.Lean, FirstTry: v.FirstTry}}
 	}
@@ -36,7 +37,7 @@ func (v Via) way(file *workload.File) load.Way {
 
 // easyRate is how many commands a second keep one core about a third busy.
 func (v Via) easyRate() float64 {
-	if v.Protocol == HTTP {
+	if v.Protocol == HTTP || v.Protocol == GRPC {
 		return 5000
 	}
 	return 15_000

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,16 +27,17 @@ const (
 // balancer tells one site's HTTP callers which replicas to use. Like a load
 // balancer's health check, it knows only what each replica says at /readyz.
 type balancer struct {
-	site    string
-	targets []*target
-	callers atomic.Int32
+	site            string
+	targets         []*target
+	dial, dialProbe dialer
+	callers         atomic.Int32
 }
 
 // target is a replica, as a balancer sees it.
 type target struct {
 	client.Replica
-	dial  func(context.Context) (connection, error)
-	ready atomic.Bool
+	credentials *tls.Config
+	ready       atomic.Bool
 	// Requests are sent within a spell, which ends when the replica is found
 	// not to be answering while another is ready. They are then sent again elsewhere.
 	spell atomic.Pointer[spell]
@@ -47,11 +49,10 @@ type spell struct {
 }
 
 // newBalancer returns one that probes until ctx ends.
-func newBalancer(ctx context.Context, config client.Config, dial dialer) *balancer {
-	b := &balancer{site: config.Site}
+func newBalancer(ctx context.Context, config client.Config, dial, dialProbe dialer) *balancer {
+	b := &balancer{site: config.Site, dial: dial, dialProbe: dialProbe}
 	for _, replica := range config.Replicas {
-		credentials := config.Credentials.ClientTLS(replica.Name)
-		t := &target{Replica: replica, dial: func(ctx context.Context) (connection, error) { return dial(ctx, replica.Address, credentials) }}
+		t := &target{Replica: replica, credentials: config.Credentials.ClientTLS(replica.Name)}
 		t.ready.Store(true)
 		t.beginSpell(ctx)
 		b.targets = append(b.targets, t)
@@ -71,7 +72,7 @@ func (t *target) beginSpell(ctx context.Context) {
 }
 
 func (b *balancer) watch(ctx context.Context, t *target) {
-	probes := &route{target: t, life: ctx}
+	probes := &route{target: t, life: ctx, dial: b.dialProbe}
 	for tick := time.Tick(probeEvery); ctx.Err() == nil; <-tick {
 		ready, answering := probes.probe(ctx)
 		t.ready.Store(ready)
@@ -94,7 +95,7 @@ func (b *balancer) routes(ctx context.Context) []*route {
 	for _, site := range sites {
 		local := slices.DeleteFunc(slices.Clone(b.targets), func(t *target) bool { return t.Site != site })
 		for i := range local {
-			routes = append(routes, &route{target: local[(turn+i)%len(local)], life: ctx})
+			routes = append(routes, &route{target: local[(turn+i)%len(local)], life: ctx, dial: b.dial})
 		}
 	}
 	return routes
@@ -104,6 +105,7 @@ func (b *balancer) routes(ctx context.Context) []*route {
 type route struct {
 	*target
 	life context.Context // closes it
+	dial dialer
 
 	mu     sync.Mutex
 	latest *opening
@@ -172,7 +174,7 @@ func (r *route) open(d *opening) {
 	defer close(d.ended)
 	ctx, cancel := context.WithTimeout(r.life, dialWithin)
 	defer cancel()
-	if d.conn, d.err = r.dial(ctx); d.err == nil {
+	if d.conn, d.err = r.dial(ctx, r.Address, r.credentials); d.err == nil {
 		context.AfterFunc(r.life, func() { d.conn.Close() })
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"example.com/rulebook/api"
 )
 
 // connection is one HTTP/2 connection. Any number of goroutines may use it.
@@ -25,6 +27,7 @@ type exchange struct {
 	deadline  time.Time
 	path, key string
 	body      []byte
+	command   *api.Command // in place of the path and the body, in gRPC
 	done      func(response, error)
 }
 
@@ -32,6 +35,7 @@ type response struct {
 	status     int
 	retryAfter string
 	body       []byte
+	answer     *api.Answer // in place of the rest, in gRPC
 }
 
 // A dialer opens a connection.
@@ -73,5 +77,5 @@ func (c standardConnection) roundTrip(ctx context.Context, path, key string, bod
 	}
 	defer got.Body.Close()
 	text, err := io.ReadAll(got.Body)
-	return response{got.StatusCode, got.Header.Get("Retry-After"), text}, err
+	return response{status: got.StatusCode, retryAfter: got.Header.Get("Retry-After"), body: text}, err
 }

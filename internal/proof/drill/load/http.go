@@ -28,6 +28,8 @@ type HTTP struct {
 	NoRetry bool
 	// Lean sends the same requests without net/http, and reads the answers without encoding/json, for loads that those are too slow to offer.
 	Lean bool
+	// GRPC sends each request as one gRPC Call, with an id in place of the key. Callers fail over and retry in the same way.
+	GRPC bool
 	// FirstTry, if it is above zero, is how long a caller waits before it gives up its first try and goes to the next replica.
 	FirstTry time.Duration
 
@@ -43,6 +45,8 @@ type httpSite struct {
 	describer *client.Client
 	described atomic.Uint32 // the latest version that it knows
 	unmarshal func(text []byte, into any) error
+	// grpcTypes encode the arguments, if they go by gRPC.
+	grpcTypes *client.Description
 }
 
 // Connect implements Way.
@@ -77,8 +81,16 @@ func (w *HTTP) site(ctx context.Context, config client.Config) (*httpSite, error
 	if w.Lean {
 		dial, unmarshal = dialLean, func(text []byte, into any) error { return fastjson.Unmarshal(text, into) }
 	}
-	b := newBalancer(ctx, config, dial)
-	w.sites[config.Site] = &httpSite{balancer: b, copies: b.routes(ctx), describer: describer, unmarshal: unmarshal}
+	dialProbe := dial
+	var grpcTypes *client.Description
+	if w.GRPC {
+		dial = dialGRPC
+		if grpcTypes, _, err = describer.Describe(ctx, 0); err != nil {
+			return nil, err
+		}
+	}
+	b := newBalancer(ctx, config, dial, dialProbe)
+	w.sites[config.Site] = &httpSite{balancer: b, copies: b.routes(ctx), describer: describer, unmarshal: unmarshal, grpcTypes: grpcTypes}
 	return w.sites[config.Site], nil
 }
 
@@ -132,15 +144,29 @@ type delivery struct {
 
 func (s *httpSender) deliver(r *Request, routes []*route, via *route, done func(Result)) {
 	d := &delivery{httpSender: s, request: r, routes: routes, via: via, end: done, giveUp: time.Now().Add(api.DefaultLife)}
-	d.path, d.done = "/v1/call/"+r.Args.Method(), d.tried
-	d.body, _ = json.Marshal(r.Args)
-	if id := r.ID; !r.Op.Kind.ReadOnly() {
-		if id == (client.ID{}) {
+	d.done = d.tried
+	var id client.ID
+	if !r.Op.Kind.ReadOnly() {
+		if id = r.ID; id == (client.ID{}) {
 			id = client.NewID()
 		}
 		d.key = id.String()
 	}
+	if err := d.encode(id); err != nil {
+		done(Failed(&client.Error{Code: protocol.BadArguments, Message: err.Error()}))
+		return
+	}
 	d.try()
+}
+
+func (d *delivery) encode(id client.ID) (err error) {
+	if d.grpcTypes != nil {
+		d.command, err = commandOf(d.request, id, d.grpcTypes)
+		return err
+	}
+	d.path = "/v1/call/" + d.request.Args.Method()
+	d.body, err = json.Marshal(d.request.Args)
+	return err
 }
 
 func (d *delivery) try() {
@@ -215,13 +241,23 @@ type httpAnswer struct {
 	Reason    string          `json:"reason"`
 	Reply     json.RawMessage `json:"reply"`
 
-	at time.Time
+	at   time.Time
+	wire []byte // in place of Reply, in gRPC
 }
 
 // read returns what one try came to.
 func (s *httpSite) read(got response, err error) (*httpAnswer, *client.Error) {
+	if r := api.RefusalOf(err); r != nil {
+		return nil, &client.Error{Code: r.Code, Message: r.Message, Retryable: r.Retryable, Unknown: r.Unknown}
+	}
 	if err != nil {
 		return nil, &client.Error{Code: client.CodeUnreachable, Message: err.Error(), Retryable: true, Unknown: !errors.Is(err, errUnsent)}
+	}
+	if a := got.answer; a != nil {
+		return &httpAnswer{
+			Index: a.Index, Version: a.Version, Time: api.Time(a.Time), KeptUntil: api.Time(a.KeptUntil),
+			Outcome: grpcOutcomes[a.Outcome], Reason: a.Reason, at: time.Now(), wire: a.Reply,
+		}, nil
 	}
 	if got.status == http.StatusOK {
 		answer := &httpAnswer{at: time.Now()}
@@ -263,8 +299,8 @@ func (s *httpSender) resultOf(a *httpAnswer, method string, keyed bool) Result {
 
 // wireForm reads a reply with a stock library, into the model's own type, so that the checks cover the replica's JSON.
 func (s *httpSender) wireForm(a *httpAnswer, method string) ([]byte, error) {
-	if a.Outcome == client.Failed {
-		return nil, nil
+	if a.Outcome == client.Failed || s.grpcTypes != nil {
+		return a.wire, nil
 	}
 	description, _, err := s.describer.Describe(s.life, a.Version)
 	if err != nil {
