@@ -7,7 +7,8 @@ import "unsafe"
 const (
 	hugePage = 1 << heapChunks
 	// The lead grows with the pool, since a view makes its table copy every index within seconds.
-	leastLead, mostLead, leadShare = 4 * hugePage, 128 * hugePage, 32
+	// It has a bound, since it adds to the pool's peak.
+	leastLead, mostLead, leadShare = 4 * hugePage, 256 * hugePage, 32
 	mostBackers                    = 4
 )
 

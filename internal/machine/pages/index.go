@@ -129,6 +129,9 @@ type Directory struct {
 // Find returns the page for a hash.
 func (d *Directory) Find(hash uint32) ID { return d.ids[uint64(hash)>>(32-d.depth)] }
 
+// Depth returns that of its deepest span. Setting a deeper one moves the whole directory.
+func (d *Directory) Depth() uint8 { return d.depth }
+
 // Set makes id the page for a span.
 func (d *Directory) Set(s Span, id ID) {
 	if d.ids == nil {

@@ -15,10 +15,10 @@ func (t *Table) store(w *writer, hash uint32, b body, exists bool, gain Sum) boo
 	p := t.writableBy(&w.workspace, hash)
 	pos, existed := seek(t.pool, p, hash, b.key(), &w.scratch)
 	for ; !existed && exists && p.Full(); p = t.partition(hash) {
-		if !w.alone {
+		if !t.maySplit(w, p) {
 			return false
 		}
-		t.split(p)
+		t.splitBy(w, p)
 	}
 	p.sum = p.sum.Plus(gain)
 	if existed {

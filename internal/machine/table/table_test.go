@@ -181,6 +181,20 @@ func (tr *trial) put(t *rapid.T) {
 	tr.commit(t)
 }
 
+// resize makes records a little longer or shorter, so that they gain, outgrow and leave their tails.
+func (tr *trial) resize(t *rapid.T) {
+	percent := rapid.IntRange(70, 160).Draw(t, "percent")
+	for _, key := range tr.keys(t) {
+		if r, ok := tr.model[key]; ok {
+			r.Value = make([]byte, min((len(r.Value)+8)*percent/100, MaxValue))
+			tr.random.Read(r.Value)
+			tr.write(key, func(number int) { tr.recorder.Put(number, r.Value, r.Layout) })
+			tr.model[key] = r
+		}
+	}
+	tr.commit(t)
+}
+
 func (tr *trial) delete(t *rapid.T) {
 	for _, key := range tr.keys(t) {
 		tr.write(key, tr.recorder.Delete)
@@ -375,7 +389,7 @@ func TestAgainstAModel(t *testing.T) {
 		tr.recorder = tr.table.NewRecorder()
 		tr.mark(t)
 		t.Repeat(map[string]func(*rapid.T){
-			"put": tr.put, "put more": tr.put, "delete": tr.delete,
+			"put": tr.put, "put more": tr.put, "resize": tr.resize, "resize more": tr.resize, "delete": tr.delete,
 			"step": tr.step, "step more": tr.step, "stumble": tr.stumble, "prepare": tr.prepare, "sweep afresh": tr.sweepAfresh,
 			"mark": tr.mark, "revert": tr.revert, "settle": tr.settle, "view": tr.view, "view more": tr.view,
 			"": func(t *rapid.T) { tr.model.check(t, tr.table) },
