@@ -243,7 +243,7 @@ func replayAstray(t *testing.T, history []moment, seed uint64) {
 // convertAhead prepares all that lies ahead of the sweep, which idle workers may or may not find the time for.
 func convertAhead(m *Machine) {
 	if g := m.upgrades.migration; g != nil {
-		m.running.sweep.Lend([]byte(g.cursor), 1)
+		m.running.sweep.Lend([]byte(g.cursor), 128)
 		for m.running.sweep.Prepare(m.workers[0].conversion, math.MaxInt64, func() bool { return false }) {
 		}
 	}

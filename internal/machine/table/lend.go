@@ -14,12 +14,18 @@ const (
 	leastWorkers   = 8 // a few steps' worth, for fewer
 )
 
-// Lend lends the partitions ahead of a key to some workers.
-func (s *Sweep) Lend(after []byte, workers int) {
-	workers = max(workers, leastWorkers)
+// Lead returns how many partitions it is worth lending to some workers. It grows with the partitions that
+// have been passed, lest every worker convert flat out at the start, just when all calls convert their records too.
+func (s *Sweep) Lead(workers int) int {
+	return min(2+s.passed/2, max(workers, leastWorkers)*lentPartitions)
+}
+
+// Lend lends some partitions, from that of a key on, or fewer if they are large.
+func (s *Sweep) Lend(after []byte, partitions int) {
+	mostBytes := max(partitions/lentPartitions, leastWorkers) * lentBytes
 	next := uint64(s.table.start(after))
 	i, _ := s.position(uint32(next))
-	for n, bytes := 0, 0; n < workers*lentPartitions && bytes < workers*lentBytes && next <= lastHash; n, i = n+1, i+1 {
+	for n, bytes := 0, 0; n < partitions && bytes < mostBytes && next <= lastHash; n, i = n+1, i+1 {
 		if i == len(s.rewrites) || uint64(s.rewrites[i].span.First) > next {
 			s.offer(s.begin(i, s.table.partition(uint32(next))))
 		}

@@ -16,7 +16,7 @@ func TestAPreparedStepConvertsAndCopiesNothing(t *testing.T) {
 	fill(table, 3000, 300, 1)
 	fill(table, 1500, 300, 2) // as if calls had converted them
 	s := table.BeginSweep(1, 2)
-	s.Lend(nil, 1)
+	s.Lend(nil, 16)
 	for s.Prepare(growBy(20), math.MaxInt64, never) {
 	}
 	memory := table.Memory()
@@ -57,6 +57,23 @@ func TestAStepConvertsOtherPartitionsWhileItsOwnIsInHand(t *testing.T) {
 	}
 }
 
+func TestASweepsLeadGrowsGradually(t *testing.T) {
+	table := New(seed, 10)
+	defer table.Close()
+	fill(table, 10<<10, 40, 1)
+	s := table.BeginSweep(1, 2)
+	lead := 0
+	for after := []byte{}; after != nil; after = sweep(table, after, 40, 1) { // about four partitions a step
+		if s.Lead(16) > lead+5 {
+			t.Fatalf("one step took the lead from %d to %d", lead, s.Lead(16))
+		}
+		lead = s.Lead(16)
+	}
+	if lead != 256 {
+		t.Errorf("the lead ended at %d", lead)
+	}
+}
+
 // BenchmarkStep times what a sweep leaves to the table's goroutine, when another has prepared everything.
 // For each record that is swept, a call converts or changes one. Use -benchtime=1x.
 func BenchmarkStep(b *testing.B) {
@@ -83,7 +100,7 @@ func BenchmarkStep(b *testing.B) {
 			})
 			began, left := time.Now(), step
 			cursor, _ = s.Step(cursor, growBy(20), func(Passed) bool { left--; return left > 0 }, &undo)
-			s.Lend(cursor, 8)
+			s.Lend(cursor, 128)
 			undo.Reset()
 			took += time.Since(began)
 		}

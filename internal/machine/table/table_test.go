@@ -301,7 +301,7 @@ func (tr *trial) stumble(t *rapid.T) {
 func never() bool { return false }
 
 func (tr *trial) prepare(t *rapid.T) {
-	tr.sweep.Lend(tr.cursor, 1)
+	tr.sweep.Lend(tr.cursor, 128)
 	for range rapid.SampledFrom([]int{0, 1, 200}).Draw(t, "partitions") {
 		tr.sweep.Prepare(convert, rapid.SampledFrom([]int64{1000, math.MaxInt64}).Draw(t, "fuel"), func() bool { return tr.random.Uint64()%(4*PrefetchRun) == 0 })
 	}
@@ -471,7 +471,7 @@ func TestSweepsArePreparedBesideChanges(t *testing.T) {
 			s := table.BeginSweep(1, 2)
 			var wg sync.WaitGroup
 			for after, n := []byte{}, 0; after != nil; n++ {
-				s.Lend(after, 2)
+				s.Lend(after, 128)
 				for range 2 * round {
 					wg.Go(func() {
 						for s.Prepare(growBy(20), math.MaxInt64, func() bool { return rand.IntN(3*PrefetchRun) == 0 }) {
