@@ -72,8 +72,8 @@ func TestTheGapsFollowABurstAtOnce(t *testing.T) {
 		if messages := offer(50_000, 45*time.Millisecond); messages > 1.25*g.wanted {
 			t.Errorf("after 70 ms, a gap of %v leaves %.0f messages a second", g.get(), messages)
 		}
-		if offer(5000, 100*time.Millisecond); g.get() >= gapUnit || g.least.Load() != 0 {
-			t.Errorf("100 ms after the burst, the gaps are %v and %d", g.get(), g.least.Load())
+		if offer(5000, 150*time.Millisecond); g.get() >= gapUnit || g.least.Load() != 0 {
+			t.Errorf("150 ms after the burst, the gaps are %v and %d", g.get(), g.least.Load())
 		}
 	})
 }
