@@ -10,19 +10,16 @@ var le = binary.LittleEndian
 
 // An integer says how a scalar lies in guest memory. A float64 passes as the uint64 of its bits.
 type integer struct {
-	limit uint64 // the largest wire value
-	width uint8  // in bytes
-	sign  uint8  // 1 if it travels as zigzag, else 0
+	limit  uint64 // the largest wire value
+	width  uint8  // in bytes
+	signed bool   // it travels as zigzag
 }
 
 func newInteger(kind Kind) integer {
 	width := uint8(kindSizes[kind])
-	n := integer{limit: math.MaxUint64 >> (64 - 8*width), width: width}
+	n := integer{limit: math.MaxUint64 >> (64 - 8*width), width: width, signed: kind.signed()}
 	if kind == Bool {
 		n.limit = 1
-	}
-	if kind.signed() {
-		n.sign = 1
 	}
 	return n
 }
@@ -40,12 +37,26 @@ func (n *integer) load(memory []byte) uint64 {
 	default:
 		v = int64(int16(le.Uint16(memory)))
 	}
-	return uint64(v<<(n.sign&1)^v>>63&-int64(n.sign)) & n.limit
+	return n.toWire(v)
+}
+
+func (n *integer) toWire(v int64) uint64 {
+	if n.signed {
+		return zigzag(v) & n.limit
+	}
+	return uint64(v) & n.limit
+}
+
+func (n *integer) fromWire(u uint64) uint64 {
+	if n.signed {
+		return uint64(unzigzag(u))
+	}
+	return u
 }
 
 // store sets the scalar at the start of memory to the wire value u.
 func (n *integer) store(memory []byte, u uint64) {
-	u = u>>(n.sign&1) ^ -(u & uint64(n.sign))
+	u = n.fromWire(u)
 	switch n.width {
 	case 8:
 		le.PutUint64(memory, u)

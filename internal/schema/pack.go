@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 )
@@ -9,13 +8,13 @@ import (
 // Pack appends the stored form of the record at an address that the guest chose. It may use
 // dst's spare capacity as scratch. The fuel bounds the length of the result, even if the guest's slices overlap.
 func (g *Guest) Pack(dst []byte, t *Type, at uint64) ([]byte, error) {
-	p := packer{Guest: g, front: dst}
+	p := packer{Guest: g, out: dst[:cap(dst)], front: uint32(len(dst)), needed: len(dst) + reach}
 	g.runs = g.runs[:0]
 	start, fuel := len(dst), g.Fuel
 	if err := p.valuesAt(t.shape, at, 1); err != nil {
 		return nil, err
 	}
-	dst = append(p.front, g.Memory[p.last.from:p.last.to]...)
+	dst = append(p.out[:p.front], g.Memory[p.last.from:p.last.to]...)
 	for _, r := range slices.Backward(g.runs) {
 		dst = append(dst, g.Memory[r.from:r.to]...)
 	}
@@ -29,8 +28,10 @@ func (g *Guest) Pack(dst []byte, t *Type, at uint64) ([]byte, error) {
 // A packer writes the front of a record, and only notes where its text lies.
 type packer struct {
 	*Guest
-	front []byte
-	last  run // the latest text; the rest is in runs
+	out    []byte
+	front  uint32 // how much of out is written
+	needed int    // what front may reach by the end of the values that have been begun
+	last   run    // the latest text; the rest is in runs
 
 	lists    uint64 // the arena that its slices and bytes would take
 	textFuel int64
@@ -41,24 +42,33 @@ type run struct{ from, to uint64 }
 
 // valuesAt pays for count values at an address that the guest chose, and packs them.
 func (p *packer) valuesAt(s *shape, at, count uint64) error {
-	values, err := p.span(at, count, uint32(s.size))
-	if err != nil {
-		return err
+	if !p.holds(at, count, uint32(s.size)) {
+		return ErrBadPointer
 	}
 	if err := p.pay(int64(count) * s.values * fuelPerValue); err != nil {
 		return err
 	}
-	return p.values(s, values, int(count))
+	return p.values(s, uint32(at), int(count))
 }
 
-func (p *packer) values(s *shape, values []byte, count int) error {
-	p.front = packNumbers(s, slices.Grow(p.front, count*(s.fixed+16*len(s.pairs))+reach), values, count)
-	for ; count > 0 && !s.plain; count, values = count-1, values[s.size:] {
-		if err := p.text(s.strings, values); err != nil {
-			return err
+func (p *packer) values(s *shape, at uint32, count int) error {
+	if p.needed += count * s.most; p.needed > len(p.out) {
+		p.out = slices.Grow(p.out, p.needed-len(p.out))
+		p.out = p.out[:cap(p.out)]
+	}
+	fixed := int(p.front)
+	p.front += uint32(count * s.fixed)
+	for i := range count {
+		p.numbers(s, at+uint32(i*s.size), fixed+i*s.fixed)
+	}
+	for ; count > 0 && !s.plain; count, at = count-1, at+uint32(s.size) {
+		if len(s.strings) > 0 {
+			if err := p.text(s.strings, at); err != nil {
+				return err
+			}
 		}
-		for i := range s.others {
-			if err := p.other(&s.others[i], values[s.others[i].offset:]); err != nil {
+		for i := p.simpleOthers(s.others, at); i < len(s.others); i += 1 + p.simpleOthers(s.others[i+1:], at) {
+			if err := p.other(&s.others[i], at); err != nil {
 				return err
 			}
 		}
@@ -66,66 +76,105 @@ func (p *packer) values(s *shape, values []byte, count int) error {
 	return nil
 }
 
-// packNumbers appends the first two parts of count values. dst has room for them, and reach bytes more.
-func packNumbers(s *shape, dst, values []byte, count int) []byte {
-	fixed, front := len(dst), len(dst)+count*s.fixed
-	for dst = dst[:cap(dst)]; count > 0; count, values = count-1, values[s.size:] {
-		for _, p := range s.pairs {
-			x, y := zigzag(int64(get64(values, p.first))), zigzag(int64(get64(values, p.second)))&p.mask
-			a, b := (bits.Len64(x)+7)>>3, (bits.Len64(y)+7)>>3
-			w := (*[reach]byte)(dst[front : front+reach])
-			le.PutUint64(w[:], x)
-			le.PutUint64(w[a&15:], y)
-			dst[fixed] = byte(a | b<<4)
-			fixed, front = fixed+1, front+a+b
-		}
-		for _, f := range s.small {
-			dst[fixed] = values[f.offset] & f.mask
-			fixed++
-		}
+// numbers writes the first two parts of the value at an address. Its first part begins at fixed.
+func (p *packer) numbers(s *shape, at uint32, fixed int) {
+	value, out, front := whole(p.Memory[at:]), whole(p.out), p.front
+	for _, pair := range s.pairs {
+		w := (*[reach]byte)(bytesAt(out, front, reach))
+		x := zigzag(int64(get64(value, pair.first)))
+		le.PutUint64(w[:], x)
+		a := uint32(bits.Len64(x)+7) >> 3
+		y := zigzag(int64(get64(value, pair.second))) & pair.mask
+		le.PutUint64(w[a&15:], y)
+		b := uint32(bits.Len64(y)+7) >> 3
+		out[fixed] = byte(a | b<<4)
+		fixed, front = fixed+1, front+a+b
 	}
-	return dst[:front]
+	p.front = front
+	for _, f := range s.small {
+		out[fixed] = value[f.offset] & f.mask
+		fixed++
+	}
+}
+
+// putVarint returns where the varint ends.
+func putVarint(out []byte, at uint32, u uint64) uint32 {
+	for ; u >= 0x80; at, u = at+1, u>>7 {
+		out[at] = byte(u) | 0x80
+	}
+	out[at] = byte(u)
+	return at + 1
 }
 
 // text packs the sizes of some strings or bytes, and notes where their text lies.
-func (p *packer) text(offsets []uint32, value []byte) error {
-	front, memory, sum := p.front, uint64(len(p.Memory)), uint64(0)
-	for _, offset := range offsets {
-		header := (*[16]byte)(value[offset : int(offset)+16])
-		at, size := le.Uint64(header[:]), le.Uint64(header[8:])
-		if size > 0 {
-			if at > memory || size > memory-at {
-				return ErrBadPointer
-			}
-			if at+size != p.last.from {
-				p.runs, p.last.to = append(p.runs, p.last), at+size
-			}
-			p.last.from, sum = at, sum+size
+func (p *packer) text(offsets []uint32, at uint32) error {
+	var sum uint64
+	for {
+		before := p.last.from
+		offsets = offsets[p.adjoining(offsets, at):]
+		if sum += before - p.last.from; len(offsets) == 0 {
+			break
 		}
-		front = binary.AppendUvarint(front, size)
+		from, size := get64(p.Memory, at+offsets[0]), get64(p.Memory, at+offsets[0]+8)
+		if !p.holds(from, size, 1) {
+			return ErrBadPointer
+		}
+		if p.last.from != p.last.to {
+			p.runs = append(p.runs, p.last)
+		}
+		p.last = run{from + size, from + size}
 	}
-	p.front, p.textFuel = front, p.textFuel+int64(sum/bytesPerFuel)
+	p.textFuel += int64(sum / bytesPerFuel)
 	return p.pay(int64(sum / bytesPerFuel))
 }
 
-// other packs the field at the start of memory.
-func (p *packer) other(o *other, memory []byte) error {
-	switch o.Kind {
-	case Array:
-		return p.values(o.elem, memory, int(o.Len))
-	case Slice:
-		count := get64(memory, 8)
-		if p.front = binary.AppendUvarint(p.front, count); count == 0 {
-			return nil
+// adjoining packs strings for as long as each is empty, or ends where the last run begins.
+func (p *packer) adjoining(offsets []uint32, at uint32) (done int) {
+	memory, out, front, begins := whole(p.Memory), p.out, p.front, p.last.from
+	for ; done < len(offsets); done++ {
+		header := bytesAt(memory, at+offsets[done], 16)
+		size := le.Uint64(header[8:])
+		if size > 0 && (size > begins || le.Uint64(header) != begins-size) {
+			break
 		}
-		p.lists += aligned(count * uint64(o.elemSize))
-		return p.valuesAt(o.elem, get64(memory, 0), count)
-	case Bytes:
-		p.lists += aligned(get64(memory, 8))
-		return p.text([]uint32{0}, memory)
+		front, begins = putVarint(out, front, size), begins-size
 	}
-	p.front = binary.AppendUvarint(p.front, o.load(memory))
+	p.front, p.last.from = front, begins
+	return done
+}
+
+// simpleOthers packs fields of the value at an address, for as long as they are numbers of 4 bytes or empty slices.
+func (p *packer) simpleOthers(others []other, at uint32) (done int) {
+	memory, out, front := whole(p.Memory), p.out, p.front
+	for ; done < len(others); done++ {
+		var u uint64
+		if o := &others[done]; o.width == 4 {
+			u = o.toWire(int64(int32(le.Uint32(bytesAt(memory, at+o.offset, 4)))))
+		} else if o.kind != Slice || get64(memory, at+o.offset+8) != 0 {
+			break
+		}
+		front = putVarint(out, front, u)
+	}
+	p.front = front
+	return done
+}
+
+// other packs a field of the value at an address, where simpleOthers stopped.
+func (p *packer) other(o *other, at uint32) error {
+	switch at += o.offset; o.kind {
+	case Array:
+		return p.values(o.elem, at, o.length)
+	case Slice:
+		count := get64(p.Memory, at+8)
+		p.front = putVarint(p.out, p.front, count)
+		p.lists += aligned(count * uint64(o.elemSize))
+		return p.valuesAt(o.elem, get64(p.Memory, at), count)
+	case Bytes:
+		p.lists += aligned(get64(p.Memory, at+8))
+		return p.text([]uint32{0}, at)
+	}
+	p.front = putVarint(p.out, p.front, o.load(p.Memory[at:]))
 	return nil
 }
 
-func get64(b []byte, at uint32) uint64 { return le.Uint64(b[at : int(at)+8]) }
+func get64(b []byte, at uint32) uint64 { return le.Uint64(bytesAt(b, at, 8)) }
