@@ -63,6 +63,7 @@ type binding struct {
 	gates  [len(entries)]api.Function // each is nil until it is needed
 
 	fuel, depth, denied api.MutableGlobal // of a whole form
+	zones, deepest      api.Global        // of a lean one
 }
 
 func (f *form) bind(ctx context.Context, memory experimental.MemoryAllocator) (*binding, error) {
@@ -73,6 +74,7 @@ func (f *form) bind(ctx context.Context, memory experimental.MemoryAllocator) (*
 	}
 	b := &binding{form: f, module: module}
 	b.fuel, b.depth, b.denied = b.global(meter.ExportFuel), b.global(meter.ExportStack), b.global(meter.ExportDenied)
+	b.zones, b.deepest = module.ExportedGlobal(meter.ExportZones), module.ExportedGlobal(meter.ExportDeepest)
 	return b, nil
 }
 

@@ -68,6 +68,8 @@ func (f *fallback) close() {
 func (in *Instance) enterLean(e entry, arguments int) {
 	in.stack[arguments] = uint64(in.guest.Fuel)
 	err := in.lean.gate(e).CallWithStack(in.ctx, in.stack[:])
+	in.memory.zones |= in.lean.zones.Get()
+	in.memory.mark(low(in.lean.deepest.Get()), min(low(in.program.image.globals[0]), uint64(len(in.memory.guest))))
 	switch fuel := int64(in.stack[1]); {
 	case in.ended():
 	case err != nil && !isTrap(err) && !isOverflow(err):

@@ -1,13 +1,14 @@
 package meter
 
 // This file gives a lean function its loads and stores. It groups them as the planner does, but an area lasts through branches
-// and calls. So the stack frame takes one check of bounds and one set of marks, when the function is entered.
+// and calls. So the stack frame takes one check of bounds, when the function is entered, and no marks.
 //
 // An area may take in an access that never runs. If that one is out of bounds, the lean module traps for nothing, which is to quit.
 
 // Instructions that stand for code which is known only once the whole function is.
 const (
-	opEnter  = 0xf0 + iota // anchor and mark the frame, take the function's stack, and leave whether that has run out
+	opEnter  = 0xf0 + iota // anchor the frame, take the function's stack, and leave whether there was enough
+	opClaim                // note how deep the frame's stores go, and leave whether they are all below where the stack began
 	opFrame                // leave the address that is the value's bytes from the stack pointer at entry
 	opAnchor               // take the first address of the area with the index, and set its anchor
 	opProbe                // read the last byte of the area
@@ -102,8 +103,9 @@ func (t *translator) findArea(address symbol, end int64) (area int, checked bool
 func (t *translator) access(in instr) {
 	kind := accesses[in.op-opI32Load]
 	value, offset, width := t.scratch.value(kind.typ), int64(min(in.index, outOfBounds)), int64(1)<<kind.align
+	var content symbol
 	if isStore(in.op) {
-		t.pop()
+		content = t.pop().symbol
 		t.emit(opLocalSet, value)
 	}
 	address := t.pop()
@@ -123,11 +125,12 @@ func (t *translator) access(in instr) {
 	a.low, a.high = min(a.low, at-offset), max(a.high, at+width)
 	if t.emit(opLocalGet, a.anchor); isLoad(in.op) {
 		t.put(instr{op: in.op, index: uint32(i), value: at})
-		t.push(kind.typ, t.fresh())
+		t.push(kind.typ, t.loaded(i, at, in.op))
 		return
 	}
 	t.put(instr{op: opLocalGet, index: value}, instr{op: in.op, index: uint32(i), value: at})
 	t.stored(i, at, at+width)
+	t.overwritten(i, at, in.op, content)
 }
 
 // stored sees to it that some bytes of an area are marked.
@@ -201,8 +204,11 @@ func (t *translator) encodeInArea(b *buf, in *instr, a *area) {
 	case opEnter:
 		b.get(a.anchor).plus(a.low).idx(opLocalSet, a.anchor)
 		t.probe(b, a)
-		a.markStores(b)
-		b.get(t.depth).plus(-min(t.stack, StackLimit+1)).idx(opLocalTee, t.depth).i32(0).op(opI32LtS)
+		b.get(t.depth).plus(-min(t.stack, StackLimit+1)).idx(opLocalTee, t.depth).i32(0).op(opI32GeS)
+	case opClaim:
+		a.address(b, a.lowStore).idx(opLocalTee, t.scratch.value(i32)).idx(opGlobalGet, t.deepest)
+		b.get(t.scratch.value(i32)).idx(opGlobalGet, t.deepest).op(opI32LtU, opSelect).idx(opGlobalSet, t.deepest)
+		a.address(b, a.highStore).i32(uint32(t.start[stackPointer])).op(opI32LeU)
 	case opFrame:
 		a.address(b, in.value)
 	case opAnchor:
@@ -215,7 +221,7 @@ func (t *translator) encodeInArea(b *buf, in *instr, a *area) {
 	case opProbe:
 		t.probe(b, a)
 	case opMark:
-		mark(a.address(b, in.value))
+		t.markWithZone(a.address(b, in.value), t.scratch.value(i32))
 	default:
 		b.access(in.op, t.base+uint32(in.value-a.low))
 	}
@@ -233,16 +239,5 @@ func (a *area) address(b *buf, at int64) *buf { return b.get(a.anchor).plus(at -
 func (t *translator) probe(b *buf, a *area) {
 	if a.high > a.low {
 		b.get(a.anchor).access(opI32Load8U, t.base+uint32(a.high-1-a.low)).op(opDrop)
-	}
-}
-
-// markStores marks all that lies between the frame's stores.
-func (a *area) markStores(b *buf) {
-	if a.lowStore == a.highStore {
-		return
-	}
-	at, last := min(a.lowStore+ReachBelow, a.highStore-1), a.highStore-ReachAbove
-	for mark(a.address(b, at)); at < last; mark(a.address(b, at)) {
-		at = min(at+ChunkSize, last)
 	}
 }

@@ -78,10 +78,17 @@ func mimicked(seed uint64, body func(*mimic)) []byte {
 func pick[T any](m *mimic, choices ...T) T { return choices[m.IntN(len(choices))] }
 
 func (m *mimic) wrapper() {
-	m.op(0).idx(opGlobalGet, stackPointer).get(0).access(opI32Store, 0)
-	m.idx(opGlobalGet, stackPointer).i32(word).op(opI32Sub).idx(opGlobalSet, stackPointer)
+	move := func(op byte, bytes uint32) {
+		m.idx(opGlobalGet, stackPointer).i32(bytes).op(op).idx(opGlobalSet, stackPointer)
+	}
+	frame := pick[uint32](m, 16, 400, 400, 400)
+	m.op(0)
+	move(opI32Sub, frame)
+	m.idx(opGlobalGet, stackPointer).get(0).access(opI32Store, 0)
+	move(opI32Sub, word)
 	m.i32(0).idx(opCall, mimicFirst).op(opIf, void).i32(7).op(opReturn, opEnd)
 	m.idx(opGlobalGet, stackPointer).access(opI32Load, 0)
+	move(opI32Add, frame)
 }
 
 // helper has a loop, and counts on its local being zero at first.

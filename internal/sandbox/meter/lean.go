@@ -13,12 +13,21 @@ import "slices"
 // Nothing rests on these being true, or on Go having made the module. Where one fails, the lean module quits: it traps, or
 // returns with less fuel than Quit. Until then it has made the same calls to the host as the whole module would have,
 // with the same memory and fuel. The host then runs the call again in the whole module. A call that does not quit ends as
-// it would there: with the same results, memory and fuel, or else out of fuel. Whatever happens, all writes are marked.
+// it would there: with the same results, memory and fuel, or else out of fuel. Whatever happens, the host can find all its writes.
 //
 // A function that quits or runs dry just returns, since a trap takes microseconds. Each caller looks at the fuel, and returns too.
 
 // Quit is more than the fuel of a call that has quit, and less than that of any other.
 const Quit = -1 << 61
+
+// The globals that a lean module exports, so that a host finds its writes without a look at every mark.
+const (
+	ExportZones   = reserved + "zones"   // i64: a bit for each zone in which the last call set a mark
+	ExportDeepest = reserved + "deepest" // i32: from here up to the first global's value, it may have written without a mark
+
+	ZoneSize  = 1 << zoneShift // A lean module's memory may have 64 zones.
+	zoneShift = 18
+)
 
 // The globals in which Go keeps its stack pointer and its goroutine.
 const stackPointer, goroutine = 0, 2
@@ -49,7 +58,7 @@ func (m *Module) MayBeLean() bool { return slices.Equal(m.source.globals, goGlob
 // the arguments and the fuel, and returns the results and the fuel. Each import takes and returns the fuel in the same way.
 func (m *Module) Lean(memory []byte, globals []uint64, exports ...string) []byte {
 	l := &leaner{rewriter: newRewriter(m.source), image: memory, start: globals, graphs: map[uint32]*graph{}, numbers: map[uint32]uint32{}}
-	l.validator.source = l.source
+	l.validator.source, l.zones, l.deepest = l.source, l.fuel+1, l.fuel+2
 	l.fillSections(exports)
 	return l.assemble()
 }
@@ -57,14 +66,15 @@ func (m *Module) Lean(memory []byte, globals []uint64, exports ...string) []byte
 // A leaner makes a lean module.
 type leaner struct {
 	*rewriter
-	validator validator
-	image     []byte
-	start     []uint64 // the globals
+	validator      validator
+	image          []byte
+	start          []uint64 // the globals
+	zones, deepest uint32   // globals that are added
 
 	graphs        map[uint32]*graph   // nil for a function that always quits
 	numbers       map[uint32]uint32   // in the lean module, of the functions that it has
 	queue         []uint32            // those functions, in order
-	slots         []uint32            // of the table, that are filled
+	filled        []uint32            // slots of the table
 	holders       map[uint64][]uint32 // slots, by the address of what holds them in the image
 	built         []uint32            // the functions that have graphs, as they were finished
 	spare         []instr
@@ -186,8 +196,9 @@ func (l *leaner) fillSections(names []string) {
 	for _, im := range l.imports {
 		imports.add().sized([]byte(im.Module)).sized([]byte(im.Name)).idx(kindFunction, l.typeOf(im.Signature.WithFuel()))
 	}
-	define(bulkSignature, l.bulkBody(opMemoryCopy))
-	define(bulkSignature, l.bulkBody(opMemoryFill))
+	mark := func(b *buf) { l.markWithZone(b, 1) }
+	define(bulkSignature, l.bulkBody(opMemoryCopy, mark))
+	define(bulkSignature, l.bulkBody(opMemoryFill, mark))
 
 	gates := map[export]*buf{}
 	for _, e := range l.exported {
@@ -213,6 +224,10 @@ func (l *leaner) fillSections(names []string) {
 	}
 	globals := l.extend(secGlobal)
 	globals.add().op(i64, 1).i64(0).op(opEnd) // the fuel, while a helper has it
+	globals.add().op(i64, 1).i64(0).op(opEnd)
+	globals.add().op(i32, 1).i32(0).op(opEnd)
+	exports.add().sized([]byte(ExportZones)).idx(kindGlobal, l.zones)
+	exports.add().sized([]byte(ExportDeepest)).idx(kindGlobal, l.deepest)
 	pages := (l.base + uint32(len(l.image))) / PageSize
 	l.sections[secType] = types.bytes()
 	l.sections[secImport] = imports.bytes()
@@ -227,6 +242,7 @@ func (l *leaner) fillSections(names []string) {
 
 func (l *leaner) gate(function uint32) *buf {
 	b, arguments := new(buf).op(0), uint32(len(l.functions[function].Params))
+	b.i64(0).idx(opGlobalSet, l.zones).i32(uint32(l.start[stackPointer])).idx(opGlobalSet, l.deepest)
 	if l.graph(function) == nil {
 		return b.op(opUnreachable)
 	}
@@ -240,6 +256,13 @@ func (l *leaner) gate(function uint32) *buf {
 		b.get(i)
 	}
 	return b.i32(uint32(l.start[stackPointer])).i32(StackLimit).get(arguments).idx(opCall, l.number(function))
+}
+
+// markWithZone is mark for a lean module. It needs an i32 local to spare.
+func (l *leaner) markWithZone(b *buf, spare uint32) {
+	mark(b.idx(opLocalTee, spare))
+	b.i64(1).get(spare).i32(zoneShift).op(opI32ShrU, opI64ExtendU, opI64Shl)
+	b.idx(opGlobalGet, l.zones).op(opI64Or).idx(opGlobalSet, l.zones)
 }
 
 func constant(typ byte, bits uint64) instr {

@@ -80,6 +80,14 @@ func (b *bench) try(t *testing.T, argument uint64, fuel int64) trial {
 	b.result, b.fuel, b.memory = uint32(stack[0]), int64(stack[1]), memoryOf(instance)
 	if !b.lean {
 		b.fuel = int64(instance.ExportedGlobal(ExportFuel).Get())
+		return b.trial
+	}
+	// Keep only the marks that a host would find, and add those that it would set.
+	for chunk := range len(b.Memory) / ChunkSize {
+		b.memory[chunk] &= byte(instance.ExportedGlobal(ExportZones).Get() >> (chunk * ChunkSize / ZoneSize))
+	}
+	for at := uint32(instance.ExportedGlobal(ExportDeepest).Get()); at < mimicStack; at++ {
+		b.memory[at/ChunkSize] = 1
 	}
 	return b.trial
 }

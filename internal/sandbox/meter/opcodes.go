@@ -33,6 +33,7 @@ const (
 	opF32Copysign, opF64Copysign                        = 0x98, 0xa6
 	opF32ConvertI64U, opF64ConvertI64U                  = 0xb5, 0xba
 	opI32Eq, opI64Eq, opF64Ge                           = 0x46, 0x51, 0x66
+	opI32LeU, opI32GeS, opI64Shl                        = 0x4d, 0x4e, 0x86
 	opPrefix                                            = 0xfc
 
 	remainderToDivision = 2 // how far the opcode of each division lies before that of its remainder

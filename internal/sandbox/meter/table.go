@@ -63,15 +63,15 @@ func (l *leaner) notice(value uint64) {
 		delete(l.holders, value)
 		if g := l.graph(l.table[slot]); g != nil && g.goCall {
 			l.number(l.table[slot])
-			l.slots = append(l.slots, slot)
+			l.filled = append(l.filled, slot)
 		}
 	}
 }
 
 func (l *leaner) elements() []byte {
 	var segments vector
-	slices.Sort(l.slots)
-	for _, slot := range slices.Compact(l.slots) {
+	slices.Sort(l.filled)
+	for _, slot := range slices.Compact(l.filled) {
 		segments.add().op(0).i32(slot).op(opEnd, 1).u32(l.number(l.table[slot]))
 	}
 	return segments.bytes()

@@ -45,13 +45,20 @@ type state struct {
 	sp      uint32   // the stack pointer, from where it was when the function was entered
 	unpaid  int64    // fuel that has been used, and not yet taken from its local
 	facts   *fact
+	slots   []slot
 	carried []uint32 // the locals that hold the operands between two blocks
+}
+
+func (s state) clone() state {
+	s.symbols, s.slots = slices.Clone(s.symbols), slices.Clone(s.slots)
+	return s
 }
 
 // A label can be branched to. It gathers what is known on all the branches so far.
 type label struct {
 	state
-	reached bool
+	branches  int
+	otherwise *label // of a guard: where control goes if its condition fails
 }
 
 func (t *translator) translate(g *graph) *buf {
@@ -67,11 +74,13 @@ func (t *translator) translate(g *graph) *buf {
 
 	t.dry, t.quits = t.open(opBlock), t.open(opBlock)
 	t.emit(opEnter, 0)
-	t.emit(opBrIf, t.distance(t.quits))
+	t.guard(t.quits)
+	t.emit(opClaim, 0)
+	t.guard(t.quits)
 	t.tree(g.entry)
-	t.close()
+	t.close(t.quits)
 	t.put(constant(i64, 3<<62), instr{op: opLocalSet, index: t.fuelLeft}) // twice Quit
-	t.close()
+	t.close(t.dry)
 	for _, typ := range []byte(s.Results[:len(s.Results)-1]) {
 		t.put(constant(typ, 0))
 	}
@@ -105,9 +114,24 @@ func (t *translator) open(op byte) *label {
 	return t.labels[len(t.labels)-1]
 }
 
-func (t *translator) close() {
+// guard takes a condition, and branches to a label unless it holds. All that follows lies in an arm of an if, since the
+// engine puts that straight after the test. A br_if to a shared label would also keep it from fusing the test with the branch.
+func (t *translator) guard(otherwise *label) { t.open(opIf).otherwise = otherwise }
+
+func (t *translator) close(l *label) {
+	t.closeInside(l)
+	if l.otherwise != nil {
+		t.put(instr{op: opElse}, instr{op: opBr, index: t.distance(l.otherwise)})
+	}
 	t.emit(opEnd, 0)
 	t.labels = t.labels[:len(t.labels)-1]
+}
+
+// closeInside ends the arms that are still open inside a label. Control falls out of none of them.
+func (t *translator) closeInside(l *label) {
+	for t.labels[len(t.labels)-1] != l {
+		t.close(t.labels[len(t.labels)-1])
+	}
 }
 
 func (t *translator) distance(l *label) uint32 {
@@ -117,7 +141,13 @@ func (t *translator) distance(l *label) uint32 {
 func (t *translator) quit() { t.emit(opBr, t.distance(t.quits)) }
 
 func (t *translator) checkFuel() {
-	t.put(instr{op: opLocalGet, index: t.fuelLeft}, constant(i64, 0), instr{op: opI64LtS}, instr{op: opBrIf, index: t.distance(t.dry)})
+	t.put(instr{op: opLocalGet, index: t.fuelLeft}, constant(i64, 0), instr{op: opI64LtS})
+	if len(t.operands) > 0 { // which an arm could not reach
+		t.emit(opBrIf, t.distance(t.dry))
+		return
+	}
+	t.negate()
+	t.guard(t.dry)
 }
 
 // pushFuel leaves the fuel that is truly left on the operand stack.
@@ -128,19 +158,18 @@ func (t *translator) pushFuel() {
 	t.unpaid = 0
 }
 
-// prepay takes what is unpaid from the fuel, and some more in advance.
-func (t *translator) prepay(advance int64) {
-	if t.unpaid += advance; t.unpaid != 0 {
+func (t *translator) pay() {
+	if t.unpaid != 0 {
 		t.pushFuel()
 		t.emit(opLocalSet, t.fuelLeft)
 	}
-	t.unpaid = -advance
 }
 
 // tree emits a block and all that it dominates. Control never falls out of it.
 func (t *translator) tree(b *block) {
+	t.operands = t.operands[:0]
 	if b.loops {
-		t.prepay(0)
+		t.pay()
 		t.forgetWhatLoopsChange()
 		t.heads[b] = t.open(opLoop)
 		t.heads[b].gather(t.state)
@@ -156,7 +185,7 @@ func (t *translator) tree(b *block) {
 		}
 	}
 	if b.loops {
-		t.close()
+		t.close(t.heads[b])
 	}
 }
 
@@ -167,24 +196,27 @@ func (t *translator) forgetWhatLoopsChange() {
 			t.symbols[i] = symbol{unknown: differs}
 		}
 	}
+	t.slots = nil
 	t.learn(fact{kind: met})
 }
 
 // resume ends a label, and goes on from there if any branch led to it.
 func (t *translator) resume(l *label) bool {
-	if t.close(); !l.reached {
+	if t.close(l); l.branches == 0 {
 		t.emit(opUnreachable, 0)
 		return false
 	}
-	t.state = l.state
-	t.learn(fact{kind: met})
+	if t.state = l.state; l.branches > 1 {
+		t.learn(fact{kind: met})
+	}
 	return true
 }
 
-// gather notes one more branch to a label, on which all fuel has been paid.
+// gather notes one more branch to a label, on which all fuel will be paid.
 func (l *label) gather(s state) {
-	if !l.reached {
-		l.state, l.reached = state{symbols: slices.Clone(s.symbols), sp: s.sp, facts: s.facts, carried: s.carried}, true
+	if l.branches++; l.branches == 1 {
+		l.state = s.clone()
+		l.unpaid = 0
 		return
 	}
 	for i := range l.symbols {
@@ -192,11 +224,11 @@ func (l *label) gather(s state) {
 			l.symbols[i] = symbol{unknown: differs}
 		}
 	}
+	l.slots = slices.DeleteFunc(l.slots, func(known slot) bool { return !slices.Contains(s.slots, known) })
 	l.facts = commonFacts(l.facts, s.facts)
 }
 
 func (t *translator) block(b *block) {
-	t.operands = t.operands[:0]
 	for _, local := range t.carried {
 		t.emit(opLocalGet, local)
 		t.push(t.locals[local], t.fresh())
@@ -229,6 +261,7 @@ func (t *translator) carry() {
 		t.carried[height] = t.carriers[key]
 		t.emit(opLocalSet, t.carried[height])
 	}
+	t.operands = t.operands[:0]
 }
 
 // destination returns the label that an edge branches to, or nil if its block takes its place.
@@ -246,7 +279,7 @@ func (t *translator) destination(from *block, e edge) *label {
 		return nil
 	}
 	join := t.joins[e.to]
-	if join.reached && t.state.sp != join.sp {
+	if join.branches > 0 && t.state.sp != join.sp {
 		return t.quits
 	}
 	join.gather(t.state)
@@ -261,7 +294,7 @@ func (t *translator) take(from *block, e edge) {
 	case t.quits:
 		t.quit()
 	default:
-		t.prepay(0)
+		t.pay()
 		t.emit(opBr, t.distance(to))
 	}
 }
@@ -278,29 +311,24 @@ func (t *translator) fork(b *block) {
 		t.carry()
 		t.emit(opLocalGet, t.scratch.value(i32))
 	}
-	first := 1 - b.likely
-	to := t.destination(b, b.edges[first])
-	if to == nil || b.edges[b.likely].to == nil {
-		first = b.likely
-		to = t.destination(b, b.edges[first])
+	first := b.likely
+	if b.edges[first].to == nil {
+		first = 1 - first
 	}
 	if first == 1 {
 		t.negate()
 	}
-	switch to {
-	case nil:
-		before := t.state
-		t.symbols = slices.Clone(t.symbols)
-		t.open(opIf)
+	if b.edges[1-first].to == nil {
+		t.guard(t.quits)
 		t.take(b, b.edges[first])
-		t.close()
-		t.state = before
-	case t.quits:
-		t.emit(opBrIf, t.distance(to))
-	default:
-		t.prepay(b.edges[first].fuel)
-		t.emit(opBrIf, t.distance(to))
+		return
 	}
+	before := t.clone()
+	arms := t.open(opIf)
+	t.take(b, b.edges[first])
+	t.closeInside(arms)
+	t.emit(opElse, 0) // In an else the engine still knows which bounds it has checked, and after an end it does not.
+	t.state = before
 	t.take(b, b.edges[1-first])
 }
 
@@ -327,7 +355,7 @@ func (t *translator) leave() {
 	if len(t.operands) > 0 {
 		t.emit(opLocalSet, a.result)
 	}
-	t.prepay(0)
+	t.pay()
 	a.exit.gather(t.state)
 	t.emit(opBr, t.distance(a.exit))
 }
@@ -339,6 +367,7 @@ func (t *translator) call(function uint32) bool {
 		t.pushFuel()
 		t.put(instr{op: opCall, index: function}, instr{op: opLocalSet, index: t.fuelLeft})
 		t.apply(s)
+		t.slots = nil
 		return true
 	}
 	g := t.leaner.graph(function)
@@ -350,9 +379,7 @@ func (t *translator) call(function uint32) bool {
 	}
 	t.passCounters()
 	t.put(instr{op: opCall, index: t.number(function)}, instr{op: opLocalSet, index: t.fuelLeft})
-	t.checkFuel()
-	t.state.sp += g.popped()
-	t.returned(g)
+	t.cameBack(g)
 	return true
 }
 
@@ -364,15 +391,25 @@ func (t *translator) callIndirect(s Signature) bool {
 	}
 	t.passCounters()
 	t.put(instr{op: opLocalGet, index: slot}, instr{op: opCallIndirect, index: t.typeOf(g.inLean())}, instr{op: opLocalSet, index: t.fuelLeft})
-	t.checkFuel()
-	t.state.sp += g.popped()
-	t.returned(g)
+	t.cameBack(g)
 	return true
 }
 
 func (t *translator) passCounters() {
 	t.put(instr{op: opFrame, value: int64(int32(t.state.sp))}, instr{op: opLocalGet, index: t.depth})
 	t.pushFuel()
+}
+
+// cameBack follows a call that was not inlined.
+func (t *translator) cameBack(g *graph) {
+	t.slots = nil
+	if t.state.sp += g.popped(); g.goCall {
+		t.checkFuel()
+		t.returned(g)
+	} else {
+		t.returned(g)
+		t.checkFuel()
+	}
 }
 
 // returned puts the results of a call in the place of its arguments.
