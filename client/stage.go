@@ -17,9 +17,9 @@ import (
 const (
 	// Chunks leave by the clock, and not as answers come, so that distance and load do not slow an upgrade.
 	// In a burst they would hold up commands on the leader's link.
-	chunkGap, chunksInFlight = 5 * time.Millisecond, 12
+	chunkGap, chunksInFlight = 3 * time.Millisecond, 16
 	// Each look at the progress also takes a round of consensus.
-	votePoll = 10 * time.Millisecond
+	votePoll = 2 * time.Millisecond
 )
 
 // stage uploads the module's chunks.
@@ -28,7 +28,7 @@ func (u *upgrade) stage(ctx context.Context) error {
 	u.Staged = 0
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(chunksInFlight)
-	offset := 0
+	offset, due := 0, time.Now()
 	for data := range slices.Chunk(u.module, protocol.ChunkSize) {
 		chunk := &api.Chunk{Module: u.Module, Size: uint32(u.Size), Offset: uint32(offset), Data: data}
 		offset += len(data)
@@ -45,7 +45,8 @@ func (u *upgrade) stage(ctx context.Context) error {
 			}
 			return err
 		})
-		sleep(ctx, chunkGap)
+		due = due.Add(chunkGap)
+		sleep(ctx, max(time.Until(due), chunkGap/2))
 	}
 	return group.Wait()
 }
