@@ -2,7 +2,6 @@ package node
 
 import (
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,14 +29,13 @@ func yielding(work func()) {
 	<-done
 }
 
-// beside runs work that keeps some goroutines busy for a second or so, and makes
-// much garbage. They get threads of their own, since the kernel lets a command in
-// sooner than Go does, and the collector and any awaitBeside wait until they have finished.
+// beside runs work that keeps some goroutines busy for up to a second or so. They get threads of their
+// own, since the kernel lets a command in sooner than Go does, and any snapshot waits until they have finished.
 func beside(goroutines int, work func()) {
 	if !size.Small() {
 		lendThreads(goroutines)
 		defer lendThreads(-goroutines)
-		defer postponeCollection()()
+		defer postponeSnapshots()()
 	}
 	yielding(work)
 }
@@ -55,20 +53,15 @@ func lendThreads(n int) {
 	runtime.GOMAXPROCS(size.Cores() + lent.count)
 }
 
-// longestPostponement bounds the garbage. The memory limit still holds meanwhile.
 const longestPostponement = 2 * time.Second
 
 var postponed atomic.Bool
 
-func postponeCollection() (resume func()) {
+func postponeSnapshots() (resume func()) {
 	if postponed.Swap(true) {
 		return func() {}
 	}
-	percent := debug.SetGCPercent(-1)
-	resume = sync.OnceFunc(func() {
-		debug.SetGCPercent(percent)
-		postponed.Store(false)
-	})
+	resume = sync.OnceFunc(func() { postponed.Store(false) })
 	time.AfterFunc(longestPostponement, resume)
 	return resume
 }

@@ -8,7 +8,7 @@ import (
 
 func TestAPatientWriterWaitsButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		defer postponeCollection()()
+		defer postponeSnapshots()()
 		began := time.Now()
 		if awaitBeside(func() bool { return false }); time.Since(began) > 0 {
 			t.Errorf("one that could not wait went on after %v", time.Since(began))
