@@ -86,8 +86,7 @@ func (r *voting) govern() {
 		}
 	}
 	if r.sweeping() {
-		usage := r.applier.Head().Usage
-		c.Records, c.Bytes = uint64(usage.Records), uint64(usage.Bytes)
+		c.Records = uint64(r.applier.Head().Usage.Records)
 	}
 	last := r.plan
 	r.plan, r.voters = govern.Decide(last, c), c.Voters

@@ -44,6 +44,8 @@ type Stats map[string]int
 
 // world is one run.
 type world struct {
+	sweepRecords int64 // in a step, unless the seed is to choose
+
 	rng    *rand.Rand
 	now    time.Duration
 	events events

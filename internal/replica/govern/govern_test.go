@@ -18,7 +18,7 @@ import (
 //	set a2 b1 Busy=0.9 Wait=20ms     change some voters' vitals, or those of "all"
 //	lose a1 a2, cut a b              voters fall silent; two sites no longer hear each other
 //	leader b1, leader none
-//	sweep 30000000 of 300 bytes      so many records are being rewritten
+//	sweep 30000000                   so many records are being rewritten
 //	saving 300ms                     a quorum may need so long to save a batch
 //	wait 50                          ticks pass
 //	a1 plans Limit=12 Pacers=a1,a2   after one more tick, a voter's plan must hold these
@@ -102,7 +102,6 @@ func (s *scenario) do(words []string) (faults []string) {
 		s.Saving = must(time.ParseDuration(words[1]))
 	case "sweep":
 		s.Records = uint64(must(strconv.Atoi(words[1])))
-		s.Bytes = s.Records * uint64(must(strconv.Atoi(words[3])))
 	case "wait":
 		for range must(strconv.Atoi(words[1])) {
 			s.tick()
