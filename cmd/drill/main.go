@@ -176,6 +176,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return errors.New("--timeout goes with --via go, and is at most a minute")
 	}
 	options := c.options(file)
+	debug.SetGCPercent(200) // the check makes much garbage, and each collection marks the whole model
 	options.Voters, options.Source, options.Timeout = c.Voters, c.Source, c.Timeout
 	options.KeepLogs, options.Observers = c.KeepLogs, int(c.Observers)
 	options.Pinning = rig.Pinning{Cores: int(max(c.Cores, c.SharedCores)), Shared: c.SharedCores > 0}

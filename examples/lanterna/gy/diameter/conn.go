@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam"
+
+	"example.com/rulebook/internal/socket"
 )
 
 const (
@@ -46,13 +48,13 @@ type Conn struct {
 	queued, taken chan struct{} // each holds one signal
 }
 
-func newConn(socket net.Conn, local Node, watchdog time.Duration) *Conn {
+func newConn(conn net.Conn, local Node, watchdog time.Duration) *Conn {
 	c := &Conn{
-		local: local, socket: socket, reader: NewReader(socket), watchdog: watchdog, began: time.Now(),
+		local: local, socket: conn, reader: NewReader(socket.Wrap(conn)), watchdog: watchdog, began: time.Now(),
 		queued: make(chan struct{}, 1), taken: make(chan struct{}, 1),
 	}
 	c.ctx, c.end = context.WithCancelCause(context.Background())
-	context.AfterFunc(c.ctx, func() { socket.Close() })
+	context.AfterFunc(c.ctx, func() { conn.Close() })
 	return c
 }
 
@@ -174,6 +176,7 @@ func (c *Conn) awaitRoom() {
 
 func (c *Conn) write() error {
 	var batch []byte
+	out := socket.Wrap(c.socket)
 	for {
 		select {
 		case <-c.queued:
@@ -184,7 +187,7 @@ func (c *Conn) write() error {
 		batch, c.queue, c.unsent = c.queue, batch[:0], 0
 		c.mu.Unlock()
 		signal(c.taken)
-		if _, err := c.socket.Write(batch); err != nil {
+		if _, err := out.Write(batch); err != nil {
 			return err
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	batchLength = 1 << 15
 	// There are many more lanes than cores, since a hot account makes its lane long.
 	laneCount = 127
+	// So many consecutive accounts share a lane, since they lie together in memory.
+	neighbours = 16
 )
 
 // A step is one answered command.
@@ -124,7 +126,7 @@ func (b *batch) deal() {
 	for i := range b.steps {
 		s, n := &b.steps[i], uint32(0)
 		if opens == 0 || opens == len(b.steps) { // a provision's accounts are no other's, but any other command may use them
-			n = joined.root(s.op.Account) % laneCount
+			n = joined.root(s.op.Account) / neighbours % laneCount
 		}
 		b.byLane[n] = append(b.byLane[n], s)
 	}

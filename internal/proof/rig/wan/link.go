@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/rulebook/internal/proof/rig/clock"
+	"example.com/rulebook/internal/socket"
 )
 
 // A direction of a connection holds at most 8 MiB, which allows 550 MB/s over the longest link.
@@ -138,9 +139,10 @@ func (l *Link) carry(from, to net.Conn, d *Direction) {
 	if l.route.RoundTrip == 0 {
 		arrivals = l.hop
 	}
-	for arrived := range arrivals(from) {
+	out := socket.Wrap(to)
+	for arrived := range arrivals(socket.Wrap(from)) {
 		d.pass(len(arrived))
-		if _, err := to.Write(arrived); err != nil {
+		if _, err := out.Write(arrived); err != nil {
 			from.Close() // which ends the arrivals
 		}
 	}
