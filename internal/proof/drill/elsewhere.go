@@ -146,6 +146,7 @@ func (s Share) Run(ctx context.Context) error {
 	bulk := load.Bulk{Config: voters, People: s.File.Population(), Window: shareWindow(s.Of), Start: sender.Start, Clock: uint32(1 + s.Number)}
 	if s.sameHost {
 		bulk.Start, bulk.Clock = sender.ExactStart, 0
+		bulk.Config.Timeout = 0 // a short one is only for the load
 	}
 	sender.Read = func(accounts iter.Seq[uint32], sink stream.Sink) error {
 		return bulk.Run(ctx, workload.Summaries(accounts), sink)

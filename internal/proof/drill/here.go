@@ -62,7 +62,7 @@ func Run(ctx context.Context, o Options) (result *report.Result, err error) {
 
 	result, err = d.run(ctx, d.ownLoad)
 	d.cluster.Stop()
-	if o.KeepLogs || ctx.Err() == nil && (err != nil || len(result.Violations) > 0 || result.Unanswered > 0) {
+	if o.KeepLogs || ctx.Err() == nil && (err != nil || len(result.Violations) > 0 || result.Unanswered > 0 && o.Timeout == 0) {
 		logs, keepErr := d.cluster.KeepLogs()
 		d.sayf("The replicas' logs are in %s.", logs)
 		d.result.Logs, err = logs, errors.Join(err, keepErr)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/rulebook/api"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/proof/drill/figures"
 	"example.com/rulebook/internal/proof/drill/history"
 	"example.com/rulebook/internal/proof/drill/report"
@@ -65,8 +66,13 @@ func (d *drill) checkAnswered(r *history.Record) {
 
 // ranOutOfTime reports whether a client that was given a Timeout waited that long, or was told that it would have to.
 func (d *drill) ranOutOfTime(r *history.Record) bool {
-	code := string(r.Reason)
-	return d.Timeout > 0 && (r.Done-r.Sent >= d.Timeout || code == api.CodeTimeout || code == api.CodeOverloaded)
+	switch string(r.Reason) {
+	case api.CodeTimeout, api.CodeOverloaded:
+		return d.Timeout > 0
+	case protocol.DeadlinePassed: // which comes early by as much as the client's idea of the cluster's time is behind
+		return d.Timeout > 0 && r.Done-r.Sent >= d.Timeout/4
+	}
+	return false
 }
 
 // leastServed returns the worst of the windows in which any client was answered.

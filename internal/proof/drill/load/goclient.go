@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -59,7 +60,17 @@ func connectClient(ctx context.Context, config client.Config) (*client.Client, e
 		return nil, err
 	}
 	context.AfterFunc(ctx, c.Close)
-	return c, c.Connect(ctx)
+	return c, awaitService(ctx, c)
+}
+
+// awaitService gives a client the usual time to connect, however short its commands' timeout.
+func awaitService(ctx context.Context, c *client.Client) error {
+	for giveUp := time.Now().Add(api.DefaultLife); ; {
+		err := c.Connect(ctx)
+		if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Code != api.CodeTimeout || ctx.Err() != nil || time.Now().After(giveUp) {
+			return err
+		}
+	}
 }
 
 // isRefusal tells a refusal from an attempt that merely got no answer.
