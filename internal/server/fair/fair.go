@@ -125,7 +125,7 @@ func (l *Line) Bytes() int {
 	part := ofCaller / l.client.among(&l.caller.busy) / l.own.among(&l.client.busy)
 	own, taken := l.own.bytes.Load(), all.bytes.Load()
 	free := max(Room-taken, min(part-own, ofCaller+ofCaller/4-l.caller.bytes.Load()))
-	if own == 0 {
+	if own == 0 && l.caller.bytes.Load() < Room+Room/2 {
 		free = max(free, leastPart)
 	}
 	return int(min(free, 2*Room-taken))

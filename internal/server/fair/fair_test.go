@@ -139,7 +139,10 @@ func TestEachLineHasOneSmallCommandUpToTwiceTheRoom(t *testing.T) {
 	if got := fill(leastPart, streams(q, "fleet", 1)...); got != 1 || enter(streams(q, "fleet", 1)[0], leastPart+1) {
 		t.Errorf("a full queue took %d small commands from a new line, or a larger one", got)
 	}
-	bytes += leastPart
+	bytes += leastPart + fill(leastPart, streams(q, "fleet", 10_000)...)*leastPart
+	if bytes != Room+Room/2 {
+		t.Errorf("one caller holds %d bytes", bytes)
+	}
 	for name := range 1000 {
 		bytes += fill(leastPart, streams(q, strconv.Itoa(name), 10)...) * leastPart
 	}
