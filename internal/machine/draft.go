@@ -6,6 +6,7 @@ import (
 
 	"example.com/rulebook/internal/machine/kept"
 	"example.com/rulebook/internal/machine/pages"
+	"example.com/rulebook/internal/machine/table"
 )
 
 // A draft is a command and all that it comes to: its receipt, and its changes to the state, encoded and hashed.
@@ -50,6 +51,14 @@ type decision struct {
 // summary returns the part that is read of an ordinary draft, in order to prefetch it.
 func (d *draft) summary() []byte {
 	return pages.BytesOf(d)[:unsafe.Offsetof(d.execution)+unsafe.Offsetof(d.execution.reply)]
+}
+
+// writes returns the accesses of a call that counts.
+func (d *draft) writes() []table.Access {
+	if !d.called {
+		return nil
+	}
+	return d.accesses
 }
 
 // link encodes a draft's part in the chain, which also makes its reply last until the block ends.

@@ -86,16 +86,14 @@ func (b *block) cutRuns(from, to, first int, listener Listener) {
 
 // prepareRun is a part of the commit.
 func (m *Machine) prepareRun(r *Run) {
+	m.trace.willNote(m.block.after+1+uint64(r.position), r.Len())
 	if m.block.shared {
+		pages.WillRead(m.block.chains[r.position:][:r.Len()])
 		r.prefetch()
 	}
 	for i := range r.drafts {
 		d := &r.drafts[i]
-		var accesses []table.Access
-		if d.called {
-			accesses = d.accesses
-		}
-		m.trace.note(d.index, m.block.chains[r.position+i], accesses)
+		m.trace.note(d.index, m.block.chains[r.position+i], d.writes())
 	}
 	if r.listener != nil {
 		r.listener.Prepare(r)

@@ -1,0 +1,29 @@
+#include "textflag.h"
+
+// func hintRead(p unsafe.Pointer, n uintptr)
+TEXT ·hintRead(SB), NOSPLIT, $0-16
+	MOVD p+0(FP), R0
+	MOVD n+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+
+line:
+	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  line
+	RET
+
+// func hintWrite(p unsafe.Pointer, n uintptr)
+TEXT ·hintWrite(SB), NOSPLIT, $0-16
+	MOVD p+0(FP), R0
+	MOVD n+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+
+line:
+	PRFM (R0), PSTL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  line
+	RET
