@@ -5,7 +5,6 @@ import (
 
 	"example.com/rulebook/api/status"
 	"example.com/rulebook/internal/machine/table"
-	"example.com/rulebook/internal/release"
 )
 
 // Limits bound what the state may hold and what a command may do. They are replicated,
@@ -74,9 +73,7 @@ func (l *Limits) each(level int) []limit {
 	}
 }
 
-// complete fills in the defaults and checks the rest.
-func (l *Limits) complete() error { return l.completeAt(release.Highest) }
-
+// completeAt fills in the defaults and checks the rest, for a format level.
 func (l *Limits) completeAt(level int) error {
 	for _, f := range l.each(level) {
 		if *f.value == 0 {

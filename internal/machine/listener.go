@@ -87,7 +87,7 @@ func (b *block) cutRuns(from, to, first int, listener Listener) {
 // prepareRun is a part of the commit.
 func (m *Machine) prepareRun(r *Run) {
 	m.trace.willNote(m.block.after+1+uint64(r.position), r.Len())
-	if m.block.shared {
+	if m.block.shared() {
 		pages.WillRead(m.block.chains[r.position:][:r.Len()])
 		r.prefetch()
 	}

@@ -16,14 +16,48 @@ func (s shares) subtract(id []byte, bytes uint64) {
 	}
 }
 
+// A streak is a bucket's latest receipts, if one owner has them all and the shares have yet to count them.
+// Receipts come that way, and it saves two searches of a map for each.
+type streak struct {
+	owner [OwnerBytes]byte
+	bytes uint64
+}
+
+func (s *Set) addShare(b *bucket, owner [OwnerBytes]byte, bytes uint64) {
+	if b.streak.bytes == 0 {
+		s.streaks = append(s.streaks, b)
+	} else if b.streak.owner != owner {
+		s.endStreak(b)
+	}
+	b.streak = streak{owner, b.streak.bytes + bytes}
+}
+
+func (s *Set) endStreak(b *bucket) {
+	b.shares.add(b.streak.owner[:], b.streak.bytes)
+	s.shares[b.class].add(b.streak.owner[:], b.streak.bytes)
+	b.streak = streak{}
+}
+
+// endStreaks must come before the shares are read.
+func (s *Set) endStreaks() {
+	for _, b := range s.streaks {
+		s.endStreak(b)
+	}
+	s.streaks = s.streaks[:0]
+}
+
 // Share returns how much of Bytes(Long) belongs to the owner of an id.
 func (s *Set) Share(id [16]byte) uint64 {
+	s.endStreaks()
 	owner := [OwnerBytes]byte(id[:])
 	return s.shares[Long][owner] + s.sequences.shares[owner]
 }
 
 // ShortShare returns how much of Bytes(Short) does.
-func (s *Set) ShortShare(id [16]byte) uint64 { return s.shares[Short][[OwnerBytes]byte(id[:])] }
+func (s *Set) ShortShare(id [16]byte) uint64 {
+	s.endStreaks()
+	return s.shares[Short][[OwnerBytes]byte(id[:])]
+}
 
 // Margin returns how much of an owner's Share is only the margin by which its sequences are counted high.
 func (s *Set) Margin(owner [OwnerBytes]byte) uint64 {

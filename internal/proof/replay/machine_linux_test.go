@@ -63,7 +63,10 @@ func BenchmarkMachine(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(300)) // as a replica does
 	program(b, "v3")
 	for b.Loop() {
-		genesis := machine.Genesis{Seed: 1, Voters: voters, Level: *formatLevel, Time: launch, Module: module(b, "v1"), Limits: machine.Limits{StateBytes: machine.MostQuotas.Records}}
+		genesis := machine.Genesis{Seed: 1, Voters: voters, Level: *formatLevel, Time: launch, Module: module(b, "v1"), Limits: machine.Limits{StateBytes: 24 << 30}}
+		if *formatLevel > 3 {
+			genesis.Limits.StateBytes = 256 << 30
+		}
 		r := &lane{b: b, now: launch, reels: recordReels(b, file, calls)}
 		r.machine = must(machine.New(genesis, machine.Options{Loader: compiler, Workers: *peakWorkers, Grain: *grain}))(b)
 		r.hearers = newHearers(r.machine)
