@@ -30,6 +30,9 @@ func (m *Machine) suspect(d *draft) bool {
 	return d.called && (!m.stands(&d.execution) || m.table.Crowded(d.accesses) != nil)
 }
 
+// Turns returns how many commands have been suspects, or were never decided ahead. It is no part of the state.
+func (m *Machine) Turns() uint64 { return m.turns }
+
 // stands reports whether a call read what it would read now, and has the room that it needs.
 func (m *Machine) stands(e *execution) bool {
 	return e.needs <= m.room() && m.table.Pending().Validate(e.accesses)

@@ -24,37 +24,29 @@ func miscompiledRules(layout int, atStart ...byte) []byte {
 		describe, get, put, fee                       = 0, 1, 2, 6 // functions
 		record, answer                                = 2048, 3072 // addresses
 	)
-	join := slices.Concat[[]byte]
-	sized := func(b []byte) []byte { return append(binary.AppendUvarint(nil, uint64(len(b))), b...) }
-	section := func(id byte, entries ...[]byte) []byte {
-		return join([]byte{id}, sized(join([]byte{byte(len(entries))}, join(entries...))))
-	}
-	number := func(n int) []byte { return []byte{0x41, byte(n) | 0x80, byte(n >> 7)} }
-	body := func(code ...[]byte) []byte { return sized(join([]byte{0}, join(code...), []byte{end})) }
-	function := func(name string, index byte) []byte { return join(sized([]byte(name)), []byte{0, index}) }
-	load, store, host := []byte{0x28, 0, 0}, []byte{0x36, 0, 0}, sized([]byte("rulebook"))
+	load, store, host := []byte{0x28, 0, 0}, []byte{0x36, 0, 0}, wasmSized([]byte("rulebook"))
 
 	const one = `{"kind": "struct", "size": 4, "fields": [{"name": "n", "offset": 0, "type": {"kind": "uint32"}}]}`
 	previous := map[int]string{2: `"previous": ` + one + `,`}[layout]
 	description := fmt.Appendf(nil, `{"name": "fees", "layout": %d, %s "record": %[3]s, "methods": [
 		{"name": "book", "args": %[3]s, "reply": %[3]s}, {"name": "show", "args": %[3]s, "reply": %[3]s}]}`, layout, previous, one)
-	key := join([]byte{getLocal, 1}, number(4))
-	return join([]byte("\x00asm\x01\x00\x00\x00"),
-		section(1, []byte{0x60, 4, i32, i32, i32, i32, 0}, []byte{0x60, 2, i32, i32, 1, i32}, []byte{0x60, 3, i32, i32, i32, 0}, []byte{0x60, 0, 0},
+	key := slices.Concat([]byte{getLocal, 1}, wasmNumber(4))
+	return slices.Concat([]byte("\x00asm\x01\x00\x00\x00"),
+		wasmSection(1, []byte{0x60, 4, i32, i32, i32, i32, 0}, []byte{0x60, 2, i32, i32, 1, i32}, []byte{0x60, 3, i32, i32, i32, 0}, []byte{0x60, 0, 0},
 			[]byte{0x60, 3, i32, i32, i64, 1, i32}, []byte{0x60, 4, i32, i32, i32, i64, 1, i32}, []byte{0x60, 1, i32, 1, i32}),
-		section(2, join(host, function("describe", 0)), join(host, function("get", 1)), join(host, function("put", 2))),
-		section(3, []byte{3}, []byte{4}, []byte{5}, []byte{6}),
-		section(5, []byte{0, 1}),
-		section(7, function("rulebook_level_1", 3), function("rulebook_call", 4), function("rulebook_convert", 5)),
-		section(10,
-			body(atStart, number(0), number(len(description)), number(4096), number(4096), []byte{call, describe}),
-			body(number(answer), []byte{getLocal, 0, ifTrue, i32},
-				key, []byte{call, get}, number(1), []byte{0x6b, orElse}, // less the bit that says that it was found
-				key, []byte{getLocal, 1, call, fee, call, put}, number(record), []byte{end}, store, number(answer)),
-			body([]byte{getLocal, 0, call, fee}),
-			body(number(record), number(0), []byte{getLocal, 0}, load, number(4), []byte{0x71, 0x48, ifTrue, i32}, // and, then less than
-				number(100), []byte{orElse}, number(0), []byte{end}, store, number(record))),
-		section(11, join([]byte{0}, number(0), []byte{end}, sized(description))))
+		wasmSection(2, slices.Concat(host, wasmFunction("describe", 0)), slices.Concat(host, wasmFunction("get", 1)), slices.Concat(host, wasmFunction("put", 2))),
+		wasmSection(3, []byte{3}, []byte{4}, []byte{5}, []byte{6}),
+		wasmSection(5, []byte{0, 1}),
+		wasmSection(7, wasmFunction("rulebook_level_1", 3), wasmFunction("rulebook_call", 4), wasmFunction("rulebook_convert", 5)),
+		wasmSection(10,
+			wasmBody(atStart, wasmNumber(0), wasmNumber(len(description)), wasmNumber(4096), wasmNumber(4096), []byte{call, describe}),
+			wasmBody(wasmNumber(answer), []byte{getLocal, 0, ifTrue, i32},
+				key, []byte{call, get}, wasmNumber(1), []byte{0x6b, orElse}, // less the bit that says that it was found
+				key, []byte{getLocal, 1, call, fee, call, put}, wasmNumber(record), []byte{end}, store, wasmNumber(answer)),
+			wasmBody([]byte{getLocal, 0, call, fee}),
+			wasmBody(wasmNumber(record), wasmNumber(0), []byte{getLocal, 0}, load, wasmNumber(4), []byte{0x71, 0x48, ifTrue, i32}, // and, then less than
+				wasmNumber(100), []byte{orElse}, wasmNumber(0), []byte{end}, store, wasmNumber(record))),
+		wasmSection(11, slices.Concat([]byte{0}, wasmNumber(0), []byte{end}, wasmSized(description))))
 }
 
 const feeRecords = 200
