@@ -35,6 +35,11 @@ func Restart[T any](s []T) []T {
 	return s[:0]
 }
 
+// WillFind hints that a hash will soon be looked for.
+func (d *Directory) WillFind(hash uint32) {
+	hintRead(unsafe.Pointer(&d.ids[uint64(hash)>>(32-d.depth)]), 1)
+}
+
 // WillSearch hints that an index will soon be searched for a hash.
 func WillSearch(x *Index, hash uint32) {
 	// Taking a field's address would check x for nil, by a load that waits for memory.
