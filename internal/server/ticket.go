@@ -101,10 +101,10 @@ func (e *entrance) enter(h holder, arrived time.Duration, calls ...*api.Command)
 		return 0
 	}
 	sound, room, catalog := e.newTicket(h, arrived), e.line.Bytes(), e.backend.Catalog()
-	stale, soonest := e.forecast()
+	now, soonest := e.forecast()
 	for ; taken < places && sound.size < ticketBytes; taken++ {
 		c, refusal, doubtful := calls[taken], tooMany, false
-		if stale < c.Deadline && c.Deadline < soonest {
+		if now < c.Deadline && c.Deadline < soonest { // One that has passed may still fetch a receipt, and runs nothing.
 			refusal = tooLate
 		} else if sound.weight+max(sizeOf(c), e.least) <= room {
 			refusal, doubtful = e.encode(sound, c, catalog)
@@ -134,15 +134,14 @@ func (e *entrance) turnAway(h holder, arrived time.Duration, c *api.Command, ref
 	t.refuse(refusal)
 }
 
-// forecast returns the bounds of the deadlines that the backlog puts out of reach. Without one, both are 0.
-// A deadline that passed longer ago is that of a copy, which is sent only to fetch a receipt.
-func (e *entrance) forecast() (stale, soonest int64) {
+// forecast returns the cluster's time, and the earliest deadline that a new call is likely to meet. Without a backlog, both are 0.
+func (e *entrance) forecast() (now, soonest int64) {
 	backlog := e.advice.Backlog()
 	if backlog == 0 {
 		return 0, 0
 	}
-	now, wait := e.backend.Now().UnixNano(), int64(backlog+backlog/2)
-	return now - wait, now + wait
+	now = e.backend.Now().UnixNano()
+	return now, now + int64(backlog+backlog/4)
 }
 
 // enterAfterPing encodes a call again, once the catalog is known to be current.

@@ -55,8 +55,8 @@ func (c *Cluster) admit(p *Plan, last Plan) {
 		p.TopSpeed = c.topSpeed(p, last, behind)
 	}
 
-	if busy := c.usual((*Voter).busy); p.overload > 0 || busy > halfBusy {
-		seconds := min(float64(waiting)*c.usual((*Voter).cost)/max(busy, halfBusy), longestBacklog.Seconds())
+	if p.overload > 0 || c.usual((*Voter).busy) > halfBusy {
+		seconds := min(float64(waiting)*c.usual((*Voter).cost), longestBacklog.Seconds())
 		p.Backlog = time.Duration(seconds * float64(time.Second)).Round(time.Millisecond)
 	}
 
