@@ -84,7 +84,7 @@ func (g *Guest) placeString(memory, text []byte) bool {
 	}
 	g.Next, g.Fuel = at+size, fuel
 	le.PutUint64(memory[8:], uint64(len(text)))
-	le.PutUint64(memory, uint64(at))
+	le.PutUint64(memory, address(at))
 	copy(g.Memory[at:], text)
 	return true
 }
@@ -118,7 +118,7 @@ func (g *Guest) decodeChunk(t *Type, memory, chunk []byte) error {
 		return g.decodeStruct(t, memory, chunk)
 	case String:
 		at, err := g.write(chunk, 0)
-		le.PutUint64(memory, uint64(at))
+		le.PutUint64(memory, address(at))
 		le.PutUint64(memory[8:], uint64(len(chunk)))
 		return err
 	default:
@@ -211,8 +211,11 @@ func (g *Guest) elements(list *Type, memory []byte, count int) ([]byte, error) {
 	return g.Memory[at:], g.pay(int64(count) * list.Elem.values * fuelPerValue)
 }
 
+// address widens one, which is below 2 GiB. Were its high bytes known to be zero, the compiler would store them one by one.
+func address(at uint32) uint64 { return uint64(int32(at)) }
+
 func putSlice(memory []byte, at uint32, length, capacity int) {
-	le.PutUint64(memory, uint64(at))
+	le.PutUint64(memory, address(at))
 	le.PutUint64(memory[8:], uint64(length))
 	le.PutUint64(memory[16:], uint64(capacity))
 }

@@ -48,16 +48,25 @@ func (p *packer) valuesAt(s *shape, at, count uint64) error {
 	if err := p.pay(int64(count) * s.values * fuelPerValue); err != nil {
 		return err
 	}
+	if p.recalls(s, int(count)) {
+		return p.recallValues(s, uint32(at), int(count))
+	}
 	return p.values(s, uint32(at), int(count))
 }
 
-func (p *packer) values(s *shape, at uint32, count int) error {
+// open makes room for count values, and sets their first part aside. It returns where that begins.
+func (p *packer) open(s *shape, count int) (fixed uint32) {
 	if p.needed += count * s.most; p.needed > len(p.out) {
 		p.out = slices.Grow(p.out, p.needed-len(p.out))
 		p.out = p.out[:cap(p.out)]
 	}
-	fixed := int(p.front)
+	fixed = p.front
 	p.front += uint32(count * s.fixed)
+	return fixed
+}
+
+func (p *packer) values(s *shape, at uint32, count int) error {
+	fixed := int(p.open(s, count))
 	for i := range count {
 		p.numbers(s, at+uint32(i*s.size), fixed+i*s.fixed)
 	}
@@ -67,8 +76,17 @@ func (p *packer) values(s *shape, at uint32, count int) error {
 				return err
 			}
 		}
-		for i := p.simpleOthers(s.others, at); i < len(s.others); i += 1 + p.simpleOthers(s.others[i+1:], at) {
-			if err := p.other(&s.others[i], at); err != nil {
+		if err := p.others(s.others, at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *packer) others(others []other, at uint32) error {
+	for i := 0; i < len(others); i++ {
+		if i += p.simpleOthers(others[i:], at); i < len(others) {
+			if err := p.other(&others[i], at); err != nil {
 				return err
 			}
 		}
