@@ -26,15 +26,22 @@ type fallback struct {
 // NeedsWhole reports whether the rules have finished a call that their lean form could not. Their next version had better be loaded without Options.Later.
 func (p *Program) NeedsWhole() bool { return p.whole.needed.Load() }
 
-func (p *Program) compileLean(o Options) (err error) {
-	defer survive("meter", &err)
-	p.lean, err = newForm(p.module.Lean(p.image.memory, p.image.globals, entries[:]...), p.module.Imports, fuelAsOperand, o)
-	return err
+// addLean gives a program that has started its lean form. If the interpreter started it, that is to be replaced, unless the compiler then fails.
+func (p *Program) addLean(interpreted bool, o Options) {
+	var err error
+	compile := sync.OnceFunc(func() { p.whole.replace(compileWhole(p.module, o)) })
+	switch p.lean, err = p.compileLean(o); {
+	case !interpreted:
+	case err == nil:
+		p.whole.hurry = sync.OnceFunc(o.Later(compile))
+	default: // A version must run even if the meter or the compiler fails on its lean form.
+		compile()
+	}
 }
 
-// postpone prepares to replace the interpreter's form. If the compiler fails, the interpreter stays.
-func (f *fallback) postpone(module *meter.Module, o Options) {
-	f.hurry = sync.OnceFunc(o.Later(sync.OnceFunc(func() { f.replace(compileWhole(module, o)) })))
+func (p *Program) compileLean(o Options) (_ *form, err error) {
+	defer survive("meter", &err)
+	return newForm(p.module.Lean(p.image.memory, p.image.globals, entries[:]...), p.module.Imports, fuelAsOperand, o)
 }
 
 func compileWhole(module *meter.Module, o Options) (_ *form, err error) {

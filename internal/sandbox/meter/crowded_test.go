@@ -17,6 +17,8 @@ type crowder struct {
 	focus      int    // of ten statements, how many use the subject, or pass its operands to a call
 	fusing     bool   // the subject's operands are constants, loads and other instructions, which a compiler may merge with it
 
+	lean bool // it has Go's globals before its own, and nothing that makes a lean form quit
+
 	// Of the function in hand.
 	function int
 	locals   []byte // their types; the counters of loops follow, and then the scrap
@@ -52,8 +54,8 @@ var subjects = func() (all []subject) {
 func subjectOf(seed uint64) subject { return subjects[seed%uint64(len(subjects))] }
 
 // crowded returns a module whose export "run" takes an i32. It has one global of each type, and a table of its functions.
-func crowded(seed uint64) []byte {
-	c := &crowder{Rand: rand.New(rand.NewPCG(seed, 0)), signatures: []Signature{{Params: string(rune(i32))}}}
+func crowded(seed uint64, lean bool) []byte {
+	c := &crowder{lean: lean, Rand: rand.New(rand.NewPCG(seed, 0)), signatures: []Signature{{Params: string(rune(i32))}}}
 	c.subject, c.focus, c.fusing = subjectOf(seed), oneOf(c, 1, 6, 10, 10), c.IntN(2) == 0
 	for range 1 + c.IntN(2) {
 		c.signatures = append(c.signatures, Signature{string(c.types(c.IntN(oneOf(c, 4, 8, 24)))), string(c.types(c.IntN(4)))})
@@ -63,6 +65,9 @@ func crowded(seed uint64) []byte {
 		types.add().op(funcType).sized([]byte(s.Params)).sized([]byte(s.Results))
 		functions.add().u32(uint32(i))
 		code.add().sized(c.body(i))
+	}
+	for _, g := range goGlobals[:c.global(i32)] {
+		globals.add().op(g.typ, 1, opI32Const+(i32-g.typ), 0, opEnd)
 	}
 	for _, typ := range valueTypes {
 		c.buf = nil
@@ -83,6 +88,13 @@ func crowded(seed uint64) []byte {
 	b.op(secElement).sized(*new(buf).op(1, 0).i32(0).op(opEnd).op(functions.bytes()...))
 	b.op(secCode).sized(code.bytes())
 	return *b.op(secData).sized(*new(buf).op(1, 0).i32(0).op(opEnd).sized(data))
+}
+
+func (c *crowder) global(typ byte) uint32 {
+	if c.lean {
+		return uint32(len(goGlobals)) + uint32(i32-typ)
+	}
+	return uint32(i32 - typ)
 }
 
 func oneOf[T any](c *crowder, choices ...T) T { return choices[c.IntN(len(choices))] }
@@ -215,7 +227,7 @@ func (c *crowder) statement(nesting int) {
 		c.access(op, c.Uint32N(64))
 	case choice < 4:
 		c.value(typ, 2)
-		c.idx(opGlobalSet, uint32(i32-typ))
+		c.idx(opGlobalSet, c.global(typ))
 	case choice < 7 && c.function+1 < len(c.signatures):
 		c.call()
 	case choice == 7:
@@ -241,7 +253,10 @@ func (c *crowder) rarity(nesting int) {
 	switch c.IntN(5) {
 	case 0:
 		c.condition(0)
-		c.op(opMemoryGrow, 0, opMemorySize, 0, opI32Add)
+		if !c.lean {
+			c.op(opMemoryGrow, 0)
+		}
+		c.op(opMemorySize, 0, opI32Add)
 		c.set(i32)
 	case 1:
 		c.op(opBlock, typ)
@@ -284,7 +299,11 @@ func (c *crowder) construct(nesting int) {
 	case choice == 1:
 		c.op(opBlock, void, opBlock, void, opBlock, void)
 		c.value(i32, 1)
-		encodeTable(c.i32(3).op(opI32And), []uint32{0, 1, c.Uint32N(3), 2})
+		if c.i32(3).op(opI32And); c.lean {
+			c.idx(opBrIf, c.Uint32N(3))
+		} else {
+			encodeTable(&c.buf, []uint32{0, 1, c.Uint32N(3), 2})
+		}
 		c.labels = append(c.labels, true)
 		c.op(opEnd)
 		inside(true)
@@ -313,7 +332,7 @@ func (c *crowder) label() uint32 {
 func (c *crowder) call() {
 	callee := uint32(c.function + 1 + c.IntN(len(c.signatures)-c.function-1))
 	c.values(c.signatures[callee].Params, c.IntN(2))
-	if c.IntN(3) == 0 {
+	if c.IntN(3) == 0 && !c.lean {
 		c.i32(callee).idx(opCallIndirect, callee).op(0)
 	} else {
 		c.idx(opCall, callee)
@@ -367,7 +386,7 @@ func (c *crowder) value(typ byte, depth int) {
 	case choice == 0:
 		c.constant(typ)
 	case choice == 1:
-		c.idx(opGlobalGet, uint32(i32-typ))
+		c.idx(opGlobalGet, c.global(typ))
 	case choice < 4:
 		c.fresh(typ)
 	case choice < 6 || depth == 0:

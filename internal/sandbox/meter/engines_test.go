@@ -41,7 +41,7 @@ func endingOf(t *testing.T, config wazero.RuntimeConfig, m Module, wasm []byte) 
 
 // checkCrowded compares the compiler, with detours, to the interpreter without. It returns what the interpreter did.
 func checkCrowded(t *testing.T, seed uint64) (*Module, ending) {
-	m, err := Rewrite(crowded(seed), 2)
+	m, err := Rewrite(crowded(seed, false), 2)
 	if err != nil {
 		t.Fatalf("seed %d: %v", seed, err)
 	}
@@ -65,6 +65,46 @@ func TestTheEnginesAgreeOnCrowdedModules(t *testing.T) {
 	if traps > modules/4 {
 		t.Errorf("%d of %d modules trapped, and so compared little", traps, modules)
 	}
+}
+
+// Lean code has other shapes than the whole module's, and so might meet other faults of the compiler.
+func TestTheEnginesAgreeOnCrowdedLeanModules(t *testing.T) {
+	modules, quits := uint64(*rounds*len(subjects)), uint64(0)
+	if testing.Short() {
+		modules = uint64(len(subjects))
+	}
+	for i := range modules {
+		seed := *firstSeed + i
+		m, err := Rewrite(crowded(seed, true), 2)
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		want, got := endingOf(t, wazero.NewRuntimeConfigInterpreter(), *m, m.Plain), leanEndingOf(t, m)
+		if want.globals = ""; got.trapped {
+			quits++
+		} else if got != want {
+			t.Errorf("seed %d, on instruction %#x: the lean form leaves\n%v, and the interpreter\n%v", seed, subjectOf(seed).op, got, want)
+		}
+	}
+	if t.Log(quits, "quit"); quits > modules/4 {
+		t.Errorf("%d of %d modules quit, and so compared little", quits, modules)
+	}
+}
+
+func leanEndingOf(t *testing.T, m *Module) ending {
+	var globals []uint64
+	r := &reader{b: m.source.sections[secGlobal]}
+	for range r.u32() {
+		globals = append(globals, uint64(readConstant(r, r.take(2)[0])))
+	}
+	runtime := wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfigCompiler())
+	defer runtime.Close(ctx)
+	g := guestOf(t, runtime, m, m.Lean(m.Memory, globals, "run"))
+	results, err := g.instance.ExportedFunction(GatePrefix+"run").Call(ctx, 12345, 1_000_000)
+	if err != nil || int64(results[0]) < Quit {
+		return ending{trapped: true}
+	}
+	return ending{fuel: int64(results[0]), memory: sha256.Sum256(g.memory())}
 }
 
 // Each fault of the engine shows in a crowded module that lacks the detours. If one no longer does after

@@ -26,6 +26,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	for seed := range uint64(10) {
 		f.Add(generate(randomBytes(seed)))
+		f.Add(golike(seed))
 	}
 	f.Fuzz(func(t *testing.T, wasm []byte) {
 		_, namesErr := ExportNames(wasm)
@@ -45,6 +46,9 @@ func FuzzDecode(f *testing.F) {
 		}
 		for _, engine := range engines {
 			compile("rewritten, in the "+engine.name, engine.config, m.Detoured())
+		}
+		if m.MayBeLean() {
+			compile("lean", wazero.NewRuntimeConfig(), m.Lean(m.Memory, mimicGlobals, "run"))
 		}
 		compile("as given", wazero.NewRuntimeConfigInterpreter(), withoutCustomSections(wasm))
 	})

@@ -124,7 +124,8 @@ func (l *leaner) grapher(function uint32) *grapher {
 	f.locals = slices.Clone(f.locals) // The validator's own go on to the functions that this one calls.
 	l.spare = straighten(l.spare[:0], f)
 	f.code = l.spare
-	f.code = unroll(make([]instr, 0, len(f.code)), f)
+	l.validator.code = unroll(l.validator.code[:0], f)
+	f.code = slices.Clone(l.validator.code)
 	work := effort(f, len(l.globals))
 	if len(f.code) > maxLeanFunction || work > maxLeanEffort {
 		return nil
@@ -188,6 +189,7 @@ func (g *graph) inLean() Signature {
 
 func (l *leaner) fillSections(names []string) {
 	var imports, functions, exports, code vector
+	code.entries = make(buf, 0, len(l.sections[secCode]))
 	define := func(s Signature, body *buf) uint32 {
 		functions.add().u32(l.typeOf(s))
 		code.add().sized(*body.op(opEnd))

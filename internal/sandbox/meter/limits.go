@@ -1,6 +1,9 @@
 package meter
 
-import "fmt"
+import (
+	"bytes"
+	"fmt"
+)
 
 // Limits on a module as it is given.
 const (
@@ -87,7 +90,7 @@ func (v *validator) values(f *function) (n int64) {
 		merges  bool
 	}
 	arity := func(s Signature) int64 { return int64(len(s.Params) + len(s.Results)) }
-	open, assigned, merges := []construct{{}}, map[uint32]bool{}, int64(0)
+	open, assigned, merges := []construct{{}}, make([]byte, len(f.locals)), int64(0)
 	land := func(label uint32) { open[len(open)-1-int(label)].merges = true }
 	for i := range f.code {
 		in := &f.code[i]
@@ -109,14 +112,14 @@ func (v *validator) values(f *function) (n int64) {
 				land(label)
 			}
 		case opLocalSet, opLocalTee:
-			assigned[in.index] = true
+			assigned[in.index] = 1
 		case opCall:
 			n += arity(v.functions[in.index])
 		case opCallIndirect:
 			n += arity(v.types[in.index])
 		}
 	}
-	return n + merges*int64(len(assigned)+len(v.globals))
+	return n + merges*int64(bytes.Count(assigned, []byte{1})+len(v.globals))
 }
 
 // hazard says why a function with so many values, and a frame of some size, might overwhelm an engine.

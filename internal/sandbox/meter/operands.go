@@ -40,6 +40,8 @@ func (t *translator) instruction(in instr) bool {
 	case op == opI64Const:
 		t.notice(uint64(in.value))
 		t.pushPure(in, i64, symbol{plus: uint32(in.value)})
+	case op == opF32Const, op == opF64Const:
+		t.pushPure(in, i32-(op-opI32Const), t.fresh())
 	default:
 		t.compute(in)
 	}

@@ -68,6 +68,7 @@ func (s *straightener) split() (start, end int, ok bool) {
 		return 0, 0, false
 	}
 	s.at, s.table = at, s.labels(&s.code[at])
+	s.pieces = make([]piece, 0, s.table[len(s.table)-1]+1)
 	for value, label := range s.table {
 		if int(label) == len(s.pieces) {
 			s.pieces = append(s.pieces, piece{first: uint32(value), earliest: fromEntry, last: none, outer: none})

@@ -27,19 +27,31 @@ func (l *leaner) searchImage() {
 	for at := uint64(0); at < size; at += word {
 		value := l.wordAt(at)
 		if slot, ok := l.slot(value); ok {
-			l.holders[at] = append(l.holders[at], slot)
-			if itab := first - itabHeader; l.isItab(itab) {
-				l.holders[itab] = append(l.holders[itab], slot)
-			}
-			continue
-		}
-		if first = at + word; l.isPointer(value) {
+			l.hold(slot, at, first)
+		} else if first = at + word; l.isPointer(value) {
 			pointers = append(pointers, value)
 		}
 	}
 	for _, pointer := range pointers {
 		l.notice(pointer)
 	}
+}
+
+// hold notes a function at an address, in a run of them that begins at first.
+func (l *leaner) hold(slot uint32, at, first uint64) {
+	if l.isFinishedInit(first - word) {
+		return
+	}
+	l.holders[at] = append(l.holders[at], slot)
+	if itab := first - itabHeader; l.isItab(itab) {
+		l.holders[itab] = append(l.holders[itab], slot)
+	}
+}
+
+// isFinishedInit reports whether an address outside the heap holds the state and the count that come before a package's init functions.
+func (l *leaner) isFinishedInit(at uint64) bool {
+	const done, most = 2, 100
+	return at < uint64(l.pages)*PageSize && uint32(l.wordAt(at)) == done && l.wordAt(at)>>32-1 < most
 }
 
 func (l *leaner) wordAt(at uint64) uint64 { return binary.LittleEndian.Uint64(l.image[at:]) }
