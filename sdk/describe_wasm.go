@@ -13,35 +13,12 @@ import (
 type describer struct {
 	text    []byte
 	open    []reflect.Type // the structs being described, outermost first
-	done    []described
 	mistake string
-}
-
-// described says where the text has the inside of a type. Every replica runs this code at an upgrade, and reflection is slow.
-type described struct {
-	t        reflect.Type
-	from, to int
-}
-
-// A place is a message, or a field of some struct, in the words of a refusal.
-type place struct {
-	name string
-	of   reflect.Type
-}
-
-func (p place) String() string {
-	switch {
-	case p.of == nil:
-		return p.name
-	case p.of.Name() == "":
-		return "field " + p.name
-	}
-	return "field " + p.name + " of " + p.of.String()
 }
 
 // describe returns the module's description, or sets m.mistake.
 func (m *module) describe() string {
-	d := describer{text: make([]byte, 0, 32<<10), mistake: m.mistake}
+	d := describer{mistake: m.mistake}
 	d.quote(`{"name":`, m.name)
 	d.quote(`,"label":`, m.label)
 	d.number(`,"layout":`, uintptr(m.layout))
@@ -80,10 +57,10 @@ func (d *describer) message(prefix string, t reflect.Type, what string) {
 		return
 	}
 	d.write(prefix)
-	d.value(t, place{name: what})
+	d.value(t, what)
 }
 
-func (d *describer) value(t reflect.Type, where place) {
+func (d *describer) value(t reflect.Type, where string) {
 	switch kind := t.Kind(); {
 	case kind == reflect.Int || kind == reflect.Uint:
 		d.quote(`{"kind":`, kind.String()+"64")
@@ -93,63 +70,54 @@ func (d *describer) value(t reflect.Type, where place) {
 		d.write(`{"kind":"bytes"`)
 	case kind == reflect.Slice:
 		d.write(`{"kind":"slice","elem":`)
-		d.inside(t, where)
+		d.within(t, where, func() { d.value(t.Elem(), where) })
 	case kind == reflect.Array:
 		d.number(`{"kind":"array","len":`, uintptr(t.Len()))
 		d.write(`,"elem":`)
 		d.value(t.Elem(), where)
 	case kind == reflect.Struct && t.PkgPath() == "time":
-		d.refuse(where.String() + " is a " + t.String() + ", which cannot be stored: use an int64 of Unix nanoseconds")
+		d.refuse(where + " is a " + t.String() + ", which cannot be stored: use an int64 of Unix nanoseconds")
 	case kind == reflect.Map:
-		d.refuse(where.String() + " has the type " + t.String() + ", which cannot be stored: use a slice of structs, or a record for each entry")
+		d.refuse(where + " has the type " + t.String() + ", which cannot be stored: use a slice of structs, or a record for each entry")
 	case kind == reflect.Struct:
 		d.number(`{"kind":"struct","size":`, t.Size())
 		d.write(`,"fields":[`)
-		d.inside(t, where)
+		d.within(t, where, func() { d.fields(t, 0, where) })
 		d.write("]")
 	default:
-		d.refuse(where.String() + " has the type " + t.String() + ", which cannot be stored: " +
+		d.refuse(where + " has the type " + t.String() + ", which cannot be stored: " +
 			"use bools, integers, float64, strings, []byte, structs, slices and arrays")
 	}
 	d.write("}")
 }
 
-// inside describes a slice's elements or a struct's fields, unless t is inside itself.
-func (d *describer) inside(t reflect.Type, where place) {
-	for _, done := range d.done {
-		if done.t == t {
-			d.text = append(d.text, d.text[done.from:done.to]...)
-			return
-		}
-	}
+// within describes the inside of t, unless t is inside itself.
+func (d *describer) within(t reflect.Type, where string, inside func()) {
 	if slices.Contains(d.open, t) {
-		d.refuse(where.String() + " makes " + t.String() + " contain itself: refer to other records by key instead")
+		d.refuse(where + " makes " + t.String() + " contain itself: refer to other records by key instead")
 		return
 	}
 	d.open = append(d.open, t)
-	from := len(d.text)
-	if t.Kind() == reflect.Slice {
-		d.value(t.Elem(), where)
-	} else {
-		d.fields(t, 0, where)
-	}
-	d.done = append(d.done, described{t, from, len(d.text)})
+	inside()
 	d.open = d.open[:len(d.open)-1]
 }
 
-func (d *describer) fields(t reflect.Type, base uintptr, outer place) {
+func (d *describer) fields(t reflect.Type, base uintptr, outer string) {
 	for i := range t.NumField() {
 		f := t.Field(i)
-		name, where := beforeComma(f.Tag.Get("json")), place{f.Name, t}
+		name, where := beforeComma(f.Tag.Get("json")), "field "+f.Name
+		if t.Name() != "" {
+			where += " of " + t.String()
+		}
 		switch {
 		case name == "-":
 		case f.Anonymous && name == "" && f.Type.Kind() == reflect.Struct && f.Type.PkgPath() != "time":
 			d.fields(f.Type, base+f.Offset, where)
 		case !f.IsExported() && f.PkgPath != "main": // such as big.Int, or a library's decimal
-			d.refuse(outer.String() + " is a " + t.String() + ", whose field " + f.Name + " is not exported, so it would be lost: " +
+			d.refuse(outer + " is a " + t.String() + ", whose field " + f.Name + " is not exported, so it would be lost: " +
 				"use an int64 or a string instead, or export the field if the type is yours")
 		case !f.IsExported():
-			d.refuse(where.String() + ` is not exported, so it would be lost: export it, or tag it json:"-"`)
+			d.refuse(where + ` is not exported, so it would be lost: export it, or tag it json:"-"`)
 		default:
 			if name == "" {
 				name = snake.Case(f.Name)
@@ -179,22 +147,19 @@ func (d *describer) comma() {
 }
 
 func (d *describer) number(prefix string, n uintptr) {
-	d.write(prefix)
-	d.text = strconv.AppendUint(d.text, uint64(n), 10)
+	d.write(prefix + strconv.FormatUint(uint64(n), 10))
 }
 
 func (d *describer) quote(prefix, s string) {
 	const hex = "0123456789abcdef"
-	d.write(prefix)
-	d.write(`"`)
-	written := 0
-	for i := range len(s) {
-		if c := s[i]; c < ' ' || c == '"' || c == '\\' {
-			d.write(s[written:i])
-			d.text, written = append(d.text, '\\', 'u', '0', '0', hex[c>>4], hex[c&15]), i+1
+	d.write(prefix + `"`)
+	for _, c := range []byte(s) {
+		if c < ' ' || c == '"' || c == '\\' {
+			d.text = append(d.text, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
+		} else {
+			d.text = append(d.text, c)
 		}
 	}
-	d.write(s[written:])
 	d.write(`"`)
 }
 

@@ -6,7 +6,7 @@ package snake
 func Case(name string) string {
 	upper := func(i int) bool { return 'A' <= name[i] && name[i] <= 'Z' }
 	lower := func(i int) bool { return i < len(name) && 'a' <= name[i] && name[i] <= 'z' }
-	out := make([]byte, 0, 32)
+	var out []byte
 	for i, c := range []byte(name) {
 		if upper(i) {
 			if i > 0 && name[i-1] != '_' && (!upper(i-1) || lower(i+1)) {
