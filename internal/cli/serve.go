@@ -84,7 +84,6 @@ func (o *output) logger() *slog.Logger {
 func serve(ctx context.Context, host, monitor string, config node.Config) error {
 	// The state lies outside the heap, so a roomy one costs little memory, and
 	// spares commands most collections.
-	node.PreferHugePages(1 << 30)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(300)
 	}
