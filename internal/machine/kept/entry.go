@@ -68,13 +68,9 @@ type Entry struct {
 func (s *Set) Prepare(r *Receipt, c Class, scratch *[]byte, hold func([]byte) []byte) Entry {
 	fields := appendFields((*scratch)[:0], r)
 	*scratch = appendStored(fields, fields)
-	return s.entryOf(hold((*scratch)[len(fields):]), fields, r.Until, c)
-}
-
-func (s *Set) entryOf(stored, fields []byte, until int64, c Class) Entry {
-	t := tallyOf(fields, until, c, s.seed)
+	t := tallyOf(fields, r.Until, c, s.seed)
 	hash, shard := s.place(fields)
-	return Entry{stored, t.sum, until, uint32(t.bytes), hash, shard, c}
+	return Entry{hold((*scratch)[len(fields):]), t.sum, r.Until, uint32(t.bytes), hash, shard, c}
 }
 
 // Bytes returns the entry as it is stored.

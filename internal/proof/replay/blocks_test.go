@@ -29,8 +29,9 @@ func TestBlocksComeToWhatOneCommandAtATimeDoes(t *testing.T) {
 				defer p.m.Close()
 				defer p.window.Close()
 				p.perform()
+				t.Logf("%d of %d commands had a turn", p.m.Turns(), p.commands)
 				if turns := int(p.m.Turns()); workers > 1 && (turns > p.commands/3 || turns < p.commands/50) {
-					t.Errorf("%d of %d commands had a turn, so one way of deciding them was hardly tested", turns, p.commands)
+					t.Error("so one way of deciding them was hardly tested")
 				}
 			})
 		}
@@ -90,10 +91,11 @@ func (p *performance) indexAfter(batches int) uint64 {
 }
 
 func (p *performance) rewind(batches int) {
+	released := anyOf(p.Rand, 0, p.indexAfter(p.next)) // as when a replica rebuilds its state
 	p.next = batches
 	p.m.Rewind(p.indexAfter(batches))
 	p.past.Rewind(p.m)
-	p.window.Rewind(p.m.Index(), 0)
+	p.window.Rewind(p.m.Index(), released)
 	if batches > 0 {
 		p.expect(&p.batches[batches-1])
 	}
@@ -122,7 +124,7 @@ func (p *performance) advance(batches int) {
 		for first, n := 0, len(want.commands); first < n; first = logged.Parcels[len(logged.Parcels)-1].End {
 			logged.Parcels = append(logged.Parcels, wire.Span{Boot: p.Uint64N(2), Number: uint64(first), First: first, End: min(first+1+p.IntN(150), n)})
 		}
-		results := apply.NewResults(&logged, func(boot uint64) bool { return boot == 0 }, p.window, new(0))
+		results := apply.NewResults(&logged, func(boot uint64) bool { return boot == 0 }, p.window, new(replyRoom))
 		job = append(job, machine.Batch{Time: want.time, Commands: want.commands, Listener: &audience{Results: results}, Done: func() {
 			p.past.Note(p.m, want.commands)
 			p.expect(want)
@@ -140,24 +142,36 @@ func (p *performance) advance(batches int) {
 	}
 }
 
+// Replies of over smallReply bytes are kept only while a batch has room for them.
+const smallReply, replyRoom = 512, 41_000
+
 // An audience notes what a replica's listener hears.
 type audience struct {
 	*apply.Results
 	answers, told []string
+	replyBytes    []int
 }
 
 func (a *audience) Hear(run *machine.Run) {
 	a.Results.Hear(run)
 	for i := range run.Len() {
 		a.answers, a.told = append(a.answers, answerText(run.Receipt(i), run.Answer(i))), append(a.told, receiptText(run.Answer(i)))
+		a.replyBytes = append(a.replyBytes, len(run.Answer(i).Reply))
 	}
 }
 
 func (a *audience) check(t *testing.T, want *passage) {
 	expectLines(t, "answer", a.answers, want.answers)
+	room := replyRoom
 	for _, parcel := range a.Parcels {
 		for i := range parcel.Receipts {
-			if got, want := receiptText(&parcel.Receipts[i]), a.told[int(parcel.Number)+i]; got != want {
+			want, size := a.told[int(parcel.Number)+i], a.replyBytes[int(parcel.Number)+i]
+			if size > max(smallReply, room) {
+				want = receiptText(new(machine.Receipt))
+			} else if size > smallReply {
+				room -= size
+			}
+			if got := receiptText(&parcel.Receipts[i]); got != want {
 				t.Fatalf("a parcel has the answer %s, and not %s", got, want)
 			}
 		}

@@ -32,6 +32,7 @@ func wasmFunction(name string, index byte) []byte { return append(wasmSized([]by
 //	remove  deletes the first key without reading it
 //	crash   adds, and traps
 //	show    only reads
+//	echo    replies with its arguments
 //
 // The conversion lengthens a number. Unless it is mended, it traps on one in sixteen.
 func counterRules(layout, fee int, mended bool) []byte {
@@ -63,8 +64,13 @@ func counterRules(layout, fee int, mended bool) []byte {
 		{"remove", join(key, []byte{call, remove}, number(nothing))},
 		{"crash", join(key, pay, []byte{trap})},
 		{"show", join(key, found)},
+		{"echo", []byte{getLocal, 1}},
 	} {
-		described = append(described, fmt.Sprintf(`{"name": %q, "read_only": %v, "args": %s, "reply": %s}`, method.name, method.name == "show", args, one))
+		reply := one
+		if method.name == "echo" {
+			reply = args
+		}
+		described = append(described, fmt.Sprintf(`{"name": %q, "read_only": %v, "args": %s, "reply": %s}`, method.name, method.name == "show", args, reply))
 		dispatch = append(dispatch, []byte{getLocal, 0}, number(i), []byte{equal, ifTrue, void}, method.code, []byte{call, answerWith, leave, end})
 	}
 	previous, stuck := "", 15

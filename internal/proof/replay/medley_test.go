@@ -52,7 +52,7 @@ func standingOf(m *machine.Machine) standing {
 
 // receiptText leaves out Detail, whose wording may differ between releases.
 func receiptText(r *machine.Receipt) string {
-	return fmt.Sprint(r.Index, r.Version, r.Time, r.KeptUntil, r.Graceless, r.Outcome, r.Reason, r.Retryable, r.Reply)
+	return fmt.Sprint(r.Index, r.Version, r.Time, r.KeptUntil, r.Graceless, r.Outcome, r.Reason, r.Retryable, string(r.Reply))
 }
 
 func answerText(r, told *machine.Receipt) string {
@@ -224,6 +224,8 @@ func (c *composer) command() []byte {
 		call.Deadline = c.now - int64(time.Second)
 	case n < 20:
 		call.Kind = machine.Ping
+	case n < 23:
+		call.Method, call.Args = "echo", counterArgs(c.key(), strings.Repeat("x", anyOf(c.Rand, 400, 600, 600, 5000, 40_000)), 1)
 	case n < 50:
 		call.ID = machine.ID{}
 	case n < 110:
