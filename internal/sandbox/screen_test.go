@@ -27,12 +27,14 @@ func TestAModuleWithHugeFramesIsScreenedOut(t *testing.T) {
 		refused     bool
 	}{{20, 20, false}, {300, 500, true}} {
 		wasm := merging(c.locals, c.ifs)
-		if _, refused := errors.AsType[*Refusal](Screen(wasm)); refused != c.refused {
-			t.Errorf("%+v: Screen = %v", c, Screen(wasm))
-		}
 		for _, screened := range []bool{false, true} {
 			p, err := load(wasm, Options{Interpreter: true, Screened: screened}, nothing)
 			if err == nil {
+				for _, level := range []int{3, 4} {
+					if _, refused := errors.AsType[*Refusal](p.Flaw(level)); refused != c.refused {
+						t.Errorf("%+v: level %d says %v", c, level, p.Flaw(level))
+					}
+				}
 				p.Close()
 			}
 			if (err != nil) != (c.refused && !screened) {
@@ -51,7 +53,7 @@ func TestAFunctionFullOfDetoursIsScreenedOut(t *testing.T) {
 	if refusal, ok := errors.AsType[*Refusal](p.Flaw(4)); !ok || !strings.Contains(refusal.Reason, "too much arithmetic") {
 		t.Errorf("level 4 says %v", refusal)
 	}
-	if err := errors.Join(Screen(wasm), p.Flaw(3)); err != nil {
+	if err := p.Flaw(3); err != nil {
 		t.Errorf("level 3 says %v, and release 1.2.0 votes for it", err)
 	}
 	if p.twin == nil || p.twin.options.Interpreter {
