@@ -58,7 +58,7 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 
 func (ps *programs) compile(h protocol.Hash, p *program, wasm []byte) {
 	// One worker is this goroutine, on which a panic of the compiler is an error. On any other it would end the process.
-	options := sandbox.Options{Screened: true, Spares: workers(), Workers: 1, Beside: ps.beside}
+	options := sandbox.Options{Screened: true, Spares: workers(), Workers: 1, Beside: ps.beside, Share: shareImage}
 	if !ps.needWhole() {
 		options.Later = p.later
 	}
@@ -91,9 +91,15 @@ func (ps *programs) needWhole() bool {
 // code takes some 60 MB. By then the upgrade is over, and no two voters are likely to compile at once.
 const settling = 3 * time.Minute
 
-func (p *program) later(compile func()) (hurry func()) {
+func (p *program) later(compile func()) (hurry func(urgently bool)) {
 	p.rest = time.AfterFunc(settling/2+rand.N(settling), func() { beside(1, compile) })
-	return func() { p.rest.Reset(0) }
+	return func(urgently bool) {
+		if urgently {
+			go compile() // At a low priority, the interpreted calls could starve it.
+		} else {
+			p.rest.Reset(0)
+		}
+	}
 }
 
 func (p *program) finished() bool {

@@ -190,9 +190,18 @@ func processorTime(t testing.TB) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// BenchmarkNewInstance includes the instance's first call, which it also reports apart.
 func BenchmarkNewInstance(b *testing.B) {
-	p := startInstance(b, lanternaV1(b), Options{}).program
+	used := startInstance(b, lanternaV1(b), Options{})
+	s, r := provision(b, used), traffic(b, used, 1)[0]
+	s.frozen = true
+	var calling time.Duration
 	for b.Loop() {
-		must(p.NewInstance())(b).Close()
+		in := must(used.program.NewInstance())(b)
+		began := time.Now()
+		must(in.Call(r.method, nil, r.args, noon, s))(b)
+		calling += time.Since(began)
+		in.Close()
 	}
+	b.ReportMetric(float64(calling)/float64(b.N), "ns/first-call")
 }

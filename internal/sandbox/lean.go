@@ -16,11 +16,24 @@ import (
 // A fallback holds a program's whole form.
 type fallback struct {
 	form   atomic.Pointer[form]
-	needed atomic.Bool // see NeedsWhole
-	hurry  func()      // asks for it to be compiled
+	needed atomic.Bool         // see NeedsWhole
+	quits  atomic.Int64        // up to manyQuits
+	hurry  func(urgently bool) // as Options.Later returned it, or nil
 
-	mu     sync.Mutex
-	closed bool
+	mu      sync.Mutex
+	settled bool // the form has been replaced, or closed
+}
+
+// manyQuits is more than a few calls that panic. So many take the interpreter from 0.1 to 3 s.
+const manyQuits = 1000
+
+// noteQuit asks for the form to be compiled, if that was left for later.
+func (f *fallback) noteQuit() {
+	if f.hurry != nil && f.quits.Load() < manyQuits {
+		if n := f.quits.Add(1); n == 1 || n == manyQuits {
+			f.hurry(n == manyQuits)
+		}
+	}
 }
 
 // NeedsWhole reports whether the rules have finished a call that their lean form could not. Their next version had better be loaded without Options.Later.
@@ -29,11 +42,11 @@ func (p *Program) NeedsWhole() bool { return p.whole.needed.Load() }
 // addLean gives a program that has started its lean form. If the interpreter started it, that is to be replaced, unless the compiler then fails.
 func (p *Program) addLean(interpreted bool, o Options) {
 	var err error
-	compile := sync.OnceFunc(func() { p.whole.replace(compileWhole(p.module, o)) })
+	compile := func() { p.whole.replace(p.module, o) }
 	switch p.lean, err = p.compileLean(o); {
 	case !interpreted:
 	case err == nil:
-		p.whole.hurry = sync.OnceFunc(o.Later(compile))
+		p.whole.hurry = o.Later(compile)
 	default: // A version must run even if the meter or the compiler fails on its lean form.
 		compile()
 	}
@@ -53,30 +66,41 @@ func compileWhole(module *meter.Module, o Options) (_ *form, err error) {
 	return newForm(wasm, module.Imports, fuelAsGlobal, o)
 }
 
-// replace leaves the interpreter's form to the collector, since calls may be running in it.
-func (f *fallback) replace(compiled *form, err error) {
+// replace compiles the form. It leaves the interpreter's to the collector, since calls may be running in that.
+func (f *fallback) replace(module *meter.Module, o Options) {
+	f.mu.Lock()
+	settled := f.settled
+	f.mu.Unlock()
+	if settled {
+		return
+	}
+	compiled, err := compileWhole(module, o)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.closed {
+	if f.settled {
 		compiled.close()
 	} else if err == nil {
 		f.form.Store(compiled)
 	}
+	f.settled = true
 }
 
 func (f *fallback) close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.closed = true
+	f.settled = true
 	f.form.Load().close()
 }
+
+// stackTop returns where the stack of a program with a lean form begins.
+func (p *Program) stackTop() uint64 { return min(low(p.image.globals[0]), uint64(len(p.image.memory))) }
 
 // enterLean is enter for the lean form. The arguments are in in.stack.
 func (in *Instance) enterLean(e entry, arguments int) {
 	in.stack[arguments] = uint64(in.guest.Fuel)
 	err := in.lean.gate(e).CallWithStack(in.ctx, in.stack[:])
 	in.memory.zones |= in.lean.zones.Get()
-	in.memory.mark(low(in.lean.deepest.Get()), min(low(in.program.image.globals[0]), uint64(len(in.memory.guest))))
+	in.memory.mark(low(in.lean.deepest.Get()), in.program.stackTop())
 	switch fuel := int64(in.stack[1]); {
 	case in.ended():
 	case err != nil && !isTrap(err) && !isOverflow(err):

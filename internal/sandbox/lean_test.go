@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
-func never(func()) (hurry func()) { return func() {} }
+func never(func()) (hurry func(bool)) { return func(bool) {} }
 
 // A witness notes all that is asked of a shelf.
 type witness struct {
@@ -47,10 +49,10 @@ func tally(t *testing.T, in *Instance, deeds ...string) (story, quits []string) 
 
 func TestACallThatQuitsShowsItsRecordsEachStepOnce(t *testing.T) {
 	var compile func()
-	var hurried int
-	p := must(Load(unruly(t), Options{Later: func(rest func()) func() {
+	var hurried []bool
+	p := must(Load(unruly(t), Options{Later: func(rest func()) func(bool) {
 		compile = rest
-		return func() { hurried++ }
+		return func(urgently bool) { hurried = append(hurried, urgently) }
 	}}))(t)
 	defer p.Close()
 	in, interpreter := must(p.NewInstance())(t), p.whole.form.Load()
@@ -63,12 +65,46 @@ func TestACallThatQuitsShowsItsRecordsEachStepOnce(t *testing.T) {
 	if got, quits := tally(t, in, deeds...); !slices.Equal(got, want) || !p.NeedsWhole() || in.whole.form != interpreter {
 		t.Errorf("before the whole form is compiled, it quit for %q\n got %q\nwant %q", quits, got, want)
 	}
-	if compile(); hurried != 1 {
-		t.Errorf("the compiler was hurried %d times", hurried)
+	r := newRequest(t, in, "act", `{"do": "rescue"}`)
+	for range manyQuits {
+		must(in.Call(r.method, nil, r.args, noon, nil))(t)
+	}
+	if compile(); !slices.Equal(hurried, []bool{false, true}) {
+		t.Errorf("the compiler was hurried so urgently: %v", hurried)
 	}
 	if got, quits := tally(t, in, deeds...); !slices.Equal(got, want) || in.whole.form == interpreter {
 		t.Errorf("once it is compiled, it quit for %q\n got %q\nwant %q", quits, got, want)
 	}
+}
+
+func TestTheWholeFormIsReplacedUnderRunningCalls(t *testing.T) {
+	var compiling, calling sync.WaitGroup
+	var compiled atomic.Bool
+	p := must(Load(unruly(t), Options{Later: func(compile func()) func(bool) {
+		return func(bool) {
+			compiling.Go(func() {
+				compile()
+				compiled.Store(true)
+			})
+		}
+	}}))(t)
+	defer p.Close()
+	interpreted := startInstance(t, unruly(t), Options{Interpreter: true})
+	r, want := newRequest(t, interpreted, "act", `{"do": "grow"}`), describeResult(act(t, interpreted, "grow"))
+	for range 2 {
+		in := must(p.NewInstance())(t)
+		calling.Go(func() {
+			for last := false; !last; {
+				last = compiled.Load()
+				if result, err := in.Call(r.method, nil, r.args, noon, &shelf{}); err != nil || describeResult(result) != want {
+					t.Errorf("got %s, %v, want %s", describeResult(result), err, want)
+					return
+				}
+			}
+		})
+	}
+	calling.Wait()
+	compiling.Wait()
 }
 
 func TestLanternaNeverLeavesItsLeanForm(t *testing.T) {
