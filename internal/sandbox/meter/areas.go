@@ -103,9 +103,8 @@ func (t *translator) findArea(address symbol, end int64) (area int, checked bool
 func (t *translator) access(in instr) {
 	kind := accesses[in.op-opI32Load]
 	value, offset, width := t.scratch.value(kind.typ), int64(min(in.index, outOfBounds)), int64(1)<<kind.align
-	var content symbol
 	if isStore(in.op) {
-		content = t.pop().symbol
+		t.pop()
 		t.emit(opLocalSet, value)
 	}
 	address := t.pop()
@@ -125,12 +124,11 @@ func (t *translator) access(in instr) {
 	a.low, a.high = min(a.low, at-offset), max(a.high, at+width)
 	if t.emit(opLocalGet, a.anchor); isLoad(in.op) {
 		t.put(instr{op: in.op, index: uint32(i), value: at})
-		t.push(kind.typ, t.loaded(i, at, in.op))
+		t.push(kind.typ, t.fresh())
 		return
 	}
 	t.put(instr{op: opLocalGet, index: value}, instr{op: in.op, index: uint32(i), value: at})
 	t.stored(i, at, at+width)
-	t.overwritten(i, at, in.op, content)
 }
 
 // stored sees to it that some bytes of an area are marked.

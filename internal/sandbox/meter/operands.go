@@ -156,7 +156,6 @@ func (t *translator) bulk(op byte) {
 	t.put(instr{op: opGlobalSet, index: t.fuel}, instr{op: opCall, index: helper})
 	t.put(instr{op: opGlobalGet, index: t.fuel}, instr{op: opLocalSet, index: t.fuelLeft})
 	t.apply(bulkSignature)
-	t.slots = nil
 }
 
 // compute emits an instruction that only takes and leaves operands. Go widens the result of every comparison, and narrows it again to branch.

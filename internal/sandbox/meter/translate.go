@@ -45,12 +45,11 @@ type state struct {
 	sp      uint32   // the stack pointer, from where it was when the function was entered
 	unpaid  int64    // fuel that has been used, and not yet taken from its local
 	facts   *fact
-	slots   []slot
 	carried []uint32 // the locals that hold the operands between two blocks
 }
 
 func (s state) clone() state {
-	s.symbols, s.slots = slices.Clone(s.symbols), slices.Clone(s.slots)
+	s.symbols = slices.Clone(s.symbols)
 	return s
 }
 
@@ -196,7 +195,6 @@ func (t *translator) forgetWhatLoopsChange() {
 			t.symbols[i] = symbol{unknown: differs}
 		}
 	}
-	t.slots = nil
 	t.learn(fact{kind: met})
 }
 
@@ -224,7 +222,6 @@ func (l *label) gather(s state) {
 			l.symbols[i] = symbol{unknown: differs}
 		}
 	}
-	l.slots = slices.DeleteFunc(l.slots, func(known slot) bool { return !slices.Contains(s.slots, known) })
 	l.facts = commonFacts(l.facts, s.facts)
 }
 
@@ -367,7 +364,6 @@ func (t *translator) call(function uint32) bool {
 		t.pushFuel()
 		t.put(instr{op: opCall, index: function}, instr{op: opLocalSet, index: t.fuelLeft})
 		t.apply(s)
-		t.slots = nil
 		return true
 	}
 	g := t.leaner.graph(function)
@@ -402,7 +398,6 @@ func (t *translator) passCounters() {
 
 // cameBack follows a call that was not inlined.
 func (t *translator) cameBack(g *graph) {
-	t.slots = nil
 	if t.state.sp += g.popped(); g.goCall {
 		t.checkFuel()
 		t.returned(g)
