@@ -27,7 +27,7 @@ const mimicImport, mimicRun, mimicHelper, mimicFirst = 0, 1, 2, 3
 const mimicSP, mimicSum, mimicP, mimicQ = 1, 2, 3, 4
 
 const (
-	mimicStack   = 40_000
+	mimicStack   = 40 * ChunkSize
 	mimicClosure = 104 // an address that holds that of the last function
 )
 
@@ -281,12 +281,14 @@ func (m *mimic) oddity(loop uint32) {
 		m.condition().op(opIf, i64).get(mimicP).op(opElse).i64(5).op(opEnd, opI64Mul)
 		m.accumulate()
 	case 13: // A branch leaves one behind.
-		m.op(opBlock, i64).get(mimicP).get(mimicQ).op(opBr, 0, opEnd)
+		m.get(mimicSum).op(opBlock, i64).get(mimicP).get(mimicQ).op(opBr, 0, opEnd, opI64Add).idx(opCall, mimicImport)
 		m.accumulate()
 	case 0:
+		m.op(pick[byte](m, opElse, opElse, opNop))
 		m.moveSP(opI32Sub, word)
 	case 1:
 		m.bits(0xff8).i32(mimicStack/2).op(opI32Add).idx(opGlobalSet, stackPointer)
+		m.idx(opGlobalGet, stackPointer).op(opI64ExtendU).idx(opCall, mimicImport).op(opDrop)
 	case 2:
 		m.get(mimicSP).i32(16).op(opI32Add).idx(opLocalSet, mimicSP)
 	case 3:
