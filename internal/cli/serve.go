@@ -32,7 +32,7 @@ type serveCommand struct {
 	// Monitor serves probes and scrapers that have no certificate. It is off because anyone who reaches that port can read the counts.
 	// Set it under an orchestrator or a balancer, on a private network. Its gain was not measured. See journal/console.md.
 	Monitor string `placeholder:"HOST:PORT" help:"Also serve /metrics, /livez and /readyz here, without TLS or credentials."`
-	FeedMiB uint16 `name:"feed-mib" placeholder:"N" help:"Keep this many MiB of the latest writes, for readers of the feed. The default is 256, or 64 on one core."`
+	FeedMiB uint16 `name:"feed-mib" placeholder:"N" help:"Keep this many MiB of the latest writes, for readers of the feed. The default is 256, but 64 on one core and more on over eight."`
 	// Pprof shows where time and memory go. It is off because any user of the machine can then profile the replica.
 	// Set it while you look into a slow one. Neither its gain nor its cost was measured. See journal/attacks.md.
 	Pprof uint16 `placeholder:"PORT" help:"Serve Go's profiles at /debug/pprof/ on this loopback port."`

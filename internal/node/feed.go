@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/internal/replica"
 	"example.com/rulebook/internal/replica/recent"
 )
 
@@ -45,4 +46,14 @@ func (n *Node) bequeathFeed() {
 		os.Remove(path)
 		n.log.Warn("cannot save the feed, so after a restart it begins at the snapshot", "error", err)
 	}
+}
+
+// feedBytes returns the size of the feed's window. Beyond eight cores it grows with the traffic that they can take, as far as the memory allows.
+func feedBytes(cores int, memory int64) int {
+	const usualCores, memoryShare = 8, 64
+	usual := replica.DefaultSizes().Feed
+	if cores == 1 {
+		return usual / 4
+	}
+	return max(usual, min(usual*cores/usualCores, int(memory/memoryShare)))
 }
