@@ -47,6 +47,7 @@ type comparison struct {
 	Common   float64       `default:"30000" help:"Rewrite under this many commands a second."`
 	Rewrite  time.Duration `default:"30s" help:"Keep the load up this long for a rewrite."`
 	Repeats  int           `default:"1" help:"Do it all this many times."`
+	Source   string        `help:"Build Rulebook from this checkout, such as an older release's."`
 	Dir      string        `help:"Keep the disks under this folder, and not the system's temporary one."`
 }
 

@@ -20,15 +20,17 @@ var rulebookStyles = []style{
 }
 
 // rulebook runs a whole drill for each trial, on a new cluster with the default settings.
-type rulebook struct{ dir string }
+type rulebook struct{ dir, source string }
 
-func startRulebook(_ context.Context, c *comparison) (cluster, error) { return rulebook{c.Dir}, nil }
+func startRulebook(_ context.Context, c *comparison) (cluster, error) {
+	return rulebook{c.Dir, c.Source}, nil
+}
 
 func (rulebook) close() {}
 
 func (r rulebook) drill(ctx context.Context, s style, file *workload.File) (*report.Result, trial, error) {
 	file.Clients = s.connections
-	result, err := drill.Run(ctx, drill.Options{File: file, Dir: r.dir, Progress: io.Discard})
+	result, err := drill.Run(ctx, drill.Options{File: file, Dir: r.dir, Source: r.source, Progress: io.Discard})
 	if err != nil {
 		return nil, trial{}, err
 	}

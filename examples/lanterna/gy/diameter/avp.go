@@ -178,10 +178,10 @@ type AVPs []byte
 // cut returns the first AVP of an attribute, or nil, and those after it.
 func (list AVPs) cut(a Attribute) (found AVP, rest AVPs) {
 	for at := 0; at < len(list); {
-		v := AVP(list[at:])
-		length := padded(v.Len())
-		if at += length; binary.BigEndian.Uint32(v) == a.Code && v.id().vendor == a.Vendor {
-			return v[:length:length], list[at:]
+		start, header := at, binary.BigEndian.Uint64(list[at:]) // its code, flags and length
+		at += padded(int(header & 0xffffff))
+		if uint32(header>>32) == a.Code && AVP(list[start:]).id().vendor == a.Vendor {
+			return AVP(list[start:at:at]), list[at:]
 		}
 	}
 	return nil, nil
