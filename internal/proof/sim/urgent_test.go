@@ -11,7 +11,7 @@ func TestAnOperatorsCommandsGoBeforeABacklog(t *testing.T) {
 	t.Parallel()
 	const backlog = 20_000 // three times what the leader orders at once
 	atRest(t, 0, func(w *world) {
-		door := w.machines[w.lastLeader%7+1].boot.replica
+		door := w.machines[w.lastLeader].boot.replica // so that no network changes their order
 		w.runFor(3 * time.Second)
 		before, index := door.Index(), map[string]uint64{}
 		submit := func(name string, c machine.Command) {
