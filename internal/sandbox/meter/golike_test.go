@@ -275,7 +275,9 @@ func (m *mimic) call(loop uint32) {
 
 func (m *mimic) oddity(loop uint32) {
 	m.condition().op(opIf, void)
-	switch m.IntN(14) {
+	switch m.IntN(15) {
+	case 14:
+		m.moveSP(opI32Sub, word)
 	case 10, 11, 12: // Operands cross branches.
 		m.get(mimicSum)
 		m.condition().op(opIf, i64).get(mimicP).op(opElse).i64(5).op(opEnd, opI64Mul)
@@ -285,10 +287,9 @@ func (m *mimic) oddity(loop uint32) {
 		m.accumulate()
 	case 0:
 		m.op(pick[byte](m, opElse, opElse, opNop))
-		m.moveSP(opI32Sub, word)
+		m.get(mimicSP).i32(word).op(opI32Sub).idx(opGlobalSet, stackPointer)
 	case 1:
 		m.bits(0xff8).i32(mimicStack/2).op(opI32Add).idx(opGlobalSet, stackPointer)
-		m.idx(opGlobalGet, stackPointer).op(opI64ExtendU).idx(opCall, mimicImport).op(opDrop)
 	case 2:
 		m.get(mimicSP).i32(16).op(opI32Add).idx(opLocalSet, mimicSP)
 	case 3:
@@ -308,5 +309,5 @@ func (m *mimic) oddity(loop uint32) {
 	default:
 		m.op(opUnreachable)
 	}
-	m.op(opEnd)
+	m.op(opEnd).idx(opGlobalGet, stackPointer).op(opI64ExtendU).idx(opCall, mimicImport).op(opDrop)
 }
