@@ -26,13 +26,13 @@ func (g *Guest) decodeStruct(t *Type, memory, wire []byte) error {
 			}
 			plan = plan[done:]
 		}
-		s, w := &plan[0], (*[window]byte)(bytesAt(wire, uint32(at), window))
+		s, w := &plan[0], (*[window]byte)(wire[at:at+window])
 		if at == len(wire) || !s.due(w) {
 			if !s.hasSlices {
 				continue
 			}
 		} else if size := int(w[s.tagSize&3]); s.kind == String && size < 0x80 {
-			if start := at + int(s.tagSize) + 1; start+size <= len(wire) && g.placeString(bytesAt(memory, s.offset, 16), wire[start:start+size]) {
+			if start := at + int(s.tagSize) + 1; start+size <= len(wire) && g.placeString(memory[s.offset:], wire[start:start+size]) {
 				at = start + size
 				continue
 			}
@@ -56,7 +56,7 @@ func (s *step) due(wire *[window]byte) bool { return tag(le.Uint16(wire[:]))&s.t
 // no call, so all that it needs stays in registers.
 func decodeVarints(plan []step, memory, wire []byte, at int) (done, next int) {
 	for i := range plan {
-		s, w := &plan[i], (*[window]byte)(bytesAt(wire, uint32(at), window))
+		s, w := &plan[i], (*[window]byte)(wire[at:at+window])
 		if !s.kind.varint() {
 			return i, at
 		}
@@ -68,11 +68,8 @@ func decodeVarints(plan []step, memory, wire []byte, at int) (done, next int) {
 		if size > 8 || end > len(wire) || u > s.limit {
 			return i, at
 		}
-		if at = end; s.width == 8 {
-			put64(memory, s.offset, s.fromWire(u))
-		} else {
-			s.store(memory[s.offset:], u)
-		}
+		s.store(memory[s.offset:], u)
+		at = end
 	}
 	return len(plan), at
 }

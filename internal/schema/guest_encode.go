@@ -59,12 +59,7 @@ func encodeVarints(plan []step, memory, dst []byte) (done int, _ []byte) {
 		if !s.kind.varint() {
 			return i, dst
 		}
-		var u uint64
-		if s.width == 8 {
-			u = s.toWire(int64(get64(memory, s.offset)))
-		} else {
-			u = s.load(memory[s.offset:])
-		}
+		u := s.load(memory[s.offset:])
 		if u == 0 {
 			continue
 		}
@@ -72,10 +67,7 @@ func encodeVarints(plan []step, memory, dst []byte) (done int, _ []byte) {
 			return i, dst
 		}
 		w := (*[window]byte)(dst[len(dst):cap(dst)])
-		word, size := u, 1
-		if u >= 0x80 {
-			word, size = makeWord(u)
-		}
+		word, size := makeWord(u)
 		le.PutUint16(w[:], uint16(s.tag))
 		le.PutUint64(w[s.tagSize&3:], word)
 		dst = dst[:len(dst)+int(s.tagSize)+size]
