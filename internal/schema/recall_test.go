@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -88,4 +89,39 @@ func alter(random *rand.Rand, memory []byte, header uint32, size int) {
 	}
 	put64(memory, header, at)
 	put64(memory, header+8, uint64(count))
+}
+
+// BenchmarkLongList changes one of 64 elements, in one busy record or in many.
+func BenchmarkLongList(b *testing.B) {
+	type record struct{ Reservations []reservation }
+	typ, random := descriptionOf[record](b).Record, rand.New(rand.NewPCG(1, 2))
+	for _, c := range []struct {
+		Records       int
+		Write, Recall bool
+	}{{1, true, false}, {1, true, true}, {100, true, false}, {100, true, true}, {100, false, false}, {100, false, true}} {
+		stored := make([][]byte, c.Records)
+		for i := range stored {
+			var r record
+			for range 64 {
+				r.Reservations = append(r.Reservations, reservation{ID: random.Uint64N(1e9), Held: random.Int64N(1e6), Expires: 1_800_000_000})
+			}
+			wire, _ := typ.Marshal(nil, &r)
+			stored[i], _ = typ.Stored(wire)
+		}
+		b.Run(fmt.Sprintf("%+v", c), func(b *testing.B) {
+			g := &Guest{Memory: make([]byte, 16<<10), End: 16 << 10, Recall: c.Recall}
+			for i := 0; b.Loop(); i++ {
+				clear(g.Memory[:g.Next])
+				g.Next, g.Fuel = 0, 1e6
+				_, err := g.Unpack(typ, stored[i%c.Records])
+				if err == nil && c.Write {
+					g.Memory[int(get64(g.Memory, 0))+i%64*int(typ.Fields[0].Type.Elem.Size)]++
+					stored[i%c.Records], err = g.Pack(stored[i%c.Records][:0], typ, 0)
+				}
+				if err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }
