@@ -22,7 +22,7 @@ The arguments below come from reading the code, unless they name a test.
 | `consensus/log.go` | Raft's own checks | Its messages, which only voters send. It never reads a command |
 | `consensus/node.go` | Raft's settings | Nothing: they are constants |
 
-`TestAPanicInAShareReachesTheCaller` and `TestAPanicOfTheHostIsAnError` hold two of the changes. Compiling with one worker makes a large machine take all of Lanterna's 0.6 s of processor time in a row, at an upgrade and at a start. We did not measure that again.
+`TestAPanicOfTheHostIsAnError` holds one of the changes, and the meter now starts no goroutines. Compiling with one worker makes a large machine take all of Lanterna's 0.6 s of processor time in a row, at an upgrade and at a start. We did not measure that again.
 
 ## Fixed limits
 

@@ -9,6 +9,7 @@ import (
 
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/sandbox"
+	"example.com/rulebook/internal/size"
 )
 
 // programs compiles each module once, whichever lane asks first.
@@ -59,7 +60,7 @@ func (ps *programs) Load(h protocol.Hash, wasm []byte) (*sandbox.Program, error)
 func (ps *programs) compile(h protocol.Hash, p *program, wasm []byte) {
 	// One worker is this goroutine, on which a panic of the compiler is an error. On any other it would end the process.
 	options := sandbox.Options{Screened: true, Spares: workers(), Workers: 1, Beside: ps.beside, Share: shareImage}
-	if !ps.needWhole() {
+	if !ps.needWhole() && roomToInterpret() {
 		options.Later = p.later
 	}
 	beside(options.Workers, func() { p.Program, p.err = ps.load(wasm, options) })
@@ -88,8 +89,13 @@ func (ps *programs) needWhole() bool {
 }
 
 // settling is about how long the rest of a module waits to be compiled, unless a call needs it. Until then the interpreter's
-// code takes some 60 MB. By then the upgrade is over, and no two voters are likely to compile at once.
-const settling = 3 * time.Minute
+// code takes some 60 MB. By then the version is active, and no two voters are likely to compile at once.
+const settling = time.Minute
+
+func roomToInterpret() bool {
+	memory := size.Memory()
+	return memory == 0 || memory >= 2<<30
+}
 
 func (p *program) later(compile func()) (hurry func(urgently bool)) {
 	p.rest = time.AfterFunc(settling/2+rand.N(settling), func() { beside(1, compile) })

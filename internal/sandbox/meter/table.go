@@ -39,7 +39,7 @@ func (l *leaner) searchImage() {
 
 // hold notes a function at an address, in a run of them that begins at first.
 func (l *leaner) hold(slot uint32, at, first uint64) {
-	if l.isFinishedInit(first - word) {
+	if l.isFinishedInit(first-word) || len(l.holders) > maxTableSize {
 		return
 	}
 	l.holders[at] = append(l.holders[at], slot)
