@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/replica/attest"
 	"example.com/rulebook/internal/replica/consensus"
 )
@@ -14,7 +15,18 @@ const (
 	everyone = ^consensus.Set(0)
 	// After attestEvery without an attestation a member gets the next, even if it does not wait for it. So sparse commands reach every feed at once.
 	attestEvery = 30 * time.Millisecond
+	// For waryFor after a change of the catalog, everyone gets every attestation. New rules are where forks
+	// begin, and an operator who settles one can choose only among the voters that have released the most.
+	waryFor = 500 * time.Millisecond
 )
+
+// attesting is what a voter remembers of the attestations that it has sent.
+type attesting struct {
+	attestedCatalog *machine.Catalog // as of the latest
+	waryUntil       time.Duration
+	toldLatest      consensus.Set                           // the members that were sent that one
+	toldAt          [consensus.MostVoters + 1]time.Duration // by member: when it was last sent any
+}
 
 // corroborate tells those who wait for it our hash at the last batch that we may vouch for.
 // The others learn from the log's next seals what a majority attested, or from our next report.
@@ -27,19 +39,40 @@ func (r *voting) corroborate() {
 		return
 	}
 	last := r.applier.Attested().Position
-	a, news := r.applier.Attest(p)
-	if !news {
-		return
+	if a, news := r.applier.Attest(p); news {
+		if catalog := r.applier.Through(p.Index).Catalog; catalog != r.attestedCatalog {
+			r.attestedCatalog, r.waryUntil = catalog, r.loop.Elapsed()+waryFor
+		}
+		r.toldLatest = 0
+		r.attestTo(r.waitingFor(last, p) | r.longUntold())
+		r.count(r.Self, a, true)
 	}
-	waiting, now := r.waitingFor(last, p), r.loop.Elapsed()
-	for voter := range r.roster.Everyone() {
-		if waiting.Has(voter) || now >= r.attestedToAt[voter]+attestEvery {
-			r.attestedToAt[voter] = now
-			r.send(voter, Packet{Attestation: a})
+	// This voter may be about to give up its state, and the others need its word to see the fork too.
+	if disputes, _ := r.applier.Tally().Dispute(); disputes > 0 && r.applier.Attested().Position == p {
+		r.attestTo(everyone)
+	}
+}
+
+// attestTo sends our latest attestation to those of some members that have not had it.
+func (r *voting) attestTo(members consensus.Set) {
+	for member := range r.roster.Everyone() {
+		if members.Has(member) && !r.toldLatest.Has(member) {
+			r.toldAt[member] = r.loop.Elapsed()
+			r.send(member, Packet{Attestation: r.applier.Attested()})
 		}
 	}
-	r.attestedCatalog = r.applier.Through(p.Index).Catalog
-	r.count(r.Self, a, true)
+	r.toldLatest |= members
+}
+
+// longUntold returns the members that have had no attestation for attestEvery.
+func (r *voting) longUntold() (members consensus.Set) {
+	now := r.loop.Elapsed()
+	for member := range r.roster.Everyone() {
+		if now >= r.toldAt[member]+attestEvery {
+			members = members.With(member)
+		}
+	}
+	return members
 }
 
 // waitingFor returns who waits for the batches after last, up to next: the leader, which paces
@@ -69,9 +102,8 @@ func (r *voting) waitingFor(last, next consensus.Position) consensus.Set {
 func (r *voting) concernsEveryone(last, next consensus.Position) bool {
 	forgotten := last.Index+1 < r.applier.Base().Index
 	newLeader := last.Term != next.Term || r.raft.Leader() == 0
-	newCatalog := r.applier.Through(next.Index).Catalog != r.attestedCatalog
-	disputes, _ := r.applier.Tally().Dispute()
-	return forgotten || newLeader || newCatalog || disputes > 0
+	newCatalog := r.loop.Elapsed() < r.waryUntil
+	return forgotten || newLeader || newCatalog
 }
 
 // count notes an attestation. A leader with no state can release nothing, but it still paces the log by them.

@@ -3,7 +3,7 @@
 //
 // It does no I/O, starts no goroutine and reads no clock. All of that comes
 // from a World, which is real in package node and simulated in package sim.
-// One goroutine, the loop, calls a Replica's methods. Slow work goes to a lane,
+// One goroutine at a time, the loop, calls a Replica's methods. Slow work goes to a lane,
 // and its result comes back to the loop.
 //
 // docs/glossary.md defines the words used here. This package is the wiring.
@@ -24,5 +24,6 @@
 // Start at Submit, Tick and Flush in replica.go, and follow a batch in stream.go.
 // role.go says how voter.go and observer.go differ, health.go when a replica answers, and governed.go
 // how a voter follows the governor. voters.go carries out changes of voters, and level.go follows the format level.
+// attesting.go says whom a voter's attestations go to.
 // history.go names its history, and halts it if the cluster's contradicts that.
 package replica
