@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -123,5 +125,43 @@ func TestARealFileIsWrittenFromAnyOffset(t *testing.T) {
 		if got, err := os.ReadFile(path); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("from %d on, it wrote %d other bytes: %v", offset, len(got), err)
 		}
+	}
+}
+
+// fussyFile refuses the first read and the first write at each offset, as a kernel does that wants another alignment.
+type fussyFile struct {
+	vfs.File
+	reads, writes sync.Map
+}
+
+func (f *fussyFile) ReadAt(p []byte, offset int64) (int, error) {
+	if _, again := f.reads.LoadOrStore(offset, true); !again {
+		return 0, &os.PathError{Op: "read", Err: syscall.EINVAL}
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func (f *fussyFile) WriteAt(p []byte, offset int64) (int, error) {
+	if _, again := f.writes.LoadOrStore(offset, true); !again {
+		return 0, &os.PathError{Op: "write", Err: syscall.EINVAL}
+	}
+	return f.File.WriteAt(p, offset)
+}
+
+func TestAFileThatRefusesDirectAccessGoesThroughTheCache(t *testing.T) {
+	want := noise(1, (readsAhead+2)*bulkUnit+77)
+	path := filepath.Join(t.TempDir(), "file")
+	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	check(t, err)
+	w := newSyncingWriter(&fussyFile{File: file}, 0)
+	_, err = w.Write(want)
+	check(t, errors.Join(err, w.close()))
+
+	file, err = vfs.Default.Open(path)
+	check(t, err)
+	r := newAheadReader(&loan{image: &image{Snapshot: Snapshot{Size: int64(len(want))}}, file: &fussyFile{File: file}, giveBack: func() {}})
+	got, err := io.ReadAll(r)
+	if check(t, errors.Join(err, r.Close())); !bytes.Equal(got, want) {
+		t.Errorf("it read %d other bytes", len(got))
 	}
 }

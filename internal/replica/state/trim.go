@@ -136,7 +136,7 @@ func (t *Trimmer) wantedFrom(wanted uint64) uint64 {
 // trimHalted keeps a halted replica's disk from filling. It can write no snapshot,
 // so it copies another replica's, which it need not be able to run, and trims up to that.
 func (t *Trimmer) trimHalted() {
-	if t.trimAt == 0 && t.kept() > t.cfg.Sizes.LogKept+t.cfg.Sizes.LogMost {
+	if t.trimAt == 0 && t.kept() > t.least()+t.most() {
 		t.trimAt = t.cfg.Log.Commit()
 	}
 	switch snapshots := t.keeper.Snapshots; {
