@@ -157,6 +157,9 @@ func TestPatienceFollowsTheCluster(t *testing.T) {
 	if got := patience(25 * ms); got != 65*ms {
 		t.Errorf("in a quick cluster, it waits %v", got)
 	}
+	if got := patience(300 * ms); got != 315*ms {
+		t.Errorf("as a burst begins, it waits %v", got)
+	}
 	if got := patience(slices.Repeat([]time.Duration{time.Second}, 10)...); got < time.Second {
 		t.Errorf("in an overload, it waits only %v", got)
 	}
