@@ -28,6 +28,7 @@ type laggard struct {
 	server.Backend
 	advice  govern.Advice
 	address string
+	server  *server.Server
 	held    chan heldCommand
 }
 
@@ -60,9 +61,9 @@ func startLaggard(t *testing.T, c *servertest.Cluster, secure bool) (*laggard, *
 		c.Admit(t, "shop", cluster.Grant{Methods: []string{"add", "get"}})
 		config.Credentials, caller = c.Credentials(t, "a1"), c.Credentials(t, "shop").ClientTLS("")
 	}
-	s := server.New(config)
-	go s.Serve(listener)
-	t.Cleanup(s.Stop)
+	l.server = server.New(config)
+	go l.server.Serve(listener)
+	t.Cleanup(l.server.Stop)
 	return l, caller
 }
 
