@@ -125,3 +125,21 @@ func TestLanternaNeverLeavesItsLeanForm(t *testing.T) {
 		t.Error("a call quit")
 	}
 }
+
+func TestMostOfTheStandardLibraryStaysLean(t *testing.T) {
+	wasm := buildOnce("testdata/library")(t)
+	p := must(Load(wasm, Options{Later: never}))(t)
+	defer p.Close()
+	in, interpreted := must(p.NewInstance())(t), startInstance(t, wasm, Options{Interpreter: true})
+	quitters := []string{"errors", "named"} // Each makes an itab while it runs.
+	for _, use := range []string{"big", "errors", "float", "fmt", "hash", "json", "maps", "named", "regexp", "sort", "time"} {
+		for n := 7; n < 1e11; n *= 13 {
+			r := newRequest(t, in, "use", `{"text": %q, "n": %d}`, use, n)
+			got, want := must(in.Call(r.method, nil, r.args, noon, nil))(t), must(interpreted.Call(r.method, nil, r.args, noon, nil))(t)
+			if got.Outcome != OK || describeResult(got) != describeResult(want) || in.repeating != slices.Contains(quitters, use) {
+				t.Errorf("%s of %d gave %s, want %s; it quit: %v", use, n, describeResult(got), describeResult(want), in.repeating)
+				break
+			}
+		}
+	}
+}

@@ -117,8 +117,11 @@ func (b *bench) judge(got, want trial) (verdict string, err error) {
 // The lean form is compiled, and the whole one interpreted, so this also looks for faults of the compiler.
 func TestALeanModuleQuitsOrEndsLikeTheWhole(t *testing.T) {
 	const ample = 100_000
-	verdicts := map[string]uint64{}
-	for i := range *leanModules {
+	verdicts, modules := map[string]uint64{}, *leanModules
+	if testing.Short() {
+		modules /= 8
+	}
+	for i := range modules {
 		seed := *firstSeed + i
 		m, err := Rewrite(golike(seed), 2)
 		if err != nil || !m.MayBeLean() {
@@ -137,7 +140,7 @@ func TestALeanModuleQuitsOrEndsLikeTheWhole(t *testing.T) {
 		whole.runtime.Close(ctx)
 		lean.runtime.Close(ctx)
 	}
-	if t.Log(verdicts); min(verdicts["returned"], verdicts["ran dry"], verdicts["quit"]) < *leanModules/2 {
+	if t.Log(verdicts); min(verdicts["returned"], verdicts["ran dry"], verdicts["quit"]) < modules/2 {
 		t.Error("one way of ending was hardly reached")
 	}
 }
