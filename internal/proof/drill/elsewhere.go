@@ -160,10 +160,10 @@ func (s Share) Run(ctx context.Context) error {
 }
 
 // roomForGarbage keeps the shares of a machine within an eighth of its memory.
-// A small share needs less, since its collector has little to do and holds up few clients.
 func (s Share) roomForGarbage() int64 {
+	room := min(size.Memory()/8, 16<<30)
 	if s.sameHost {
-		return min(size.Memory()/8/int64(s.Of), 512<<20)
+		return room / int64(s.Of)
 	}
-	return min(size.Memory()/8, 16<<30)
+	return room
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math"
 	"net"
 	"os"
 	"runtime"
@@ -18,8 +17,11 @@ import (
 	"example.com/rulebook/internal/proof/rig"
 )
 
-// On its own machine too, the drill leaves its clients to load processes. Each has one thread and a few hundred
-// clients, whose state then stays in one core's cache, and none wakes another core. See journal/drill-load.md.
+// On its own machine too, the drill leaves its clients to load processes. See journal/drill-load.md.
+
+// shareThreads is the most that one of those has. More would spend their time waking each other.
+// With only one, all of its clients would stand still whenever a busy machine took its core away.
+const shareThreads = 4
 
 const shareJob = "load"
 
@@ -52,14 +54,13 @@ func runOwnShare() error {
 }
 
 // divideLoad returns how many load processes to start on so many cores, and the threads of each. Every site has the same number.
-func divideLoad(file *workload.File, via Via, sites, cores int) (processes, threads int) {
+func divideLoad(via Via, clients, sites, cores int) (processes, threads int) {
 	coresOfSite := max(cores/sites, 1)
-	wanted := int(math.Ceil(file.PeakRate() / via.easyRate() / float64(sites)))
-	each := min(max(wanted, 1), coresOfSite)
+	each := (coresOfSite + shareThreads - 1) / shareThreads
 	if via.Protocol == Diameter { // a site's clients share their sessions
-		return min(sites, file.Clients), each
+		each = 1
 	}
-	return min(each*sites, file.Clients), 1
+	return min(each*sites, clients), (coresOfSite + each - 1) / each
 }
 
 // ownLoad is the source that runs every client on this machine, in equal parts at each site.
@@ -77,7 +78,7 @@ func (d *drill) ownLoad(ctx context.Context) (func(context.Context) error, error
 	defer listener.Close()
 	sites := slices.Sorted(maps.Keys(d.cluster.Callers))
 	orders := shareOrders{File: d.File, Via: d.Via, Timeout: d.Timeout, Checker: listener.Addr().String()}
-	orders.Of, orders.Threads = divideLoad(d.File, d.Via, len(sites), d.cluster.LoadCores())
+	orders.Of, orders.Threads = divideLoad(d.Via, d.File.Clients, len(sites), d.cluster.LoadCores())
 	for orders.Number = range orders.Of {
 		orders.Site = sites[orders.Number%len(sites)]
 		orders.Credentials = d.cluster.CallerFolder(orders.Site)

@@ -17,21 +17,17 @@ import (
 func TestEverySiteGetsAsManyLoadProcesses(t *testing.T) {
 	for _, c := range []struct {
 		protocol              string
-		rate                  float64
 		clients, sites, cores int
 		processes, threads    int
 	}{
-		{"", 0, 100, 3, 12, 3, 1},
-		{"", 60_000, 1000, 3, 12, 6, 1},
-		{"", 600_000, 2500, 3, 16, 15, 1},
-		{"", 600_000, 2500, 1, 16, 16, 1},
-		{"", 600_000, 2500, 3, 2, 3, 1},
-		{"", 600_000, 2, 3, 12, 2, 1},
-		{HTTP, 60_000, 1000, 3, 12, 12, 1},
-		{Diameter, 180_000, 1000, 3, 12, 3, 4},
+		{"", 1000, 3, 12, 3, 4},
+		{"", 2500, 3, 16, 6, 3},
+		{"", 2500, 1, 16, 4, 4},
+		{"", 2500, 3, 2, 3, 1},
+		{"", 2, 3, 12, 2, 4},
+		{Diameter, 1000, 1, 16, 1, 16},
 	} {
-		file := &workload.File{Clients: c.clients, Rate: []workload.Step{{PerSecond: c.rate}}}
-		if processes, threads := divideLoad(file, Via{Protocol: c.protocol}, c.sites, c.cores); processes != c.processes || threads != c.threads {
+		if processes, threads := divideLoad(Via{Protocol: c.protocol}, c.clients, c.sites, c.cores); processes != c.processes || threads != c.threads {
 			t.Errorf("%+v got %d processes of %d threads", c, processes, threads)
 		}
 	}

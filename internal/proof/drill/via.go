@@ -34,11 +34,3 @@ func (v Via) way(file *workload.File) load.Way {
 	}
 	return new(load.GoClient)
 }
-
-// easyRate is how many commands a second keep one core about a third busy.
-func (v Via) easyRate() float64 {
-	if v.Protocol == HTTP || v.Protocol == GRPC {
-		return 5000
-	}
-	return 15_000
-}
