@@ -45,7 +45,7 @@ In the guest, each new pointer still costs a check of five instructions with a t
 | Before | 829, 996, 711 | 79 |
 | Now | 478, 517, 455 | 123 |
 
-A vote also used to rewrite the module a second time, for 50 to 100 ms and 53 MB, only to screen it. `Program.Flaw` now gives that refusal.
+A vote also used to rewrite the module a second time, for 50 to 100 ms and 53 MB, only to screen it. `Program.Flaw` now gives that refusal, so such a module is started in the interpreter before it is refused. It is still never compiled.
 A load is now five parts of about equal size: the meter, preparing the interpreter, interpreting the start, making the lean form, and compiling it.
 
 An instance copied 357 pages of the image, in 0.9 to 1.0 ms. On Linux, a replica's instances now map one file in memory, in 0.14 ms. Their first call takes 24 µs and not 13.
