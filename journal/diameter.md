@@ -57,6 +57,7 @@ What limits one connection now is its one reading goroutine, which has half of t
 
 We later tried a decoder and an encoder of our own for regular messages, which built the library's values out of a few large allocations. That took a request from 100 allocations to 61,
 but a gateway's processor time only from 16.6 µs to 15.7 (two alternate runs of the drill's requests at 60,000 commands a second). That did not pay for a second codec, and we dropped it.
+[Building no values at all](diameter-wire-form.md) did pay.
 
 ## Events that come again late
 

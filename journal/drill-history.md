@@ -80,3 +80,22 @@ The readers also had equal parts, so the slowest machine set the pace. They now 
 On one set of separate machines, a run of 11.4 million commands then took 90 s to check, where it had taken 131 s. Reading the accounts fell from 120 s to 54, and took 41 s on another set.
 **We expected the cluster to be the limit next, and it is the checker's processors:** 40 s for the answers, and then 50 s to work out and hash 30 million accounts.
 Other runs took 68 to 95 s. The checker's profile is flat. The model takes 38%, hashing 11%, reading the history 15% and the collector 12%.
+
+## A hundred million accounts
+
+The model took 16 bytes for each account and 425 more for each that had been written. That is over 20 GB for `national.json`, all of it small objects for the collector to mark.
+
+| Option | |
+|---|---|
+| Model one class of accounts in sixteen | It checks a sixteenth of the answers, and bends the traffic to keep transfers within a class. Rejected on paper |
+| **Store what differs from the seed,** in one buffer for 32 accounts | 26 bytes an account, or 2.6 GB, after all 76.5 million commands and a rewrite (`BenchmarkModel`) |
+
+Packing by hand could forget a field. So the model unpacks whatever it packs, and keeps the whole account unless the two are equal. That also covers, with no code of their own, accounts with Diameter sessions, which stay large.
+Accounts are now opened in the model on every core, and the history is sorted on several.
+
+On one machine too, the load processes now read the final accounts, as summaries. That alone took a check of 4 million accounts on 12 cores from 14.8 s to 8.1.
+With the packed model, 10 million accounts and 3.6 million commands took 12.9 s on 16 busy cores, so we expect two to three minutes at full size. We have not run that.
+The checker and the readers together take about 12 µs an account, with a flat profile, and the accounts came back at 870,000 a second.
+Hashing the reply's bytes would spare the readers a sixth of all that. But the checker would have to encode the model's account with the product's own codec, so we left it.
+
+Opening is the cluster's work. One voter on 16 cores opened 3 million accounts in 1.9 s with 512 commands in flight, and in 2.4 s with 4,096, so the window stays.
