@@ -21,3 +21,5 @@ Where the stamp cannot be read, damage that the mark does not yet cover is repor
 **Attack.** An independent reviewer flipped, cut and zeroed the newest file at every byte of a few small saves, and around the end of a block: 25,544 disks, closed and not, with a fresh mark and a stale one. Some 37,000 power cuts during the repair changed no verdict.
 That found [one silent loss](flipped-padding-loses-saves.md), which does not come from the stamp. Otherwise only a save that vanished whole, beyond the mark, went unnoticed. The same held for 4,560 harms to logs that 1.1.0 had written, one of them in a reused file.
 In those, and where the only later stamp straddles two blocks, damage beyond the mark is a doubt and not a certainty, as the cost above says. No way for a caller to learn the stamp was found, by reading.
+
+**Since then,** zeros that are [written ahead of the records](../the-cost-of-a-batch.md) have taken back the cost of a growing file.
