@@ -4,7 +4,7 @@
 
 At 27c786c7 a follower among seven took 0.58 cores at 1,000 commands a second, where the commands themselves need under a tenth of that.
 `perf` found no hot spot. It found 14,700 context switches a second, or 35 for each of about 420 batches. We wanted a third of that processor time, with no longer waits.
-**We reached about 70%, not a third.** The rest of this entry says why.
+**We reached 56 to 72%, not a third.** The rest of this entry says why.
 
 A packet passed from its reader to the loop, and its answer from the loop to a writer. Whenever a goroutine readies another, Go wakes a spare thread, which spins and goes back to sleep.
 Each ordinary system call in an idle process also wakes the runtime's monitor thread, which then polls every 20 µs. And every voter told every other of every batch.
@@ -63,6 +63,26 @@ Offered 400,000, the cluster answered about 275,000 before and 340,000 after. La
 | The machine comes first (7267316d) | 690 | 52–58% | 11–16% | 23, and 114 in another run |
 
 Other work on execution landed between the first two rows. The log's lane was busy for 13 to 30% of the time. Among seven saturated voters the loop takes 9 to 16%, and the machine waits 1 to 3% for it.
+
+## All together
+
+Two alternating pairs of the same short workload on 32 cores. The new code is 2e567c18, which also has the work on the front door and on execution. The host was slower than in the first table.
+
+| | 27c786c7 | 2e567c18 |
+|---|--:|--:|
+| A follower's cores, on average | 0.78, 0.72 | 0.44, 0.42 |
+| The leader's | 1.02, 0.93 | 0.61, 0.60 |
+| p50, ms | 14.6, 14.3 | 13.9, 13.9 |
+| p99 | 26.8, 26.2 | 25.5, 25.4 |
+| Peak memory, MiB | 189, 198 | 302, 284 |
+
+We did not split the memory by cause. Three voters of one core each, at 10,000 a second, took 0.39 and 0.36 cores before, and 0.37 and 0.32 after. Their p50 was 24.1 and 23.4 ms before, and 26.0 and 23.7 after.
+
+**Bursts are still slow.** With 2,500 clients, going from 15,000 to 150,000 a second for up to half a second, the p99 was 228 ms before, and 197 and 174 after. The drill itself ran 30 ms late in the last.
+In the simulator, where processor time is free, such a burst adds no wait (`TestOrderingTakesATenfoldBurstAtOnce`). So we suspect the cost of so many connections, and not the leader's queue.
+
+**A starved cluster still changes its leader.** With seven voters, the drill and 2,500 clients on four cores, offered over ten times what they could answer, the new code changed leaders four times in two minutes, and the old never, in one run each.
+A shorter run had one hand-over, for "it keeps stalling", and no lost leader. We did not find out whether writing to peers within the turn makes a starved leader stall more.
 
 ## What lost
 
