@@ -18,3 +18,5 @@ Advice to move that passes from voter to voter is unchanged. It delays a client,
 **Cost.** An intake may hold twice as much, and a caller with many connections up to twice its limit. Each command costs one more atomic operation, which was not measured. An overloaded replica now answers a searching client's ping.
 
 **Attack.** An independent tester made 20,000 ordered calls on real processes, beside eight files of 60 KB calls, once. About 17,000 refusals for overload left the balance exact, and nothing was found.
+
+**Since.** [One tree of shares](../one-way-in.md) has replaced both limits and the bypass. It keeps the small command for each connection.
