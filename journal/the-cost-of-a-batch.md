@@ -78,6 +78,8 @@ Two alternating pairs of the same short workload on 32 cores. The new code is 2e
 
 We did not split the memory by cause. Three voters of one core each, at 10,000 a second, took 0.39 and 0.36 cores before, and 0.37 and 0.32 after. Their p50 was 24.1 and 23.4 ms before, and 26.0 and 23.7 after.
 
+With seven voters on four cores at 1,000 a second, killing the leader left gaps of 68, 55, 55 and 66 ms before, and 73, 74, 67 and 69 after.
+
 **Bursts are still slow.** With 2,500 clients, going from 15,000 to 150,000 a second for up to half a second, the p99 was 228 ms before, and 197 and 174 after. The drill itself ran 30 ms late in the last.
 In the simulator, where processor time is free, such a burst adds no wait (`TestOrderingTakesATenfoldBurstAtOnce`). So we suspect the cost of so many connections, and not the leader's queue.
 
