@@ -70,11 +70,11 @@ A commit takes over twice that. Beside its own bytes, a record takes 18 for its 
 
 - A record with a tail is copied when it is read, and its tail is one more miss.
 - Writes under a view still move their records. With snapshots back to back, compaction took 540 ns a call.
-- Damage to a tail's address can stop the process, as damage to a slot can, where damage to a record is reported.
+- The way to a tail has a bit of parity, and is checked against the pool before it is followed. Without that, one flipped bit stopped the process, or sent a write into another record.
 
 ## What went wrong
 
-- **Receipts lost their filter.** It chose a bit by the low bits of a hash, which a slot no longer keeps. On sixteen workers, `Find` went from 0.1 to 0.9 µs a call, and the rate fell by a third to a half. No test could notice. The new engine has no such filter.
+- **Receipts lost their filter.** It chose a bit by the low bits of a hash, which a slot no longer keeps. On sixteen workers, `Find` went from 0.1 to 0.9 µs a call, and the rate fell by a third to a half. No test could notice. The filter now scatters the hash first.
 - **The first test across the boundary exhausted the machine.** It began its pool near 512 GiB, and a pool had a thirty-second of its size backed ahead. That lead now counts only the pages in use, and stops at 512 MiB.
 - **A further hint at each cell before its commit gained nothing that we could measure** (7877e78a). Commits took 7.8, 6.6 and 7.0% of the processor time with it, and 7.8, 10.4 and 7.1 without.
 - **We expected 200 million accounts to need larger partitions or huge pages for the directory.** A look-up in the directory misses the cache at 12 million already, so there is little left to lose.

@@ -65,6 +65,17 @@ func (p *Pool) Peek(a Addr) []byte {
 	return p.data(id)[offset:]
 }
 
+// Has reports whether n bytes can be read at an address, which may be damaged.
+func (p *Pool) Has(a Addr, n int) bool {
+	id, offset := a.split()
+	for n += offset; p.exists(id) && offset < Size; id, n = p.page(id).next, n-Size {
+		if n <= Size {
+			return true
+		}
+	}
+	return false
+}
+
 // Read returns the n bytes at a: in place if they lie in one page, and otherwise in *scratch.
 func (p *Pool) Read(a Addr, n int, scratch *[]byte) []byte {
 	if b := p.Peek(a); n <= len(b) {

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"example.com/rulebook/internal/machine/pages"
@@ -18,6 +19,7 @@ const (
 	unit       = pages.Unit
 	cellHeader = 2
 	continued  = 1 << 15 // marks the size of a cell that has a tail
+	parity     = 1 << 14 // makes the ones in such a size and those six bytes even, lest a flipped bit send a write elsewhere
 	tailBits   = 12      // for its units
 )
 
@@ -33,35 +35,46 @@ type head [unit]byte
 
 func headOf(pool *pages.Pool, s pages.Slot) *head { return (*head)(pool.Peek(cellOf(s))) }
 
-func (h *head) room() int { return int(binary.LittleEndian.Uint16(h[:])&^continued) * unit }
+func (h *head) size() uint16 { return binary.LittleEndian.Uint16(h[:]) }
 
-func (h *head) continued() bool { return binary.LittleEndian.Uint16(h[:])&continued != 0 }
+func (h *head) room() int { return int(h.size()&^(continued|parity)) * unit }
+
+func (h *head) continued() bool { return h.size()&continued != 0 }
 
 func (h *head) header() body { return h[cellHeader : cellHeader+bodyHeader] }
 
-// tail returns no room if there is none.
-func (h *head) tail() (at pages.Addr, room int) {
+func odd(size uint16, link uint64) bool { return bits.OnesCount64(link<<16|uint64(size))%2 == 1 }
+
+// tail returns no room if there is none, or if the way to it is damaged.
+func (h *head) tail(pool *pages.Pool) (at pages.Addr, room int) {
 	if !h.continued() {
 		return 0, 0
 	}
 	link := binary.LittleEndian.Uint64(h[8:]) >> 16
-	return pages.Addr(link>>tailBits) * unit, int(link&(1<<tailBits-1)) * unit
+	at, room = pages.Addr(link>>tailBits)*unit, int(link&(1<<tailBits-1))*unit
+	if odd(h.size(), link) || room > h.room()/2 || !pool.Has(at, room) {
+		return 0, 0
+	}
+	return at, room
 }
 
 // setTail spoils the body, which must be written afresh.
 func (h *head) setTail(at pages.Addr, room int) {
-	link := uint64(at/unit)<<tailBits | uint64(room/unit)
-	binary.LittleEndian.PutUint16(h[:], uint16(h.room()/unit)|continued)
+	size, link := uint16(h.room()/unit)|continued, uint64(at/unit)<<tailBits|uint64(room/unit)
+	if odd(size, link) {
+		size |= parity
+	}
+	binary.LittleEndian.PutUint16(h[:], size)
 	binary.LittleEndian.PutUint64(h[8:], link<<16)
 }
 
 // holdsBody reports whether the body's length is one that the cell and its tail can hold. Only damage makes it false.
-func (h *head) holdsBody() bool {
+func (h *head) holdsBody(pool *pages.Pool) bool {
 	if !h.continued() {
 		return cellSize(h.header().size()) <= h.room()
 	}
-	_, tailRoom := h.tail()
-	return tailRoom <= h.room()/2 && h.header().size()-bodyHeader <= h.room()-unit+tailRoom
+	_, tailRoom := h.tail(pool)
+	return tailRoom > 0 && h.header().size()-bodyHeader <= h.room()-unit+tailRoom
 }
 
 // peek returns the size of a slot's cell, and the header of its body.
@@ -84,23 +97,26 @@ func read(pool *pages.Pool, s pages.Slot, scratch *[]byte) body {
 // appendStored appends a slot's body. It reports false, and appends nothing, if a damaged length would lead off the chain.
 func appendStored(dst []byte, pool *pages.Pool, s pages.Slot) ([]byte, bool) {
 	h := headOf(pool, s)
-	if !h.holdsBody() {
+	if !h.holdsBody(pool) {
 		return dst, false
 	}
 	return h.appendBody(dst, pool, cellOf(s)), true
 }
 
-// appendBody needs the head's own address.
+// appendBody needs the head's own address. What damage has put out of reach reads as zeros, which spoils the sum like any other.
 func (h *head) appendBody(dst []byte, pool *pages.Pool, at pages.Addr) []byte {
 	size := h.header().size()
 	if !h.continued() {
 		return pool.Copy(dst, at+cellHeader, size)
 	}
 	content := size - bodyHeader
-	inCell := min(content, h.room()-unit)
+	inCell := min(content, max(h.room()-unit, 0))
 	dst = pool.Copy(append(dst, h.header()...), pool.Skip(at, unit), inCell)
-	tail, _ := h.tail()
-	return pool.Copy(dst, tail, content-inCell)
+	rest := content - inCell
+	if tail, room := h.tail(pool); room >= max(rest, 1) {
+		return pool.Copy(dst, tail, rest)
+	}
+	return append(dst, make([]byte, rest)...)
 }
 
 // hasKey reports whether a slot's record has a key.

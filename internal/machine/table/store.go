@@ -55,7 +55,7 @@ func (w *workspace) extend(pool *pages.Pool, p *partition, units []byte) pages.A
 }
 
 // overwrite puts b in a cell that nobody else reads, and what does not fit in its tail.
-// It reports false, and changes nothing, if the tail would be over half as long as the cell.
+// It reports false, and changes nothing, if the tail would be over half as long as the cell, or if the cell is damaged.
 func (w *workspace) overwrite(pool *pages.Pool, p *partition, s pages.Slot, b body) bool {
 	head := headOf(pool, s)
 	room := head.room()
@@ -63,10 +63,13 @@ func (w *workspace) overwrite(pool *pages.Pool, p *partition, s pages.Slot, b bo
 		pool.Write(cellOf(s)+cellHeader, b)
 		return true
 	}
+	if !head.holdsBody(pool) {
+		return false
+	}
 	content := b[bodyHeader:]
 	inCell := min(len(content), room-unit)
 	rest := content[inCell:]
-	switch tail, tailRoom := head.tail(); {
+	switch tail, tailRoom := head.tail(pool); {
 	case len(rest) == 0:
 	case len(rest) <= tailRoom:
 		pool.Write(tail, rest)
