@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -29,7 +30,25 @@ type QuotasChanged struct {
 
 // SetQuotas changes the quotas that are not zero, unless a replica has too little memory for them.
 // If they need more than before, it first waits up to five seconds for the observers in its configuration.
-func (c *Client) SetQuotas(ctx context.Context, q Quotas) (changed QuotasChanged, err error) {
+//
+// If larger quotas of receipts do not fit, and Records is zero, the quota of records makes room. It goes no lower
+// than 16 GiB, and never so low that it raises an alarm.
+func (c *Client) SetQuotas(ctx context.Context, q Quotas) (QuotasChanged, error) {
+	changed, refusal := c.setQuotas(ctx, q)
+	if e, ok := errors.AsType[*Error](refusal); !ok || e.Code != protocol.BadQuota || q.Records != 0 {
+		return changed, refusal
+	}
+	present, err := c.quotas(ctx)
+	if err != nil {
+		return changed, err
+	}
+	if q.Records = status.RecordsBeside(present, q.Receipts, q.LongReceipts); q.Records == 0 {
+		return changed, refusal
+	}
+	return c.setQuotas(ctx, q)
+}
+
+func (c *Client) setQuotas(ctx context.Context, q Quotas) (changed QuotasChanged, err error) {
 	silent, err := c.checkObservers(ctx, q)
 	if err != nil {
 		return QuotasChanged{}, err
@@ -54,9 +73,10 @@ func (c *Client) checkObservers(ctx context.Context, change Quotas) (silent []st
 	if len(observers) == 0 {
 		return nil, nil
 	}
-	now, err := c.quotas(ctx)
-	need := status.MemoryFor(cmp.Or(change.Records, now.Records), cmp.Or(change.Receipts, now.Receipts), cmp.Or(change.LongReceipts, now.LongReceipts))
-	if err != nil || need <= status.MemoryFor(now.Records, now.Receipts, now.LongReceipts) {
+	present, err := c.quotas(ctx)
+	records, receipts, long := status.Each(present)
+	need := status.MemoryFor(cmp.Or(change.Records, records.Limit), cmp.Or(change.Receipts, receipts.Limit), cmp.Or(change.LongReceipts, long.Limit))
+	if err != nil || need <= status.MemoryFor(records.Limit, receipts.Limit, long.Limit) {
 		return nil, err
 	}
 	within := observersWithin
@@ -84,7 +104,7 @@ func (c *Client) checkObservers(ctx context.Context, change Quotas) (silent []st
 }
 
 // quotas returns the present ones. It pings first, since by stale ones a lowering might look like a raise.
-func (c *Client) quotas(ctx context.Context) (Quotas, error) {
+func (c *Client) quotas(ctx context.Context) ([]status.Quota, error) {
 	var own Status
 	err := c.voters().invoke(ctx, false, func(ctx context.Context, rpc api.RulebookClient) error {
 		if _, err := rpc.Ping(ctx, &api.PingRequest{}); err != nil {
@@ -96,9 +116,5 @@ func (c *Client) quotas(ctx context.Context) (Quotas, error) {
 		}
 		return json.Unmarshal([]byte(reply.Json), &own)
 	})
-	limits := map[string]int64{}
-	for _, q := range own.Quotas {
-		limits[q.Name] = q.Limit
-	}
-	return Quotas{limits[status.Records], limits[status.Receipts], limits[status.LongReceipts]}, err
+	return own.Quotas, err
 }

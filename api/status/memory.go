@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"sort"
 )
@@ -50,6 +51,23 @@ func QuotasFor(memory int64) (records, receipts, longReceipts int64) {
 	return quotas(max(tooMany-1, 1))
 }
 
+// RecordsBeside returns the quota of records with which larger ones of receipts, where 0 is no change, need no more memory than the
+// present quotas. It takes only what the records have beyond the usual quota. It returns 0 if that is nothing, or would raise their alarm.
+func RecordsBeside(present []Quota, newReceipts, newLong int64) int64 {
+	records, receipts, long := Each(present)
+	memory := MemoryFor(records.Limit, receipts.Limit, long.Limit)
+	const mib = 1 << 20
+	spare := max(records.Limit-UsualRecords, 0) / mib
+	given := sort.Search(int(spare), func(given int) bool {
+		return MemoryFor(records.Limit-int64(given)*mib, cmp.Or(newReceipts, receipts.Limit), cmp.Or(newLong, long.Limit)) <= memory
+	})
+	records.Limit -= int64(given) * mib
+	if given == 0 || records.Alarm() != "" {
+		return 0
+	}
+	return records.Limit
+}
+
 // A Machine is the memory of a voter. The zero value stands for one that is unknown.
 type Machine struct {
 	Voter  string
@@ -63,11 +81,7 @@ const memoryAlarm, memoryFull = 80, 90
 // Shortage says how near the state is to filling a machine. The alarm is empty while there is room, and
 // whenever the quotas fit the machine: they refuse more precisely, since they know which calls add bytes.
 func (m Machine) Shortage(quotas []Quota) (alarm string, full bool) {
-	byName := map[string]Quota{}
-	for _, q := range quotas {
-		byName[q.Name] = q
-	}
-	records, receipts, long := byName[Records], byName[Receipts], byName[LongReceipts]
+	records, receipts, long := Each(quotas)
 	if m.Memory == 0 || MemoryFor(records.Limit, receipts.Limit, long.Limit) <= float64(m.Memory) {
 		return "", false
 	}

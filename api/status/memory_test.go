@@ -1,6 +1,9 @@
 package status
 
-import "testing"
+import (
+	"cmp"
+	"testing"
+)
 
 func TestOnlyAStateThatNearsItsMachineIsRefused(t *testing.T) {
 	const gib, account = 1 << 30, 400 // with its key and its overhead
@@ -43,5 +46,19 @@ func TestAMachineOf64GiBTakesANationalCarrier(t *testing.T) {
 	}
 	if q := (Quota{Receipts, 300_000 * (300 + 60) * receipt, receipts}); q.Full() {
 		t.Errorf("five minutes of keys, with their grace, need %d%% of the quota", q.Percent())
+	}
+}
+
+// Whatever raise of receipts fits a machine beside the usual quotas also passes beside the derived ones.
+func TestDerivedQuotasHinderNoRaiseOfReceipts(t *testing.T) {
+	for memory := int64(31 * gib); memory < 200*gib; memory += memory / 50 {
+		records, receipts, long := QuotasFor(memory)
+		present := []Quota{{Records, 0, records}, {Receipts, 0, receipts}, {LongReceipts, 0, long}}
+		for asked := int64(UsualReceipts); MemoryFor(UsualRecords, asked, asked) <= float64(memory); asked += gib / 3 {
+			left := cmp.Or(RecordsBeside(present, asked, asked), records)
+			if left < UsualRecords || MemoryFor(left, asked, asked) > float64(memory) {
+				t.Fatalf("on %d MiB, %d MiB of receipts leave %d MiB of records", memory>>20, asked>>20, left>>20)
+			}
+		}
 	}
 }

@@ -16,6 +16,15 @@ type Quota struct {
 	Limit int64  `json:"limit_bytes"`
 }
 
+// Each picks the three quotas from a list. One that is missing is zero.
+func Each(quotas []Quota) (records, receipts, longReceipts Quota) {
+	byName := map[string]Quota{}
+	for _, q := range quotas {
+		byName[q.Name] = q
+	}
+	return byName[Records], byName[Receipts], byName[LongReceipts]
+}
+
 // Overdraft is the part of their quota, one in so many, by which receipts, or records that are converted, may exceed it.
 const Overdraft = 8
 

@@ -27,7 +27,7 @@ type quotasCommand struct {
 }
 
 func (*quotasCommand) Help() string {
-	return `With no size, it shows how full each quota is. A change needs an operator's credentials, and takes effect at one index, while the cluster serves. It is refused if the full quotas would not fit in every replica's memory. Lowering a quota below what it holds discards nothing, and refuses only what would add to it.
+	return `With no size, it shows how full each quota is. A change needs an operator's credentials, and takes effect at one index, while the cluster serves. It is refused if the full quotas would not fit in every replica's memory. Unless you give --records, that quota first makes room for receipts, from what it has to spare above 16GiB. Lowering a quota below what it holds discards nothing, and refuses only what would add to it.
 
 	rulebook quotas
 	rulebook quotas --fit
@@ -51,9 +51,10 @@ func (c *quotasCommand) Run(ctx context.Context, out *output) error {
 			return err
 		}
 	}
+	before, _, _ := status.Each(own.Quotas)
 	var changed client.QuotasChanged
 	if change != (client.Quotas{}) {
-		if err := c.checkObservers(ctx, change); err != nil {
+		if change, err = c.fitObservers(ctx, change); err != nil {
 			return err
 		}
 		if changed, err = cluster.SetQuotas(ctx, change); err != nil {
@@ -72,6 +73,9 @@ func (c *quotasCommand) Run(ctx context.Context, out *output) error {
 			return err
 		}
 	}
+	if records, _, _ := status.Each(own.Quotas); c.Records == 0 && records.Limit < before.Limit {
+		out.say("The quota of records went down from %s.", humanize.IBytes(uint64(before.Limit)))
+	}
 	return out.result(quotasReport{own.Index, own.Quotas}, func(w io.Writer) {
 		fmt.Fprintln(w, "QUOTA\tUSED\tLIMIT\tFULL")
 		for _, q := range own.Quotas {
@@ -80,18 +84,22 @@ func (c *quotasCommand) Run(ctx context.Context, out *output) error {
 	})
 }
 
-// checkObservers adds to the voters' check of memory, which misses an observer that nobody feeds.
-func (c *quotasCommand) checkObservers(ctx context.Context, change client.Quotas) error {
+// fitObservers adds to the voters' check of memory, which misses an observer that nobody feeds. Records make room as in SetQuotas.
+func (c *quotasCommand) fitObservers(ctx context.Context, change client.Quotas) (client.Quotas, error) {
 	members, err := c.allMembers(ctx)
 	if err != nil {
-		return err
+		return change, err
 	}
+	present := members.lead().Status.Quotas
 	for _, m := range members.where(func(m member) bool { return m.observer && m.Status != nil }) {
-		if refusal := server.CheckMemoryOf(m.Status, members.lead().Status.Quotas, machine.Quotas(change)); refusal != nil {
-			return &client.Error{Code: refusal.Code, Message: refusal.Message}
+		if change.Records == 0 && server.CheckMemoryOf(m.Status, present, machine.Quotas(change)) != nil {
+			change.Records = status.RecordsBeside(present, change.Receipts, change.LongReceipts)
+		}
+		if refusal := server.CheckMemoryOf(m.Status, present, machine.Quotas(change)); refusal != nil {
+			return change, &client.Error{Code: refusal.Code, Message: refusal.Message}
 		}
 	}
-	return nil
+	return change, nil
 }
 
 func (c *quotasCommand) allMembers(ctx context.Context) (roster, error) {
@@ -102,7 +110,7 @@ func (c *quotasCommand) allMembers(ctx context.Context) (roster, error) {
 	return c.withAllObservers(ctx, config, voters)
 }
 
-// fitting returns the largest quotas that fit every replica that answers.
+// fitting returns the largest quotas that fit every replica that answers, unless that would lower one below what it holds.
 func (c *quotasCommand) fitting(ctx context.Context) (client.Quotas, error) {
 	all, err := c.allMembers(ctx)
 	if err != nil {
@@ -115,7 +123,15 @@ func (c *quotasCommand) fitting(ctx context.Context) (client.Quotas, error) {
 	if least == size.Unknown {
 		return client.Quotas{}, errors.New("no replica knows how much memory it has. No quota was changed: give their sizes instead")
 	}
-	return client.Quotas(machine.QuotasFor(least, level)), nil
+	fitted := machine.QuotasFor(least, level)
+	limits := map[string]int64{status.Records: fitted.Records, status.Receipts: fitted.Receipts, status.LongReceipts: fitted.LongReceipts}
+	for _, q := range all.lead().Status.Quotas {
+		if limit := limits[q.Name]; limit < min(q.Used, q.Limit) {
+			return client.Quotas{}, fmt.Errorf("the %s hold %s, and --fit would leave them %s, so calls would be refused. No quota was changed: give their sizes instead",
+				q.Name, humanize.IBytes(uint64(q.Used)), humanize.IBytes(uint64(limit)))
+		}
+	}
+	return client.Quotas(fitted), nil
 }
 
 // firstQuotas returns those of a new cluster, of which some replicas share a machine's memory. They are never below the usual ones,

@@ -59,11 +59,8 @@ func checkMemory(now, change machine.Quotas, replicas []console.Member) (uncheck
 
 // CheckMemoryOf is the check of a change of quotas for one replica, by its status.
 func CheckMemoryOf(own *status.Status, present []status.Quota, change machine.Quotas) *api.Refusal {
-	limits := map[string]int64{}
-	for _, q := range present {
-		limits[q.Name] = q.Limit
-	}
-	now := machine.Quotas{Records: limits[status.Records], Receipts: limits[status.Receipts], LongReceipts: limits[status.LongReceipts]}
+	records, receipts, long := status.Each(present)
+	now := machine.Quotas{Records: records.Limit, Receipts: receipts.Limit, LongReceipts: long.Limit}
 	_, refusal := checkMemory(now, change, []console.Member{{Name: own.Name, Status: own}})
 	return refusal
 }
