@@ -26,6 +26,13 @@ Quotas are replicated, so no replica can derive its own.
 | `quotas --fit` asks the replicas | Kept, for machines that differ from that one, and for clusters that have been raised or moved |
 | The leader refits them by itself | Not built. The state would have to remember which quotas an operator chose, and a small voter that was away would come back to quotas that it cannot hold |
 
-The price is that default quotas now fill a large machine. Raising one there is refused unless another is lowered.
+Default quotas now fill a large machine. At first, raising one there was refused unless another was lowered, which broke scripts and the alarms' own advice.
+
+| Option | Verdict |
+|---|---|
+| The client lowers the quota of records by what the receipts need, down to 16 GiB or its alarm | Kept. The quotas still fit, and no result changes |
+| The same in the server | Not built. A resent request would become another command under the same id |
+| Leave room for every raise that 1.2.0 took | Not built. A machine of 64 GiB would get under 24 of records |
+| Let the quotas outgrow the machine, and rely on the guard | Not built. The guard refuses deletes too, and does not count observers |
 
 Level 4 allows 256 GiB of records, and 128 of each kind of receipt. That is a quarter of each pool, which leaves room for overdrafts, indexes, and a view that holds everything twice.
