@@ -47,14 +47,18 @@ func (p *Program) addLean(interpreted bool, o Options) {
 	case !interpreted:
 	case err == nil:
 		p.whole.hurry = o.Later(compile)
-	default: // A version must run even if the meter or the compiler fails on its lean form.
+	default: // A version must run even if its lean form is too much to compile, or fails to.
 		compile()
 	}
 }
 
 func (p *Program) compileLean(o Options) (_ *form, err error) {
 	defer survive("meter", &err)
-	return newForm(p.module.Lean(p.image.memory, p.image.globals, entries[:]...), p.module.Imports, fuelAsOperand, o)
+	wasm, err := p.module.Lean(p.image.memory, p.image.globals, entries[:]...)
+	if err != nil {
+		return nil, err
+	}
+	return newForm(wasm, p.module.Imports, fuelAsOperand, o)
 }
 
 func compileWhole(module *meter.Module, o Options) (_ *form, err error) {

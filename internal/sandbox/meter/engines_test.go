@@ -99,7 +99,7 @@ func leanEndingOf(t *testing.T, m *Module) ending {
 	}
 	runtime := wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfigCompiler())
 	defer runtime.Close(ctx)
-	g := guestOf(t, runtime, m, m.Lean(m.Memory, globals, "run"))
+	g := guestOf(t, runtime, m, leanOf(t, m, globals))
 	results, err := g.instance.ExportedFunction(GatePrefix+"run").Call(ctx, 12345, 1_000_000)
 	if err != nil || int64(results[0]) < Quit {
 		return ending{trapped: true}

@@ -48,7 +48,9 @@ func FuzzDecode(f *testing.F) {
 			compile("rewritten, in the "+engine.name, engine.config, m.Detoured())
 		}
 		if m.MayBeLean() {
-			compile("lean", wazero.NewRuntimeConfig(), m.Lean(m.Memory, mimicGlobals, "run"))
+			if lean, err := m.Lean(m.Memory, mimicGlobals, "run"); err == nil {
+				compile("lean", wazero.NewRuntimeConfig(), lean)
+			}
 		}
 		compile("as given", wazero.NewRuntimeConfigInterpreter(), withoutCustomSections(wasm))
 	})

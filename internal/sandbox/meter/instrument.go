@@ -35,10 +35,9 @@ func (w *instrumenter) rewrite(to *tally, body []byte, signature Signature, deto
 		to.code.sized(w.body)
 		return
 	}
-	to.effort += effort(f, len(w.validator.globals))
-	if w.instrument(f, false); len(w.body) > maxRewrittenFunction {
-		refuse("a function is too long once it is metered: split it")
-	}
+	to.effort += effort(f, len(w.validator.globals), maxLoopNesting)
+	w.instrument(f, false)
+	checkLength(w.body)
 	values, detours := w.validator.values(f), countDetours(f)
 	to.detours += detours
 	to.plainHazard = cmp.Or(to.plainHazard, hazard(values, frameSize(f, w.costs)))

@@ -41,13 +41,18 @@ var (
 	goSignature = Signature{Params: string(rune(i32)), Results: string(rune(i32))}
 )
 
-// Limits on what the lean module takes in, which keep its compiling in proportion.
+// A function beyond these limits is left out.
 const (
-	maxLeanCode     = 3_000_000 // instructions, of which Lanterna takes a tenth
-	maxLeanFunction = 100_000
-	maxLeanLocals   = 100
-	maxLeanEffort   = maxFunctionEffort / 4
+	maxLeanFunction  = 100_000 // instructions
+	maxLeanVariables = 100     // locals and operands
+	maxLeanEffort    = maxFunctionEffort / 4
 )
+
+// maxLeanReading limits the bytes, instructions and jumps that are read to make the graphs. A function may be read many times.
+const maxLeanReading = 12_000_000
+
+// maxLeanNesting is far above maxLoopNesting, since in lean code what follows a loop lies inside it.
+const maxLeanNesting = 500
 
 // MayBeLean reports whether the module looks like one of Go's. The lean form of any other would always quit.
 func (m *Module) MayBeLean() bool { return slices.Equal(m.source.globals, goGlobals) }
@@ -56,11 +61,15 @@ func (m *Module) MayBeLean() bool { return slices.Equal(m.source.globals, goGlob
 //
 // Its memory is laid out like that of the whole module, and never grows. It has a gate for each export that is named, which takes
 // the arguments and the fuel, and returns the results and the fuel. Each import takes and returns the fuel in the same way.
-func (m *Module) Lean(memory []byte, globals []uint64, exports ...string) []byte {
+//
+// The lean form has more branches and variables than the whole one, so it is held to the limits on compiling by itself.
+// An error says that it exceeds them, and that the module must do without it.
+func (m *Module) Lean(memory []byte, globals []uint64, exports ...string) (_ []byte, err error) {
+	defer catch(&err)
 	l := &leaner{rewriter: newRewriter(m.source), image: memory, start: globals, graphs: map[uint32]*graph{}, numbers: map[uint32]uint32{}}
 	l.validator.source, l.zones, l.deepest = l.source, l.fuel+1, l.fuel+2
 	l.fillSections(exports)
-	return l.assemble()
+	return l.assemble(), nil
 }
 
 // A leaner makes a lean module.
@@ -71,14 +80,16 @@ type leaner struct {
 	start          []uint64 // the globals
 	zones, deepest uint32   // globals that are added
 
-	graphs        map[uint32]*graph   // nil for a function that always quits
-	numbers       map[uint32]uint32   // in the lean module, of the functions that it has
-	queue         []uint32            // those functions, in order
-	filled        []uint32            // slots of the table
-	holders       map[uint64][]uint32 // slots, by the address of what holds them in the image
-	built         []uint32            // the functions that have graphs, as they were finished
-	spare         []instr
-	read, inlined int // instructions
+	graphs    map[uint32]*graph   // nil for a function that always quits
+	numbers   map[uint32]uint32   // in the lean module, of the functions that it has
+	queue     []uint32            // those functions, in order
+	filled    []uint32            // slots of the table
+	holders   map[uint64][]uint32 // slots, by the address of what holds them in the image
+	built     []uint32            // the functions that have graphs, as they were finished
+	spare     []instr
+	read      int64 // see maxLeanReading
+	inlined   int   // instructions
+	compiling tally
 
 	signatures []Signature
 }
@@ -96,8 +107,10 @@ func (l *leaner) graph(function uint32) *graph {
 		l.graphs[function] = nil
 		return nil
 	}
-	before := len(l.built)
-	if l.graphs[function] = b.graph; b.build() {
+	before, steps := len(l.built), b.steps
+	l.graphs[function] = b.graph
+	returns := b.build()
+	if l.count(steps - b.steps); returns {
 		l.built = append(l.built, function)
 		return b.graph
 	}
@@ -113,12 +126,10 @@ func (l *leaner) graph(function uint32) *graph {
 
 // grapher returns one for a function, with the very code and charges of the whole module, or nil if the function is left out.
 func (l *leaner) grapher(function uint32) *grapher {
-	if l.read > maxLeanCode {
-		return nil
-	}
-	signature := l.functions[function]
-	f := new(*l.validator.validate(l.bodies[int(function)-len(l.imports)], signature))
-	if l.read += len(f.code); f.discards || len(f.locals) > maxLeanLocals || slices.ContainsFunc(f.code, changesTheScene) {
+	signature, body := l.functions[function], l.bodies[int(function)-len(l.imports)]
+	l.count(int64(len(body)))
+	f := new(*l.validator.validate(body, signature))
+	if f.discards || len(f.locals)+f.height > maxLeanVariables || slices.ContainsFunc(f.code, changesTheScene) {
 		return nil
 	}
 	f.locals = slices.Clone(f.locals) // The validator's own go on to the functions that this one calls.
@@ -126,7 +137,8 @@ func (l *leaner) grapher(function uint32) *grapher {
 	f.code = l.spare
 	l.validator.code = unroll(l.validator.code[:0], f)
 	f.code = slices.Clone(l.validator.code)
-	work := effort(f, len(l.globals))
+	l.count(int64(len(f.code)))
+	work := effort(f, len(l.globals), maxLoopNesting)
 	if len(f.code) > maxLeanFunction || work > maxLeanEffort {
 		return nil
 	}
@@ -134,6 +146,12 @@ func (l *leaner) grapher(function uint32) *grapher {
 	exported := slices.ContainsFunc(l.exported, func(e export) bool { return e.function == function })
 	g := &graph{Signature: signature, goCall: signature == goSignature && !exported, locals: f.locals, frame: frameSize(f, costs)}
 	return &grapher{graph: g, code: f.code, tables: f.branchTables, costs: costs, steps: 4*work + 100, usable: l.usable}
+}
+
+func (l *leaner) count(reading int64) {
+	if l.read += reading; l.read > maxLeanReading {
+		refuse("it has too much code to follow")
+	}
 }
 
 // changesTheScene reports whether an instruction keeps its whole function out. So the scheduler is out, and all that needs it.
@@ -213,6 +231,8 @@ func (l *leaner) fillSections(names []string) {
 	for i := 0; i < len(l.queue); i++ {
 		g := l.graph(l.queue[i])
 		define(g.inLean(), t.translate(g))
+		l.compiling.code = code.entries
+		l.compiling.check()
 	}
 	for _, e := range l.exported {
 		if gates[e] != nil {

@@ -33,11 +33,19 @@ type bench struct {
 	trial
 }
 
+func leanOf(t *testing.T, m *Module, globals []uint64) []byte {
+	wasm, err := m.Lean(m.Memory, globals, "run")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return wasm
+}
+
 func newBench(t *testing.T, m *Module, lean bool) *bench {
 	b := &bench{Module: m, lean: lean}
 	config, wasm, s := wazero.NewRuntimeConfigInterpreter(), m.Plain, m.Imports[0].Signature
 	if lean {
-		config, wasm, s = wazero.NewRuntimeConfig(), m.Lean(m.Memory, mimicGlobals, "run"), s.WithFuel()
+		config, wasm, s = wazero.NewRuntimeConfig(), leanOf(t, m, mimicGlobals), s.WithFuel()
 	}
 	b.runtime = wazero.NewRuntimeWithConfig(ctx, config)
 	host := b.runtime.NewHostModuleBuilder("h").NewFunctionBuilder().WithGoModuleFunction(b, []byte(s.Params), []byte(s.Results))

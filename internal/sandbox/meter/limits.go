@@ -36,9 +36,15 @@ const (
 	maxEffort            = 300_000_000 // Lanterna takes a tenth of it
 )
 
+func checkLength(body buf) {
+	if len(body) > maxRewrittenFunction {
+		refuse("a function is too long once it is metered: split it")
+	}
+}
+
 // effort estimates the part of compiling f that grows faster than its length. A compiler works out
 // what is live in each basic block, and merges each variable wherever paths meet.
-func effort(f *function, globals int) int64 {
+func effort(f *function, globals int, mostNested int64) int64 {
 	var (
 		branches, calls, loops int64
 		open                   = []byte{opBlock}
@@ -62,8 +68,8 @@ func effort(f *function, globals int) int64 {
 		case opCall, opCallIndirect, opMemoryGrow, opMemoryCopy, opMemoryFill:
 			calls++ // every global is loaded again after one
 		}
-		if loops > maxLoopNesting {
-			refuse("loops are nested too deeply: the limit is %d", maxLoopNesting)
+		if loops > mostNested {
+			refuse("loops are nested too deeply: the limit is %d", mostNested)
 		}
 	}
 	const perVariable = 10 // as much work as this many pairs of branches

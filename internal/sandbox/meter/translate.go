@@ -84,7 +84,10 @@ func (t *translator) translate(g *graph) *buf {
 		t.put(constant(typ, 0))
 	}
 	t.emit(opLocalGet, t.fuelLeft)
-	return t.encode()
+	t.compiling.effort += effort(&function{code: t.out, locals: t.locals}, len(t.globals), maxLeanNesting)
+	body := t.encode()
+	checkLength(*body)
+	return body
 }
 
 // activate begins a graph, with all its locals zero.
