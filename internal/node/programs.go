@@ -100,10 +100,11 @@ func roomToInterpret() bool {
 func (p *program) later(compile func()) (hurry func(urgently bool)) {
 	p.rest = time.AfterFunc(settling/2+rand.N(settling), func() { beside(1, compile) })
 	return func(urgently bool) {
-		if urgently {
-			go compile() // At a low priority, the interpreted calls could starve it.
-		} else {
+		if p.rest.Stop() {
 			p.rest.Reset(0)
+		}
+		if urgently && size.Small() {
+			go compile() // The interpreted calls could starve the first, which has a low priority.
 		}
 	}
 }
