@@ -11,7 +11,8 @@ import (
 // panic or a goroutine, the call begins again in the whole one. No result depends on which of them finished it.
 //
 // Given Options.Later, Load compiles only the lean form, and starts the module in the interpreter. That also runs the calls
-// that quit, until the whole form has been compiled beside them. journal/lean-modules.md has the reasons.
+// that quit, until the whole form has been compiled beside them. If many calls may quit, Load compiles both after all.
+// journal/lean-modules.md has the reasons.
 
 // A fallback holds a program's whole form.
 type fallback struct {
@@ -41,24 +42,25 @@ func (p *Program) NeedsWhole() bool { return p.whole.needed.Load() }
 
 // addLean gives a program that has started its lean form. If the interpreter started it, that is to be replaced, unless the compiler then fails.
 func (p *Program) addLean(interpreted bool, o Options) {
-	var err error
 	compile := func() { p.whole.replace(p.module, o) }
-	switch p.lean, err = p.compileLean(o); {
+	switch suffices, _ := p.compileLean(o); { // A version must run even if its lean form is too much to compile, or fails to.
 	case !interpreted:
-	case err == nil:
+	case suffices:
 		p.whole.hurry = o.Later(compile)
-	default: // A version must run even if its lean form is too much to compile, or fails to.
+	default:
 		compile()
 	}
 }
 
-func (p *Program) compileLean(o Options) (_ *form, err error) {
+// compileLean reports whether ordinary calls are likely to need no more than the lean form.
+func (p *Program) compileLean(o Options) (suffices bool, err error) {
 	defer survive("meter", &err)
-	wasm, err := p.module.Lean(p.image.memory, p.image.globals, entries[:]...)
+	lean, err := p.module.Lean(p.image.memory, p.image.globals, entries[:]...)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	return newForm(wasm, p.module.Imports, fuelAsOperand, o)
+	p.lean, err = newForm(lean.Wasm, p.module.Imports, fuelAsOperand, o)
+	return err == nil && !lean.AssertsInterfaces, err
 }
 
 func compileWhole(module *meter.Module, o Options) (_ *form, err error) {

@@ -143,3 +143,44 @@ func TestMostOfTheStandardLibraryStaysLean(t *testing.T) {
 		}
 	}
 }
+
+// Every call of such rules may quit, from the first, and callers would wait for the interpreter.
+func TestRulesThatAssertInterfacesAreCompiledWholeAtOnce(t *testing.T) {
+	for folder, want := range map[string]bool{"testdata/library": false, "../../examples/lanterna/v2": true} {
+		var later bool
+		p := must(Load(buildOnce(folder)(t), Options{Later: func(compile func()) func(bool) {
+			later = true
+			return never(compile)
+		}}))(t)
+		if later != want || p.whole.settled == want || p.lean == nil {
+			t.Errorf("%s: left for later %v, compiled whole %v, has a lean form %v", folder, later, p.whole.settled, p.lean != nil)
+		}
+		p.Close()
+	}
+}
+
+func TestAProgramMayBeClosedWhileItsOtherFormsAreCompiled(t *testing.T) {
+	var compiling sync.WaitGroup
+	p := must(Load(unruly(t), Options{
+		Later: func(compile func()) func(bool) {
+			compiling.Go(compile)
+			return never(compile)
+		},
+		Beside: func(compile func()) error {
+			compiling.Go(compile)
+			return errClosed
+		},
+	}))(t)
+	if _, err := p.At(3); err != errClosed {
+		t.Errorf("the wait for the twin ended with %v", err)
+	}
+	p.Close()
+	compiling.Wait()
+	if _, err := p.twin.program.NewInstance(); err == nil {
+		t.Error("the twin is still open")
+	}
+	p.lean = nil
+	if _, err := p.NewInstance(); err == nil {
+		t.Error("the whole form is still open")
+	}
+}

@@ -49,7 +49,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		if m.MayBeLean() {
 			if lean, err := m.Lean(m.Memory, mimicGlobals, "run"); err == nil {
-				compile("lean", wazero.NewRuntimeConfig(), lean)
+				compile("lean", wazero.NewRuntimeConfig(), lean.Wasm)
 			}
 		}
 		compile("as given", wazero.NewRuntimeConfigInterpreter(), withoutCustomSections(wasm))

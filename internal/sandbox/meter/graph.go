@@ -11,6 +11,8 @@ type graph struct {
 	entry  *block
 	size   int  // instructions
 	called bool // whether another graph counts on it
+
+	findsItabs bool // see itabMisuse
 }
 
 // A block is code without branches. One with no edges returns. One with two leaves a condition, and takes the first if that is not zero.

@@ -1,6 +1,9 @@
 package meter
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // Go's compiler gives every function the means to be left and resumed anywhere, and links a runtime that is many times
 // the size of the rules. An ordinary call needs neither. So a module has a second, lean form, with only the paths that lead from
@@ -57,6 +60,13 @@ const maxLeanNesting = 500
 // MayBeLean reports whether the module looks like one of Go's. The lean form of any other would always quit.
 func (m *Module) MayBeLean() bool { return slices.Equal(m.source.globals, goGlobals) }
 
+// A LeanForm is what Lean makes.
+type LeanForm struct {
+	Wasm []byte
+	// AssertsInterfaces is a guess that ordinary calls may quit, since its code asserts interfaces, as errors.Is and fmt do.
+	AssertsInterfaces bool
+}
+
 // Lean returns the lean form of a module that may have one, for calls that all start from the given memory and globals.
 //
 // Its memory is laid out like that of the whole module, and never grows. It has a gate for each export that is named, which takes
@@ -64,12 +74,14 @@ func (m *Module) MayBeLean() bool { return slices.Equal(m.source.globals, goGlob
 //
 // The lean form has more branches and variables than the whole one, so it is held to the limits on compiling by itself.
 // An error says that it exceeds them, and that the module must do without it.
-func (m *Module) Lean(memory []byte, globals []uint64, exports ...string) (_ []byte, err error) {
+func (m *Module) Lean(memory []byte, globals []uint64, exports ...string) (_ LeanForm, err error) {
 	defer catch(&err)
 	l := &leaner{rewriter: newRewriter(m.source), image: memory, start: globals, graphs: map[uint32]*graph{}, numbers: map[uint32]uint32{}}
 	l.validator.source, l.zones, l.deepest = l.source, l.fuel+1, l.fuel+2
+	l.itabMisuse = int64(bytes.Index(memory, []byte(itabMisuse)))
 	l.fillSections(exports)
-	return l.assemble(), nil
+	asserts := slices.ContainsFunc(l.queue, func(function uint32) bool { return l.graphs[function].findsItabs })
+	return LeanForm{l.assemble(), asserts}, nil
 }
 
 // A leaner makes a lean module.
@@ -78,6 +90,7 @@ type leaner struct {
 	validator      validator
 	image          []byte
 	start          []uint64 // the globals
+	itabMisuse     int64    // its address
 	zones, deepest uint32   // globals that are added
 
 	graphs    map[uint32]*graph   // nil for a function that always quits
@@ -145,6 +158,7 @@ func (l *leaner) grapher(function uint32) *grapher {
 	costs := charges(f, nil)
 	exported := slices.ContainsFunc(l.exported, func(e export) bool { return e.function == function })
 	g := &graph{Signature: signature, goCall: signature == goSignature && !exported, locals: f.locals, frame: frameSize(f, costs)}
+	g.findsItabs = slices.ContainsFunc(f.code, l.namesItabMisuse)
 	return &grapher{graph: g, code: f.code, tables: f.branchTables, costs: costs, steps: 4*work + 100, usable: l.usable}
 }
 

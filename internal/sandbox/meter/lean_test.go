@@ -34,11 +34,11 @@ type bench struct {
 }
 
 func leanOf(t *testing.T, m *Module, globals []uint64) []byte {
-	wasm, err := m.Lean(m.Memory, globals, "run")
+	lean, err := m.Lean(m.Memory, globals, "run")
 	if err != nil {
 		t.Fatal(err)
 	}
-	return wasm
+	return lean.Wasm
 }
 
 func newBench(t *testing.T, m *Module, lean bool) *bench {

@@ -10,6 +10,13 @@ import (
 // itabHeader is what comes before the methods in Go's table for an interface.
 const itabHeader = 24
 
+// itabMisuse is a message by which to know the function of Go's runtime that finds an itab. A call quits if that has to make one.
+const itabMisuse = "internal error - misuse of itab"
+
+func (l *leaner) namesItabMisuse(in instr) bool {
+	return in.op == opI64Const && in.value == l.itabMisuse && in.value >= 0
+}
+
 // slot reports whether a value looks like the address of a function, which in Go is its slot and 16 bits of zero.
 func (l *leaner) slot(value uint64) (slot uint32, ok bool) {
 	if uint16(value) != 0 || value == 0 || value>>16 >= uint64(len(l.table)) {
