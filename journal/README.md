@@ -13,7 +13,7 @@ Rulebook must answer a charge, saved and correct, while its rules are replaced a
 4. **That would cost a second round trip between sites.** [Executing before commit](undo-log.md) wins it back, at the price of an undo log.
 5. **Raft trusts every disk, and disks come back old or empty.** [Trusting a disk](trusting-a-disk.md) keeps such a voter out of quorums until it has caught up. [A majority that serves](a-majority-that-serves.md) then removes most of the waiting that this causes.
 6. **Thirty million records are too many for Go's collector.** [Where the records live](state-store.md) moves them off the heap, and [the digest](digest.md) is a sum that each write keeps up to date.
-7. **One order, on many cores.** [Using every core](using-every-core.md) runs calls in parallel, and gives the results of running them one at a time.
+7. **One order, on many cores.** [Using every core](using-every-core.md) runs calls in parallel, and gives the results of running them one at a time. [Drafts](drafts.md) takes most of the serial work out of that.
 8. **Agreement does not make rules right.** [A rehearsal](rehearsal.md) tries them on real calls first, and [probation](probation.md) takes back those that fail.
 9. **Rulebook itself is upgraded while it serves.** [Format levels](format-levels.md) keep one number in the state, so two releases can run together and old logs still replay.
 10. **Rare faults must be repeatable.** A replica is [one loop without I/O](the-loop.md), so [the simulator](simulator.md) runs the code that ships, from a seed.
@@ -50,6 +50,10 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Using every core](using-every-core.md): executing, validating and committing blocks, and the designs that lost.
 - [Converting ahead of the sweep](converting-ahead.md): whole partitions, prepared by scouts, which a step only adopts.
 - [The designs that lost](designs-that-lost.md): a replica split over machines, a compiler of our own, and a codec in machine code.
+- [Drafts](drafts.md): workers decide calls, only suspects get a turn, and why 32 workers gain nothing.
+- [Tails, stocks and wider addresses](tails-and-stocks.md): compaction, the pool's lock, and a state beyond 64 GiB.
+- [A thinner step of the sweep](a-thinner-step.md): what moved to the workers, and why a step's limits stay.
+- [Quotas that fit the machine](quotas-that-fit.md): the defaults, and the guard on memory for large machines.
 
 **Rules**
 
@@ -58,6 +62,8 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Making Go's WebAssembly faster](guest-speed.md): what a command and a compilation cost.
 - [A cheaper command](a-cheaper-command.md): packed records, one crossing, a smaller reset, and allocation that moves a pointer.
 - [A smaller runtime](a-smaller-runtime.md): the build closes what cannot run, and the linker drops it.
+- [Lean modules](lean-modules.md): a second form for ordinary calls, which begin again in the whole one if they must.
+- [Recalled lists](recalled-lists.md): the codec copies the elements that did not change.
 - [The host encodes](host-side-codec.md): rules see plain structs.
 - [Keeping ordinary Go off the heap](sdk-and-the-heap.md): the SDK's arena and its warm-up.
 - [Lanterna's rules](lanterna-rules.md): a tariff that is believable and can be checked.
@@ -69,6 +75,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Where the log lives](log-store.md): Pebble, the one store that noticed all damage.
 - [Damage at the end of the log](log-tail.md): telling a lost write from a torn one, without a second sync in each save.
 - [Snapshots on disk and in transit](snapshot-files.md): chained checksums, out of the log's way.
+- [Large snapshots](large-snapshots.md): many cores, a sweep that overtakes, derived paces, and the tools at 100 million accounts.
 - [Connections between replicas](peer-connections.md): frames on TCP, and partitions that heal at once.
 - [Observers, and machines of one core](observers.md): a tree of final batches, and slow work that yields.
 
@@ -86,8 +93,10 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Overload that ends](overload.md): a window in the client, and admission by throughput.
 - [One governor](governor.md): the pace of the fifth voter, a limit for each client, stalls, slow disks and a cut link.
 - [Overload, measured again](overload-again.md): what was the host and what the control, voters that fall behind, and callers who never slow down.
+- [One way in](one-way-in.md): one path and one tree of shares for every call, and overload with short timeouts.
 - [Permissions and revocation](access.md): grants in the certificate, a name on every command, and no lockout.
 - [Diameter](diameter.md): sessions in the account, a gateway with no state, and what to say when the outcome is unknown.
+- [Diameter in its wire form](diameter-wire-form.md): messages are read and written in place.
 - [The gateway's units and dates](gateway-units-and-dates.md): units from its configuration, and no request without a date.
 - [The archive, and exports](archive.md): an archiver that replays what it saved, one chain without a lease, and records that stream.
 - [The feed](feed.md): a window outside the heap that readers poll, and a cursor that lives in Kafka.
@@ -108,6 +117,11 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [Earlier figures](earlier-figures.md): what the page on performance said before, with the fleet and the baseline.
 - [Making it fast on one machine](one-machine.md): sharing 32 cores, a tail that was the drill's own, a way past gRPC, and the targets that we miss.
 - [What a command costs outside the state machine](front-door.md): a gap between messages, ids that compress, and decoding without garbage.
+- [The cost of a message, and bursts](the-cost-of-a-message.md): the least gap, HTTP/1.1 without net/http, and what ramped.
+- [The fixed cost of a batch](the-cost-of-a-batch.md): turns without hand-offs, attestations for those who wait, and why a third was out of reach.
+- [The window in which an upgrade begins](the-first-window.md): four causes of the worst window, and a faster price change.
+- [The sweep's pace](the-sweeps-pace.md): a usual pace, and why following the wait in proportion lost.
+- [The lead's return](the-leads-return.md): when the lead goes back to a site, and a shorter hand-over.
 - [Catching up](catching-up.md): the newest snapshot, and a copy that races the replay.
 - [What a voter believes after an absence](after-an-absence.md): its own stall is no minority, and it makes up a partition before it serves.
 - [Making it fast on machines of one core](one-core.md): packets, slow hosts, a shared connection, and seven attempts that gained nothing.
@@ -129,6 +143,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [An independent model](independent-model.md): Lanterna again, from its specification alone.
 - [What the drill's checks trust](drill-checks.md): indexes, unknown fates and other machines' clocks.
 - [The drill's history](drill-history.md): on disk, and checked afterwards.
+- [The drill's load](drill-load.md): what its clients and proxies cost, and single-threaded processes that lost.
 - [Three sites on one machine](drill-network.md): delaying proxies, and their error.
 
 **Mending it**
