@@ -68,7 +68,7 @@ A describer that does less reflection cut the start from 4.9 to 2.9 million fuel
 - **A call that quits** took 7.4 to 8.2 µs where the whole form alone took 6.6. Goroutines, `recover`, a stack beyond 48 KiB, and more allocation than the SDK's loan all quit.
   So do `errors.Is` and `fmt` with a named type, which make an itab on the system stack. A build could take that from the loan, but we left modules exactly as 1.2.0 builds them. Maps, JSON, regular expressions, sorting and `math/big` stay lean.
 - **Until the whole form is compiled,** such a call is 20 to 60 times slower: 3 ms for a panic, and 13 ms for all of a call's fuel. So a replica whose rules have finished such a call compiles their next version whole before it votes.
-  The first version that does so on every call gets no such warning.
+  The first version that does so on every call gets no such warning. [A review](reviews/guest.md) measured over a second of waiting, so rules that can assert an interface are now compiled whole at once.
 
 ## How it is checked
 

@@ -10,7 +10,8 @@ import (
 // unpacking copies the whole list if its bytes are the same. Both compare all that they take, so neither depends on
 // which record a list came from, and both give what the long way would.
 //
-// That is only for elements made of numbers, which mean the same at any address.
+// That is only for elements made of numbers, which mean the same at any address. And the stored bytes must come from Pack:
+// a number that is spelt with more bytes than it needs would stay so.
 
 const (
 	shortestRecalled = 6        // elements
