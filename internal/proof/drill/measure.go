@@ -67,9 +67,9 @@ func (d *drill) checkAnswered(r *history.Record) {
 // ranOutOfTime reports whether a client that was given a Timeout waited that long, or was told that it would have to.
 func (d *drill) ranOutOfTime(r *history.Record) bool {
 	switch string(r.Reason) {
-	case api.CodeTimeout, api.CodeOverloaded:
+	case api.CodeOverloaded:
 		return d.Timeout > 0
-	case protocol.DeadlinePassed: // which comes early by as much as the client's idea of the cluster's time is behind
+	case api.CodeTimeout, protocol.DeadlinePassed: // which come early by as much as the client's idea of the cluster's time is behind
 		return d.Timeout > 0 && r.Done-r.Sent >= d.Timeout/4
 	}
 	return false

@@ -73,6 +73,7 @@ func TestOnlyATimeoutThatWasAskedForExcusesACommand(t *testing.T) {
 		{0, time.Minute, "timeout", false},
 		{0, 0, "overloaded", false},
 		{time.Second, time.Second, "timeout", true},
+		{time.Second, time.Millisecond, "timeout", false},
 		{time.Second, 0, "overloaded", true},
 		{time.Second, time.Second, "deadline_passed", true},
 		{time.Second, time.Millisecond, "deadline_passed", false},
