@@ -17,7 +17,7 @@ In the simulator, the longest wait at site C fell from between 72 and 76 ms to b
 
 A planned stop had [gaps of 53 to 95 ms](a-shorter-gap.md#stopping-a-leader), which we did not measure again.
 
-The early order hid the planted bug `hand-over-within-a-lease` from its story, since the leader no longer had to wait for a slow disk. That story is unchanged. A new one, `slow-heir-is-awaited`, loses the early order, and catches the bug.
+At first every hand-over had the early order. [A review](reviews/window.md) found that an heir which stands still then campaigns late, and deposes a leader that has gone on. Within a site the order gained nothing, so only an heir at another site gets it now.
 
 **What is left.** C's parcels still travel to the old leader, and are sent again once C hears of the new one.
 On one busy machine, the four seconds in which three voters caught up were worse than the hand-over, at 100 to 165 ms. They share its cores with the other four. We did not trace that further.

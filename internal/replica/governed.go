@@ -116,6 +116,9 @@ func (r *voting) govern() {
 		r.Log.Info("handing over the lead", "to", r.roster.Name(r.plan.Successor), "why", r.plan.Reason)
 		r.handOverAt = r.loop.Ticks() + handOverTicks + 2*r.saving
 		r.raft.HandOver(r.plan.Successor)
+		if r.contacts.Voter(r.plan.Successor).Site != r.who.Site { // within a site it gains nothing
+			r.raft.Hasten(r.plan.Successor)
+		}
 	}
 }
 

@@ -3,33 +3,18 @@ package sim
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"example.com/rulebook/internal/machine"
-	"example.com/rulebook/internal/replica"
 )
 
 func init() {
 	verbs["answers-within"] = (*story).answersWithin
-	verbs["drop-early-hand-overs"] = (*story).dropEarlyHandOvers
+	hostVerbs["leave"] = leave
 }
 
-// dropEarlyHandOvers loses each order to campaign that leaves before its heir has acknowledged all that it was sent.
-func (s *story) dropEarlyHandOvers(line) {
-	sent, acknowledged := map[int]uint64{}, map[int]uint64{}
-	s.censor = func(p *replica.Packet) bool {
-		switch m := p.Raft; m.GetType() {
-		case raftpb.MsgApp:
-			sent[p.To] = max(sent[p.To], m.GetIndex()+uint64(len(m.GetEntries())))
-		case raftpb.MsgAppResp:
-			acknowledged[p.From] = max(acknowledged[p.From], m.GetIndex())
-		case raftpb.MsgTimeoutNow:
-			if acknowledged[p.To] < sent[p.To] {
-				return false
-			}
-		}
-		return s.passes(p)
-	}
+// leave begins a planned stop.
+func leave(_ *story, h *host, _ line) {
+	b := h.boot
+	b.on(0, func() { b.replica.Leave() })
 }
 
 // answersWithin gives some replicas a command every 2 ms, while the story goes on. Each must be answered in time.
