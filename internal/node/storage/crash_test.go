@@ -48,8 +48,10 @@ type crash struct {
 	expectation
 }
 
-func newCrasher(seed uint64) (*crasher, vfs.FS) {
-	c := &crasher{mem: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(seed, 1))}
+func newCrasher(seed uint64) (*crasher, vfs.FS) { return crasherOf(vfs.NewCrashableMem(), seed) }
+
+func crasherOf(mem *vfs.MemFS, seed uint64) (*crasher, vfs.FS) {
+	c := &crasher{mem: mem, random: rand.New(rand.NewPCG(seed, 1))}
 	c.now = expectation{[]model{{blank: true}}, []uint64{0}}
 	return c, beforeChanges(unnested{c.mem, &c.mu}, func() error {
 		c.mu.Lock()

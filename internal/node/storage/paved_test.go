@@ -56,3 +56,49 @@ func TestHarmToThePavingLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+// Over zeros, a power cut may keep any of a save's sectors, and the file's size tells nothing. The next start may be cut short too.
+func TestAnySectorsOfASaveOverThePavingMayBeLost(t *testing.T) {
+	t.Parallel()
+	const sector, tableSize = 512, 1 << 20
+	for _, filler := range []int{5000, walBlockSize - 1000} { // the second save then spans two blocks
+		live := vfs.NewCrashableMem()
+		d, err := open(live, testDir, testID, nil, tableSize)
+		check(t, err)
+		before := appendTo(t, d, model{}, 1, filler)[0]
+		path, old := tailOf(t, live, testDir)
+		u := usedDisk{fs: live.CrashClone(vfs.CrashCloneCfg{})}
+		after := appendTo(t, d, before, 1, 3*sector)[0]
+		_, wal := tailOf(t, live, testDir)
+		check(t, d.Close())
+		if len(wal.data) != len(old.data) {
+			t.Fatal("the save did not fit the paving")
+		}
+		first, last := old.replayable()/sector, (wal.replayable()-1)/sector
+		all := 1<<(last-first+1) - 1
+		for kept := range all + 1 {
+			c, fs := crasherOf(u.copy(), uint64(kept))
+			torn := bytes.Clone(old.data)
+			for i := first; i <= last; i++ {
+				if kept>>(i-first)&1 != 0 {
+					copy(torn[i*sector:][:sector], wal.data[i*sector:])
+				}
+			}
+			check(t, folder{c.mem, c.mem.PathDir(path)}.write(wal.name, torn))
+			want := before
+			if bytes.Equal(torn, wal.data) {
+				want = after
+			}
+			c.expect([]model{want}, 0)
+			d := openTiny(t, fs)
+			mustHold(t, d, want)
+			if doubt := d.Doubt(); doubt != nil && doubt.Damaged {
+				t.Errorf("with sectors %b kept, a power cut was taken for damage: %s", kept, doubt.Cause)
+			}
+			check(t, d.Close())
+			if !testing.Short() {
+				c.verify(t, 0, nil)
+			}
+		}
+	}
+}
