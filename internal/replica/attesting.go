@@ -13,9 +13,9 @@ import (
 
 const (
 	everyone = ^consensus.Set(0)
-	// After attestEvery without an attestation a member gets the next, even if it does not wait for it. So sparse commands reach every feed at once.
+	// After attestEvery without an attestation a member gets the latest, even if it does not wait for it. So sparse commands reach every feed at once.
 	attestEvery = 30 * time.Millisecond
-	// For waryFor after a change of the catalog, everyone gets every attestation. New rules are where forks
+	// While a module is staged, and for waryFor after a change of the catalog, everyone gets every attestation. New rules are where forks
 	// begin, and an operator who settles one can choose only among the voters that have released the most.
 	waryFor = 500 * time.Millisecond
 )
@@ -44,12 +44,11 @@ func (r *voting) corroborate() {
 			r.attestedCatalog, r.waryUntil = catalog, r.loop.Elapsed()+waryFor
 		}
 		r.toldLatest = 0
-		r.attestTo(r.waitingFor(last, p) | r.longUntold())
+		r.attestTo(r.waitingFor(last, p))
 		r.count(r.Self, a, true)
 	}
-	// This voter may be about to give up its state, and the others need its word to see the fork too.
-	if disputes, _ := r.applier.Tally().Dispute(); disputes > 0 && r.applier.Attested().Position == p {
-		r.attestTo(everyone)
+	if r.applier.Attested().Position == p && p.Index > 0 {
+		r.attestTo(r.overdue())
 	}
 }
 
@@ -64,8 +63,12 @@ func (r *voting) attestTo(members consensus.Set) {
 	r.toldLatest |= members
 }
 
-// longUntold returns the members that have had no attestation for attestEvery.
-func (r *voting) longUntold() (members consensus.Set) {
+// overdue returns the members that should have our latest attestation now, whether or not their callers wait for it.
+func (r *voting) overdue() (members consensus.Set) {
+	// Without a leader no seal will follow. In a dispute this voter may give up its state, and the others need its word to see the fork.
+	if disputes, _ := r.applier.Tally().Dispute(); disputes > 0 || r.raft.Leader() == 0 {
+		return everyone
+	}
 	now := r.loop.Elapsed()
 	for member := range r.roster.Everyone() {
 		if now >= r.toldAt[member]+attestEvery {
@@ -103,7 +106,8 @@ func (r *voting) concernsEveryone(last, next consensus.Position) bool {
 	forgotten := last.Index+1 < r.applier.Base().Index
 	newLeader := last.Term != next.Term || r.raft.Leader() == 0
 	newCatalog := r.loop.Elapsed() < r.waryUntil
-	return forgotten || newLeader || newCatalog
+	staged := len(r.attestedCatalog.Staged) > 0
+	return forgotten || newLeader || newCatalog || staged
 }
 
 // count notes an attestation. A leader with no state can release nothing, but it still paces the log by them.

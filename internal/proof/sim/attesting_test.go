@@ -50,3 +50,29 @@ func TestAttestationsGoAtOnceOnlyToThoseWhoWait(t *testing.T) {
 		})
 	})
 }
+
+// No seal follows a leader's last batches, and a client that has moved may wait for its own write at any voter.
+func TestBystandersNeedNoSealOrReportToRelease(t *testing.T) {
+	t.Parallel()
+	atRest(t, 0, func(w *world) {
+		w.runFor(time.Second)
+		leader, door := w.machines[w.lastLeader], w.machines[w.lastLeader%7+1]
+		var last uint64
+		for range 50 {
+			door.boot.on(0, func() {
+				door.boot.replica.Submit((&machine.Command{Kind: machine.Ping}).Append(nil), func(r machine.Receipt, _ error) { last = max(last, r.Index) })
+			})
+			w.runFor(3 * time.Millisecond)
+		}
+		w.runFor(15 * time.Millisecond)
+		w.censor = func(p *replica.Packet) bool { return p.Raft == nil && p.Note == nil }
+		leader.crash()
+		w.runFor(60 * time.Millisecond)
+		w.censor = nil
+		w.each(func(h *host) {
+			if h != leader && (last == 0 || h.boot.replica.Index() < last) {
+				t.Errorf("voter %d has released only index %d of %d", h.voter, h.boot.replica.Index(), last)
+			}
+		})
+	})
+}
