@@ -37,7 +37,7 @@ The simulator found three faults in the first version:
 - With observers, the leader told everyone again, since their parcels bear aliases. It now remembers who carried each. Followers cannot know, and still tell everyone.
 - A voter that miscomputed could give up its state before the bystanders had heard its hash, so they found the fork only through reports. In a dispute everyone is now told.
 - After a three-way fork, voters had released different amounts, which narrows an operator's choice. Everyone is now told for half a second after the catalog changes.
-  `chosen-replays-wrongly.txt` still met that in one of 400 tellings, and in none of 400 when everyone was always told.
+  `chosen-replays-wrongly.txt` still met that in one of 400 tellings, and in none of 400 when everyone was always told. Since [the review](reviews/batch.md), everyone is also told while a module is staged.
 
 **Zeros are written ahead of the log.** Since [a fix](bugs/caller-forges-log-records.md) ended the reuse of write-ahead files, each sync of a larger batch had to allocate blocks. Zeros bring the speed back, and hold nothing that a caller chose.
 The log's bytes now reach the disk three times, not twice. These are two runs of 300 bare writes and syncs, on ext4 without a journal:
