@@ -12,3 +12,6 @@ func (s *Server) BudgetHeld() int64 { return s.budget.Held() }
 
 // QueueRoom returns the bytes of commands that a new caller could send.
 func (s *Server) QueueRoom() int { return s.queue.Connection("", "").Bytes() }
+
+// BeginToStop does the first step of Stop.
+func (s *Server) BeginToStop() { s.stop() }

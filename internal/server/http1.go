@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"example.com/rulebook/internal/server/h2"
 )
 
-// A request goes to net/http if it is longer than this, or if its parts are this far apart.
+// A request goes to net/http if it is longer than this, or if it takes this long to arrive.
 const plainBytes, plainWithin = 2 << 10, 100 * time.Millisecond
 
 // serveHTTP1 answers a connection's requests for as long as they are plain calls. From the first that is not, net/http has the connection.
@@ -20,6 +21,7 @@ func (p *port) serveHTTP1(c *conn, first []byte) {
 		return
 	}
 	c.raw.SetDeadline(time.Time{})
+	unread = bytes.TrimLeft(unread, "\r\n") // which some clients send after a body, and net/http skips only after one that it has read
 	c.Conn = c.account.HTTP1(&peeked{c.plain, unread})
 	p.http.hand(c)
 }
@@ -33,12 +35,16 @@ func (s *Server) servePlainCalls(c *conn, first []byte) (unread []byte, open boo
 	defer c.account.Hold(-2 * plainBytes)
 
 	var request h2.Message
+	var due time.Time // for the rest of a request that has begun
 	for unread = append(make([]byte, 0, plainBytes), first...); ; {
 		switch length := h1.Parse(unread, &request); {
 		case length == 0, length > plainBytes:
 			return unread, true
 		case length > len(unread):
-			n, err := s.readMore(c, unread)
+			if due.IsZero() && len(unread) > 0 {
+				due = time.Now().Add(plainWithin)
+			}
+			n, err := s.readMore(c, unread, due)
 			if unread = unread[:len(unread)+n]; n == 0 && err != nil {
 				return unread, len(unread) > 0
 			}
@@ -47,34 +53,34 @@ func (s *Server) servePlainCalls(c *conn, first []byte) (unread []byte, open boo
 			if !s.mayCallPlainly(c, &request) || !s.readCall(&request, call) {
 				return unread, true
 			}
-			if s.answerPlainCall(c, call) != nil {
+			if !s.answerPlainCall(c, call) {
 				return nil, false
 			}
-			unread = unread[:copy(unread, unread[length:])]
+			unread, due = unread[:copy(unread, unread[length:])], time.Time{}
 		}
 	}
 }
 
 // readMore reads into the room beyond what has been read already.
-func (s *Server) readMore(c *conn, read []byte) (int, error) {
-	patience := plainWithin
+func (s *Server) readMore(c *conn, read []byte, due time.Time) (int, error) {
 	if len(read) == 0 {
-		patience = idleWithin
+		due = time.Now().Add(idleWithin)
 	}
-	if c.raw.SetReadDeadline(time.Now().Add(patience)); s.stopping.Err() != nil {
+	if c.raw.SetReadDeadline(due); s.stopping.Err() != nil {
 		return 0, s.stopping.Err()
 	}
 	return c.plain.Read(read[len(read):cap(read)])
 }
 
-func (s *Server) answerPlainCall(c *conn, call *api.Command) error {
+func (s *Server) answerPlainCall(c *conn, call *api.Command) (open bool) {
 	c.payToRead(0)
 	answer, refusal := s.call(c.singles.ctx, c, call)
 	c.chargeFor(refusal)
-	response := h1.AppendResponse(make([]byte, 0, 512), responseTo(make([]byte, 0, 256), answer, refusal))
+	last := s.stopping.Err() != nil
+	response := h1.AppendResponse(make([]byte, 0, 512), responseTo(make([]byte, 0, 256), answer, refusal), last)
 	c.account.Hold(len(response))
 	defer c.account.Hold(-len(response))
 	c.raw.SetWriteDeadline(time.Now().Add(readWithin))
 	_, err := c.plain.Write(response)
-	return err
+	return err == nil && !last
 }

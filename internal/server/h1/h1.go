@@ -82,13 +82,16 @@ func readHeaders(headers string, r *h2.Message) (body int) {
 	return body
 }
 
-// AppendResponse appends one that leaves the connection open.
-func AppendResponse(b []byte, r h2.Response) []byte {
+// AppendResponse appends one that leaves the connection open, unless it is the last.
+func AppendResponse(b []byte, r h2.Response, last bool) []byte {
 	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(r.Status), 10)
 	b = append(append(b, ' '), http.StatusText(r.Status)...)
 	for _, field := range r.Header {
 		b = append(append(b, lineEnd...), http.CanonicalHeaderKey(field.Name)...)
 		b = append(append(b, ": "...), field.Value...)
+	}
+	if last {
+		b = append(b, lineEnd+"Connection: close"...)
 	}
 	b = time.Now().UTC().AppendFormat(append(b, lineEnd+"Date: "...), http.TimeFormat)
 	b = strconv.AppendInt(append(b, lineEnd+"Content-Length: "...), int64(len(r.Body)), 10)
