@@ -17,7 +17,7 @@ func TestTheGapSettlesWhereMessagesAreAsManyAsWanted(t *testing.T) {
 			messages = clients / (length + between*math.Exp(-length/between))
 			g.messages.Add(int64(messages * healthEvery.Seconds()))
 			now += healthEvery
-			g.review(now, wait)
+			g.review(now, wait, 0)
 		}
 		return messages
 	}
@@ -43,7 +43,7 @@ func TestClientsThatIgnoreTheGapCannotMakeItLong(t *testing.T) {
 	g := gap{wanted: wantedMessages(1)}
 	for second := range time.Duration(100) {
 		g.messages.Add(1_000_000)
-		g.review((second+1)*time.Second, 0)
+		g.review((second+1)*time.Second, 0, 0)
 	}
 	if g.get() != longestGap {
 		t.Errorf("the gap is %v", g.get())
@@ -54,6 +54,7 @@ func TestTheGapsFollowABurstAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clients = 150
 		g := gap{wanted: 10_000, most: 20_000, began: time.Now(), latestWait: func() time.Duration { return 0 }}
+		g.worked = func() time.Duration { return time.Since(g.began) }
 		// offer returns the messages a second at its end.
 		offer := func(commands float64, lasting time.Duration) (messages float64) {
 			for began := time.Now(); time.Since(began) < lasting; g.heard() {
@@ -76,4 +77,19 @@ func TestTheGapsFollowABurstAtOnce(t *testing.T) {
 			t.Errorf("150 ms after the burst, the gaps are %v and %d", g.get(), g.least.Load())
 		}
 	})
+}
+
+func TestAReplicaWithCoresToSpareNeedsNoGap(t *testing.T) {
+	g := gap{wanted: 10_000, most: 20_000}
+	var now, worked time.Duration
+	for _, c := range []struct{ percent, want time.Duration }{{70, 0}, {95, longestGap}, {50, 0}} {
+		for range time.Second / gapReview {
+			now, worked = now+gapReview, worked+gapReview*c.percent/100
+			g.messages.Add(int64(3 * g.most * gapReview.Seconds()))
+			g.review(now, 0, worked)
+		}
+		if got := time.Duration(g.least.Load()); got != c.want {
+			t.Errorf("with %d%% of the cores in use, the least gap is %v", c.percent, got)
+		}
+	}
 }
