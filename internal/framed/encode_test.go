@@ -63,3 +63,22 @@ func BenchmarkEncode(b *testing.B) {
 		})
 	}
 }
+
+// FuzzEncode holds the encoders to Protobuf's reading of what they write.
+func FuzzEncode(f *testing.F) {
+	for _, m := range []proto.Message{&api.Commands{Commands: []*api.Command{usualCommand}}, &api.Answers{Answers: []*api.Answer{usualAnswer}}} {
+		b, _ := proto.Marshal(m)
+		f.Add(b)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		for _, want := range []proto.Message{new(api.Commands), new(api.Answers)} {
+			if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, want) != nil {
+				continue
+			}
+			got := want.ProtoReflect().New().Interface()
+			if b, err := appendMessage(nil, want); err != nil || proto.Unmarshal(b, got) != nil || !proto.Equal(got, want) {
+				t.Errorf("%v came out as %v, with the error %v", want, got, err)
+			}
+		}
+	})
+}
