@@ -32,13 +32,31 @@ func (s Sizes) loading(size uint64) time.Duration {
 	return time.Duration(float64(size) / s.LoadRate * float64(time.Second))
 }
 
-// period returns the time between snapshots. It is SnapshotEvery times a power of two, so that voters tend to agree on it,
-// and their turns stay apart. untilTurn says when this replica's next turn would come, if a period were chosen.
-func (s Sizes) period(size uint64, voters int, b backlog, untilTurn func(period time.Duration) time.Duration) time.Duration {
+// Turn returns the moment for snapshots of the voter in one of so many places, within a period that is least times a power of two.
+// Among an odd number, a doubled period keeps every other one of a voter's turns. So voters stay apart even while their periods differ.
+func Turn(place, places int, least, period time.Duration) time.Duration {
+	for p := least; p < period && places%2 == 1; p *= 2 {
+		if place%2 == 1 {
+			place += places // its turn in the second half
+		}
+		place /= 2
+	}
+	return period * time.Duration(place) / time.Duration(places)
+}
+
+// quietPeriod is the longest, and follows from the size alone.
+func (s Sizes) quietPeriod(size uint64) time.Duration {
 	period := s.SnapshotEvery
 	for (2*period).Seconds()*s.SnapshotRate <= float64(size) {
 		period *= 2
 	}
+	return period
+}
+
+// period returns the time between snapshots, which is SnapshotEvery times a power of two.
+// untilTurn says when this replica's next turn would come, if a period were chosen.
+func (s Sizes) period(size uint64, voters int, b backlog, untilTurn func(period time.Duration) time.Duration) time.Duration {
+	period := s.quietPeriod(size)
 	writing := max(b.writing, s.loading(size))
 	// No replica writes for more than half of the time, and no more than two voters write at once.
 	shortest := max(s.SnapshotEvery, 2*writing, writing*time.Duration(voters)/2)

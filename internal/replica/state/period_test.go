@@ -52,3 +52,51 @@ func TestARestartStaysShortWhereverTheTurnsFall(t *testing.T) {
 		}
 	}
 }
+
+// Each voter goes by its own backlog, so they shorten and lengthen their periods at different times.
+func TestTurnsStayApartWhileVotersDisagreeOnThePeriod(t *testing.T) {
+	for _, voters := range []int{3, 5, 7, 9} {
+		for _, busy := range []int{15, 30, 100} {
+			for burstAt := 700; burstAt < 1340; burstAt += 160 {
+				if atOnce, gap := turnsAroundABurst(voters, busy, burstAt); atOnce > 2 || gap < 70*time.Second {
+					t.Errorf("of %d voters, %d%% busy from %d s, %d wrote at once, and one began twice within %v", voters, busy, burstAt, atOnce, gap)
+				}
+			}
+		}
+	}
+}
+
+// turnsAroundABurst returns the most voters that write at once, and the least time between two snapshots of one.
+func turnsAroundABurst(voters, busy, burstAt int) (atOnce int, gap time.Duration) {
+	const size, writing = 32e9, 35 * time.Second
+	var elapsed time.Duration
+	all, began := make([]Snapshots, voters), map[int]time.Duration{}
+	for i := range all {
+		all[i].backlog.writing, began[i] = writing, -time.Hour
+		all[i].cfg = &Config{
+			Sizes: largeMachine, Now: func() time.Time { return time.Unix(1e9, 0).Add(elapsed) },
+			Turn: func(period time.Duration) time.Duration { return Turn(i+1, voters, largeMachine.SnapshotEvery, period) },
+		}
+	}
+	gap = time.Hour
+	for second := range burstAt + 2000 {
+		elapsed += time.Second
+		writers := 0
+		for i := range all {
+			s := &all[i]
+			s.backlog.age += time.Second
+			if second >= burstAt && second < burstAt+1000 {
+				s.backlog.work += time.Duration(busy) * time.Second / 100
+			}
+			if elapsed-began[i] >= writing && s.turnHasCome(size, voters, elapsed) {
+				gap = min(gap, elapsed-began[i])
+				s.backlog, began[i] = backlog{writing: writing}, elapsed
+			}
+			if elapsed-began[i] < writing {
+				writers++
+			}
+		}
+		atOnce = max(atOnce, writers)
+	}
+	return atOnce, gap
+}
