@@ -143,7 +143,7 @@ func (s *Server) permit(c *conn, n need, request string) *api.Refusal {
 		return refuse(api.CodeForbidden, "%s may not copy the log or the state: that needs an operator's credentials, or some made with --read archive,status", name)
 	case n == needArchiver && !c.grant.Archiver:
 		return refuse(api.CodeForbidden, "%s may not run an archiver: make its credentials again, with `rulebook credentials %[1]s --archiver --dir DIR -o NEW`, and start it with those. "+
-			"Meanwhile the replicas keep up to 4 GiB of log for an archive that they know", name)
+			"Meanwhile the replicas keep up to 4 GiB of log for an archive that they know, or more for a large and busy state", name)
 	case n == needEverything && !c.grant.MayCall(cluster.AllMethods):
 		return refuse(api.CodeForbidden, "%s needs credentials that may call every method, and %s may %v", request, name, c.grant)
 	case n == needFeed, n == needReplica && c.member.Role == cluster.Observer:

@@ -77,3 +77,26 @@ func TestASlowCopyIsCutOffAsSoonAsTheLogNeedsTheRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLogLeavesRoomForTheNextSnapshot(t *testing.T) {
+	fs := &filling{FS: vfs.NewMem()}
+	d := openTiny(t, fs)
+	defer func() { d.Close() }()
+	mustLeave := func(want int64) {
+		t.Helper()
+		if got := d.RoomForLog(); got != want {
+			t.Errorf("room for %d bytes, want %d", got, want)
+		}
+	}
+	fs.free.Store(spareRoom)
+	first, _ := writeState(t, d, 1, 1000)
+	mustLeave(-first.Size * 5 / 4)
+
+	fs.free.Store(spareRoom + 1e6)
+	second, _ := writeState(t, d, 2, 2000)
+	mustLeave(1e6 + first.Size - second.Size*5/4)
+
+	check(t, d.Close())
+	d = openTiny(t, fs)
+	mustLeave(1e6 - second.Size*5/4)
+}

@@ -27,6 +27,9 @@ func (d *Disk) WriteSnapshot(ctx context.Context, meta consensus.SnapshotMeta, s
 // SnapshotOwed reports whether the last snapshot was put off, and there is now room for one.
 func (d *Disk) SnapshotOwed() bool { return d.shelf.owes() }
 
+// RoomForLog returns by how many bytes the log could grow when the latest snapshot came, and still leave room for the next.
+func (d *Disk) RoomForLog() int64 { return d.shelf.roomForLog.Load() }
+
 // LatestSnapshot returns the snapshot that was written or fetched last. It may
 // lie beyond the log, if a crash came before the log was reset to it.
 func (d *Disk) LatestSnapshot() (Snapshot, bool) { return d.shelf.newest() }

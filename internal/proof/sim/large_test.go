@@ -100,3 +100,31 @@ func TestAnArchiverThatIsBehindGetsLargerParts(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLogGrowsForALaggardOnlyWhereTheDiskHasRoom(t *testing.T) {
+	t.Parallel()
+	sizes := replica.Sizes{LogCache: 1 << 30, LogKept: 4 << 10, LogMost: 16 << 10, MostShare: 1e5, SnapshotEvery: 2 * time.Second, Shortcut: time.Hour}
+	s := &story{world: newWorld(rules(t), rand.New(rand.NewPCG(1, 0)), 3, tracer())}
+	s.weather, s.censor = fairWeather, s.passes
+	err := s.play(sizes, func() {
+		roomy, cramped, laggard := s.machines[1], s.machines[2], s.machines[3]
+		cramped.cramped = true
+		s.call("open", args{Amount: accounts}, func() {})
+		s.do("elect r1")
+		s.settle("at the start")
+		laggard.snapshotsIn = 20 * time.Second // Whoever copies its old snapshot needs all the log.
+		s.trickle(line{hosts: s.machines[1:2], words: []string{"for", "15s"}})
+		s.runFor(15 * time.Second)
+		lives := func(h *host) float64 {
+			part := must(h.boot.replica.ReadReleased(consensus.Position{}))
+			return float64(part.Released-part.Base) / float64(part.Released) * 15 / 2
+		}
+		if lives(roomy) < 2.5 || lives(cramped) > 2 {
+			t.Errorf("a disk with room keeps the log of %.1f snapshots' lives, and one without of %.1f", lives(roomy), lives(cramped))
+		}
+		laggard.snapshotsIn = 0
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

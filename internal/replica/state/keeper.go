@@ -50,6 +50,8 @@ type Disk interface {
 	DiscardSnapshot() error
 	// SnapshotOwed reports whether the last snapshot was put off, and there is now room for one.
 	SnapshotOwed() bool
+	// RoomForLog returns by how many bytes the log could grow when the snapshot came, and still leave room for the next. It may be negative.
+	RoomForLog() int64
 
 	// Chosen returns zero if there is none. Writing or fetching one replaces the last.
 	Chosen() consensus.SnapshotMeta

@@ -29,6 +29,7 @@ type Trimmer struct {
 	size uint64 // of the state, when there last was one
 	// reach is the bytes of the log after the snapshot at the batch reachFrom, and lastReach what that came to for the snapshot before.
 	reachFrom, reach, lastReach uint64
+	fits                        uint64 // the log that the disk has room for
 }
 
 // milestone is a place at which the log may be trimmed.
@@ -101,6 +102,7 @@ func (t *Trimmer) measure() {
 	t.size = t.cfg.Applier.Head().Usage.Size()
 	if snapshot := t.keeper.Snapshots.onDisk.Index; snapshot != t.reachFrom {
 		t.reachFrom, t.lastReach = snapshot, t.reach
+		t.fits = uint64(max(int64(t.kept())+t.cfg.Disk.RoomForLog(), 0))
 	}
 	next := sort.Search(len(t.milestones), func(i int) bool { return t.milestones[i].index > t.reachFrom })
 	t.reach = t.logged - t.milestones[max(next-1, 0)].logged
@@ -115,7 +117,7 @@ func (t *Trimmer) least() uint64 {
 // the end of its life needs all the log since, and all that comes during the copy, for which this leaves two more lives.
 func (t *Trimmer) most() uint64 {
 	const lives = 3
-	return max(t.cfg.Sizes.LogMost, min(lives*max(t.reach, t.lastReach), uint64(t.cfg.Sizes.MostShare*float64(t.size))))
+	return max(t.cfg.Sizes.LogMost, min(lives*max(t.reach, t.lastReach), uint64(t.cfg.Sizes.MostShare*float64(t.size)), t.fits))
 }
 
 // wantedFrom lowers a batch to the first that a voter may still need: to catch
