@@ -9,6 +9,7 @@ An independent review of [turns, direct writes, fewer attestations and the zeros
 | `TestDamageNeverYieldsWrongData`, `TestHarmToAnyLogFileIsAdmitted`, `flip-log`, the rig's `Damage` and `DamageTail` | They aim before a write-ahead file's final zeros | As strict: the harms, their number and the assertions are the same. They no longer reach the few zeros in which a last record or a trailer may itself end |
 | `founder-in-a-long-vacancy-only-renames.txt` | The leader's appends are dropped for its last 20 ms | As strict: the waits and assertions are the same, and `history all 2` fails unless the vacancy is long. The simulator lets a packet follow its sender's hang-up, which TCP does not |
 | The planted bug `wait-for-the-removed` | It moved with its code | The same edit |
+| The planted bug `no-challenge` | The review gave it a new story, `late-packet-comes-last.txt` | The old story, which stays, caught it in 16 of 30 tellings. The new one does in all 30 |
 
 ## Found
 
