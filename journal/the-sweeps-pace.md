@@ -29,7 +29,7 @@ No single factor suits both a quiet host and a noisy one.
 
 The second plans for 30 s, as if there were 4 million more records. That is 17 s for 5 million, and 26 s for 30 million.
 
-- It goes faster, in proportion, while no voter's batches wait as long as a gap.
+- It goes faster, in proportion, while no voter's batches wait as long as a gap, unless there are observers.
 - It goes slower once a majority's wait three gaps. Every voter does the same steps, so a wait that only a few have is their hosts' doing. Those count only once they leave the leader's window.
 - It goes on slowing down while a majority's wait eight gaps, or one voter is beyond the window. [A review](reviews/window.md) added that, for records that are costly to convert.
 - With no voter to spare, it follows the slowest, three times as strictly.

@@ -67,6 +67,7 @@ func (r *voting) condition(v *govern.Vitals, grace int) {
 // vitals takes a reading for the next report.
 func (r *voting) vitals() govern.Vitals {
 	v := govern.Vitals{Waiting: r.intake.Waiting(), Queued: r.queue.Waiting(), Largest: max(r.advice.Largest(), r.feeder.Largest()), Memory: r.Memory}
+	v.Feeds = !r.feeder.Idle()
 	r.meter.Read(r.loop.Elapsed(), &v)
 	r.condition(&v, 0)
 	return v

@@ -16,6 +16,18 @@ The scenarios could not show that, since their waits do not depend on the plan. 
 
 A voter that is 160 ms behind is no spare. The sweep now goes on slowing down while most voters wait eight gaps, or one waits 80 ms (`TestACostlySweepLeavesNoLongQueue`). Below those waits nothing changed. In the model it still uses 97% of what the voters can do.
 
+## A sweep that no voter felt outran an observer
+
+No report tells of an observer's waits. So while any voter has observers, a sweep now keeps to its usual pace (`4-observers.txt`). An observer that cannot do even that still lags until the sweep ends.
+
+These are single checked runs on three cores of a busy machine: one voter, two observers, a million accounts, 2,000 commands a second, and an upgrade to v3.
+
+| | Rewrite, s | p99 of the upgrade, ms | An observer's worst lag, s |
+|---|--:|--:|--:|
+| 1.2.0 | 4.3 | 224 | 0.05 |
+| Before | 2.2 | 709 | 0.57 |
+| **Now** | 6.1 | 36 | 0.00 |
+
 ## An heir that stood still cost an election
 
 It woke, obeyed the early order to campaign with a log that was short by then, and deposed a leader that had gone on. These are planned stops in the simulator, with four seeds each.
@@ -42,6 +54,6 @@ Only an heir at another site now gets the early order (`paused-heir-deposes-nobo
 
 ## What else was tried
 
-- `smoke.json`, with both upgrades and every answer checked: this client on 1.2.0's replicas, and 1.2.0's client on these. Neither had a violation.
+- `smoke.json`, with both upgrades and every answer checked: this client on 1.2.0's replicas, and 1.2.0's client on these. Neither had a violation. The second had seven voters on three cores, and two elections, which we did not trace.
 - `chosen-replays-wrongly` had failed at fdfcae21. The cause was attestations that reached too few voters: 94620c3f alone, applied there, cures it.
   With a seed that the tests do not use (28, of 40 tried), r2 has agreed through one index fewer than r4. `resolve` then refuses r2, which is safe, but not what the story expects.
