@@ -87,7 +87,7 @@ func (w *Window) seal() {
 		w.free(&w.sealed[0])
 		w.sealed = w.sealed[1:]
 	}
-	w.begin(w.last.index)
+	w.begin(max(w.last.index, w.head)) // the head is later if reads came last
 }
 
 // sumOpen returns the checksum of all that the open block holds.
