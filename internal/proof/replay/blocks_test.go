@@ -2,15 +2,20 @@ package replay
 
 import (
 	"bytes"
+	"encoding/binary"
+	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"example.com/rulebook/api/feed"
+	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
 	"example.com/rulebook/internal/rehearsal/past"
+	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/replica/apply"
 	"example.com/rulebook/internal/replica/recent"
 	"example.com/rulebook/internal/replica/wire"
@@ -23,12 +28,10 @@ func TestBlocksComeToWhatOneCommandAtATimeDoes(t *testing.T) {
 		y := composeMedley(t, seed)
 		for _, workers := range []int{1 + int(seed%3), 4, 13} {
 			t.Run(fmt.Sprintf("seed=%d/workers=%d", seed, workers), func(t *testing.T) {
-				options := machine.Options{Loader: compiler, Workers: workers, Grain: 1, PartitionBits: workers % 7, RecallBytes: medleyRecall, TraceSteps: 500}
-				p := &performance{Rand: rand.New(rand.NewPCG(seed, uint64(workers))), medley: y, t: t, window: recent.New(64 << 20), past: past.Memory{Size: 64 << 10}}
-				p.m = must(machine.New(y.genesis, options))(t)
-				defer p.m.Close()
-				defer p.window.Close()
-				p.perform()
+				p := performMedley(t, y, seed, workers)
+				if p.rehearsable == 0 {
+					t.Error("the scene has no calls")
+				}
 				t.Logf("%d of %d commands had a turn", p.m.Turns(), p.commands)
 				if turns := int(p.m.Turns()); workers > 1 && (turns > p.commands/3 || turns < p.commands/50) {
 					t.Error("so one way of deciding them was hardly tested")
@@ -36,6 +39,35 @@ func TestBlocksComeToWhatOneCommandAtATimeDoes(t *testing.T) {
 			})
 		}
 	}
+}
+
+var storms = flag.Uint64("storms", 10, "how many histories TestBlocksWeatherStorms tries")
+
+// The same, where quotas fill, and probations and migrations end, in the midst of most blocks.
+func TestBlocksWeatherStorms(t *testing.T) {
+	met := map[string]int{}
+	for seed := range *storms {
+		y := &composeStorm(t, seed, release.Highest).medley
+		maps.Copy(met, y.met)
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { performMedley(t, y, seed, 2+int(seed*5%16)) })
+	}
+	for _, what := range []any{
+		protocol.KeyCollides, protocol.StateFull, protocol.ReceiptsFull, protocol.RecordStuck, protocol.ByProbation, protocol.BySchedule, protocol.ProbationPassed,
+	} {
+		if met[fmt.Sprint(what)] == 0 {
+			t.Errorf("no storm met %q", what)
+		}
+	}
+}
+
+func performMedley(t *testing.T, y *medley, seed uint64, workers int) *performance {
+	options := machine.Options{Loader: compiler, Workers: workers, Grain: 1, PartitionBits: workers % 7, RecallBytes: medleyRecall, TraceSteps: 500}
+	p := &performance{Rand: rand.New(rand.NewPCG(seed, uint64(workers))), medley: y, t: t, window: recent.New(64 << 20), past: past.Memory{Size: 64 << 10}}
+	p.m = must(machine.New(y.genesis, options))(t)
+	defer p.m.Close()
+	defer p.window.Close()
+	p.perform()
+	return p
 }
 
 type performance struct {
@@ -48,6 +80,7 @@ type performance struct {
 
 	next, settled int // batches
 	commands      int // that it has applied, the rewound ones too
+	rehearsable   int // calls in its scene
 }
 
 func (p *performance) perform() {
@@ -208,13 +241,16 @@ func (p *performance) checkScene(scene *past.Scene) {
 		check(p.t, then.Apply(b.time, b.commands, nil))
 	}
 	stretch := scene.After(scene.Since)
-	if len(stretch.Calls) == 0 {
-		p.t.Error("the scene has no calls")
-	}
+	p.rehearsable = len(stretch.Calls)
 	for n := range medleyKeys {
 		key := []byte(medleyKey(n))
 		got, found := stretch.Get(key)
-		if want, _, existed := then.Peek(key); found != existed || !bytes.Equal(got.Value, want) {
+		want, layout, existed := then.Peek(key)
+		if then.Catalog().Migration != nil && existed && got.Layout == layout+1 { // A scene does not take back what the sweep converted.
+			n, _ := binary.Uvarint(want)
+			want = binary.AppendUvarint(nil, uint64(uint32(n)*37))
+		}
+		if found != existed || !bytes.Equal(got.Value, want) {
 			p.t.Fatalf("the scene starts with %q = %v, and should with %v", key, got.Value, want)
 		}
 	}

@@ -107,12 +107,16 @@ func composeMedley(t *testing.T, seed uint64) *medley {
 	defer c.m.Close()
 	c.compose()
 	c.summary = fmt.Sprintf("seed %d: index %d, receipts %.16x, chain %x, digest %v\n", seed, c.m.Index(), c.receipts.Sum(nil), c.m.Chain(), c.m.Digest())
+	c.countVersions()
+	medleys[seed] = &c.medley
+	return &c.medley
+}
+
+func (c *composer) countVersions() {
 	for _, v := range c.m.Catalog().Versions {
 		c.met[fmt.Sprint(v.Why)]++
 		c.met[fmt.Sprint(v.Probation.Verdict)]++
 	}
-	medleys[seed] = &c.medley
-	return &c.medley
 }
 
 func (c *composer) compose() {
