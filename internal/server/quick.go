@@ -51,7 +51,7 @@ func (s *Server) takeCall(from *conn, r *h2.Request) bool {
 		return false
 	}
 	k := &quickCall{single: single{from: &from.singles}}
-	if from.singles.line.Places() <= 0 {
+	if !from.singles.hasRoom(len(r.Body)) {
 		k.refusal, from.socket.refused = tooMany, true
 		r.Reply(k, 0)
 		from.payToRead(frameCost)

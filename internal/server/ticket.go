@@ -93,6 +93,11 @@ func (e *entrance) newTicket(h holder, arrived time.Duration) *ticket {
 	return t
 }
 
+// hasRoom reports whether the line has a place and the bytes for a call of some size.
+func (e *entrance) hasRoom(size int) bool {
+	return e.line.Places() > 0 && max(size, e.least) <= e.line.Bytes()
+}
+
 // enter takes the first of some calls, as far as there are places, and says how many. The holder gets each back on some ticket.
 // Those that are sound share one, and so keep their order. It keeps nothing of the calls.
 func (e *entrance) enter(h holder, arrived time.Duration, calls ...*api.Command) (taken int) {
