@@ -2,6 +2,7 @@
 
 Every change to an existing fault test, story, seed or workload, with its reason and its independent review.
 Those of release 1.3.0 are listed by area, with what each review attacked: [the tariff](reviews/tariff.md), [the gateway](reviews/gateway.md), [the engine](reviews/engine.md), [Kafka and the archive](reviews/streams.md), [the rehearsal](reviews/rehearsal.md), [levels](reviews/levels.md), [membership](reviews/members.md) and [the simulator](reviews/sim.md).
+Its work on speed is listed likewise: [the table](reviews/store.md), [the sandbox](reviews/guest.md), [snapshots](reviews/size.md), [the front door](reviews/door.md), [batches](reviews/batch.md), [the sweep's pace](reviews/window.md) and [the drill](reviews/drill.md).
 
 ## workloads/overload.json is restored
 
@@ -1277,3 +1278,9 @@ Fourteen other scripts had the same wait, and now have the same remedy.
 
 The story timed out once, and Kamailio logged that it could not end one side of a dialog. It sends the two BYEs one after the other, and our caller had answered the first before it sent the second.
 That ended the dialog, so the second was never sent. The fault is Kamailio's, and the gateway has no part in it. The story still requires both BYEs, and the same bill.
+
+## `from-1.2.0.txtar` takes snapshots before its first roll
+
+It failed on a starved machine, when a new voter refused the old command line's rehearsal. That was right. A rehearsal imagines the activation at its first call,
+so accounts that were provisioned in a later second get another `rollover[].expires` under v3. With a pause of two seconds before the provisioning, all 200 of its calls differed so.
+The four voters that roll first now restart from snapshots, so they remember no provisioning. With the same pause, the story passes. No assertion changed.

@@ -109,6 +109,7 @@ Each note says what went wrong, why, what was tried, and which test holds the fi
 - [Three shapes of Diameter request got 2001 and the wrong charge](gy-misreads-three-shapes.md)
 - [One Diameter peer could shut out the others, and anyone who could connect could flood the gateway's log](gy-peers-share-one-limit.md)
 - [A session that was granted 17 rating groups could not be terminated, and its last usage was free](gy-seventeenth-group-makes-session-free.md)
+- [A read beside a save could take a sound log for damaged](half-visible-save.md)
 - [A halted leader that reached one voter more than the others kept the lead, and stopped the cluster](halted-leader-keeps-the-lead.md)
 - [`status`, `lost` and `rejoin` overlooked a learner that had halted](halted-learner-is-overlooked.md)
 - [A halted observer served revoked operators, monitors and observers](halted-observer-serves-revoked-names.md)
