@@ -47,7 +47,9 @@ On two cores, from empty caches, `go test ./...` passed in 27 minutes.
 - The cache needs a folder, and two verbs of the scripts started programs with no environment. Those panicked, and every script that polled a program waited out its two minutes.
 - The first runner lost steps from its report, since `tee` truncated the file. It now counts the steps that ended against those in the script.
 - A review found that no step ran Lanterna's planted bugs, that a pattern which matched no test passed, and that a shallow clone skipped every test of an earlier release. Steps now find tagged tests by their tag, and the other two fail.
-- `TestScenarios` failed once under the race detector, on a machine that kept only the end of the output. It passed 35 further runs, ten of them with random delays in the workers, so the cause is not known for sure. A later failure of that test came from the tests' shared cache, which knows a host module by its address and let an empty one's be used again (579a1ae1). The report now ends with the start of each failure.
+- `TestScenarios` failed once under the race detector, on a machine that kept only the end of the output. So the report now ends with the start of each failure.
+  The test passed 35 runs by itself, and we wrongly suspected its workers. The shared cache knows a host module by its address, and let an empty one's be used again (579a1ae1). That takes an earlier test which leaves one behind.
+  With that trigger amplified, it failed 9 times of 9 before the remedy, and 0 of 8 after.
 
 ## What is left
 
