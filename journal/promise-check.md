@@ -1,8 +1,54 @@
 # Checking the promises from outside
 
-[The list](../internal/proof/audit/promises.md) has 111 promises, of which the checks before release 1.3.0 knew the first 89. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-repeat-at-160c7105), one [of release 1.3.0 before its last fixes](#the-check-of-release-130), one [after the fixes of a9152b7](#the-repeat-after-the-fixes-of-a9152b7), one [at a9152b7](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), [an earlier one](#the-check-after-1ae3293), and [the first](#the-first-check-at-1ae3293).
+[The list](../internal/proof/audit/promises.md) has 119 promises. The checks before release 1.3.0 knew the first 89, and those up to 160c7105 the first 111. This page has the checks against it, each by someone who wrote none of the system: [the latest](#the-check-after-the-work-on-speed), one [at 160c7105](#the-repeat-at-160c7105), one [of release 1.3.0 before its last fixes](#the-check-of-release-130), one [after the fixes of a9152b7](#the-repeat-after-the-fixes-of-a9152b7), one [at a9152b7](#the-check-at-a9152b7), one [at 696eb87](#the-check-at-696eb87), with [part of the audit after it](#part-of-the-audit-at-72b2475), [the whole audit at 35b835f](#the-whole-audit-at-35b835f), one [at 1981128](#the-check-at-1981128), one [after the last fixes before it](#the-check-after-the-last-fixes), one [at 04cf7de](#the-check-at-04cf7de), one [after the fixes of d98291b](#the-check-after-the-fixes-of-d98291b), [the whole audit before it](#the-check-at-d98291b), one [before that](#the-check-after-the-fixes-of-22f8ae3), one [at 22f8ae3](#the-check-at-22f8ae3), [an earlier one](#the-check-after-1ae3293), and [the first](#the-first-check-at-1ae3293).
 *Held* means only that the named runs showed no violation. A reproduction of a bug overrules it, and other testers have found dozens with requests and faults that these runs lack.
 [The journal's list](README.md) and the README's known issues have those.
+
+## The check after the work on speed
+
+**66 promises held, one is broken, and 52 were not checked.** All 12 runs finished and passed, and none was repeated. No history had a wrong answer, or a lost write beyond those that `bitflip` loses on purpose and the cluster owns up to.
+The execution engine, the sandbox, the table, snapshots, the log's files, attestations, the transport, the front door and the client had all changed since the last check, so the episodes were chosen for those.
+The list gained promises 112 to 119 and the exceptions X35 to X41, and 31 and 91 were reworded.
+
+- **Held:** 1 to 19, 21 to 24, 26 to 28, 30 to 32, 35 to 37, 39 to 45, 47, 49 to 52, 57, 60, 62, 64, 66 to 72, 75, 77, 78, 80, 82, 85, 86, 91, 96, 112, 113. The list's exceptions still limit many of these.
+- **Broken:** 25, in the cases X2 and X3, as before. That was assigned by reading: `reboot` and `relapse` did not run.
+- **Not checked:** 20, 29, 33, 34, 38, 46, 48, 53 to 56, 58, 59, 61, 63, 65, 73, 74, 76, 79, 81, 83, 84, 87 to 90, 92 to 95, 97 to 111, 114 to 119. So nothing was aimed at Lanterna, its gateway, Kafka, permissions or quotas.
+
+**These runs were small and slow beside what that work is for.** Their states had thousands of records, so they say nothing of large snapshots, a large table, or hundreds of thousands of commands a second. Some promises held only in part.
+
+| Promise | Limit of the check |
+|--:|---|
+| 1, 64 | The audit's power cut kills the process and removes its witness, but drops no unsynced write. Only `bitflip`, `wreck`, `damage` and `decay` cut or spoilt files |
+| 11, 13, 17, 23, 24, 41, 52 | As in [the check of release 1.3.0](#the-check-of-release-130) |
+| 18, 27 | By the load's unruly calls, and a faulty conversion. No module was malformed |
+| 31 | Among clients, to within a factor of ten. Shares by name were not judged |
+| 37 | No quota was full |
+| 72 | For a status's index, version and digest, and not its margin |
+| 80, 82 | For backups and their receipts. `salvage` did not run, and nobody was revoked |
+| 91 | In a folder, with far less than 4 GiB of log. No store was down |
+| 112 | Half the calls went to 20 accounts, on replicas with 1 to 4 threads. The record does not show which batches ran on several |
+| 113 | Calls trapped, recursed and hoarded while replicas restarted. The record shows neither their fuel nor the form that ran them |
+
+Up to five audits shared eight saturated cores, with 1,930,803 commands in their checked histories. Each ran as
+
+    go run ./internal/proof/audit -commit COMMIT -seed SEED -rate RATE -accounts 2000 -only EPISODES
+
+Two fixes came meanwhile, to the feed's head (c6339c30) and to refusals over HTTP/2 (e4a74cdc). Other reviews found both, and these runs had shown neither. Only the last two runs have those fixes.
+
+| Commit | Seed | Rate | Episodes, or the flag in place of `-only` | Commands | Result |
+|---|--:|--:|---|--:|---|
+| 6a62fa92 | 23000 | 400 | `-changes 1`: levels, reshape, apprentice, decay, interregnum, detour, quarrel, gamble | 326,651 | Passed |
+| 6a62fa92 | 23001 | 400 | bitflip, wreck, damage, blackout, sickdisk | 101,687 | Passed |
+| 6a62fa92 | 23002 | 400 | archive | 98,815 | Passed |
+| 6a62fa92 | 23003 | 400 | crash, pause, partition, migration, amnesia, diverge, rot, resolve, snapshot, stammer | 61,221 | Passed |
+| 6a62fa92 | 23004 | 400 | overload, shed, crush, multiplex, interleave | 324,067 | Passed |
+| 6a62fa92 | 23005 | 400 | thirds, sweep, unsweep, behind, leap, ghosts, deluded, quorum | 214,435 | Passed |
+| 6a62fa92 | 23006 | 400 | detour, laggard, standby, handover, backup, taint | 306,993 | Passed |
+| 6a62fa92 | 23007 | 1,500 | pause, blackout, migration, diverge, rewind | 78,234 | Passed |
+| 6a62fa92 | 23008 | 400 | restarts, launder, excusal, vouch, cramped, tangle | 105,020 | Passed |
+| 6a62fa92 | 23009 | 400 | bulk, misuse, feeder, orphans, probation, stuck | 132,994 | Passed |
+| 40734afe | 23010 | 400 | overload, multiplex, interleave, migration, blackout | 120,292 | Passed |
+| 40734afe | 23011 | 1,500 | oldhost, diverge, damage, crash | 60,394 | Passed |
 
 ## The repeat at 160c7105
 
