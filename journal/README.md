@@ -121,6 +121,7 @@ The commits between fb0ebb2 and 04cf7de were squashed into the latter, so the ha
 - [The fixed cost of a batch](the-cost-of-a-batch.md): turns without hand-offs, attestations for those who wait, and why a third was out of reach.
 - [The window in which an upgrade begins](the-first-window.md): four causes of the worst window, and a faster price change.
 - [The sweep's pace](the-sweeps-pace.md): a usual pace, and why following the wait in proportion lost.
+- [The gains together](the-gains-together.md): a rewrite, saturation and 100 million accounts, against release 1.2.0.
 - [The lead's return](the-leads-return.md): when the lead goes back to a site, and a shorter hand-over.
 - [Catching up](catching-up.md): the newest snapshot, and a copy that races the replay.
 - [What a voter believes after an absence](after-an-absence.md): its own stall is no minority, and it makes up a partition before it serves.
