@@ -33,6 +33,18 @@ The second run also had 113 ms ten seconds after its rewrite. Neither the host's
 That is 1.41 times, against an aim of 1.75. The replicas and the drill share the cores, so here only processor time counts, and using more cores gains nothing.
 The least served client got 0.53, 0.60 and 0.42 of the mean. A fifth of a backlogged state machine's time is spinning, which is [the first thing to try](reviews/block-engine.md).
 
+## The state machine alone, and light load
+
+`BenchmarkMachine`, at dd12aa75, with 30 million accounts on 16 workers, at level 3, over a whole rewrite. Chains and digests were equal in all six runs. Then `drill workloads/trickle.json`, at 2a6ac75f.
+
+| | 1.2.0 | Now |
+|---|---|---|
+| Thousands of calls a second | 202\*, 216, 281 | 807, 752, 977 |
+| Processor µs a call, with the sweep | 16.0\*, 14.1, 12.2 | 18.8, 20.0, 15.8 |
+| A follower's cores at 1,000 commands a second | 0.66, 0.65, 0.67 | 0.47, 0.40, 0.42 |
+
+The rate is 3.7 times as high, for a third more processor time a call. But 1.2.0 ran far below the 410,000 that another benchmark gave it, and against that the gain is twofold. The follower misses its aim of a third.
+
 ## A hundred million accounts
 
 `drill workloads/national.json --voters 1 --shared-cores 16`, at bc70acdc, once\*. Release 1.2.0 cannot hold it.
