@@ -1284,8 +1284,3 @@ That ended the dialog, so the second was never sent. The fault is Kamailio's, an
 It failed on a starved machine, when a new voter refused the old command line's rehearsal. That was right. A rehearsal imagines the activation at its first call,
 so accounts that were provisioned in a later second get another `rollover[].expires` under v3. With a pause of two seconds before the provisioning, all 200 of its calls differed so.
 The four voters that roll first now restart from snapshots, so they remember no provisioning. With the same pause, the story passes. No assertion changed.
-
-## `TestJSONOverEitherVersionOfHTTP` repeats a call that is refused as overloaded
-
-Under the race detector on saturated cores, five of its fifty simultaneous calls were once refused, as beyond their caller's share. That share follows the machine's speed, so the test did too.
-It now repeats such a call, as a caller should, and still requires the exact balance, which shows that the refused one did not run. It no longer requires that all fifty are admitted at once.

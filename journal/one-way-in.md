@@ -48,3 +48,8 @@ That run's upgrade was active after 2.7 s. At 110,000 a second from 500 clients 
 - **Equal parts only once a limit is used up.** The connection that asks first then stays ahead by all that falls free at once. For places we went back to keeping the second half.
 
 HTTP/2 callers who never slow down fare as before: at worst 14,600 answers a second against a best of 18,600, and 0.89 for the least served, where the old code had 14,700, 18,800 and 0.88.
+
+## A floor in an overload
+
+This work dropped the floor of 4,000 unanswered commands during an overload, and left none. On starved cores a test's fifty calls then counted as an overload, and five were refused.
+We first blamed the test, and a review found the cause. The floor is now 256. That number is a judgement, and its effect on very slow rules was not measured.

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -48,10 +47,7 @@ func TestJSONOverEitherVersionOfHTTP(t *testing.T) {
 			var all sync.WaitGroup
 			for i := range 50 {
 				all.Go(func() {
-					got, err := c.doWhenAdmitted("POST /v1/call/add", fmt.Sprintf(`{"account": "%d-%d", "amount": %d}`, version, i, i))
-					if want := fmt.Sprintf(`"reply":{"balance":%d}`, i); err != nil || !strings.HasPrefix(got, "200 ") || !strings.Contains(got, want) {
-						t.Errorf("got %s, %v, and want 200 with %s", got, err, want)
-					}
+					c.want(t, fmt.Sprintf(`200 ..."reply":{"balance":%d}`, i), "POST /v1/call/add", fmt.Sprintf(`{"account": "%d-%d", "amount": %d}`, version, i, i))
 				})
 			}
 			all.Wait()
@@ -63,18 +59,6 @@ func TestJSONOverEitherVersionOfHTTP(t *testing.T) {
 			c.want(t, `200 ...<title>Rulebook`, "GET /", ``)
 		}
 	}
-}
-
-// doWhenAdmitted repeats a call that was refused as overloaded, for up to a minute. A few dozen at once can overload a slow machine.
-func (c curl) doWhenAdmitted(line, body string) (got string, err error) {
-	for range 600 {
-		got, err = c.do(line, body)
-		if !strings.HasPrefix(got, `503 {"code":"overloaded"`) || !strings.Contains(got, `"unknown":false`) {
-			break
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-	return got, err
 }
 
 // openJSON begins a request that is not for gRPC.

@@ -15,6 +15,8 @@ const (
 	burst = 4000
 	// windows is how many of them may be unanswered in all. The rest of that is the leader's queue.
 	windows = 3
+	// fewest may be unanswered even in an overload, so that a slow moment does not turn away a few dozen callers.
+	fewest = 256
 	// overloadTicks is how long an overload lasts after a queue last stood at the leader.
 	overloadTicks = 100
 	// longestBacklog bounds that estimate, since the speeds that it rests on fall towards zero during one long turn.
@@ -47,7 +49,7 @@ func (c *Cluster) admit(p *Plan, last Plan) {
 	if p.overload = max(last.overload-1, 0); queued > p.Window/2 {
 		p.overload, waiting = overloadTicks, max(waiting, queued+p.Window)
 	}
-	wanted := windows * p.Window
+	wanted := max(windows*p.Window, fewest)
 	if p.overload == 0 {
 		p.Window += int(burst * max(1-c.usual((*Voter).busy), 0))
 		wanted = max(windows*p.Window, burst)
