@@ -37,6 +37,9 @@ const (
 // BadQuota refuses a quota that no host could hold.
 const BadQuota = "bad_quota"
 
+// BadPatience refuses a patience with silent voters that is too short.
+const BadPatience = "bad_patience"
+
 // WrongLevel refuses a format level that is lower than the cluster's, or that a replica may not support.
 const WrongLevel = "wrong_level"
 

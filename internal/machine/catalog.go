@@ -15,8 +15,12 @@ type Catalog struct {
 	Revoked   map[string]Revocation // by name
 	Relays    []string              // the calls that observers may pass on; empty if they may pass on any
 	Limits    Limits
-	Level     int         // the format level
-	Voters    voters.List // empty until they first change
+	Level     int             // the format level
+	Voters    voters.List     // empty until they first change
+	Patience  voters.Patience // zero until an operator sets it
+
+	// NeverVoted has a bit, by number, for each member that was removed as a learner, from level 4 on.
+	NeverVoted uint64
 
 	// RepairNeeded says that a repair was rolled back, by hand or by its probation. Until
 	// another repair comes, the migration stays paused, and nothing may convert a record.

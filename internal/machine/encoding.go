@@ -2,6 +2,7 @@ package machine
 
 import (
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/api/voters"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
 	"example.com/rulebook/internal/schema"
@@ -132,6 +133,12 @@ func (u *upgrades) encodeWork(e *encoder) {
 		e.count(u.level)
 		e.voters(u.voters)
 	}
+	if release.PatienceInState.At(u.level) {
+		e.int64(int64(u.patience))
+	}
+	if release.RemovedLearnersKnown.At(u.level) {
+		e.uint64(u.neverVoted)
+	}
 	for _, f := range u.limits.each(u.level) {
 		e.int64(*f.value)
 	}
@@ -152,6 +159,12 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
 	if release.VotersInState.At(u.level) {
 		d.require(d.uint64() == uint64(u.level))
 		u.voters = d.voters()
+	}
+	if release.PatienceInState.At(u.level) {
+		u.patience = voters.Patience(d.int64())
+	}
+	if release.RemovedLearnersKnown.At(u.level) {
+		u.neverVoted = d.uint64()
 	}
 	for _, f := range u.limits.each(u.level) {
 		*f.value = d.int64()

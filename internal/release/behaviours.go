@@ -73,6 +73,14 @@ const (
 	EngineDetours Behaviour = 4
 )
 
+// Level 4: voters.
+const (
+	// PatienceInState keeps, in the state, how long a voter may be silent before it is excused. Before, silence alone excuses none.
+	PatienceInState Behaviour = 4
+	// RemovedLearnersKnown remembers which removed members never voted. Before, each counts as a removed voter.
+	RemovedLearnersKnown Behaviour = 4
+)
+
 // Level 4: upgrades.
 const (
 	// ProbationNeedsAWayBack refuses a probation for rules that keep the layout and make a method read-only, since it could undo nothing.
