@@ -1028,8 +1028,10 @@ type FeedRequest struct {
 	// Arguments and replies are JSON, and not wire bytes.
 	Json              bool `protobuf:"varint,6,opt,name=json,proto3" json:"json,omitempty"`
 	IntegersAsStrings bool `protobuf:"varint,7,opt,name=integers_as_strings,json=integersAsStrings,proto3" json:"integers_as_strings,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only writes with an event of one of these names, on one of those keys. The name * stands for any.
+	Events        []string `protobuf:"bytes,8,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -1111,6 +1113,13 @@ func (x *FeedRequest) GetIntegersAsStrings() bool {
 	return false
 }
 
+func (x *FeedRequest) GetEvents() []string {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 // FeedPart comes at least once a second, even without writes.
 type FeedPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1120,7 +1129,7 @@ type FeedPart struct {
 	History string `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	// The cluster's time now.
 	Time int64 `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
-	// A version's encoded description, with its first write in wire bytes.
+	// A version's encoded description, with its first write or step in wire bytes.
 	Descriptions map[uint32][]byte `protobuf:"bytes,5,rep,name=descriptions,proto3" json:"descriptions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// As in Answers: the list of voters, in the first part and after each change.
 	Voters        string `protobuf:"bytes,6,opt,name=voters,proto3" json:"voters,omitempty"`
@@ -1201,6 +1210,7 @@ func (x *FeedPart) GetVoters() string {
 }
 
 // Write is a call that ran, of a method that is not read-only.
+// One without a method is any other command that ran steps, and has only those, its index and its time.
 type Write struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -1218,6 +1228,10 @@ type Write struct {
 	Reply         []byte `protobuf:"bytes,10,opt,name=reply,proto3" json:"reply,omitempty"`
 	ArgumentsJson string `protobuf:"bytes,11,opt,name=arguments_json,json=argumentsJson,proto3" json:"arguments_json,omitempty"`
 	ReplyJson     string `protobuf:"bytes,12,opt,name=reply_json,json=replyJson,proto3" json:"reply_json,omitempty"`
+	// Those that the method emitted.
+	Events []*Event `protobuf:"bytes,13,rep,name=events,proto3" json:"events,omitempty"`
+	// Those that the command ran, each before the method saw its key.
+	Steps         []*EntryStep `protobuf:"bytes,14,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1336,6 +1350,185 @@ func (x *Write) GetReplyJson() string {
 	return ""
 }
 
+func (x *Write) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *Write) GetSteps() []*EntryStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+// Event is a notice that the rules emitted.
+type Event struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// In one form or the other, as the request asked.
+	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	ValueJson     string `protobuf:"bytes,4,opt,name=value_json,json=valueJson,proto3" json:"value_json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_rulebook_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Event) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Event) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Event) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Event) GetValueJson() string {
+	if x != nil {
+		return x.ValueJson
+	}
+	return ""
+}
+
+// EntryStep is one run of a timer, a job or a conversion, on one key.
+type EntryStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Such as timer:renew, job:goodwill or conversion.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The version that ran it, and the time that it saw. Both may be earlier than the command's.
+	Version       uint32   `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Time          int64    `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
+	Outcome       Outcome  `protobuf:"varint,5,opt,name=outcome,proto3,enum=rulebook.v1.Outcome" json:"outcome,omitempty"`
+	Reason        string   `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Events        []*Event `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryStep) Reset() {
+	*x = EntryStep{}
+	mi := &file_rulebook_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryStep) ProtoMessage() {}
+
+func (x *EntryStep) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryStep.ProtoReflect.Descriptor instead.
+func (*EntryStep) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *EntryStep) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *EntryStep) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *EntryStep) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *EntryStep) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *EntryStep) GetOutcome() Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *EntryStep) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *EntryStep) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 // DescribeRequest names a version by its number, or by an index that it ruled.
 // With neither, it names the active one. The answer is linearizable, and a
 // number that the replica already knows costs no round of consensus.
@@ -1349,7 +1542,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_rulebook_proto_msgTypes[13]
+	mi := &file_rulebook_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1554,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[13]
+	mi := &file_rulebook_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1567,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{13}
+	return file_rulebook_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeRequest) GetVersion() uint32 {
@@ -1406,7 +1599,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_rulebook_proto_msgTypes[14]
+	mi := &file_rulebook_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1611,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[14]
+	mi := &file_rulebook_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1624,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{14}
+	return file_rulebook_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Description) GetVersion() uint32 {
@@ -1490,7 +1683,7 @@ type Method struct {
 
 func (x *Method) Reset() {
 	*x = Method{}
-	mi := &file_rulebook_proto_msgTypes[15]
+	mi := &file_rulebook_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1695,7 @@ func (x *Method) String() string {
 func (*Method) ProtoMessage() {}
 
 func (x *Method) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[15]
+	mi := &file_rulebook_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1708,7 @@ func (x *Method) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Method.ProtoReflect.Descriptor instead.
 func (*Method) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{15}
+	return file_rulebook_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Method) GetName() string {
@@ -1561,7 +1754,7 @@ type VersionsRequest struct {
 
 func (x *VersionsRequest) Reset() {
 	*x = VersionsRequest{}
-	mi := &file_rulebook_proto_msgTypes[16]
+	mi := &file_rulebook_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1766,7 @@ func (x *VersionsRequest) String() string {
 func (*VersionsRequest) ProtoMessage() {}
 
 func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[16]
+	mi := &file_rulebook_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1779,7 @@ func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsRequest.ProtoReflect.Descriptor instead.
 func (*VersionsRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{16}
+	return file_rulebook_proto_rawDescGZIP(), []int{18}
 }
 
 type VersionList struct {
@@ -1601,7 +1794,7 @@ type VersionList struct {
 
 func (x *VersionList) Reset() {
 	*x = VersionList{}
-	mi := &file_rulebook_proto_msgTypes[17]
+	mi := &file_rulebook_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1806,7 @@ func (x *VersionList) String() string {
 func (*VersionList) ProtoMessage() {}
 
 func (x *VersionList) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[17]
+	mi := &file_rulebook_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1819,7 @@ func (x *VersionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionList.ProtoReflect.Descriptor instead.
 func (*VersionList) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{17}
+	return file_rulebook_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VersionList) GetIndex() uint64 {
@@ -1679,7 +1872,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_rulebook_proto_msgTypes[18]
+	mi := &file_rulebook_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1884,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[18]
+	mi := &file_rulebook_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1897,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{18}
+	return file_rulebook_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Version) GetNumber() uint32 {
@@ -1843,7 +2036,7 @@ type Probation struct {
 
 func (x *Probation) Reset() {
 	*x = Probation{}
-	mi := &file_rulebook_proto_msgTypes[19]
+	mi := &file_rulebook_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2048,7 @@ func (x *Probation) String() string {
 func (*Probation) ProtoMessage() {}
 
 func (x *Probation) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[19]
+	mi := &file_rulebook_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2061,7 @@ func (x *Probation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probation.ProtoReflect.Descriptor instead.
 func (*Probation) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{19}
+	return file_rulebook_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Probation) GetWindow() uint32 {
@@ -1914,7 +2107,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_rulebook_proto_msgTypes[20]
+	mi := &file_rulebook_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2119,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[20]
+	mi := &file_rulebook_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2132,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{20}
+	return file_rulebook_proto_rawDescGZIP(), []int{22}
 }
 
 type StatusReply struct {
@@ -1952,7 +2145,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_rulebook_proto_msgTypes[21]
+	mi := &file_rulebook_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2157,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[21]
+	mi := &file_rulebook_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2170,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{21}
+	return file_rulebook_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatusReply) GetJson() string {
@@ -2003,7 +2196,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_rulebook_proto_msgTypes[22]
+	mi := &file_rulebook_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2208,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[22]
+	mi := &file_rulebook_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2221,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{22}
+	return file_rulebook_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Chunk) GetModule() string {
@@ -2067,7 +2260,7 @@ type StageReply struct {
 
 func (x *StageReply) Reset() {
 	*x = StageReply{}
-	mi := &file_rulebook_proto_msgTypes[23]
+	mi := &file_rulebook_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2272,7 @@ func (x *StageReply) String() string {
 func (*StageReply) ProtoMessage() {}
 
 func (x *StageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[23]
+	mi := &file_rulebook_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2285,7 @@ func (x *StageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReply.ProtoReflect.Descriptor instead.
 func (*StageReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{23}
+	return file_rulebook_proto_rawDescGZIP(), []int{25}
 }
 
 type ProgressRequest struct {
@@ -2105,7 +2298,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_rulebook_proto_msgTypes[24]
+	mi := &file_rulebook_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2310,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[24]
+	mi := &file_rulebook_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2323,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{24}
+	return file_rulebook_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProgressRequest) GetModule() string {
@@ -2157,7 +2350,7 @@ type ProgressReply struct {
 
 func (x *ProgressReply) Reset() {
 	*x = ProgressReply{}
-	mi := &file_rulebook_proto_msgTypes[25]
+	mi := &file_rulebook_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2362,7 @@ func (x *ProgressReply) String() string {
 func (*ProgressReply) ProtoMessage() {}
 
 func (x *ProgressReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[25]
+	mi := &file_rulebook_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2375,7 @@ func (x *ProgressReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReply.ProtoReflect.Descriptor instead.
 func (*ProgressReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{25}
+	return file_rulebook_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProgressReply) GetActive() *Version {
@@ -2247,7 +2440,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_rulebook_proto_msgTypes[26]
+	mi := &file_rulebook_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2452,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[26]
+	mi := &file_rulebook_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2465,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{26}
+	return file_rulebook_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Schedule) GetAt() int64 {
@@ -2351,7 +2544,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_rulebook_proto_msgTypes[27]
+	mi := &file_rulebook_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2556,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[27]
+	mi := &file_rulebook_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2569,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{27}
+	return file_rulebook_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Staged) GetSize() uint32 {
@@ -2424,7 +2617,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_rulebook_proto_msgTypes[28]
+	mi := &file_rulebook_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2629,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[28]
+	mi := &file_rulebook_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2642,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{28}
+	return file_rulebook_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Vote) GetReplica() string {
@@ -2509,7 +2702,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_rulebook_proto_msgTypes[29]
+	mi := &file_rulebook_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2714,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[29]
+	mi := &file_rulebook_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2727,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{29}
+	return file_rulebook_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Migration) GetVersion() uint32 {
@@ -2622,14 +2815,16 @@ type Activation struct {
 	// Its window and allowed. Absent, they are 10,000 and 100. A window of 0 means no probation.
 	Probation *Probation `protobuf:"bytes,7,opt,name=probation,proto3" json:"probation,omitempty"`
 	// If not 0, it is only scheduled: commands logged from this time on run the new version.
-	At            int64 `protobuf:"fixed64,8,opt,name=at,proto3" json:"at,omitempty"`
+	At int64 `protobuf:"fixed64,8,opt,name=at,proto3" json:"at,omitempty"`
+	// Keep each row as it was before its conversion, for a later conversion to read.
+	KeepOld       bool `protobuf:"varint,12,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2836,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2849,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{30}
+	return file_rulebook_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Activation) GetModule() string {
@@ -2713,6 +2908,13 @@ func (x *Activation) GetAt() int64 {
 	return 0
 }
 
+func (x *Activation) GetKeepOld() bool {
+	if x != nil {
+		return x.KeepOld
+	}
+	return false
+}
+
 type Activated struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every command after this index runs the new version.
@@ -2726,7 +2928,7 @@ type Activated struct {
 
 func (x *Activated) Reset() {
 	*x = Activated{}
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2940,7 @@ func (x *Activated) String() string {
 func (*Activated) ProtoMessage() {}
 
 func (x *Activated) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2953,7 @@ func (x *Activated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activated.ProtoReflect.Descriptor instead.
 func (*Activated) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{31}
+	return file_rulebook_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Activated) GetIndex() uint64 {
@@ -2788,7 +2990,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +3002,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +3015,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{32}
+	return file_rulebook_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RollbackRequest) GetReplaces() uint32 {
@@ -2849,7 +3051,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +3063,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3076,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{33}
+	return file_rulebook_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SteerRequest) GetAction() Action {
@@ -2907,7 +3109,7 @@ type SteerReply struct {
 
 func (x *SteerReply) Reset() {
 	*x = SteerReply{}
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3121,7 @@ func (x *SteerReply) String() string {
 func (*SteerReply) ProtoMessage() {}
 
 func (x *SteerReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3134,7 @@ func (x *SteerReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerReply.ProtoReflect.Descriptor instead.
 func (*SteerReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{34}
+	return file_rulebook_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SteerReply) GetIndex() uint64 {
@@ -2954,7 +3156,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3168,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3181,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{35}
+	return file_rulebook_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RevokeRequest) GetName() string {
@@ -3013,7 +3215,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3227,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3240,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{36}
+	return file_rulebook_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RevokeReply) GetIndex() uint64 {
@@ -3061,7 +3263,7 @@ type SetRelaysRequest struct {
 
 func (x *SetRelaysRequest) Reset() {
 	*x = SetRelaysRequest{}
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3275,7 @@ func (x *SetRelaysRequest) String() string {
 func (*SetRelaysRequest) ProtoMessage() {}
 
 func (x *SetRelaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3288,7 @@ func (x *SetRelaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRelaysRequest.ProtoReflect.Descriptor instead.
 func (*SetRelaysRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{37}
+	return file_rulebook_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetRelaysRequest) GetCalls() []string {
@@ -3120,7 +3322,7 @@ type SetRelaysReply struct {
 
 func (x *SetRelaysReply) Reset() {
 	*x = SetRelaysReply{}
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3334,7 @@ func (x *SetRelaysReply) String() string {
 func (*SetRelaysReply) ProtoMessage() {}
 
 func (x *SetRelaysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3347,7 @@ func (x *SetRelaysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRelaysReply.ProtoReflect.Descriptor instead.
 func (*SetRelaysReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{38}
+	return file_rulebook_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetRelaysReply) GetIndex() uint64 {
@@ -3170,7 +3372,7 @@ type SetQuotasRequest struct {
 
 func (x *SetQuotasRequest) Reset() {
 	*x = SetQuotasRequest{}
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3384,7 @@ func (x *SetQuotasRequest) String() string {
 func (*SetQuotasRequest) ProtoMessage() {}
 
 func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3397,7 @@ func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotasRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{39}
+	return file_rulebook_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetQuotasRequest) GetRecordBytes() int64 {
@@ -3244,7 +3446,7 @@ type SetQuotasReply struct {
 
 func (x *SetQuotasReply) Reset() {
 	*x = SetQuotasReply{}
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3458,7 @@ func (x *SetQuotasReply) String() string {
 func (*SetQuotasReply) ProtoMessage() {}
 
 func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3471,7 @@ func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasReply.ProtoReflect.Descriptor instead.
 func (*SetQuotasReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{40}
+	return file_rulebook_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetQuotasReply) GetIndex() uint64 {
@@ -3298,7 +3500,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3512,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3525,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{41}
+	return file_rulebook_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RaiseLevelRequest) GetLevel() uint32 {
@@ -3356,7 +3558,7 @@ type RaiseLevelReply struct {
 
 func (x *RaiseLevelReply) Reset() {
 	*x = RaiseLevelReply{}
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3570,7 @@ func (x *RaiseLevelReply) String() string {
 func (*RaiseLevelReply) ProtoMessage() {}
 
 func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3583,7 @@ func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelReply.ProtoReflect.Descriptor instead.
 func (*RaiseLevelReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{42}
+	return file_rulebook_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RaiseLevelReply) GetIndex() uint64 {
@@ -3412,7 +3614,7 @@ type ChangeVotersRequest struct {
 
 func (x *ChangeVotersRequest) Reset() {
 	*x = ChangeVotersRequest{}
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3626,7 @@ func (x *ChangeVotersRequest) String() string {
 func (*ChangeVotersRequest) ProtoMessage() {}
 
 func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3639,7 @@ func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVotersRequest.ProtoReflect.Descriptor instead.
 func (*ChangeVotersRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{43}
+	return file_rulebook_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ChangeVotersRequest) GetStep() string {
@@ -3506,7 +3708,7 @@ type ChangeVotersReply struct {
 
 func (x *ChangeVotersReply) Reset() {
 	*x = ChangeVotersReply{}
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3720,7 @@ func (x *ChangeVotersReply) String() string {
 func (*ChangeVotersReply) ProtoMessage() {}
 
 func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3733,7 @@ func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVotersReply.ProtoReflect.Descriptor instead.
 func (*ChangeVotersReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{44}
+	return file_rulebook_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ChangeVotersReply) GetJson() string {
@@ -3551,7 +3753,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3765,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3778,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{45}
+	return file_rulebook_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -3607,14 +3809,19 @@ type Direction struct {
 	// Also run a sample in the interpreter.
 	Interpret bool `protobuf:"varint,6,opt,name=interpret,proto3" json:"interpret,omitempty"`
 	// The activation would only be scheduled.
-	Scheduled     bool `protobuf:"varint,7,opt,name=scheduled,proto3" json:"scheduled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Scheduled bool `protobuf:"varint,7,opt,name=scheduled,proto3" json:"scheduled,omitempty"`
+	// As in an Activation.
+	KeepOld bool `protobuf:"varint,12,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
+	// In place of a module: a job of the active rules to try, and its arguments. The plan is then that of a job.
+	Job              string `protobuf:"bytes,13,opt,name=job,proto3" json:"job,omitempty"`
+	JobArgumentsJson string `protobuf:"bytes,14,opt,name=job_arguments_json,json=jobArgumentsJson,proto3" json:"job_arguments_json,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3833,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3846,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{46}
+	return file_rulebook_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -3691,6 +3898,27 @@ func (x *Direction) GetScheduled() bool {
 	return false
 }
 
+func (x *Direction) GetKeepOld() bool {
+	if x != nil {
+		return x.KeepOld
+	}
+	return false
+}
+
+func (x *Direction) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *Direction) GetJobArgumentsJson() string {
+	if x != nil {
+		return x.JobArgumentsJson
+	}
+	return ""
+}
+
 // RehearsalReport is first empty, which says that the replica waits for the cue.
 // The second tells the pin. Progress follows a few times a second, and then the plan.
 type RehearsalReport struct {
@@ -3709,7 +3937,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +3949,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +3962,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{47}
+	return file_rulebook_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -3782,7 +4010,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +4022,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +4035,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{48}
+	return file_rulebook_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Plan) GetJson() string {
@@ -3826,7 +4054,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +4066,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +4079,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{49}
+	return file_rulebook_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -3869,7 +4097,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +4109,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +4122,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{50}
+	return file_rulebook_proto_rawDescGZIP(), []int{52}
 }
 
 type PostPlanReply struct {
@@ -3905,7 +4133,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3917,7 +4145,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +4158,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{51}
+	return file_rulebook_proto_rawDescGZIP(), []int{53}
 }
 
 type BackupRequest struct {
@@ -3943,7 +4171,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3955,7 +4183,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3968,7 +4196,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{52}
+	return file_rulebook_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BackupRequest) GetAsItIs() bool {
@@ -3988,7 +4216,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4000,7 +4228,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4013,7 +4241,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{53}
+	return file_rulebook_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -4035,7 +4263,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4275,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +4288,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{54}
+	return file_rulebook_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -4085,7 +4313,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4097,7 +4325,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4110,7 +4338,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{55}
+	return file_rulebook_proto_rawDescGZIP(), []int{57}
 }
 
 type ResolveRequest struct {
@@ -4123,7 +4351,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4363,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4376,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{56}
+	return file_rulebook_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ResolveRequest) GetAcceptLoss() bool {
@@ -4166,7 +4394,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4406,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4419,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{57}
+	return file_rulebook_proto_rawDescGZIP(), []int{59}
 }
 
 // LogPosition names a batch, which is one Raft entry.
@@ -4205,7 +4433,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4445,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4458,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{58}
+	return file_rulebook_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -4259,7 +4487,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4271,7 +4499,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4284,7 +4512,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{59}
+	return file_rulebook_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -4316,7 +4544,7 @@ type LogPart struct {
 
 func (x *LogPart) Reset() {
 	*x = LogPart{}
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4328,7 +4556,7 @@ func (x *LogPart) String() string {
 func (*LogPart) ProtoMessage() {}
 
 func (x *LogPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4341,7 +4569,7 @@ func (x *LogPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
 func (*LogPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{60}
+	return file_rulebook_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LogPart) GetBase() uint64 {
@@ -4390,7 +4618,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4630,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4643,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{61}
+	return file_rulebook_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LogBatch) GetPosition() *LogPosition {
@@ -4442,7 +4670,7 @@ type ReleasedRequest struct {
 
 func (x *ReleasedRequest) Reset() {
 	*x = ReleasedRequest{}
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4454,7 +4682,7 @@ func (x *ReleasedRequest) String() string {
 func (*ReleasedRequest) ProtoMessage() {}
 
 func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4467,7 +4695,7 @@ func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedRequest.ProtoReflect.Descriptor instead.
 func (*ReleasedRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{62}
+	return file_rulebook_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReleasedRequest) GetAfter() *LogPosition {
@@ -4505,7 +4733,7 @@ type ReleasedLog struct {
 
 func (x *ReleasedLog) Reset() {
 	*x = ReleasedLog{}
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4745,7 @@ func (x *ReleasedLog) String() string {
 func (*ReleasedLog) ProtoMessage() {}
 
 func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4758,7 @@ func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedLog.ProtoReflect.Descriptor instead.
 func (*ReleasedLog) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{63}
+	return file_rulebook_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReleasedLog) GetCluster() string {
@@ -4652,7 +4880,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4664,7 +4892,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4677,7 +4905,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{64}
+	return file_rulebook_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ArchiveReport) GetName() string {
@@ -4745,7 +4973,7 @@ type RetireArchiveRequest struct {
 
 func (x *RetireArchiveRequest) Reset() {
 	*x = RetireArchiveRequest{}
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4757,7 +4985,7 @@ func (x *RetireArchiveRequest) String() string {
 func (*RetireArchiveRequest) ProtoMessage() {}
 
 func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4770,7 +4998,7 @@ func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RetireArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{65}
+	return file_rulebook_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RetireArchiveRequest) GetName() string {
@@ -4790,7 +5018,7 @@ type RetireArchiveReply struct {
 
 func (x *RetireArchiveReply) Reset() {
 	*x = RetireArchiveReply{}
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4802,7 +5030,7 @@ func (x *RetireArchiveReply) String() string {
 func (*RetireArchiveReply) ProtoMessage() {}
 
 func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4815,7 +5043,7 @@ func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveReply.ProtoReflect.Descriptor instead.
 func (*RetireArchiveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{66}
+	return file_rulebook_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RetireArchiveReply) GetKnown() bool {
@@ -4840,7 +5068,7 @@ type BootstrapPart struct {
 
 func (x *BootstrapPart) Reset() {
 	*x = BootstrapPart{}
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4852,7 +5080,7 @@ func (x *BootstrapPart) String() string {
 func (*BootstrapPart) ProtoMessage() {}
 
 func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4865,7 +5093,7 @@ func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPart.ProtoReflect.Descriptor instead.
 func (*BootstrapPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{67}
+	return file_rulebook_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BootstrapPart) GetVolume() string {
@@ -4897,7 +5125,7 @@ type BootstrapReply struct {
 
 func (x *BootstrapReply) Reset() {
 	*x = BootstrapReply{}
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4909,7 +5137,7 @@ func (x *BootstrapReply) String() string {
 func (*BootstrapReply) ProtoMessage() {}
 
 func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4922,7 +5150,7 @@ func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReply.ProtoReflect.Descriptor instead.
 func (*BootstrapReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{68}
+	return file_rulebook_proto_rawDescGZIP(), []int{70}
 }
 
 type RejoinRequest struct {
@@ -4933,7 +5161,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4945,7 +5173,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4958,7 +5186,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{69}
+	return file_rulebook_proto_rawDescGZIP(), []int{71}
 }
 
 type RejoinReply struct {
@@ -4971,7 +5199,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4983,7 +5211,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4996,7 +5224,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{70}
+	return file_rulebook_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -5091,7 +5319,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\tPingReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x10R\x04time\"\xd4\x01\n" +
+	"\x04time\x18\x03 \x01(\x10R\x04time\"\xec\x01\n" +
 	"\vFeedRequest\x12\x19\n" +
 	"\x05after\x18\x01 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x14\n" +
@@ -5099,7 +5327,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\amethods\x18\x04 \x03(\tR\amethods\x12\x12\n" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x12\n" +
 	"\x04json\x18\x06 \x01(\bR\x04json\x12.\n" +
-	"\x13integers_as_strings\x18\a \x01(\bR\x11integersAsStringsB\b\n" +
+	"\x13integers_as_strings\x18\a \x01(\bR\x11integersAsStrings\x12\x16\n" +
+	"\x06events\x18\b \x03(\tR\x06eventsB\b\n" +
 	"\x06_after\"\xa4\x02\n" +
 	"\bFeedPart\x12*\n" +
 	"\x06writes\x18\x01 \x03(\v2\x12.rulebook.v1.WriteR\x06writes\x12\x18\n" +
@@ -5110,7 +5339,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x06voters\x18\x06 \x01(\tR\x06voters\x1a?\n" +
 	"\x11DescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd1\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xab\x03\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -5125,7 +5354,23 @@ const file_rulebook_proto_rawDesc = "" +
 	" \x01(\fR\x05reply\x12%\n" +
 	"\x0earguments_json\x18\v \x01(\tR\rargumentsJson\x12\x1d\n" +
 	"\n" +
-	"reply_json\x18\f \x01(\tR\treplyJson\"A\n" +
+	"reply_json\x18\f \x01(\tR\treplyJson\x12*\n" +
+	"\x06events\x18\r \x03(\v2\x12.rulebook.v1.EventR\x06events\x12,\n" +
+	"\x05steps\x18\x0e \x03(\v2\x16.rulebook.v1.EntryStepR\x05steps\"b\n" +
+	"\x05Event\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1d\n" +
+	"\n" +
+	"value_json\x18\x04 \x01(\tR\tvalueJson\"\xd3\x01\n" +
+	"\tEntryStep\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x10R\x04time\x12.\n" +
+	"\aoutcome\x18\x05 \x01(\x0e2\x14.rulebook.v1.OutcomeR\aoutcome\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12*\n" +
+	"\x06events\x18\a \x03(\v2\x12.rulebook.v1.EventR\x06events\"A\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\x01\n" +
@@ -5226,7 +5471,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x05swept\x18\b \x01(\bR\x05swept\x12\x16\n" +
 	"\x06paused\x18\t \x01(\bR\x06paused\x12#\n" +
 	"\rrepair_needed\x18\n" +
-	" \x01(\bR\frepairNeeded\"\xe8\x01\n" +
+	" \x01(\bR\frepairNeeded\"\x83\x02\n" +
 	"\n" +
 	"Activation\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1a\n" +
@@ -5236,7 +5481,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bdeadline\x18\x05 \x01(\x10R\bdeadline\x12\x1c\n" +
 	"\trehearsal\x18\x06 \x01(\tR\trehearsal\x124\n" +
 	"\tprobation\x18\a \x01(\v2\x16.rulebook.v1.ProbationR\tprobation\x12\x0e\n" +
-	"\x02at\x18\b \x01(\x10R\x02at\"O\n" +
+	"\x02at\x18\b \x01(\x10R\x02at\x12\x19\n" +
+	"\bkeep_old\x18\f \x01(\bR\akeepOld\"O\n" +
 	"\tActivated\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -5292,7 +5538,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x04json\x18\x01 \x01(\tR\x04json\"C\n" +
 	"\x0fDownloadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\"\xbb\x01\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"\x96\x02\n" +
 	"\tDirection\x12\x10\n" +
 	"\x03cue\x18\x01 \x01(\fR\x03cue\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\tR\x06module\x12\x1a\n" +
@@ -5300,7 +5546,10 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x06repair\x18\x04 \x01(\bR\x06repair\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x04R\x05since\x12\x1c\n" +
 	"\tinterpret\x18\x06 \x01(\bR\tinterpret\x12\x1c\n" +
-	"\tscheduled\x18\a \x01(\bR\tscheduled\"\x92\x01\n" +
+	"\tscheduled\x18\a \x01(\bR\tscheduled\x12\x19\n" +
+	"\bkeep_old\x18\f \x01(\bR\akeepOld\x12\x10\n" +
+	"\x03job\x18\r \x01(\tR\x03job\x12,\n" +
+	"\x12job_arguments_json\x18\x0e \x01(\tR\x10jobArgumentsJson\"\x92\x01\n" +
 	"\x0fRehearsalReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -5447,7 +5696,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: rulebook.v1.Outcome
 	(Action)(0),                  // 1: rulebook.v1.Action
@@ -5464,169 +5713,175 @@ var file_rulebook_proto_goTypes = []any{
 	(*FeedRequest)(nil),          // 12: rulebook.v1.FeedRequest
 	(*FeedPart)(nil),             // 13: rulebook.v1.FeedPart
 	(*Write)(nil),                // 14: rulebook.v1.Write
-	(*DescribeRequest)(nil),      // 15: rulebook.v1.DescribeRequest
-	(*Description)(nil),          // 16: rulebook.v1.Description
-	(*Method)(nil),               // 17: rulebook.v1.Method
-	(*VersionsRequest)(nil),      // 18: rulebook.v1.VersionsRequest
-	(*VersionList)(nil),          // 19: rulebook.v1.VersionList
-	(*Version)(nil),              // 20: rulebook.v1.Version
-	(*Probation)(nil),            // 21: rulebook.v1.Probation
-	(*StatusRequest)(nil),        // 22: rulebook.v1.StatusRequest
-	(*StatusReply)(nil),          // 23: rulebook.v1.StatusReply
-	(*Chunk)(nil),                // 24: rulebook.v1.Chunk
-	(*StageReply)(nil),           // 25: rulebook.v1.StageReply
-	(*ProgressRequest)(nil),      // 26: rulebook.v1.ProgressRequest
-	(*ProgressReply)(nil),        // 27: rulebook.v1.ProgressReply
-	(*Schedule)(nil),             // 28: rulebook.v1.Schedule
-	(*Staged)(nil),               // 29: rulebook.v1.Staged
-	(*Vote)(nil),                 // 30: rulebook.v1.Vote
-	(*Migration)(nil),            // 31: rulebook.v1.Migration
-	(*Activation)(nil),           // 32: rulebook.v1.Activation
-	(*Activated)(nil),            // 33: rulebook.v1.Activated
-	(*RollbackRequest)(nil),      // 34: rulebook.v1.RollbackRequest
-	(*SteerRequest)(nil),         // 35: rulebook.v1.SteerRequest
-	(*SteerReply)(nil),           // 36: rulebook.v1.SteerReply
-	(*RevokeRequest)(nil),        // 37: rulebook.v1.RevokeRequest
-	(*RevokeReply)(nil),          // 38: rulebook.v1.RevokeReply
-	(*SetRelaysRequest)(nil),     // 39: rulebook.v1.SetRelaysRequest
-	(*SetRelaysReply)(nil),       // 40: rulebook.v1.SetRelaysReply
-	(*SetQuotasRequest)(nil),     // 41: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),       // 42: rulebook.v1.SetQuotasReply
-	(*RaiseLevelRequest)(nil),    // 43: rulebook.v1.RaiseLevelRequest
-	(*RaiseLevelReply)(nil),      // 44: rulebook.v1.RaiseLevelReply
-	(*ChangeVotersRequest)(nil),  // 45: rulebook.v1.ChangeVotersRequest
-	(*ChangeVotersReply)(nil),    // 46: rulebook.v1.ChangeVotersReply
-	(*DownloadRequest)(nil),      // 47: rulebook.v1.DownloadRequest
-	(*Direction)(nil),            // 48: rulebook.v1.Direction
-	(*RehearsalReport)(nil),      // 49: rulebook.v1.RehearsalReport
-	(*Plan)(nil),                 // 50: rulebook.v1.Plan
-	(*CueRequest)(nil),           // 51: rulebook.v1.CueRequest
-	(*CueReply)(nil),             // 52: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),        // 53: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),        // 54: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),           // 55: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),         // 56: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),           // 57: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),       // 58: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),         // 59: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),          // 60: rulebook.v1.LogPosition
-	(*LogRequest)(nil),           // 61: rulebook.v1.LogRequest
-	(*LogPart)(nil),              // 62: rulebook.v1.LogPart
-	(*LogBatch)(nil),             // 63: rulebook.v1.LogBatch
-	(*ReleasedRequest)(nil),      // 64: rulebook.v1.ReleasedRequest
-	(*ReleasedLog)(nil),          // 65: rulebook.v1.ReleasedLog
-	(*ArchiveReport)(nil),        // 66: rulebook.v1.ArchiveReport
-	(*RetireArchiveRequest)(nil), // 67: rulebook.v1.RetireArchiveRequest
-	(*RetireArchiveReply)(nil),   // 68: rulebook.v1.RetireArchiveReply
-	(*BootstrapPart)(nil),        // 69: rulebook.v1.BootstrapPart
-	(*BootstrapReply)(nil),       // 70: rulebook.v1.BootstrapReply
-	(*RejoinRequest)(nil),        // 71: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),          // 72: rulebook.v1.RejoinReply
-	nil,                          // 73: rulebook.v1.Answers.DescriptionsEntry
-	nil,                          // 74: rulebook.v1.Answers.DeflatedDescriptionsEntry
-	nil,                          // 75: rulebook.v1.FeedPart.DescriptionsEntry
-	nil,                          // 76: rulebook.v1.ReleasedLog.MarksEntry
+	(*Event)(nil),                // 15: rulebook.v1.Event
+	(*EntryStep)(nil),            // 16: rulebook.v1.EntryStep
+	(*DescribeRequest)(nil),      // 17: rulebook.v1.DescribeRequest
+	(*Description)(nil),          // 18: rulebook.v1.Description
+	(*Method)(nil),               // 19: rulebook.v1.Method
+	(*VersionsRequest)(nil),      // 20: rulebook.v1.VersionsRequest
+	(*VersionList)(nil),          // 21: rulebook.v1.VersionList
+	(*Version)(nil),              // 22: rulebook.v1.Version
+	(*Probation)(nil),            // 23: rulebook.v1.Probation
+	(*StatusRequest)(nil),        // 24: rulebook.v1.StatusRequest
+	(*StatusReply)(nil),          // 25: rulebook.v1.StatusReply
+	(*Chunk)(nil),                // 26: rulebook.v1.Chunk
+	(*StageReply)(nil),           // 27: rulebook.v1.StageReply
+	(*ProgressRequest)(nil),      // 28: rulebook.v1.ProgressRequest
+	(*ProgressReply)(nil),        // 29: rulebook.v1.ProgressReply
+	(*Schedule)(nil),             // 30: rulebook.v1.Schedule
+	(*Staged)(nil),               // 31: rulebook.v1.Staged
+	(*Vote)(nil),                 // 32: rulebook.v1.Vote
+	(*Migration)(nil),            // 33: rulebook.v1.Migration
+	(*Activation)(nil),           // 34: rulebook.v1.Activation
+	(*Activated)(nil),            // 35: rulebook.v1.Activated
+	(*RollbackRequest)(nil),      // 36: rulebook.v1.RollbackRequest
+	(*SteerRequest)(nil),         // 37: rulebook.v1.SteerRequest
+	(*SteerReply)(nil),           // 38: rulebook.v1.SteerReply
+	(*RevokeRequest)(nil),        // 39: rulebook.v1.RevokeRequest
+	(*RevokeReply)(nil),          // 40: rulebook.v1.RevokeReply
+	(*SetRelaysRequest)(nil),     // 41: rulebook.v1.SetRelaysRequest
+	(*SetRelaysReply)(nil),       // 42: rulebook.v1.SetRelaysReply
+	(*SetQuotasRequest)(nil),     // 43: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),       // 44: rulebook.v1.SetQuotasReply
+	(*RaiseLevelRequest)(nil),    // 45: rulebook.v1.RaiseLevelRequest
+	(*RaiseLevelReply)(nil),      // 46: rulebook.v1.RaiseLevelReply
+	(*ChangeVotersRequest)(nil),  // 47: rulebook.v1.ChangeVotersRequest
+	(*ChangeVotersReply)(nil),    // 48: rulebook.v1.ChangeVotersReply
+	(*DownloadRequest)(nil),      // 49: rulebook.v1.DownloadRequest
+	(*Direction)(nil),            // 50: rulebook.v1.Direction
+	(*RehearsalReport)(nil),      // 51: rulebook.v1.RehearsalReport
+	(*Plan)(nil),                 // 52: rulebook.v1.Plan
+	(*CueRequest)(nil),           // 53: rulebook.v1.CueRequest
+	(*CueReply)(nil),             // 54: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),        // 55: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),        // 56: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),           // 57: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),         // 58: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),           // 59: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),       // 60: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),         // 61: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),          // 62: rulebook.v1.LogPosition
+	(*LogRequest)(nil),           // 63: rulebook.v1.LogRequest
+	(*LogPart)(nil),              // 64: rulebook.v1.LogPart
+	(*LogBatch)(nil),             // 65: rulebook.v1.LogBatch
+	(*ReleasedRequest)(nil),      // 66: rulebook.v1.ReleasedRequest
+	(*ReleasedLog)(nil),          // 67: rulebook.v1.ReleasedLog
+	(*ArchiveReport)(nil),        // 68: rulebook.v1.ArchiveReport
+	(*RetireArchiveRequest)(nil), // 69: rulebook.v1.RetireArchiveRequest
+	(*RetireArchiveReply)(nil),   // 70: rulebook.v1.RetireArchiveReply
+	(*BootstrapPart)(nil),        // 71: rulebook.v1.BootstrapPart
+	(*BootstrapReply)(nil),       // 72: rulebook.v1.BootstrapReply
+	(*RejoinRequest)(nil),        // 73: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),          // 74: rulebook.v1.RejoinReply
+	nil,                          // 75: rulebook.v1.Answers.DescriptionsEntry
+	nil,                          // 76: rulebook.v1.Answers.DeflatedDescriptionsEntry
+	nil,                          // 77: rulebook.v1.FeedPart.DescriptionsEntry
+	nil,                          // 78: rulebook.v1.ReleasedLog.MarksEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	73, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
-	74, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
+	75, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	76, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
 	7,  // 6: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	3,  // 7: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
 	4,  // 8: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
 	14, // 9: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	75, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	77, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
 	0,  // 11: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
-	17, // 12: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
-	20, // 13: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
-	21, // 14: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
-	20, // 15: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
-	29, // 16: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
-	31, // 17: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
-	28, // 18: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
-	20, // 19: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
-	30, // 20: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
-	21, // 21: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
-	1,  // 22: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	50, // 23: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	60, // 24: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	60, // 25: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	63, // 26: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	60, // 27: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	60, // 28: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
-	60, // 29: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
-	63, // 30: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
-	76, // 31: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
-	2,  // 32: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	5,  // 33: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	8,  // 34: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
-	10, // 35: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	12, // 36: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
-	15, // 37: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	18, // 38: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	22, // 39: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	24, // 40: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	26, // 41: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	32, // 42: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	34, // 43: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	35, // 44: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	41, // 45: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	43, // 46: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	45, // 47: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
-	47, // 48: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	37, // 49: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	39, // 50: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	48, // 51: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	51, // 52: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	50, // 53: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	64, // 54: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	66, // 55: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	67, // 56: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
-	54, // 57: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	56, // 58: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	58, // 59: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	61, // 60: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	71, // 61: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	69, // 62: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	3,  // 63: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 64: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 65: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 66: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 67: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	16, // 68: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	19, // 69: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	23, // 70: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	25, // 71: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	27, // 72: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	33, // 73: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	33, // 74: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	36, // 75: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	42, // 76: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	44, // 77: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	46, // 78: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	24, // 79: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	38, // 80: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	40, // 81: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	49, // 82: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	52, // 83: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	53, // 84: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	65, // 85: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	65, // 86: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	68, // 87: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
-	55, // 88: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	57, // 89: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	59, // 90: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	62, // 91: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	72, // 92: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	70, // 93: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	63, // [63:94] is the sub-list for method output_type
-	32, // [32:63] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	15, // 12: rulebook.v1.Write.events:type_name -> rulebook.v1.Event
+	16, // 13: rulebook.v1.Write.steps:type_name -> rulebook.v1.EntryStep
+	0,  // 14: rulebook.v1.EntryStep.outcome:type_name -> rulebook.v1.Outcome
+	15, // 15: rulebook.v1.EntryStep.events:type_name -> rulebook.v1.Event
+	19, // 16: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
+	22, // 17: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
+	23, // 18: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
+	22, // 19: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
+	31, // 20: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
+	33, // 21: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
+	30, // 22: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
+	22, // 23: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
+	32, // 24: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
+	23, // 25: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
+	1,  // 26: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
+	52, // 27: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	62, // 28: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	62, // 29: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	65, // 30: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	62, // 31: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	62, // 32: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	62, // 33: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	65, // 34: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	78, // 35: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
+	2,  // 36: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	5,  // 37: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	8,  // 38: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
+	10, // 39: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	12, // 40: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
+	17, // 41: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	20, // 42: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	24, // 43: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	26, // 44: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	28, // 45: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	34, // 46: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	36, // 47: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	37, // 48: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	43, // 49: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	45, // 50: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	47, // 51: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	49, // 52: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	39, // 53: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	41, // 54: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	50, // 55: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	53, // 56: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	52, // 57: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	66, // 58: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	68, // 59: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	69, // 60: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	56, // 61: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	58, // 62: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	60, // 63: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	63, // 64: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	73, // 65: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	71, // 66: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	3,  // 67: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 68: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 69: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 70: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 71: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	18, // 72: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	21, // 73: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	25, // 74: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	27, // 75: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	29, // 76: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	35, // 77: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	35, // 78: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	38, // 79: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	44, // 80: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	46, // 81: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	48, // 82: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	26, // 83: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	40, // 84: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	42, // 85: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	51, // 86: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	54, // 87: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	55, // 88: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	67, // 89: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	67, // 90: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	70, // 91: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	57, // 92: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	59, // 93: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	61, // 94: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	64, // 95: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	74, // 96: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	72, // 97: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	67, // [67:98] is the sub-list for method output_type
+	36, // [36:67] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }
@@ -5641,7 +5896,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   75,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
