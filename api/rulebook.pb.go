@@ -3357,6 +3357,113 @@ func (x *SetRelaysReply) GetIndex() uint64 {
 	return 0
 }
 
+type SetPatienceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A duration of at least five seconds, such as "90s" or "5m", or else "forever".
+	Patience string `protobuf:"bytes,1,opt,name=patience,proto3" json:"patience,omitempty"`
+	// As in a Command.
+	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline      int64  `protobuf:"fixed64,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPatienceRequest) Reset() {
+	*x = SetPatienceRequest{}
+	mi := &file_rulebook_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPatienceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPatienceRequest) ProtoMessage() {}
+
+func (x *SetPatienceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPatienceRequest.ProtoReflect.Descriptor instead.
+func (*SetPatienceRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *SetPatienceRequest) GetPatience() string {
+	if x != nil {
+		return x.Patience
+	}
+	return ""
+}
+
+func (x *SetPatienceRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *SetPatienceRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+type SetPatienceReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The setting holds after this index.
+	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPatienceReply) Reset() {
+	*x = SetPatienceReply{}
+	mi := &file_rulebook_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPatienceReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPatienceReply) ProtoMessage() {}
+
+func (x *SetPatienceReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPatienceReply.ProtoReflect.Descriptor instead.
+func (*SetPatienceReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *SetPatienceReply) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // SetQuotasRequest leaves a quota that is 0 as it is. Status has the present ones.
 type SetQuotasRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -3372,7 +3479,7 @@ type SetQuotasRequest struct {
 
 func (x *SetQuotasRequest) Reset() {
 	*x = SetQuotasRequest{}
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3491,7 @@ func (x *SetQuotasRequest) String() string {
 func (*SetQuotasRequest) ProtoMessage() {}
 
 func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3504,7 @@ func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotasRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{41}
+	return file_rulebook_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetQuotasRequest) GetRecordBytes() int64 {
@@ -3446,7 +3553,7 @@ type SetQuotasReply struct {
 
 func (x *SetQuotasReply) Reset() {
 	*x = SetQuotasReply{}
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3565,7 @@ func (x *SetQuotasReply) String() string {
 func (*SetQuotasReply) ProtoMessage() {}
 
 func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3578,7 @@ func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasReply.ProtoReflect.Descriptor instead.
 func (*SetQuotasReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{42}
+	return file_rulebook_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetQuotasReply) GetIndex() uint64 {
@@ -3500,7 +3607,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3619,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3632,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{43}
+	return file_rulebook_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RaiseLevelRequest) GetLevel() uint32 {
@@ -3558,7 +3665,7 @@ type RaiseLevelReply struct {
 
 func (x *RaiseLevelReply) Reset() {
 	*x = RaiseLevelReply{}
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3677,7 @@ func (x *RaiseLevelReply) String() string {
 func (*RaiseLevelReply) ProtoMessage() {}
 
 func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3690,7 @@ func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelReply.ProtoReflect.Descriptor instead.
 func (*RaiseLevelReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{44}
+	return file_rulebook_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RaiseLevelReply) GetIndex() uint64 {
@@ -3614,7 +3721,7 @@ type ChangeVotersRequest struct {
 
 func (x *ChangeVotersRequest) Reset() {
 	*x = ChangeVotersRequest{}
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3733,7 @@ func (x *ChangeVotersRequest) String() string {
 func (*ChangeVotersRequest) ProtoMessage() {}
 
 func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3746,7 @@ func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVotersRequest.ProtoReflect.Descriptor instead.
 func (*ChangeVotersRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{45}
+	return file_rulebook_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ChangeVotersRequest) GetStep() string {
@@ -3708,7 +3815,7 @@ type ChangeVotersReply struct {
 
 func (x *ChangeVotersReply) Reset() {
 	*x = ChangeVotersReply{}
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3827,7 @@ func (x *ChangeVotersReply) String() string {
 func (*ChangeVotersReply) ProtoMessage() {}
 
 func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3840,7 @@ func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVotersReply.ProtoReflect.Descriptor instead.
 func (*ChangeVotersReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{46}
+	return file_rulebook_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ChangeVotersReply) GetJson() string {
@@ -3753,7 +3860,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3872,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3885,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{47}
+	return file_rulebook_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -3821,7 +3928,7 @@ type Direction struct {
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3940,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +3953,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{48}
+	return file_rulebook_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -3937,7 +4044,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4056,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4069,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{49}
+	return file_rulebook_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -4010,7 +4117,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4129,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4142,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{50}
+	return file_rulebook_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Plan) GetJson() string {
@@ -4054,7 +4161,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4066,7 +4173,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4079,7 +4186,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{51}
+	return file_rulebook_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -4097,7 +4204,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4216,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +4229,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{52}
+	return file_rulebook_proto_rawDescGZIP(), []int{54}
 }
 
 type PostPlanReply struct {
@@ -4133,7 +4240,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4252,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4265,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{53}
+	return file_rulebook_proto_rawDescGZIP(), []int{55}
 }
 
 type BackupRequest struct {
@@ -4171,7 +4278,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4290,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4303,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{54}
+	return file_rulebook_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BackupRequest) GetAsItIs() bool {
@@ -4216,7 +4323,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4335,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4348,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{55}
+	return file_rulebook_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -4263,7 +4370,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4275,7 +4382,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4395,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{56}
+	return file_rulebook_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -4313,7 +4420,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4325,7 +4432,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4338,7 +4445,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{57}
+	return file_rulebook_proto_rawDescGZIP(), []int{59}
 }
 
 type ResolveRequest struct {
@@ -4351,7 +4458,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4363,7 +4470,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4376,7 +4483,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{58}
+	return file_rulebook_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ResolveRequest) GetAcceptLoss() bool {
@@ -4394,7 +4501,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4406,7 +4513,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4419,7 +4526,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{59}
+	return file_rulebook_proto_rawDescGZIP(), []int{61}
 }
 
 // LogPosition names a batch, which is one Raft entry.
@@ -4433,7 +4540,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4552,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4565,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{60}
+	return file_rulebook_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -4487,7 +4594,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4499,7 +4606,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4512,7 +4619,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{61}
+	return file_rulebook_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -4544,7 +4651,7 @@ type LogPart struct {
 
 func (x *LogPart) Reset() {
 	*x = LogPart{}
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4556,7 +4663,7 @@ func (x *LogPart) String() string {
 func (*LogPart) ProtoMessage() {}
 
 func (x *LogPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4569,7 +4676,7 @@ func (x *LogPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
 func (*LogPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{62}
+	return file_rulebook_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LogPart) GetBase() uint64 {
@@ -4618,7 +4725,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4630,7 +4737,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4643,7 +4750,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{63}
+	return file_rulebook_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *LogBatch) GetPosition() *LogPosition {
@@ -4670,7 +4777,7 @@ type ReleasedRequest struct {
 
 func (x *ReleasedRequest) Reset() {
 	*x = ReleasedRequest{}
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +4789,7 @@ func (x *ReleasedRequest) String() string {
 func (*ReleasedRequest) ProtoMessage() {}
 
 func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,7 +4802,7 @@ func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedRequest.ProtoReflect.Descriptor instead.
 func (*ReleasedRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{64}
+	return file_rulebook_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReleasedRequest) GetAfter() *LogPosition {
@@ -4733,7 +4840,7 @@ type ReleasedLog struct {
 
 func (x *ReleasedLog) Reset() {
 	*x = ReleasedLog{}
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4745,7 +4852,7 @@ func (x *ReleasedLog) String() string {
 func (*ReleasedLog) ProtoMessage() {}
 
 func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4758,7 +4865,7 @@ func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedLog.ProtoReflect.Descriptor instead.
 func (*ReleasedLog) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{65}
+	return file_rulebook_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReleasedLog) GetCluster() string {
@@ -4880,7 +4987,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +4999,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +5012,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{66}
+	return file_rulebook_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ArchiveReport) GetName() string {
@@ -4973,7 +5080,7 @@ type RetireArchiveRequest struct {
 
 func (x *RetireArchiveRequest) Reset() {
 	*x = RetireArchiveRequest{}
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5092,7 @@ func (x *RetireArchiveRequest) String() string {
 func (*RetireArchiveRequest) ProtoMessage() {}
 
 func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5105,7 @@ func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RetireArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{67}
+	return file_rulebook_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RetireArchiveRequest) GetName() string {
@@ -5018,7 +5125,7 @@ type RetireArchiveReply struct {
 
 func (x *RetireArchiveReply) Reset() {
 	*x = RetireArchiveReply{}
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5030,7 +5137,7 @@ func (x *RetireArchiveReply) String() string {
 func (*RetireArchiveReply) ProtoMessage() {}
 
 func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5043,7 +5150,7 @@ func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveReply.ProtoReflect.Descriptor instead.
 func (*RetireArchiveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{68}
+	return file_rulebook_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RetireArchiveReply) GetKnown() bool {
@@ -5068,7 +5175,7 @@ type BootstrapPart struct {
 
 func (x *BootstrapPart) Reset() {
 	*x = BootstrapPart{}
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5080,7 +5187,7 @@ func (x *BootstrapPart) String() string {
 func (*BootstrapPart) ProtoMessage() {}
 
 func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5093,7 +5200,7 @@ func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPart.ProtoReflect.Descriptor instead.
 func (*BootstrapPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{69}
+	return file_rulebook_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *BootstrapPart) GetVolume() string {
@@ -5125,7 +5232,7 @@ type BootstrapReply struct {
 
 func (x *BootstrapReply) Reset() {
 	*x = BootstrapReply{}
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5137,7 +5244,7 @@ func (x *BootstrapReply) String() string {
 func (*BootstrapReply) ProtoMessage() {}
 
 func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5150,7 +5257,7 @@ func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReply.ProtoReflect.Descriptor instead.
 func (*BootstrapReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{70}
+	return file_rulebook_proto_rawDescGZIP(), []int{72}
 }
 
 type RejoinRequest struct {
@@ -5161,7 +5268,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[71]
+	mi := &file_rulebook_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5173,7 +5280,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[71]
+	mi := &file_rulebook_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5186,7 +5293,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{71}
+	return file_rulebook_proto_rawDescGZIP(), []int{73}
 }
 
 type RejoinReply struct {
@@ -5199,7 +5306,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[72]
+	mi := &file_rulebook_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5211,7 +5318,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[72]
+	mi := &file_rulebook_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5224,7 +5331,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{72}
+	return file_rulebook_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -5509,6 +5616,12 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"&\n" +
 	"\x0eSetRelaysReply\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\\\n" +
+	"\x12SetPatienceRequest\x12\x1a\n" +
+	"\bpatience\x18\x01 \x01(\tR\bpatience\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
+	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"(\n" +
+	"\x10SetPatienceReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\xb4\x01\n" +
 	"\x10SetQuotasRequest\x12!\n" +
 	"\frecord_bytes\x18\x01 \x01(\x03R\vrecordBytes\x12#\n" +
@@ -5648,7 +5761,7 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\x84\x10\n" +
+	"\rACTION_RESUME\x10\x032\xd3\x10\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
@@ -5666,7 +5779,8 @@ const file_rulebook_proto_rawDesc = "" +
 	"\tSetQuotas\x12\x1d.rulebook.v1.SetQuotasRequest\x1a\x1b.rulebook.v1.SetQuotasReply\x12J\n" +
 	"\n" +
 	"RaiseLevel\x12\x1e.rulebook.v1.RaiseLevelRequest\x1a\x1c.rulebook.v1.RaiseLevelReply\x12P\n" +
-	"\fChangeVoters\x12 .rulebook.v1.ChangeVotersRequest\x1a\x1e.rulebook.v1.ChangeVotersReply\x12<\n" +
+	"\fChangeVoters\x12 .rulebook.v1.ChangeVotersRequest\x1a\x1e.rulebook.v1.ChangeVotersReply\x12M\n" +
+	"\vSetPatience\x12\x1f.rulebook.v1.SetPatienceRequest\x1a\x1d.rulebook.v1.SetPatienceReply\x12<\n" +
 	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12>\n" +
 	"\x06Revoke\x12\x1a.rulebook.v1.RevokeRequest\x1a\x18.rulebook.v1.RevokeReply\x12G\n" +
 	"\tSetRelays\x12\x1d.rulebook.v1.SetRelaysRequest\x1a\x1b.rulebook.v1.SetRelaysReply\x12D\n" +
@@ -5696,7 +5810,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: rulebook.v1.Outcome
 	(Action)(0),                  // 1: rulebook.v1.Action
@@ -5741,55 +5855,57 @@ var file_rulebook_proto_goTypes = []any{
 	(*RevokeReply)(nil),          // 40: rulebook.v1.RevokeReply
 	(*SetRelaysRequest)(nil),     // 41: rulebook.v1.SetRelaysRequest
 	(*SetRelaysReply)(nil),       // 42: rulebook.v1.SetRelaysReply
-	(*SetQuotasRequest)(nil),     // 43: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),       // 44: rulebook.v1.SetQuotasReply
-	(*RaiseLevelRequest)(nil),    // 45: rulebook.v1.RaiseLevelRequest
-	(*RaiseLevelReply)(nil),      // 46: rulebook.v1.RaiseLevelReply
-	(*ChangeVotersRequest)(nil),  // 47: rulebook.v1.ChangeVotersRequest
-	(*ChangeVotersReply)(nil),    // 48: rulebook.v1.ChangeVotersReply
-	(*DownloadRequest)(nil),      // 49: rulebook.v1.DownloadRequest
-	(*Direction)(nil),            // 50: rulebook.v1.Direction
-	(*RehearsalReport)(nil),      // 51: rulebook.v1.RehearsalReport
-	(*Plan)(nil),                 // 52: rulebook.v1.Plan
-	(*CueRequest)(nil),           // 53: rulebook.v1.CueRequest
-	(*CueReply)(nil),             // 54: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),        // 55: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),        // 56: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),           // 57: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),         // 58: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),           // 59: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),       // 60: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),         // 61: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),          // 62: rulebook.v1.LogPosition
-	(*LogRequest)(nil),           // 63: rulebook.v1.LogRequest
-	(*LogPart)(nil),              // 64: rulebook.v1.LogPart
-	(*LogBatch)(nil),             // 65: rulebook.v1.LogBatch
-	(*ReleasedRequest)(nil),      // 66: rulebook.v1.ReleasedRequest
-	(*ReleasedLog)(nil),          // 67: rulebook.v1.ReleasedLog
-	(*ArchiveReport)(nil),        // 68: rulebook.v1.ArchiveReport
-	(*RetireArchiveRequest)(nil), // 69: rulebook.v1.RetireArchiveRequest
-	(*RetireArchiveReply)(nil),   // 70: rulebook.v1.RetireArchiveReply
-	(*BootstrapPart)(nil),        // 71: rulebook.v1.BootstrapPart
-	(*BootstrapReply)(nil),       // 72: rulebook.v1.BootstrapReply
-	(*RejoinRequest)(nil),        // 73: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),          // 74: rulebook.v1.RejoinReply
-	nil,                          // 75: rulebook.v1.Answers.DescriptionsEntry
-	nil,                          // 76: rulebook.v1.Answers.DeflatedDescriptionsEntry
-	nil,                          // 77: rulebook.v1.FeedPart.DescriptionsEntry
-	nil,                          // 78: rulebook.v1.ReleasedLog.MarksEntry
+	(*SetPatienceRequest)(nil),   // 43: rulebook.v1.SetPatienceRequest
+	(*SetPatienceReply)(nil),     // 44: rulebook.v1.SetPatienceReply
+	(*SetQuotasRequest)(nil),     // 45: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),       // 46: rulebook.v1.SetQuotasReply
+	(*RaiseLevelRequest)(nil),    // 47: rulebook.v1.RaiseLevelRequest
+	(*RaiseLevelReply)(nil),      // 48: rulebook.v1.RaiseLevelReply
+	(*ChangeVotersRequest)(nil),  // 49: rulebook.v1.ChangeVotersRequest
+	(*ChangeVotersReply)(nil),    // 50: rulebook.v1.ChangeVotersReply
+	(*DownloadRequest)(nil),      // 51: rulebook.v1.DownloadRequest
+	(*Direction)(nil),            // 52: rulebook.v1.Direction
+	(*RehearsalReport)(nil),      // 53: rulebook.v1.RehearsalReport
+	(*Plan)(nil),                 // 54: rulebook.v1.Plan
+	(*CueRequest)(nil),           // 55: rulebook.v1.CueRequest
+	(*CueReply)(nil),             // 56: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),        // 57: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),        // 58: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),           // 59: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),         // 60: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),           // 61: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),       // 62: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),         // 63: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),          // 64: rulebook.v1.LogPosition
+	(*LogRequest)(nil),           // 65: rulebook.v1.LogRequest
+	(*LogPart)(nil),              // 66: rulebook.v1.LogPart
+	(*LogBatch)(nil),             // 67: rulebook.v1.LogBatch
+	(*ReleasedRequest)(nil),      // 68: rulebook.v1.ReleasedRequest
+	(*ReleasedLog)(nil),          // 69: rulebook.v1.ReleasedLog
+	(*ArchiveReport)(nil),        // 70: rulebook.v1.ArchiveReport
+	(*RetireArchiveRequest)(nil), // 71: rulebook.v1.RetireArchiveRequest
+	(*RetireArchiveReply)(nil),   // 72: rulebook.v1.RetireArchiveReply
+	(*BootstrapPart)(nil),        // 73: rulebook.v1.BootstrapPart
+	(*BootstrapReply)(nil),       // 74: rulebook.v1.BootstrapReply
+	(*RejoinRequest)(nil),        // 75: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),          // 76: rulebook.v1.RejoinReply
+	nil,                          // 77: rulebook.v1.Answers.DescriptionsEntry
+	nil,                          // 78: rulebook.v1.Answers.DeflatedDescriptionsEntry
+	nil,                          // 79: rulebook.v1.FeedPart.DescriptionsEntry
+	nil,                          // 80: rulebook.v1.ReleasedLog.MarksEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	75, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
-	76, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
+	77, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	78, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
 	7,  // 6: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	3,  // 7: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
 	4,  // 8: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
 	14, // 9: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	77, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	79, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
 	0,  // 11: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
 	15, // 12: rulebook.v1.Write.events:type_name -> rulebook.v1.Event
 	16, // 13: rulebook.v1.Write.steps:type_name -> rulebook.v1.EntryStep
@@ -5806,15 +5922,15 @@ var file_rulebook_proto_depIdxs = []int32{
 	32, // 24: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
 	23, // 25: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 26: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	52, // 27: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	62, // 28: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	62, // 29: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	65, // 30: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	62, // 31: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	62, // 32: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
-	62, // 33: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
-	65, // 34: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
-	78, // 35: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
+	54, // 27: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	64, // 28: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	64, // 29: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	67, // 30: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	64, // 31: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	64, // 32: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	64, // 33: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	67, // 34: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	80, // 35: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
 	2,  // 36: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
 	5,  // 37: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
 	8,  // 38: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
@@ -5828,57 +5944,59 @@ var file_rulebook_proto_depIdxs = []int32{
 	34, // 46: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
 	36, // 47: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
 	37, // 48: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	43, // 49: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	45, // 50: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	47, // 51: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
-	49, // 52: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	39, // 53: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	41, // 54: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	50, // 55: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	53, // 56: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	52, // 57: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	66, // 58: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	68, // 59: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	69, // 60: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
-	56, // 61: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	58, // 62: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	60, // 63: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	63, // 64: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	73, // 65: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	71, // 66: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	3,  // 67: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 68: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 69: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 70: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 71: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	18, // 72: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	21, // 73: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	25, // 74: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	27, // 75: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	29, // 76: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	35, // 77: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	35, // 78: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	38, // 79: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	44, // 80: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	46, // 81: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	48, // 82: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	26, // 83: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	40, // 84: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	42, // 85: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	51, // 86: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	54, // 87: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	55, // 88: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	67, // 89: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	67, // 90: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	70, // 91: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
-	57, // 92: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	59, // 93: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	61, // 94: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	64, // 95: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	74, // 96: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	72, // 97: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	67, // [67:98] is the sub-list for method output_type
-	36, // [36:67] is the sub-list for method input_type
+	45, // 49: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	47, // 50: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	49, // 51: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	43, // 52: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
+	51, // 53: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	39, // 54: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	41, // 55: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	52, // 56: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	55, // 57: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	54, // 58: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	68, // 59: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	70, // 60: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	71, // 61: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	58, // 62: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	60, // 63: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	62, // 64: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	65, // 65: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	75, // 66: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	73, // 67: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	3,  // 68: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 69: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 70: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 71: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 72: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	18, // 73: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	21, // 74: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	25, // 75: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	27, // 76: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	29, // 77: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	35, // 78: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	35, // 79: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	38, // 80: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	46, // 81: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	48, // 82: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	50, // 83: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	44, // 84: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
+	26, // 85: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	40, // 86: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	42, // 87: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	53, // 88: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	56, // 89: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	57, // 90: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	69, // 91: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	69, // 92: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	72, // 93: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	59, // 94: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	61, // 95: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	63, // 96: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	66, // 97: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	76, // 98: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	74, // 99: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	68, // [68:100] is the sub-list for method output_type
+	36, // [36:68] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
 	36, // [36:36] is the sub-list for extension extendee
 	0,  // [0:36] is the sub-list for field type_name
@@ -5896,7 +6014,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   77,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

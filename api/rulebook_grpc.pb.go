@@ -38,6 +38,7 @@ const (
 	Rulebook_SetQuotas_FullMethodName     = "/rulebook.v1.Rulebook/SetQuotas"
 	Rulebook_RaiseLevel_FullMethodName    = "/rulebook.v1.Rulebook/RaiseLevel"
 	Rulebook_ChangeVoters_FullMethodName  = "/rulebook.v1.Rulebook/ChangeVoters"
+	Rulebook_SetPatience_FullMethodName   = "/rulebook.v1.Rulebook/SetPatience"
 	Rulebook_Download_FullMethodName      = "/rulebook.v1.Rulebook/Download"
 	Rulebook_Revoke_FullMethodName        = "/rulebook.v1.Rulebook/Revoke"
 	Rulebook_SetRelays_FullMethodName     = "/rulebook.v1.Rulebook/SetRelays"
@@ -93,6 +94,8 @@ type RulebookClient interface {
 	RaiseLevel(ctx context.Context, in *RaiseLevelRequest, opts ...grpc.CallOption) (*RaiseLevelReply, error)
 	// ChangeVoters admits, promotes or removes one member. Sent again, it changes nothing more. Operators only.
 	ChangeVoters(ctx context.Context, in *ChangeVotersRequest, opts ...grpc.CallOption) (*ChangeVotersReply, error)
+	// SetPatience changes how long a voter may be silent before the leader excuses it. Operators only.
+	SetPatience(ctx context.Context, in *SetPatienceRequest, opts ...grpc.CallOption) (*SetPatienceReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error)
 	// Revoke ends the credentials with one name, for good. Operators only.
@@ -302,6 +305,16 @@ func (c *rulebookClient) ChangeVoters(ctx context.Context, in *ChangeVotersReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ChangeVotersReply)
 	err := c.cc.Invoke(ctx, Rulebook_ChangeVoters_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) SetPatience(ctx context.Context, in *SetPatienceRequest, opts ...grpc.CallOption) (*SetPatienceReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetPatienceReply)
+	err := c.cc.Invoke(ctx, Rulebook_SetPatience_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -520,6 +533,8 @@ type RulebookServer interface {
 	RaiseLevel(context.Context, *RaiseLevelRequest) (*RaiseLevelReply, error)
 	// ChangeVoters admits, promotes or removes one member. Sent again, it changes nothing more. Operators only.
 	ChangeVoters(context.Context, *ChangeVotersRequest) (*ChangeVotersReply, error)
+	// SetPatience changes how long a voter may be silent before the leader excuses it. Operators only.
+	SetPatience(context.Context, *SetPatienceRequest) (*SetPatienceReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(context.Context, *DownloadRequest) (*Chunk, error)
 	// Revoke ends the credentials with one name, for good. Operators only.
@@ -610,6 +625,9 @@ func (UnimplementedRulebookServer) RaiseLevel(context.Context, *RaiseLevelReques
 }
 func (UnimplementedRulebookServer) ChangeVoters(context.Context, *ChangeVotersRequest) (*ChangeVotersReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeVoters not implemented")
+}
+func (UnimplementedRulebookServer) SetPatience(context.Context, *SetPatienceRequest) (*SetPatienceReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetPatience not implemented")
 }
 func (UnimplementedRulebookServer) Download(context.Context, *DownloadRequest) (*Chunk, error) {
 	return nil, status.Error(codes.Unimplemented, "method Download not implemented")
@@ -947,6 +965,24 @@ func _Rulebook_ChangeVoters_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_SetPatience_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetPatienceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).SetPatience(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_SetPatience_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).SetPatience(ctx, req.(*SetPatienceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Download_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DownloadRequest)
 	if err := dec(in); err != nil {
@@ -1243,6 +1279,10 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeVoters",
 			Handler:    _Rulebook_ChangeVoters_Handler,
+		},
+		{
+			MethodName: "SetPatience",
+			Handler:    _Rulebook_SetPatience_Handler,
 		},
 		{
 			MethodName: "Download",

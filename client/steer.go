@@ -9,6 +9,7 @@ import (
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/api/status"
+	"example.com/rulebook/api/voters"
 )
 
 type (
@@ -123,6 +124,17 @@ func (c *Client) SetRelays(ctx context.Context, calls []string) (index uint64, e
 	request := &api.SetRelaysRequest{Calls: calls}
 	err = c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
 		reply, err := rpc.SetRelays(ctx, request)
+		index = reply.GetIndex()
+		return err
+	})
+	return index, err
+}
+
+// SetPatience changes how long a voter may be silent before the leader excuses it, after the index that it returns. A Status has the present setting.
+func (c *Client) SetPatience(ctx context.Context, patience voters.Patience) (index uint64, err error) {
+	request := &api.SetPatienceRequest{Patience: patience.String()}
+	err = c.decide(ctx, &request.Id, &request.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
+		reply, err := rpc.SetPatience(ctx, request)
 		index = reply.GetIndex()
 		return err
 	})
