@@ -69,6 +69,7 @@ const (
 	RecordTooLarge = "record_too_large"
 	ReplyTooLarge  = "reply_too_large"
 	TooManyRecords = "too_many_records"
+	TooManyEvents  = "too_many_events"
 )
 
 // Reasons for refusing a step of an upgrade.

@@ -71,6 +71,8 @@ const (
 const (
 	// EngineDetours has the meter replace the instructions that the engine's compiler can get wrong.
 	EngineDetours Behaviour = 4
+	// HostLevel2 lets a module with tables, timers, jobs, events or sheets become a version.
+	HostLevel2 Behaviour = 4
 )
 
 // Level 4: voters.

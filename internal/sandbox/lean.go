@@ -55,7 +55,7 @@ func (p *Program) addLean(interpreted bool, o Options) {
 // compileLean reports whether ordinary calls are likely to need no more than the lean form.
 func (p *Program) compileLean(o Options) (suffices bool, err error) {
 	defer survive("meter", &err)
-	lean, err := p.module.Lean(p.image.memory, p.image.globals, entries[:]...)
+	lean, err := p.module.Lean(p.image.memory, p.image.globals, p.entries()...)
 	if err != nil {
 		return false, err
 	}
@@ -116,47 +116,4 @@ func (in *Instance) enterLean(e entry, arguments int) {
 	default:
 		in.guest.Fuel = fuel
 	}
-}
-
-// A tape stands between a call and its records, so that they see each step once, though the call may begin again.
-// The second attempt takes the same steps as the first, as far as that got, and is given the same answers.
-type tape struct {
-	Records // nil outside a method
-	steps   []step
-	values  []byte
-	replay  []step // those that are yet to be repeated
-}
-
-// A step is a Get, with where its value lies in the tape, or else a Put or a Delete.
-type step struct {
-	from, to int
-	found    bool
-}
-
-func (t *tape) record(r Records) {
-	t.Records, t.steps, t.values, t.replay = r, t.steps[:0], t.values[:0], t.replay[:0]
-}
-
-func (t *tape) rewind() { t.replay = t.steps }
-
-func (t *tape) get(key []byte) (value []byte, found bool, err error) {
-	if len(t.replay) > 0 {
-		s := t.replay[0]
-		t.replay = t.replay[1:]
-		return t.values[s.from:s.to], s.found, nil
-	}
-	value, found, err = t.Get(key)
-	t.steps = append(t.steps, step{len(t.values), len(t.values) + len(value), found})
-	t.values = append(t.values, value...)
-	return value, found, err
-}
-
-// written reports whether the records have had the next write already.
-func (t *tape) written() bool {
-	if len(t.replay) > 0 {
-		t.replay = t.replay[1:]
-		return true
-	}
-	t.steps = append(t.steps, step{})
-	return false
 }

@@ -16,7 +16,7 @@ func merging(locals, ifs int) []byte {
 	}
 	open, shut := code(getGlobal, []byte{0x04, 0x40}), code(end, callTo(1))
 	body := code(bytes.Repeat(open, ifs), assign, bytes.Repeat(shut, ifs), use, callTo(0))
-	return sketch{functions: [][]byte{body, nil}, locals: uint64(locals), exports: []string{exportStart}}.bytes()
+	return sketch{functions: [][]byte{body, nil}, locals: uint64(locals), exports: []string{startExport(1)}}.bytes()
 }
 
 // A module is refused if its frames could outgrow the engine's stack, unless it is a version already.
@@ -47,7 +47,7 @@ func TestAModuleWithHugeFramesIsScreenedOut(t *testing.T) {
 // Detours would have this function take gigabytes to compile. Level 3 has none, so it must still accept it and run it compiled.
 func TestAFunctionFullOfDetoursIsScreenedOut(t *testing.T) {
 	const clz = 0x67
-	wasm := sketch{functions: [][]byte{code(getX, bytes.Repeat([]byte{clz}, 70_000), setGlobal)}, exports: []string{exportStart}}.bytes()
+	wasm := sketch{functions: [][]byte{code(getX, bytes.Repeat([]byte{clz}, 70_000), setGlobal)}, exports: []string{startExport(1)}}.bytes()
 	p := must(load(wasm, Options{Screened: true}, func(*Instance) error { return nil }))(t)
 	defer p.Close()
 	if refusal, ok := errors.AsType[*Refusal](p.Flaw(4)); !ok || !strings.Contains(refusal.Reason, "too much arithmetic") {

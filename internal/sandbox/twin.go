@@ -43,7 +43,12 @@ func (p *Program) At(level int) (*Program, error) {
 
 // Flaw returns a *Refusal for a module that was loaded as Screened, but should not become a version at a format level.
 // Either it is interpreted, since it or its detours are too much to compile, or it runs without detours, since it starts only so.
+// It also refuses any module of host level 2 below format level 4.
 func (p *Program) Flaw(level int) error {
+	if p.hostLevel > 1 && !release.HostLevel2.At(level) {
+		return refusef("it uses tables, timers, jobs, events or sheets, which need format level %[1]d, and the cluster is at level %[2]d: "+
+			"install rulebook %[3]s on every replica, and run `rulebook level --raise %[1]d`", release.HostLevel2, level, release.Version)
+	}
 	if release.EngineDetours.At(level) || p.module.PlainHazard != nil {
 		return p.flaw
 	}

@@ -61,3 +61,71 @@ var (
 	errGone = errors.New("is gone")
 	errNew  = errors.New("is new")
 )
+
+// A TableError says why a table cannot take over the rows that are stored under its name.
+type TableError struct {
+	Fault  TableFault
+	Detail string
+}
+
+func (e *TableError) Error() string { return e.Detail }
+
+// A TableFault is a kind of TableError.
+type TableFault uint8
+
+// The faults.
+const (
+	WrongLayout       TableFault = iota // the layout falls, or rises by more than one
+	RowChanged                          // the type or the parent changes within a layout
+	MissingConversion                   // the layout rises, and no conversion takes the stored rows
+)
+
+// Follows judges a table against the same table in the latest version that had it, however long ago that was.
+// It reports whether the stored rows need converting.
+func (t *Table) Follows(stored *Table) (converts bool, err *TableError) {
+	fault := func(f TableFault, format string, args ...any) (bool, *TableError) {
+		return false, &TableError{f, "table " + t.Name + " " + fmt.Sprintf(format, args...)}
+	}
+	switch {
+	case t.Parent != stored.Parent:
+		return fault(RowChanged, "was %s and is now %s; give the new one another name", stored.role(), t.role())
+	case t.Layout == stored.Layout:
+		if err := SameRecord(stored.Row, t.Row); err != nil {
+			return fault(RowChanged, "changes its row type within layout %d: %v; raise the layout and add a conversion", t.Layout, err)
+		}
+		return false, nil
+	case t.Layout-1 != stored.Layout:
+		return fault(WrongLayout, "has layout %d, and its rows have layout %d; an upgrade keeps the layout or raises it by one", t.Layout, stored.Layout)
+	case t.Previous == nil:
+		return fault(MissingConversion, "has layout %d, and no conversion from layout %d", t.Layout, stored.Layout)
+	}
+	if err := SameRecord(stored.Row, t.Previous); err != nil {
+		return fault(MissingConversion, "has a conversion that does not take the rows of layout %d: %v", stored.Layout, err)
+	}
+	return true, nil
+}
+
+func (t *Table) role() string {
+	if t.Parent == "" {
+		return "a table"
+	}
+	return "a list under " + t.Parent
+}
+
+// KeepsParts returns nil if new agrees with an earlier version on the table that each timer belongs to, and on the
+// type of each former table. The tables themselves are for [Table.Follows].
+func KeepsParts(old, new *Description) error {
+	for _, t := range new.Timers {
+		if i, ok := old.Timer(t.Name); ok && old.Timers[i].Table != t.Table {
+			return fmt.Errorf("timer %s belonged to table %s, and now belongs to %s; give the new timer another name", t.Name, old.Timers[i].Table, t.Table)
+		}
+	}
+	for _, f := range new.Formers {
+		if i, ok := old.Table(f.Name); ok && old.Tables[i].Layout == f.Layout {
+			if err := SameRecord(old.Tables[i].Row, f.Row); err != nil {
+				return fmt.Errorf("former table %s does not have the type that its rows had: %w", f, err)
+			}
+		}
+	}
+	return nil
+}
