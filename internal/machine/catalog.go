@@ -15,6 +15,7 @@ type Catalog struct {
 	Revoked   map[string]Revocation // by name
 	Relays    []string              // the calls that observers may pass on; empty if they may pass on any
 	Limits    Limits
+	Ceiling   Ceiling
 	Level     int             // the format level
 	Voters    voters.List     // empty until they first change
 	Patience  voters.Patience // zero until an operator sets it

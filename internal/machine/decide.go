@@ -86,6 +86,8 @@ func (m *Machine) administer(d *draft) (err error) {
 		err = m.raiseLevel(int(c.Level))
 	case SetVoters:
 		m.setVoters(c.Voters)
+	case SetCeiling:
+		m.setCeiling(c.Ceiling)
 	case SetPatience:
 		m.setPatience(c.Patience)
 	case Sweep:

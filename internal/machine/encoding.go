@@ -139,6 +139,9 @@ func (u *upgrades) encodeWork(e *encoder) {
 	if release.RemovedLearnersKnown.At(u.level) {
 		e.uint64(u.neverVoted)
 	}
+	if release.DiskCeiling.At(u.level) {
+		e.ceiling(u.ceiling)
+	}
 	for _, f := range u.limits.each(u.level) {
 		e.int64(*f.value)
 	}
@@ -165,6 +168,9 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
 	}
 	if release.RemovedLearnersKnown.At(u.level) {
 		u.neverVoted = d.uint64()
+	}
+	if release.DiskCeiling.At(u.level) {
+		u.ceiling = d.ceiling()
 	}
 	for _, f := range u.limits.each(u.level) {
 		*f.value = d.int64()

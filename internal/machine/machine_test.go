@@ -234,6 +234,7 @@ var everyKind = []Command{
 	{Kind: Ping, ID: ID{1}, Deadline: 5e9, Life: 300e9},
 	{Kind: Ping, ID: ID{1}, Deadline: 1_800_000_005e9, Life: 300e9, Grace: true},
 	{Kind: Call, ID: ID{1}, Deadline: 5e9, Sequence: 300, Method: "add"},
+	{Kind: SetCeiling, Ceiling: Ceiling{Quotas{4, 3, 2}, 1}},
 	{Kind: SetPatience, Patience: 300e9},
 	{Kind: SetRelays, Relays: []string{"web", "shop:topup"}},
 	{Kind: SetQuotas, Quotas: Quotas{Records: 1 << 34, LongReceipts: 5}},

@@ -29,6 +29,7 @@ type transaction struct {
 	arena   []byte         // their keys and values
 	// These are in bytes of Limits.StateBytes.
 	growth, converted int64 // by the call's own writes, and by conversions
+	added             int   // records that it has made, less those that it has deleted
 }
 
 // touched is a record, or the lack of one, as the call has left it so far.
@@ -148,6 +149,7 @@ func (tx *transaction) write(key, value []byte, present bool) error {
 	if r.stuck != nil && !release.ReplaceableStuckRecords.At(tx.worker.upgrades.level) {
 		return tx.refuseStuck(r.stuck)
 	}
+	tx.added += int(flag(present)) - int(flag(r.found))
 	tx.growth -= r.size()
 	r.value, r.found, r.written, r.stuck = tx.hold(value), present, true, nil
 	tx.growth += r.size()
@@ -173,7 +175,7 @@ func (tx *transaction) roomNeeded() int64 {
 	if tx.growth <= 0 {
 		return noRoom
 	}
-	return tx.growth + tx.converted
+	return tx.growth + tx.converted + tx.worker.upgrades.withheld(tx.added > 0)
 }
 
 // fitConversions drops the call's conversions if they would overdraw the quota too far. It refuses the call if its writes need those.
@@ -186,7 +188,7 @@ func (tx *transaction) fitConversions(room int64) {
 		return
 	}
 	*tx.execution = execution{}
-	tx.refuseForNow(protocol.StateFull, "converting the records has taken them past their limit of %d bytes; have an operator raise the quota", tx.worker.upgrades.limits.StateBytes)
+	tx.refuseForNow(protocol.StateFull, "%s", tx.worker.upgrades.whyOverdrawn())
 	tx.dropConversions(func(*touched) bool { return true })
 }
 
@@ -195,7 +197,7 @@ func (tx *transaction) conversionsFit(room int64) bool {
 	if tx.outcome == OK {
 		growth += min(tx.growth, 0) // so that deletes go on
 	}
-	needs := tx.worker.upgrades.roomToConvert(growth)
+	needs := tx.worker.upgrades.roomToConvert(growth, tx.worker.upgrades.ceiling.Records)
 	if needs <= room {
 		tx.needs = max(tx.needs, needs)
 	}

@@ -35,6 +35,7 @@ type upgrades struct {
 	revoked     revocations
 	relays      relays
 	limits      Limits
+	ceiling     Ceiling
 	level       int         // see level.go
 	voters      voters.List // empty until they first change
 	neverVoted  uint64      // see Catalog
@@ -78,7 +79,7 @@ func (m *Machine) publish(u upgrades) {
 	u.sum, m.buf = table.Hash(e, m.seed), e
 	u.catalog = &Catalog{
 		Level: u.level, Voters: u.voters, Versions: u.versions, Schedule: u.schedule, Revoked: u.revoked.byName, Relays: u.relays.list,
-		Limits: u.limits, NeverVoted: u.neverVoted, Patience: u.patience, modules: u.modules,
+		Limits: u.limits, Ceiling: u.ceiling, NeverVoted: u.neverVoted, Patience: u.patience, modules: u.modules,
 	}
 	for i := range u.staged {
 		u.catalog.Staged = append(u.catalog.Staged, u.staged[i].Staged)

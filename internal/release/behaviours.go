@@ -93,4 +93,6 @@ const (
 const (
 	// LargeQuotas lets the quota of records reach 256 GiB, and those of receipts 128 GiB. Before, they end at 24 and 12.
 	LargeQuotas Behaviour = 4
+	// DiskCeiling lets the leader hold the state below its quotas, while the disks are short of room.
+	DiskCeiling Behaviour = 4
 )

@@ -1,0 +1,71 @@
+package machine
+
+import (
+	"bytes"
+	"testing"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/release"
+)
+
+func startWithRecords(t *testing.T, records int) (m *Machine, used int64) {
+	m = start(t, Genesis{Voters: 1, Level: release.Highest, Module: variant(t, "whole"), Limits: Limits{SweepRecords: 1}}, Options{})
+	for i := range records {
+		apply(t, m, call(t, m, "add", `{"key": "%d", "amount": 1}`, 100+i))
+	}
+	return m, m.upgrades.limits.StateBytes - m.room()
+}
+
+func TestACeilingRefusesNewRecordsBeforeLongerOnes(t *testing.T) {
+	first, used := startWithRecords(t, 10)
+	apply(t, first, Command{Kind: SetCeiling, Ceiling: Ceiling{NewRecords: used, Quotas: Quotas{Records: used + 3, Receipts: 1}}})
+	m, err := Restore(bytes.NewReader(save(t, first.Snapshot())), Options{Loader: new(loader)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Close()
+	add := func(key string, amount int, id byte, want string) {
+		t.Helper()
+		c := call(t, m, "add", `{"key": %q, "amount": %d}`, key, amount)
+		c.ID, c.Deadline = ID{id}, 60*second
+		if r := receiptOf(t, m, c); r.Reason != want || r.Retryable != (want != "") {
+			t.Errorf("adding %d to %s got %q, retryable: %v; want %q", amount, key, r.Reason, r.Retryable, want)
+		}
+	}
+	const twoBytesLonger = 1_000_000
+	add("new", 1, 0, protocol.StateFull)
+	add("100", twoBytesLonger, 0, "")
+	add("101", twoBytesLonger, 0, protocol.StateFull)
+	add("101", 1, 1, "")
+	add("101", 1, 2, protocol.ReceiptsFull)
+
+	apply(t, m, Command{Kind: SetCeiling})
+	add("new", 1, 2, "")
+}
+
+func TestASweepLeavesTheLastRoomUnderACeilingToCalls(t *testing.T) {
+	const records = 200
+	m, used := startWithRecords(t, records)
+	apply(t, m, Command{Kind: SetCeiling, Ceiling: Ceiling{NewRecords: used + 100, Quotas: Quotas{Records: used + 300}}})
+	upgrade(t, m, variant(t, "tenths"))
+	for range records {
+		apply(t, m, Command{Kind: Sweep})
+	}
+	left := m.Usage().Unconverted
+	if g := m.Catalog().Migration; g == nil || !g.Paused {
+		t.Fatalf("the migration is %+v", g)
+	}
+	for i := range records {
+		receiptOf(t, m, call(t, m, "add", `{"key": "%d", "amount": 1}`, 100+i))
+	}
+	if grown := m.upgrades.limits.StateBytes - m.room() - used; grown > 300 || m.Usage().Unconverted == left {
+		t.Errorf("the records grew by %d bytes, and calls converted %d", grown, left-m.Usage().Unconverted)
+	}
+}
+
+func TestACeilingNeedsLevel4(t *testing.T) {
+	m := start(t, Genesis{Voters: 1, Level: release.Mended, Module: variant(t, "whole")}, Options{})
+	if r := receiptOf(t, m, Command{Kind: SetCeiling, Ceiling: Ceiling{NewRecords: 1}}); r.Reason != protocol.WrongLevel {
+		t.Errorf("got %q", r.Reason)
+	}
+}
