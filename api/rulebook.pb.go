@@ -86,7 +86,9 @@ const (
 	Action_ACTION_CANCEL      Action = 1
 	Action_ACTION_PAUSE       Action = 2
 	// It also overrules a failed probation.
-	Action_ACTION_RESUME Action = 3
+	Action_ACTION_RESUME        Action = 3
+	Action_ACTION_PAUSE_TIMERS  Action = 4
+	Action_ACTION_RESUME_TIMERS Action = 5
 )
 
 // Enum value maps for Action.
@@ -96,12 +98,16 @@ var (
 		1: "ACTION_CANCEL",
 		2: "ACTION_PAUSE",
 		3: "ACTION_RESUME",
+		4: "ACTION_PAUSE_TIMERS",
+		5: "ACTION_RESUME_TIMERS",
 	}
 	Action_value = map[string]int32{
-		"ACTION_UNSPECIFIED": 0,
-		"ACTION_CANCEL":      1,
-		"ACTION_PAUSE":       2,
-		"ACTION_RESUME":      3,
+		"ACTION_UNSPECIFIED":   0,
+		"ACTION_CANCEL":        1,
+		"ACTION_PAUSE":         2,
+		"ACTION_RESUME":        3,
+		"ACTION_PAUSE_TIMERS":  4,
+		"ACTION_RESUME_TIMERS": 5,
 	}
 )
 
@@ -3144,6 +3150,228 @@ func (x *SteerReply) GetIndex() uint64 {
 	return 0
 }
 
+type ListRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRequest) Reset() {
+	*x = ListRequest{}
+	mi := &file_rulebook_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRequest) ProtoMessage() {}
+
+func (x *ListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
+func (*ListRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{37}
+}
+
+type ListReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same as GET /v1/tables, /v1/timers, /v1/timers/stuck or /v1/jobs gives.
+	Json          string `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReply) Reset() {
+	*x = ListReply{}
+	mi := &file_rulebook_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReply) ProtoMessage() {}
+
+func (x *ListReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
+func (*ListReply) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ListReply) GetJson() string {
+	if x != nil {
+		return x.Json
+	}
+	return ""
+}
+
+type JobRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The operator's own name for this run. The cluster keeps it for ever, and starts no second job under it.
+	JobId string `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// The job's arguments.
+	Json string `protobuf:"bytes,3,opt,name=json,proto3" json:"json,omitempty"`
+	// As in a Command.
+	Id            []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline      int64  `protobuf:"fixed64,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobRequest) Reset() {
+	*x = JobRequest{}
+	mi := &file_rulebook_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobRequest) ProtoMessage() {}
+
+func (x *JobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
+func (*JobRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *JobRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *JobRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *JobRequest) GetJson() string {
+	if x != nil {
+		return x.Json
+	}
+	return ""
+}
+
+func (x *JobRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *JobRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+type DropRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A kept table, such as record@1.
+	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// As in a Command.
+	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Deadline      int64  `protobuf:"fixed64,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropRequest) Reset() {
+	*x = DropRequest{}
+	mi := &file_rulebook_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropRequest) ProtoMessage() {}
+
+func (x *DropRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
+func (*DropRequest) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *DropRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *DropRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *DropRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3156,7 +3384,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3396,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3409,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{37}
+	return file_rulebook_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RevokeRequest) GetName() string {
@@ -3215,7 +3443,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3455,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3468,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{38}
+	return file_rulebook_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RevokeReply) GetIndex() uint64 {
@@ -3263,7 +3491,7 @@ type SetRelaysRequest struct {
 
 func (x *SetRelaysRequest) Reset() {
 	*x = SetRelaysRequest{}
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3503,7 @@ func (x *SetRelaysRequest) String() string {
 func (*SetRelaysRequest) ProtoMessage() {}
 
 func (x *SetRelaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3516,7 @@ func (x *SetRelaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRelaysRequest.ProtoReflect.Descriptor instead.
 func (*SetRelaysRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{39}
+	return file_rulebook_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetRelaysRequest) GetCalls() []string {
@@ -3322,7 +3550,7 @@ type SetRelaysReply struct {
 
 func (x *SetRelaysReply) Reset() {
 	*x = SetRelaysReply{}
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3562,7 @@ func (x *SetRelaysReply) String() string {
 func (*SetRelaysReply) ProtoMessage() {}
 
 func (x *SetRelaysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3575,7 @@ func (x *SetRelaysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRelaysReply.ProtoReflect.Descriptor instead.
 func (*SetRelaysReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{40}
+	return file_rulebook_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetRelaysReply) GetIndex() uint64 {
@@ -3370,7 +3598,7 @@ type SetPatienceRequest struct {
 
 func (x *SetPatienceRequest) Reset() {
 	*x = SetPatienceRequest{}
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3610,7 @@ func (x *SetPatienceRequest) String() string {
 func (*SetPatienceRequest) ProtoMessage() {}
 
 func (x *SetPatienceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3623,7 @@ func (x *SetPatienceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPatienceRequest.ProtoReflect.Descriptor instead.
 func (*SetPatienceRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{41}
+	return file_rulebook_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetPatienceRequest) GetPatience() string {
@@ -3429,7 +3657,7 @@ type SetPatienceReply struct {
 
 func (x *SetPatienceReply) Reset() {
 	*x = SetPatienceReply{}
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3669,7 @@ func (x *SetPatienceReply) String() string {
 func (*SetPatienceReply) ProtoMessage() {}
 
 func (x *SetPatienceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3682,7 @@ func (x *SetPatienceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPatienceReply.ProtoReflect.Descriptor instead.
 func (*SetPatienceReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{42}
+	return file_rulebook_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetPatienceReply) GetIndex() uint64 {
@@ -3479,7 +3707,7 @@ type SetQuotasRequest struct {
 
 func (x *SetQuotasRequest) Reset() {
 	*x = SetQuotasRequest{}
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3719,7 @@ func (x *SetQuotasRequest) String() string {
 func (*SetQuotasRequest) ProtoMessage() {}
 
 func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3732,7 @@ func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotasRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{43}
+	return file_rulebook_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetQuotasRequest) GetRecordBytes() int64 {
@@ -3553,7 +3781,7 @@ type SetQuotasReply struct {
 
 func (x *SetQuotasReply) Reset() {
 	*x = SetQuotasReply{}
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3793,7 @@ func (x *SetQuotasReply) String() string {
 func (*SetQuotasReply) ProtoMessage() {}
 
 func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3806,7 @@ func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasReply.ProtoReflect.Descriptor instead.
 func (*SetQuotasReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{44}
+	return file_rulebook_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetQuotasReply) GetIndex() uint64 {
@@ -3607,7 +3835,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3847,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3860,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{45}
+	return file_rulebook_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RaiseLevelRequest) GetLevel() uint32 {
@@ -3665,7 +3893,7 @@ type RaiseLevelReply struct {
 
 func (x *RaiseLevelReply) Reset() {
 	*x = RaiseLevelReply{}
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3905,7 @@ func (x *RaiseLevelReply) String() string {
 func (*RaiseLevelReply) ProtoMessage() {}
 
 func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +3918,7 @@ func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelReply.ProtoReflect.Descriptor instead.
 func (*RaiseLevelReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{46}
+	return file_rulebook_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RaiseLevelReply) GetIndex() uint64 {
@@ -3721,7 +3949,7 @@ type ChangeVotersRequest struct {
 
 func (x *ChangeVotersRequest) Reset() {
 	*x = ChangeVotersRequest{}
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3961,7 @@ func (x *ChangeVotersRequest) String() string {
 func (*ChangeVotersRequest) ProtoMessage() {}
 
 func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3974,7 @@ func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVotersRequest.ProtoReflect.Descriptor instead.
 func (*ChangeVotersRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{47}
+	return file_rulebook_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ChangeVotersRequest) GetStep() string {
@@ -3815,7 +4043,7 @@ type ChangeVotersReply struct {
 
 func (x *ChangeVotersReply) Reset() {
 	*x = ChangeVotersReply{}
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3827,7 +4055,7 @@ func (x *ChangeVotersReply) String() string {
 func (*ChangeVotersReply) ProtoMessage() {}
 
 func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3840,7 +4068,7 @@ func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVotersReply.ProtoReflect.Descriptor instead.
 func (*ChangeVotersReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{48}
+	return file_rulebook_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ChangeVotersReply) GetJson() string {
@@ -3860,7 +4088,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3872,7 +4100,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3885,7 +4113,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{49}
+	return file_rulebook_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -3928,7 +4156,7 @@ type Direction struct {
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4168,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4181,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{50}
+	return file_rulebook_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -4044,7 +4272,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4056,7 +4284,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4069,7 +4297,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{51}
+	return file_rulebook_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -4117,7 +4345,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4357,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4370,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{52}
+	return file_rulebook_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Plan) GetJson() string {
@@ -4161,7 +4389,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4173,7 +4401,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4186,7 +4414,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{53}
+	return file_rulebook_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -4204,7 +4432,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4444,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4457,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{54}
+	return file_rulebook_proto_rawDescGZIP(), []int{58}
 }
 
 type PostPlanReply struct {
@@ -4240,7 +4468,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4480,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4493,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{55}
+	return file_rulebook_proto_rawDescGZIP(), []int{59}
 }
 
 type BackupRequest struct {
@@ -4278,7 +4506,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4518,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4303,7 +4531,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{56}
+	return file_rulebook_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *BackupRequest) GetAsItIs() bool {
@@ -4323,7 +4551,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4563,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4576,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{57}
+	return file_rulebook_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -4370,7 +4598,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4610,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4623,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{58}
+	return file_rulebook_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -4420,7 +4648,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4432,7 +4660,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4445,7 +4673,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{59}
+	return file_rulebook_proto_rawDescGZIP(), []int{63}
 }
 
 type ResolveRequest struct {
@@ -4458,7 +4686,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4470,7 +4698,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4483,7 +4711,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{60}
+	return file_rulebook_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ResolveRequest) GetAcceptLoss() bool {
@@ -4501,7 +4729,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4513,7 +4741,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4526,7 +4754,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{61}
+	return file_rulebook_proto_rawDescGZIP(), []int{65}
 }
 
 // LogPosition names a batch, which is one Raft entry.
@@ -4540,7 +4768,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4552,7 +4780,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4565,7 +4793,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{62}
+	return file_rulebook_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -4594,7 +4822,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4606,7 +4834,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4619,7 +4847,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{63}
+	return file_rulebook_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -4651,7 +4879,7 @@ type LogPart struct {
 
 func (x *LogPart) Reset() {
 	*x = LogPart{}
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4663,7 +4891,7 @@ func (x *LogPart) String() string {
 func (*LogPart) ProtoMessage() {}
 
 func (x *LogPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4904,7 @@ func (x *LogPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
 func (*LogPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{64}
+	return file_rulebook_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *LogPart) GetBase() uint64 {
@@ -4725,7 +4953,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4965,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +4978,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{65}
+	return file_rulebook_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *LogBatch) GetPosition() *LogPosition {
@@ -4777,7 +5005,7 @@ type ReleasedRequest struct {
 
 func (x *ReleasedRequest) Reset() {
 	*x = ReleasedRequest{}
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4789,7 +5017,7 @@ func (x *ReleasedRequest) String() string {
 func (*ReleasedRequest) ProtoMessage() {}
 
 func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4802,7 +5030,7 @@ func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedRequest.ProtoReflect.Descriptor instead.
 func (*ReleasedRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{66}
+	return file_rulebook_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReleasedRequest) GetAfter() *LogPosition {
@@ -4840,7 +5068,7 @@ type ReleasedLog struct {
 
 func (x *ReleasedLog) Reset() {
 	*x = ReleasedLog{}
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4852,7 +5080,7 @@ func (x *ReleasedLog) String() string {
 func (*ReleasedLog) ProtoMessage() {}
 
 func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4865,7 +5093,7 @@ func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedLog.ProtoReflect.Descriptor instead.
 func (*ReleasedLog) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{67}
+	return file_rulebook_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReleasedLog) GetCluster() string {
@@ -4987,7 +5215,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4999,7 +5227,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5012,7 +5240,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{68}
+	return file_rulebook_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ArchiveReport) GetName() string {
@@ -5080,7 +5308,7 @@ type RetireArchiveRequest struct {
 
 func (x *RetireArchiveRequest) Reset() {
 	*x = RetireArchiveRequest{}
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5092,7 +5320,7 @@ func (x *RetireArchiveRequest) String() string {
 func (*RetireArchiveRequest) ProtoMessage() {}
 
 func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5105,7 +5333,7 @@ func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RetireArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{69}
+	return file_rulebook_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RetireArchiveRequest) GetName() string {
@@ -5125,7 +5353,7 @@ type RetireArchiveReply struct {
 
 func (x *RetireArchiveReply) Reset() {
 	*x = RetireArchiveReply{}
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5137,7 +5365,7 @@ func (x *RetireArchiveReply) String() string {
 func (*RetireArchiveReply) ProtoMessage() {}
 
 func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5150,7 +5378,7 @@ func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveReply.ProtoReflect.Descriptor instead.
 func (*RetireArchiveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{70}
+	return file_rulebook_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RetireArchiveReply) GetKnown() bool {
@@ -5175,7 +5403,7 @@ type BootstrapPart struct {
 
 func (x *BootstrapPart) Reset() {
 	*x = BootstrapPart{}
-	mi := &file_rulebook_proto_msgTypes[71]
+	mi := &file_rulebook_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5187,7 +5415,7 @@ func (x *BootstrapPart) String() string {
 func (*BootstrapPart) ProtoMessage() {}
 
 func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[71]
+	mi := &file_rulebook_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5200,7 +5428,7 @@ func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPart.ProtoReflect.Descriptor instead.
 func (*BootstrapPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{71}
+	return file_rulebook_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *BootstrapPart) GetVolume() string {
@@ -5232,7 +5460,7 @@ type BootstrapReply struct {
 
 func (x *BootstrapReply) Reset() {
 	*x = BootstrapReply{}
-	mi := &file_rulebook_proto_msgTypes[72]
+	mi := &file_rulebook_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5244,7 +5472,7 @@ func (x *BootstrapReply) String() string {
 func (*BootstrapReply) ProtoMessage() {}
 
 func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[72]
+	mi := &file_rulebook_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5257,7 +5485,7 @@ func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReply.ProtoReflect.Descriptor instead.
 func (*BootstrapReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{72}
+	return file_rulebook_proto_rawDescGZIP(), []int{76}
 }
 
 type RejoinRequest struct {
@@ -5268,7 +5496,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[73]
+	mi := &file_rulebook_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5280,7 +5508,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[73]
+	mi := &file_rulebook_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5293,7 +5521,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{73}
+	return file_rulebook_proto_rawDescGZIP(), []int{77}
 }
 
 type RejoinReply struct {
@@ -5306,7 +5534,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[74]
+	mi := &file_rulebook_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5318,7 +5546,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[74]
+	mi := &file_rulebook_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5331,7 +5559,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{74}
+	return file_rulebook_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -5604,7 +5832,21 @@ const file_rulebook_proto_rawDesc = "" +
 	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"\"\n" +
 	"\n" +
 	"SteerReply\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"O\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\r\n" +
+	"\vListRequest\"\x1f\n" +
+	"\tListReply\x12\x12\n" +
+	"\x04json\x18\x01 \x01(\tR\x04json\"w\n" +
+	"\n" +
+	"JobRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
+	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12\x12\n" +
+	"\x04json\x18\x03 \x01(\tR\x04json\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\fR\x02id\x12\x1a\n" +
+	"\bdeadline\x18\x05 \x01(\x10R\bdeadline\"O\n" +
+	"\vDropRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
+	"\bdeadline\x18\x03 \x01(\x10R\bdeadline\"O\n" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
@@ -5756,12 +5998,14 @@ const file_rulebook_proto_rawDesc = "" +
 	"\n" +
 	"OUTCOME_OK\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_DECLINED\x10\x02\x12\x12\n" +
-	"\x0eOUTCOME_FAILED\x10\x03*X\n" +
+	"\x0eOUTCOME_FAILED\x10\x03*\x8b\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x02\x12\x11\n" +
-	"\rACTION_RESUME\x10\x032\xd3\x10\n" +
+	"\rACTION_RESUME\x10\x03\x12\x17\n" +
+	"\x13ACTION_PAUSE_TIMERS\x10\x04\x12\x18\n" +
+	"\x14ACTION_RESUME_TIMERS\x10\x052\xc4\x13\n" +
 	"\bRulebook\x121\n" +
 	"\x04Call\x12\x14.rulebook.v1.Command\x1a\x13.rulebook.v1.Answer\x129\n" +
 	"\x06Stream\x12\x15.rulebook.v1.Commands\x1a\x14.rulebook.v1.Answers(\x010\x01\x12D\n" +
@@ -5781,7 +6025,13 @@ const file_rulebook_proto_rawDesc = "" +
 	"RaiseLevel\x12\x1e.rulebook.v1.RaiseLevelRequest\x1a\x1c.rulebook.v1.RaiseLevelReply\x12P\n" +
 	"\fChangeVoters\x12 .rulebook.v1.ChangeVotersRequest\x1a\x1e.rulebook.v1.ChangeVotersReply\x12M\n" +
 	"\vSetPatience\x12\x1f.rulebook.v1.SetPatienceRequest\x1a\x1d.rulebook.v1.SetPatienceReply\x12<\n" +
-	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12>\n" +
+	"\bDownload\x12\x1c.rulebook.v1.DownloadRequest\x1a\x12.rulebook.v1.Chunk\x12:\n" +
+	"\x06Tables\x12\x18.rulebook.v1.ListRequest\x1a\x16.rulebook.v1.ListReply\x12:\n" +
+	"\x06Timers\x12\x18.rulebook.v1.ListRequest\x1a\x16.rulebook.v1.ListReply\x12?\n" +
+	"\vStuckTimers\x12\x18.rulebook.v1.ListRequest\x1a\x16.rulebook.v1.ListReply\x128\n" +
+	"\x04Jobs\x12\x18.rulebook.v1.ListRequest\x1a\x16.rulebook.v1.ListReply\x12<\n" +
+	"\bStartJob\x12\x17.rulebook.v1.JobRequest\x1a\x17.rulebook.v1.SteerReply\x12>\n" +
+	"\tDropTable\x12\x18.rulebook.v1.DropRequest\x1a\x17.rulebook.v1.SteerReply\x12>\n" +
 	"\x06Revoke\x12\x1a.rulebook.v1.RevokeRequest\x1a\x18.rulebook.v1.RevokeReply\x12G\n" +
 	"\tSetRelays\x12\x1d.rulebook.v1.SetRelaysRequest\x1a\x1b.rulebook.v1.SetRelaysReply\x12D\n" +
 	"\bRehearse\x12\x16.rulebook.v1.Direction\x1a\x1c.rulebook.v1.RehearsalReport(\x010\x01\x125\n" +
@@ -5810,7 +6060,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: rulebook.v1.Outcome
 	(Action)(0),                  // 1: rulebook.v1.Action
@@ -5851,61 +6101,65 @@ var file_rulebook_proto_goTypes = []any{
 	(*RollbackRequest)(nil),      // 36: rulebook.v1.RollbackRequest
 	(*SteerRequest)(nil),         // 37: rulebook.v1.SteerRequest
 	(*SteerReply)(nil),           // 38: rulebook.v1.SteerReply
-	(*RevokeRequest)(nil),        // 39: rulebook.v1.RevokeRequest
-	(*RevokeReply)(nil),          // 40: rulebook.v1.RevokeReply
-	(*SetRelaysRequest)(nil),     // 41: rulebook.v1.SetRelaysRequest
-	(*SetRelaysReply)(nil),       // 42: rulebook.v1.SetRelaysReply
-	(*SetPatienceRequest)(nil),   // 43: rulebook.v1.SetPatienceRequest
-	(*SetPatienceReply)(nil),     // 44: rulebook.v1.SetPatienceReply
-	(*SetQuotasRequest)(nil),     // 45: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),       // 46: rulebook.v1.SetQuotasReply
-	(*RaiseLevelRequest)(nil),    // 47: rulebook.v1.RaiseLevelRequest
-	(*RaiseLevelReply)(nil),      // 48: rulebook.v1.RaiseLevelReply
-	(*ChangeVotersRequest)(nil),  // 49: rulebook.v1.ChangeVotersRequest
-	(*ChangeVotersReply)(nil),    // 50: rulebook.v1.ChangeVotersReply
-	(*DownloadRequest)(nil),      // 51: rulebook.v1.DownloadRequest
-	(*Direction)(nil),            // 52: rulebook.v1.Direction
-	(*RehearsalReport)(nil),      // 53: rulebook.v1.RehearsalReport
-	(*Plan)(nil),                 // 54: rulebook.v1.Plan
-	(*CueRequest)(nil),           // 55: rulebook.v1.CueRequest
-	(*CueReply)(nil),             // 56: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),        // 57: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),        // 58: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),           // 59: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),         // 60: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),           // 61: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),       // 62: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),         // 63: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),          // 64: rulebook.v1.LogPosition
-	(*LogRequest)(nil),           // 65: rulebook.v1.LogRequest
-	(*LogPart)(nil),              // 66: rulebook.v1.LogPart
-	(*LogBatch)(nil),             // 67: rulebook.v1.LogBatch
-	(*ReleasedRequest)(nil),      // 68: rulebook.v1.ReleasedRequest
-	(*ReleasedLog)(nil),          // 69: rulebook.v1.ReleasedLog
-	(*ArchiveReport)(nil),        // 70: rulebook.v1.ArchiveReport
-	(*RetireArchiveRequest)(nil), // 71: rulebook.v1.RetireArchiveRequest
-	(*RetireArchiveReply)(nil),   // 72: rulebook.v1.RetireArchiveReply
-	(*BootstrapPart)(nil),        // 73: rulebook.v1.BootstrapPart
-	(*BootstrapReply)(nil),       // 74: rulebook.v1.BootstrapReply
-	(*RejoinRequest)(nil),        // 75: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),          // 76: rulebook.v1.RejoinReply
-	nil,                          // 77: rulebook.v1.Answers.DescriptionsEntry
-	nil,                          // 78: rulebook.v1.Answers.DeflatedDescriptionsEntry
-	nil,                          // 79: rulebook.v1.FeedPart.DescriptionsEntry
-	nil,                          // 80: rulebook.v1.ReleasedLog.MarksEntry
+	(*ListRequest)(nil),          // 39: rulebook.v1.ListRequest
+	(*ListReply)(nil),            // 40: rulebook.v1.ListReply
+	(*JobRequest)(nil),           // 41: rulebook.v1.JobRequest
+	(*DropRequest)(nil),          // 42: rulebook.v1.DropRequest
+	(*RevokeRequest)(nil),        // 43: rulebook.v1.RevokeRequest
+	(*RevokeReply)(nil),          // 44: rulebook.v1.RevokeReply
+	(*SetRelaysRequest)(nil),     // 45: rulebook.v1.SetRelaysRequest
+	(*SetRelaysReply)(nil),       // 46: rulebook.v1.SetRelaysReply
+	(*SetPatienceRequest)(nil),   // 47: rulebook.v1.SetPatienceRequest
+	(*SetPatienceReply)(nil),     // 48: rulebook.v1.SetPatienceReply
+	(*SetQuotasRequest)(nil),     // 49: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),       // 50: rulebook.v1.SetQuotasReply
+	(*RaiseLevelRequest)(nil),    // 51: rulebook.v1.RaiseLevelRequest
+	(*RaiseLevelReply)(nil),      // 52: rulebook.v1.RaiseLevelReply
+	(*ChangeVotersRequest)(nil),  // 53: rulebook.v1.ChangeVotersRequest
+	(*ChangeVotersReply)(nil),    // 54: rulebook.v1.ChangeVotersReply
+	(*DownloadRequest)(nil),      // 55: rulebook.v1.DownloadRequest
+	(*Direction)(nil),            // 56: rulebook.v1.Direction
+	(*RehearsalReport)(nil),      // 57: rulebook.v1.RehearsalReport
+	(*Plan)(nil),                 // 58: rulebook.v1.Plan
+	(*CueRequest)(nil),           // 59: rulebook.v1.CueRequest
+	(*CueReply)(nil),             // 60: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),        // 61: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),        // 62: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),           // 63: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),         // 64: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),           // 65: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),       // 66: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),         // 67: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),          // 68: rulebook.v1.LogPosition
+	(*LogRequest)(nil),           // 69: rulebook.v1.LogRequest
+	(*LogPart)(nil),              // 70: rulebook.v1.LogPart
+	(*LogBatch)(nil),             // 71: rulebook.v1.LogBatch
+	(*ReleasedRequest)(nil),      // 72: rulebook.v1.ReleasedRequest
+	(*ReleasedLog)(nil),          // 73: rulebook.v1.ReleasedLog
+	(*ArchiveReport)(nil),        // 74: rulebook.v1.ArchiveReport
+	(*RetireArchiveRequest)(nil), // 75: rulebook.v1.RetireArchiveRequest
+	(*RetireArchiveReply)(nil),   // 76: rulebook.v1.RetireArchiveReply
+	(*BootstrapPart)(nil),        // 77: rulebook.v1.BootstrapPart
+	(*BootstrapReply)(nil),       // 78: rulebook.v1.BootstrapReply
+	(*RejoinRequest)(nil),        // 79: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),          // 80: rulebook.v1.RejoinReply
+	nil,                          // 81: rulebook.v1.Answers.DescriptionsEntry
+	nil,                          // 82: rulebook.v1.Answers.DeflatedDescriptionsEntry
+	nil,                          // 83: rulebook.v1.FeedPart.DescriptionsEntry
+	nil,                          // 84: rulebook.v1.ReleasedLog.MarksEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	77, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
-	78, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
+	81, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	82, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
 	7,  // 6: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	3,  // 7: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
 	4,  // 8: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
 	14, // 9: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	79, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	83, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
 	0,  // 11: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
 	15, // 12: rulebook.v1.Write.events:type_name -> rulebook.v1.Event
 	16, // 13: rulebook.v1.Write.steps:type_name -> rulebook.v1.EntryStep
@@ -5922,15 +6176,15 @@ var file_rulebook_proto_depIdxs = []int32{
 	32, // 24: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
 	23, // 25: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
 	1,  // 26: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	54, // 27: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	64, // 28: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	64, // 29: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	67, // 30: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	64, // 31: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	64, // 32: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
-	64, // 33: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
-	67, // 34: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
-	80, // 35: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
+	58, // 27: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	68, // 28: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	68, // 29: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	71, // 30: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	68, // 31: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	68, // 32: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	68, // 33: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	71, // 34: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	84, // 35: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
 	2,  // 36: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
 	5,  // 37: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
 	8,  // 38: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
@@ -5944,59 +6198,71 @@ var file_rulebook_proto_depIdxs = []int32{
 	34, // 46: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
 	36, // 47: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
 	37, // 48: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	45, // 49: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	47, // 50: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	49, // 51: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
-	43, // 52: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
-	51, // 53: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	39, // 54: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	41, // 55: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	52, // 56: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	55, // 57: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	54, // 58: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	68, // 59: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	70, // 60: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	71, // 61: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
-	58, // 62: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	60, // 63: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	62, // 64: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	65, // 65: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	75, // 66: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	73, // 67: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	3,  // 68: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 69: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 70: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 71: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 72: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	18, // 73: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	21, // 74: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	25, // 75: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	27, // 76: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	29, // 77: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	35, // 78: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	35, // 79: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	38, // 80: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	46, // 81: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	48, // 82: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	50, // 83: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	44, // 84: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
-	26, // 85: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	40, // 86: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	42, // 87: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	53, // 88: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	56, // 89: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	57, // 90: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	69, // 91: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	69, // 92: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	72, // 93: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
-	59, // 94: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	61, // 95: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	63, // 96: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	66, // 97: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	76, // 98: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	74, // 99: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	68, // [68:100] is the sub-list for method output_type
-	36, // [36:68] is the sub-list for method input_type
+	49, // 49: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	51, // 50: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	53, // 51: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	47, // 52: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
+	55, // 53: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	39, // 54: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
+	39, // 55: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
+	39, // 56: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
+	39, // 57: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
+	41, // 58: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
+	42, // 59: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
+	43, // 60: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	45, // 61: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	56, // 62: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	59, // 63: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	58, // 64: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	72, // 65: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	74, // 66: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	75, // 67: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	62, // 68: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	64, // 69: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	66, // 70: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	69, // 71: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	79, // 72: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	77, // 73: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	3,  // 74: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 75: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 76: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 77: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 78: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	18, // 79: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	21, // 80: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	25, // 81: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	27, // 82: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	29, // 83: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	35, // 84: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	35, // 85: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	38, // 86: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	50, // 87: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	52, // 88: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	54, // 89: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	48, // 90: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
+	26, // 91: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	40, // 92: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
+	40, // 93: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
+	40, // 94: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
+	40, // 95: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
+	38, // 96: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
+	38, // 97: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
+	44, // 98: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	46, // 99: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	57, // 100: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	60, // 101: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	61, // 102: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	73, // 103: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	73, // 104: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	76, // 105: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	63, // 106: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	65, // 107: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	67, // 108: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	70, // 109: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	80, // 110: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	78, // 111: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	74, // [74:112] is the sub-list for method output_type
+	36, // [36:74] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
 	36, // [36:36] is the sub-list for extension extendee
 	0,  // [0:36] is the sub-list for field type_name
@@ -6014,7 +6280,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   79,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

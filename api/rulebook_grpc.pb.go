@@ -40,6 +40,12 @@ const (
 	Rulebook_ChangeVoters_FullMethodName  = "/rulebook.v1.Rulebook/ChangeVoters"
 	Rulebook_SetPatience_FullMethodName   = "/rulebook.v1.Rulebook/SetPatience"
 	Rulebook_Download_FullMethodName      = "/rulebook.v1.Rulebook/Download"
+	Rulebook_Tables_FullMethodName        = "/rulebook.v1.Rulebook/Tables"
+	Rulebook_Timers_FullMethodName        = "/rulebook.v1.Rulebook/Timers"
+	Rulebook_StuckTimers_FullMethodName   = "/rulebook.v1.Rulebook/StuckTimers"
+	Rulebook_Jobs_FullMethodName          = "/rulebook.v1.Rulebook/Jobs"
+	Rulebook_StartJob_FullMethodName      = "/rulebook.v1.Rulebook/StartJob"
+	Rulebook_DropTable_FullMethodName     = "/rulebook.v1.Rulebook/DropTable"
 	Rulebook_Revoke_FullMethodName        = "/rulebook.v1.Rulebook/Revoke"
 	Rulebook_SetRelays_FullMethodName     = "/rulebook.v1.Rulebook/SetRelays"
 	Rulebook_Rehearse_FullMethodName      = "/rulebook.v1.Rulebook/Rehearse"
@@ -86,7 +92,7 @@ type RulebookClient interface {
 	Activate(ctx context.Context, in *Activation, opts ...grpc.CallOption) (*Activated, error)
 	// Rollback makes the previous rules the next version. Operators only.
 	Rollback(ctx context.Context, in *RollbackRequest, opts ...grpc.CallOption) (*Activated, error)
-	// Steer cancels a scheduled activation, or pauses or resumes the sweep. Operators only.
+	// Steer cancels a scheduled activation, or pauses or resumes the sweep or the timers. Operators only.
 	Steer(ctx context.Context, in *SteerRequest, opts ...grpc.CallOption) (*SteerReply, error)
 	// SetQuotas changes how much the state may hold, unless a replica has too little memory for that. Operators only.
 	SetQuotas(ctx context.Context, in *SetQuotasRequest, opts ...grpc.CallOption) (*SetQuotasReply, error)
@@ -98,6 +104,18 @@ type RulebookClient interface {
 	SetPatience(ctx context.Context, in *SetPatienceRequest, opts ...grpc.CallOption) (*SetPatienceReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (*Chunk, error)
+	// Tables counts the rows of each table.
+	Tables(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListReply, error)
+	// Timers counts the timers of each name, and tells how late they are.
+	Timers(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListReply, error)
+	// StuckTimers lists up to 1,000 timers that wait for a later version, with their keys. Operators only.
+	StuckTimers(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListReply, error)
+	// Jobs lists every job that was ever started. It is linearizable.
+	Jobs(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListReply, error)
+	// StartJob starts one of the active version's jobs. Operators only.
+	StartJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*SteerReply, error)
+	// DropTable starts to delete the rows that an upgrade has kept. Operators only.
+	DropTable(ctx context.Context, in *DropRequest, opts ...grpc.CallOption) (*SteerReply, error)
 	// Revoke ends the credentials with one name, for good. Operators only.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeReply, error)
 	// SetRelays replaces the list of the calls that observers may pass on. Operators only.
@@ -331,6 +349,66 @@ func (c *rulebookClient) Download(ctx context.Context, in *DownloadRequest, opts
 	return out, nil
 }
 
+func (c *rulebookClient) Tables(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListReply)
+	err := c.cc.Invoke(ctx, Rulebook_Tables_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) Timers(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListReply)
+	err := c.cc.Invoke(ctx, Rulebook_Timers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) StuckTimers(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListReply)
+	err := c.cc.Invoke(ctx, Rulebook_StuckTimers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) Jobs(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListReply)
+	err := c.cc.Invoke(ctx, Rulebook_Jobs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) StartJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*SteerReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SteerReply)
+	err := c.cc.Invoke(ctx, Rulebook_StartJob_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *rulebookClient) DropTable(ctx context.Context, in *DropRequest, opts ...grpc.CallOption) (*SteerReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SteerReply)
+	err := c.cc.Invoke(ctx, Rulebook_DropTable_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rulebookClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RevokeReply)
@@ -525,7 +603,7 @@ type RulebookServer interface {
 	Activate(context.Context, *Activation) (*Activated, error)
 	// Rollback makes the previous rules the next version. Operators only.
 	Rollback(context.Context, *RollbackRequest) (*Activated, error)
-	// Steer cancels a scheduled activation, or pauses or resumes the sweep. Operators only.
+	// Steer cancels a scheduled activation, or pauses or resumes the sweep or the timers. Operators only.
 	Steer(context.Context, *SteerRequest) (*SteerReply, error)
 	// SetQuotas changes how much the state may hold, unless a replica has too little memory for that. Operators only.
 	SetQuotas(context.Context, *SetQuotasRequest) (*SetQuotasReply, error)
@@ -537,6 +615,18 @@ type RulebookServer interface {
 	SetPatience(context.Context, *SetPatienceRequest) (*SetPatienceReply, error)
 	// Download returns the next bytes of any version's module. Operators only.
 	Download(context.Context, *DownloadRequest) (*Chunk, error)
+	// Tables counts the rows of each table.
+	Tables(context.Context, *ListRequest) (*ListReply, error)
+	// Timers counts the timers of each name, and tells how late they are.
+	Timers(context.Context, *ListRequest) (*ListReply, error)
+	// StuckTimers lists up to 1,000 timers that wait for a later version, with their keys. Operators only.
+	StuckTimers(context.Context, *ListRequest) (*ListReply, error)
+	// Jobs lists every job that was ever started. It is linearizable.
+	Jobs(context.Context, *ListRequest) (*ListReply, error)
+	// StartJob starts one of the active version's jobs. Operators only.
+	StartJob(context.Context, *JobRequest) (*SteerReply, error)
+	// DropTable starts to delete the rows that an upgrade has kept. Operators only.
+	DropTable(context.Context, *DropRequest) (*SteerReply, error)
 	// Revoke ends the credentials with one name, for good. Operators only.
 	Revoke(context.Context, *RevokeRequest) (*RevokeReply, error)
 	// SetRelays replaces the list of the calls that observers may pass on. Operators only.
@@ -631,6 +721,24 @@ func (UnimplementedRulebookServer) SetPatience(context.Context, *SetPatienceRequ
 }
 func (UnimplementedRulebookServer) Download(context.Context, *DownloadRequest) (*Chunk, error) {
 	return nil, status.Error(codes.Unimplemented, "method Download not implemented")
+}
+func (UnimplementedRulebookServer) Tables(context.Context, *ListRequest) (*ListReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Tables not implemented")
+}
+func (UnimplementedRulebookServer) Timers(context.Context, *ListRequest) (*ListReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Timers not implemented")
+}
+func (UnimplementedRulebookServer) StuckTimers(context.Context, *ListRequest) (*ListReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method StuckTimers not implemented")
+}
+func (UnimplementedRulebookServer) Jobs(context.Context, *ListRequest) (*ListReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Jobs not implemented")
+}
+func (UnimplementedRulebookServer) StartJob(context.Context, *JobRequest) (*SteerReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartJob not implemented")
+}
+func (UnimplementedRulebookServer) DropTable(context.Context, *DropRequest) (*SteerReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method DropTable not implemented")
 }
 func (UnimplementedRulebookServer) Revoke(context.Context, *RevokeRequest) (*RevokeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
@@ -1001,6 +1109,114 @@ func _Rulebook_Download_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rulebook_Tables_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Tables(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Tables_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Tables(ctx, req.(*ListRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Rulebook_Timers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Timers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Timers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Timers(ctx, req.(*ListRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Rulebook_StuckTimers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).StuckTimers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_StuckTimers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).StuckTimers(ctx, req.(*ListRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Rulebook_Jobs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).Jobs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_Jobs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).Jobs(ctx, req.(*ListRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Rulebook_StartJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JobRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).StartJob(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_StartJob_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).StartJob(ctx, req.(*JobRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Rulebook_DropTable_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DropRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulebookServer).DropTable(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rulebook_DropTable_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulebookServer).DropTable(ctx, req.(*DropRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Rulebook_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeRequest)
 	if err := dec(in); err != nil {
@@ -1287,6 +1503,30 @@ var Rulebook_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Download",
 			Handler:    _Rulebook_Download_Handler,
+		},
+		{
+			MethodName: "Tables",
+			Handler:    _Rulebook_Tables_Handler,
+		},
+		{
+			MethodName: "Timers",
+			Handler:    _Rulebook_Timers_Handler,
+		},
+		{
+			MethodName: "StuckTimers",
+			Handler:    _Rulebook_StuckTimers_Handler,
+		},
+		{
+			MethodName: "Jobs",
+			Handler:    _Rulebook_Jobs_Handler,
+		},
+		{
+			MethodName: "StartJob",
+			Handler:    _Rulebook_StartJob_Handler,
+		},
+		{
+			MethodName: "DropTable",
+			Handler:    _Rulebook_DropTable_Handler,
 		},
 		{
 			MethodName: "Revoke",
