@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/plan"
@@ -74,7 +75,9 @@ func (u *upgrade) prepareRehearsal(ctx context.Context) error {
 // A rehearsalGroup is the replicas of one try at a rehearsal. Any of them may drop out.
 type rehearsalGroup struct {
 	*upgrade
+	direction  *api.Direction // what to try
 	cue        ID
+	candidates []Replica
 	rehearsers []*rehearser
 	dropped    []string // why
 	refusal    *Error   // what the activation would meet
@@ -82,47 +85,63 @@ type rehearsalGroup struct {
 
 type rehearser struct {
 	Replica
-	conn   *grpc.ClientConn
-	stream grpc.BidiStreamingClient[api.Direction, api.RehearsalReport]
-	since  uint64
-	plan   Plan
+	conn    *grpc.ClientConn
+	stream  grpc.BidiStreamingClient[api.Direction, api.RehearsalReport]
+	since   uint64
+	account string // in JSON
 }
 
 func (u *upgrade) rehearse(ctx context.Context) (*Plan, error) {
-	began := time.Now()
-	candidates, voters, err := u.client.candidates(ctx)
+	began, o := time.Now(), &u.options
+	g := &rehearsalGroup{upgrade: u, direction: &api.Direction{Module: u.Module, Replaces: o.Replaces, Repair: o.Repair, Scheduled: !o.At.IsZero()}}
+	accounts, err := gather[Plan](ctx, g)
 	if err != nil {
 		return nil, err
 	}
-	g := &rehearsalGroup{upgrade: u, cue: NewID()}
+	plan := g.judge(accounts)
+	if terms := u.options.Probation; plan.NoWayBack != "" && (terms == nil || terms.Window > 0) {
+		return nil, &Error{Code: protocol.CannotRollBack, Message: protocol.NoWayBack(plan.Active.Version, plan.NoWayBack)}
+	}
+	plan.Seconds = time.Since(began).Seconds()
+	u.client.post(ctx, g.candidates, plan)
+	return plan, nil
+}
+
+// gather takes a group through a rehearsal, and returns the account of each replica that finished.
+func gather[Account any](ctx context.Context, g *rehearsalGroup) (accounts []*Account, err error) {
+	var voters int
+	if g.candidates, voters, err = g.client.candidates(ctx); err != nil {
+		return nil, err
+	}
 	defer func() {
 		for _, r := range g.rehearsers {
 			r.conn.Close()
 		}
 	}()
-	u.Total, u.Converted = 0, 0
-	u.enter(Rehearsing)
-	g.assemble(ctx, candidates)
+	g.cue, g.Total, g.Converted = NewID(), 0, 0
+	g.enter(Rehearsing)
+	g.assemble(ctx, g.candidates)
 	if err := g.pin(ctx); err != nil {
 		return nil, err
 	}
 	g.perform()
 	switch {
 	case ctx.Err() != nil:
-		return nil, u.client.interruption(ctx)
+		return nil, g.client.interruption(ctx)
 	case g.refusal != nil:
 		return nil, g.refusal
-	case len(g.rehearsers) < min(fewestRehearsers, voters):
+	case len(g.rehearsers) < max(min(fewestRehearsers, voters), 1):
 		message := strings.Join(append([]string{"too few replicas could rehearse"}, g.dropped...), "; ")
 		return nil, &Error{Code: CodeNotRehearsed, Message: message, Retryable: true}
 	}
-	plan := g.judge()
-	if terms := u.options.Probation; plan.NoWayBack != "" && (terms == nil || terms.Window > 0) {
-		return nil, &Error{Code: protocol.CannotRollBack, Message: protocol.NoWayBack(plan.Active.Version, plan.NoWayBack)}
+	for _, r := range g.rehearsers {
+		account := new(Account)
+		if err := json.Unmarshal([]byte(r.account), account); err != nil {
+			return nil, &Error{Code: CodeBadReply, Message: fmt.Sprintf("replica %s: %v", r.Name, err)}
+		}
+		accounts = append(accounts, account)
 	}
-	plan.Seconds = time.Since(began).Seconds()
-	u.client.post(ctx, candidates, plan)
-	return plan, nil
+	return accounts, nil
 }
 
 func (c *Client) interruption(ctx context.Context) *Error {
@@ -203,17 +222,17 @@ func (g *rehearsalGroup) perform() {
 	}
 	var mu sync.Mutex
 	g.each(func(r *rehearser) error {
-		r.stream.Send(&api.Direction{ // If this fails, receive says why.
-			Module: g.Module, Replaces: g.options.Replaces, Repair: g.options.Repair, Scheduled: !g.options.At.IsZero(),
-			Since: since, Interpret: r == g.rehearsers[0],
-		})
+		direction := proto.CloneOf(g.direction)
+		direction.Since, direction.Interpret = since, r == g.rehearsers[0]
+		r.stream.Send(direction) // If this fails, receive says why.
 		for {
 			report, err := r.receive()
 			if err != nil {
 				return err
 			}
 			if report.Plan != nil {
-				return json.Unmarshal([]byte(report.Plan.Json), &r.plan)
+				r.account = report.Plan.Json
+				return nil
 			}
 			if mu.Lock(); report.Tried >= g.Converted {
 				g.Converted, g.Total = report.Tried, max(report.Sample, report.Tried)
@@ -224,11 +243,7 @@ func (g *rehearsalGroup) perform() {
 	})
 }
 
-func (g *rehearsalGroup) judge() *Plan {
-	var accounts []*Plan
-	for _, r := range g.rehearsers {
-		accounts = append(accounts, &r.plan)
-	}
+func (g *rehearsalGroup) judge(accounts []*Plan) *Plan {
 	p := plan.Judge(accounts)
 	for _, why := range g.dropped {
 		p.Warn("the rehearsal went on without " + why)
