@@ -2,7 +2,8 @@
 // A replica, the Go client and the archive all write lines here, so the same write is the same text from each.
 //
 // A write is a call of a method that is not read-only, which ran: it succeeded, was declined, or failed.
-// A resend, a refused command and a read take an index too, but are not in the feed. docs/feed.md has more.
+// A resend, a refused command and a read take an index too, but are not in the feed.
+// The exception is a command that ran steps, such as timers: it is given as a write without a method. docs/feed.md has more.
 package feed
 
 import (
@@ -28,6 +29,7 @@ const (
 )
 
 // Write is one call that ran, and its receipt.
+// One without a Method is any other command that ran steps, and has only its Index, Time and Steps.
 type Write struct {
 	Index   uint64
 	Version uint32 // of the rules that ran it
@@ -39,9 +41,12 @@ type Write struct {
 	Reason  string // why it was declined, or failed
 	Args    Value  // if it failed, these may be malformed, since it can fail before they have all been read
 	Reply   Value  // the zero Value if it failed
+
+	Events []Event // that the method emitted, so none unless it was OK
+	Steps  []Step  // each ran before the method saw its key, and stands whatever the outcome
 }
 
-// Value is a write's arguments or its reply, in the types of the version that ran it.
+// Value is a write's arguments, its reply or an event, in the types of the version that ran it.
 type Value struct {
 	Type *schema.Type
 	Wire []byte
@@ -71,9 +76,20 @@ func (v Value) AppendJSON(dst []byte, quoted bool) ([]byte, error) {
 // AppendLine appends the write as one line of JSON. quoted is as in Value.AppendJSON.
 func (w *Write) AppendLine(dst []byte, quoted bool) (_ []byte, err error) {
 	dst = strconv.AppendUint(append(dst, `{"index":`...), w.Index, 10)
+	if w.Method == "" {
+		dst = appendTime(dst, w.Time)
+	} else if dst, err = w.appendCall(dst, quoted); err != nil {
+		return nil, fmt.Errorf("the reply to command %d cannot be decoded: %w", w.Index, err)
+	}
+	if dst, err = w.appendEventsAndSteps(dst, quoted); err != nil {
+		return nil, fmt.Errorf("command %d cannot be decoded: %w", w.Index, err)
+	}
+	return append(dst, "}\n"...), nil
+}
+
+func (w *Write) appendCall(dst []byte, quoted bool) ([]byte, error) {
 	dst = strconv.AppendUint(append(dst, `,"version":`...), uint64(w.Version), 10)
-	dst = w.Time.AppendFormat(append(dst, `,"time":"`...), time.RFC3339Nano)
-	dst = schema.AppendString(append(dst, `","caller":`...), w.Caller)
+	dst = schema.AppendString(append(appendTime(dst, w.Time), `,"caller":`...), w.Caller)
 	dst = append(schema.AppendString(append(dst, `,"method":`...), w.Method), `,"keys":[`...)
 	for i, key := range w.Keys {
 		if i > 0 {
@@ -91,14 +107,20 @@ func (w *Write) AppendLine(dst []byte, quoted bool) (_ []byte, err error) {
 	} else {
 		dst = append(base64.StdEncoding.AppendEncode(append(dst, `{},"args_base64":"`...), w.Args.Wire), '"')
 	}
-	dst = append(append(append(dst, `,"outcome":"`...), w.Outcome...), '"')
-	if w.Reason != "" {
-		dst = schema.AppendString(append(dst, `,"reason":`...), w.Reason)
+	dst = appendOutcome(dst, w.Outcome, w.Reason)
+	return w.Reply.AppendJSON(append(dst, `,"reply":`...), quoted)
+}
+
+func appendTime(dst []byte, t time.Time) []byte {
+	return append(t.AppendFormat(append(dst, `,"time":"`...), time.RFC3339Nano), '"')
+}
+
+func appendOutcome(dst []byte, outcome Outcome, reason string) []byte {
+	dst = append(append(append(dst, `,"outcome":"`...), outcome...), '"')
+	if reason != "" {
+		dst = schema.AppendString(append(dst, `,"reason":`...), reason)
 	}
-	if dst, err = w.Reply.AppendJSON(append(dst, `,"reply":`...), quoted); err != nil {
-		return nil, fmt.Errorf("the reply to command %d cannot be decoded: %w", w.Index, err)
-	}
-	return append(dst, "}\n"...), nil
+	return dst
 }
 
 // Mark says that every write up to an index has been sent. A reader resumes from its last mark, or its last write.
@@ -111,22 +133,4 @@ type Mark struct {
 func (m Mark) AppendLine(dst []byte) []byte {
 	dst = strconv.AppendUint(append(dst, `{"through":`...), m.Through, 10)
 	return append(schema.AppendString(append(dst, `,"history":`...), m.History), "}\n"...)
-}
-
-// Filter chooses the writes that have one of its methods, and touched one of its keys. An empty list allows any.
-type Filter struct {
-	Methods, Keys []string
-}
-
-// Match reports whether the filter chooses a write.
-func (f *Filter) Match(w *Write) bool {
-	if len(f.Methods) > 0 && !slices.Contains(f.Methods, w.Method) {
-		return false
-	}
-	for _, wanted := range f.Keys {
-		if slices.ContainsFunc(w.Keys, func(key []byte) bool { return string(key) == wanted }) {
-			return true
-		}
-	}
-	return len(f.Keys) == 0
 }

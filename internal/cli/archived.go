@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -100,7 +99,7 @@ func (a *archivedFeed) replay(ctx context.Context, fail func(error), q client.Fe
 			held, part = append(held, part), client.FeedPart{}
 			release(a.state.Attested())
 		}
-		part.Writes, part.Mark = append(part.Writes, cloneWrite(w)), feed.Mark{Through: w.Index, History: history}
+		part.Writes, part.Mark = append(part.Writes, w.Clone()), feed.Mark{Through: w.Index, History: history}
 	})
 	if len(part.Writes) > 0 {
 		held = append(held, part)
@@ -170,15 +169,6 @@ func (a *archivedFeed) load(ctx context.Context, q *client.FeedQuery) error {
 	from.Index = q.After
 	a.state, err = loadArchive(ctx, a.out, opened, from)
 	return err
-}
-
-func cloneWrite(w feed.Write) feed.Write {
-	keys := make([][]byte, len(w.Keys))
-	for i, key := range w.Keys {
-		keys[i] = bytes.Clone(key)
-	}
-	w.Keys, w.Args.Wire, w.Reply.Wire = keys, bytes.Clone(w.Args.Wire), bytes.Clone(w.Reply.Wire)
-	return w
 }
 
 // oneHistory is parts, but never crosses into another history, since the reader may have passed on more than its place says, and that may be lost.

@@ -19,6 +19,7 @@ type feedFlags struct {
 	History string   `help:"The history in which --after counts. The feed of any other is refused."`
 	Method  []string `help:"Only writes of these methods."`
 	Key     []string `sep:"none" help:"Only writes that touched this key. It may be repeated."`
+	Event   []string `help:"Only the lines that hold an event of these names, or of any with '*'."`
 	// Quoted keeps integers above 2^53 exact in readers that have only floats. It is off because other readers expect numbers.
 	// Set it for JavaScript. Its gain was not measured. See journal/feed.md.
 	Quoted bool `help:"Write 64-bit integers in arguments and replies as strings, which JavaScript does not round."`
@@ -43,7 +44,7 @@ func (p *position) UnmarshalText(text []byte) (err error) {
 }
 
 func (f *feedFlags) query(after position) client.FeedQuery {
-	return client.FeedQuery{After: after.index, FromNow: after.now, History: f.History, Filter: feed.Filter{Methods: f.Method, Keys: f.Key}}
+	return client.FeedQuery{After: after.index, FromNow: after.now, History: f.History, Filter: feed.Filter{Methods: f.Method, Keys: f.Key, Events: f.Event}}
 }
 
 // reader returns a client that may use observers too, since a feed is best read where nobody votes.
@@ -54,17 +55,25 @@ func (f *feedFlags) reader(ctx context.Context, out *output) (*client.Client, er
 	}
 	config.Site = f.Site
 	c, err := client.New(config)
-	if err == nil && len(f.Method) > 0 {
-		f.checkMethods(ctx, c, out)
+	if err == nil && len(f.Method)+len(f.Event) > 0 {
+		f.checkNames(ctx, c, out)
 	}
 	return c, err
 }
 
-// checkMethods only warns, since an earlier or a later version may have such a method.
-func (f *feedFlags) checkMethods(ctx context.Context, c *client.Client, out *output) {
+// checkNames only warns, since an earlier or a later version may have such a method or event.
+func (f *feedFlags) checkNames(ctx context.Context, c *client.Client, out *output) {
 	rules, version, err := c.Describe(ctx, 0)
+	if err != nil {
+		return
+	}
+	for _, name := range f.Event {
+		if _, known := rules.Event(name); !known && name != feed.AnyEvent {
+			out.say("Warning: version %d has no event %q, so it will emit none that match.", version, name)
+		}
+	}
 	for _, name := range f.Method {
-		if method := rules.Find(name); err == nil && (method == nil || method.ReadOnly) {
+		if method := rules.Find(name); method == nil || method.ReadOnly {
 			out.say("Warning: version %d has no method %q that writes, so none of its calls will match.", version, name)
 		}
 	}
@@ -81,11 +90,12 @@ type feedCommand struct {
 }
 
 func (*feedCommand) Help() string {
-	return `It prints a line of JSON for every write that ran, in order of index. If its replica fails it goes on at another, with no hole and no repeat. A replica has the last few million writes; older ones come from an archive. It needs an operator's credentials, or a caller's made with --read feed.
+	return `It prints a line of JSON for every write that ran, and for any other command that ran timers or jobs, in order of index. If its replica fails it goes on at another, with no hole and no repeat. A replica has the last few million writes; older ones come from an archive. It needs an operator's credentials, or a caller's made with --read feed.
 
 	rulebook feed
 	rulebook feed --after 0 --until now --key 447700900001
 	rulebook feed --after 81000 --method charge,topup --marks
+	rulebook feed --event renewed,low_balance
 	rulebook feed --archive /mnt/archive --after 81000 --until 9000000`
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,8 +24,11 @@ const kafkaPasswordVariable = "KAFKA_PASSWORD"
 type kafkaCommand struct {
 	feedFlags
 	Brokers []string `required:"" placeholder:"HOST:PORT" help:"Some of Kafka's brokers."`
-	Topic   string   `default:"rulebook" help:"The topic for the writes (default ${default}). The exporter's cursor is in TOPIC.cursor. It creates either if it is missing."`
+	Topic   string   `help:"The topic (default rulebook, or rulebook.events with --events). The exporter's cursor is in TOPIC.cursor. It creates either if it is missing."`
 	After   position `default:"0" placeholder:"INDEX" help:"Where to begin if there is no cursor yet: after this index, or now. The default is the cluster's first command."`
+	// Events gives consumers each event in its own key's partition. It is off because billing needs the writes.
+	// Set it for a second exporter, with a topic of its own. Its gain was not measured. See journal/steps-from-outside.md.
+	Events bool `help:"Send a record for each event, and not for each write. --event and --key choose among them."`
 	// Archive lets the exporter outlast an outage longer than the replicas' feed. It is off because it needs an archive, and a replica's memory.
 	// Set it wherever both exist. Its gain was not measured at full size. See journal/feed.md.
 	Archive string `placeholder:"PLACE" help:"Fill in from this archive whatever the replicas no longer have. That takes as much memory as a replica, while it lasts."`
@@ -48,6 +52,7 @@ func (*kafkaCommand) Help() string {
 	return `It sends every write to a topic, at least once, keyed by the first key that the write touched. It runs until it is stopped, on any machine, and keeps nothing there: started again, it goes on from its cursor in Kafka. If the brokers lose writes, it sends those again. It needs credentials made with --read feed. docs/feed.md tells consumers how to drop repeats.
 
 	rulebook kafka --brokers kafka1:9092,kafka2:9092 --topic charges --credentials prod/billing
+	rulebook kafka --brokers kafka1:9092,kafka2:9092 --topic notices --events --credentials prod/billing
 	rulebook kafka --brokers localhost:9092 --after now --stats 10s`
 }
 
@@ -67,7 +72,7 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 	meter := startLagMeter(c.Stats)
 	defer meter.stop()
 	exporter := kafka.Exporter{
-		Options: options, Topic: c.Topic, Source: reader.Feed, Query: c.query(c.After), Reset: c.Reset, Quoted: c.Quoted,
+		Options: options, Topic: c.topic(), Source: reader.Feed, Query: c.query(c.After), Events: c.Events, Reset: c.Reset, Quoted: c.Quoted,
 		OnDelivered: meter.note, OnWait: meter.waits, Log: out.logger(),
 	}
 	if c.Archive != "" {
@@ -90,6 +95,13 @@ func (c *kafkaCommand) Run(ctx context.Context, out *output) error {
 		return nil
 	}
 	return err
+}
+
+func (c *kafkaCommand) topic() string {
+	if c.Events {
+		return cmp.Or(c.Topic, "rulebook.events")
+	}
+	return cmp.Or(c.Topic, "rulebook")
 }
 
 func (c *kafkaCommand) options() ([]kgo.Opt, error) {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/gob"
-	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -25,10 +24,11 @@ import (
 // The SHA-256 of them all follows.
 // Lines of JSON would not do, since they lack the types that --quoted needs.
 type salvagedWrite struct {
-	feed.Write        // without its types
-	Rules      []byte // the description of its version, if that is not the one before's
-	Unsure     bool   // it lies after the last final index
-	End        bool   // this is no write, and its index is the file's last
+	feed.Write                   // without its types
+	Rules      []byte            // the description of its version, if that is not the one before's
+	StepRules  map[uint32][]byte // those of its steps' versions that the file has not had yet
+	Unsure     bool              // it lies after the last final index
+	End        bool              // this is no write, and its index is the file's last
 }
 
 // feedSaver writes a salvaged feed.
@@ -40,11 +40,12 @@ type feedSaver struct {
 	// It begins after one index, and salvageCommand.bridge takes it through the other.
 	after, through uint64
 	version        uint32
+	described      map[uint32]bool
 	err            error
 }
 
 func (s *feedSaver) begin(after uint64) {
-	s.sum, s.after = sha256.New(), after
+	s.sum, s.after, s.described = sha256.New(), after, map[uint32]bool{}
 	s.gobs = gob.NewEncoder(io.MultiWriter(s.file, s.sum))
 	s.err = s.gobs.Encode(feed.Mark{Through: after, History: s.history})
 }
@@ -55,8 +56,22 @@ func (s *feedSaver) add(m *machine.Machine, r *machine.Receipt, unsure bool) {
 	if !recent.WriteOf(m, r, &w.Write) {
 		return
 	}
-	if w.Args.Type, w.Reply.Type = nil, nil; w.Version != s.version {
-		s.version, w.Rules = w.Version, m.Catalog().Versions[w.Version-1].Description.Bytes()
+	rules := func(version uint32) []byte {
+		s.described[version] = true
+		return m.Catalog().Versions[version-1].Description.Bytes()
+	}
+	if w.Method != "" && w.Version != s.version {
+		s.version, w.Rules = w.Version, rules(w.Version)
+	}
+	w.StepRules = map[uint32][]byte{}
+	for version := range w.Versions() {
+		if !s.described[version] {
+			w.StepRules[version] = rules(version)
+		}
+	}
+	w.Args.Type, w.Reply.Type = nil, nil
+	for e := range w.AllEvents() {
+		e.Value.Type = nil
 	}
 	s.err = cmp.Or(s.err, s.gobs.Encode(w))
 }
@@ -112,11 +127,11 @@ func readSalvaged(ctx context.Context, path string, q client.FeedQuery, send fun
 		return fmt.Errorf("--until %d lies before index %d, after which the feed would begin", until, q.After)
 	}
 	part := client.FeedPart{Mark: begins}
-	var rules *schema.Description
+	rules := map[uint32]*schema.Description{}
 	for ctx.Err() == nil {
 		var w salvagedWrite
 		if err = gobs.Decode(&w); err == nil && !w.End {
-			rules, err = w.retype(rules)
+			err = w.retype(rules)
 		}
 		switch {
 		case err != nil:
@@ -139,17 +154,17 @@ func readSalvaged(ctx context.Context, path string, q client.FeedQuery, send fun
 	return context.Cause(ctx)
 }
 
-// retype gives the write its types. It takes the rules of the write before, and returns its own.
-func (w *salvagedWrite) retype(rules *schema.Description) (_ *schema.Description, err error) {
+// retype adds the write's descriptions to those that came before, and gives it its types.
+func (w *salvagedWrite) retype(rules map[uint32]*schema.Description) (err error) {
 	if w.Rules != nil {
-		rules, err = schema.Parse(w.Rules)
+		if rules[w.Version], err = schema.Parse(w.Rules); err != nil {
+			return err
+		}
 	}
-	method := rules.Find(w.Method)
-	if method == nil {
-		return nil, cmp.Or(err, errors.New("a write has an unknown method"))
+	for version, encoded := range w.StepRules {
+		if rules[version], err = schema.Parse(encoded); err != nil {
+			return err
+		}
 	}
-	if w.Args.Type = method.Args; w.Outcome != feed.Failed {
-		w.Reply.Type = method.Reply
-	}
-	return rules, nil
+	return w.SetTypes(func(version uint32) *schema.Description { return rules[version] })
 }

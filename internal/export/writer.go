@@ -2,16 +2,15 @@ package export
 
 import (
 	"bytes"
-	"encoding/base64"
 	"fmt"
 	"io"
 	"math/big"
 	"path/filepath"
-	"unicode/utf8"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 
+	"example.com/rulebook/api/feed"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
@@ -99,7 +98,7 @@ func (w *writer) lines(records []table.Record) ([]byte, error) {
 }
 
 func (w *writer) line(r table.Record) (err error) {
-	w.text = appendKey(append(w.text, '{'), r.Key)
+	w.text = feed.AppendKey(append(w.text, '{'), r.Key)
 	if g := w.rules.Migration; g != nil && r.Layout == g.From {
 		if w.rules.RepairNeeded {
 			return w.stuck(r, protocol.RepairNeeded)
@@ -159,12 +158,4 @@ func (w *writer) addTo(s *Summary) {
 	for i, name := range w.rules.active.Description().Totals {
 		s.Totals[name].Add(s.Totals[name], &w.totals[i])
 	}
-}
-
-// appendKey gives a key that is not text in base64 too, since a JSON string cannot hold it exactly.
-func appendKey(dst, key []byte) []byte {
-	if dst = schema.AppendString(append(dst, `"key":`...), key); utf8.Valid(key) {
-		return dst
-	}
-	return append(base64.StdEncoding.AppendEncode(append(dst, `,"key_base64":"`...), key), '"')
 }

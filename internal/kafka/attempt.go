@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"example.com/rulebook/api/feed"
 	"example.com/rulebook/client"
 )
 
@@ -90,6 +91,9 @@ func (e *Exporter) attempt(ctx context.Context) (err error) {
 	}
 	query := e.Query
 	query.After, query.History, query.FromNow = e.at.Through, e.at.History, false
+	if e.Events && len(query.Events) == 0 {
+		query.Events = []string{feed.AnyEvent}
+	}
 
 	sending, stopSending := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopSending(nil)

@@ -24,6 +24,7 @@ type cursor struct {
 	Last      map[int32]witness `json:"last,omitempty"`   // by partition. The map is never changed
 	Serial    uint64            `json:"serial,omitempty"` // how many of its series came before
 	Since     int64             `json:"since,omitempty"`  // the offset of the first of those
+	Events    bool              `json:"events,omitempty"` // the topic is of those, and not of writes
 
 	spread int
 }
@@ -94,6 +95,11 @@ func (a *attempt) findPlace(ctx context.Context) error {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if saved.Events && !a.Events {
+		return fmt.Errorf("topic %s holds events, and nothing was added to it: pass --events, or choose another topic", a.Topic)
+	} else if a.Events && !saved.Events {
+		return fmt.Errorf("topic %s holds writes, and nothing was added to it: choose another topic for the events", a.Topic)
 	}
 	if 0 < saved.spread && saved.spread < a.spread {
 		a.Log.Warn("the topic has gained partitions, which get no keys: to use them, export to a new topic", "used", saved.spread, "partitions", a.spread)

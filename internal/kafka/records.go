@@ -39,33 +39,98 @@ func header(r *kgo.Record, name string) string {
 	return ""
 }
 
-func (e *Exporter) encode(part client.FeedPart) (_ *delivery, err error) {
+// An encoder makes the records of one part, in a few large allocations.
+type encoder struct {
+	*Exporter
+	history string
+	text    []byte
+	headers []kgo.RecordHeader
+	records []kgo.Record
+	bytes   int64
+}
+
+func (e *Exporter) encode(part client.FeedPart) (*delivery, error) {
 	const usualBytes = 360
 	n := len(part.Writes)
-	text, records, headers := make([]byte, 0, usualBytes*n), make([]kgo.Record, 0, n), make([]kgo.RecordHeader, 0, 2*n)
-	var size int64
+	c := encoder{Exporter: e, history: part.History, text: make([]byte, 0, usualBytes*n), headers: make([]kgo.RecordHeader, 0, 2*n), records: make([]kgo.Record, 0, n)}
+	add := c.addWrite
+	if e.Events {
+		add = c.addEvents
+	}
 	for i := range part.Writes {
-		w, id := &part.Writes[i], len(text)
-		text = strconv.AppendUint(append(append(text, part.History...), ':'), w.Index, 10)
-		order := len(text)
-		text = fmt.Appendf(text, "%020d:%020d", w.Time.UnixNano(), w.Index)
-		line := len(text)
-		if text, err = w.AppendLine(text, e.Quoted); err != nil {
+		if err := add(&part.Writes[i]); err != nil {
 			return nil, err
 		}
-		headers = append(headers, kgo.RecordHeader{Key: "id", Value: text[id:order]}, kgo.RecordHeader{Key: "order", Value: text[order:line]})
-		r := kgo.Record{Topic: e.Topic, Value: text[line : len(text)-1], Headers: headers[2*i:], Timestamp: w.Time}
-		if len(w.Keys) > 0 {
-			r.Key = w.Keys[0]
-		}
-		if size += int64(len(r.Value)); len(r.Value) <= mostLineBytes {
-			records = append(records, r)
-		} else {
-			records, text = appendPieces(records, r, e.shortLine(*w)), text[len(text):]
-			e.Log.Warn("a write is too large for Kafka, so it goes in pieces", "index", w.Index)
-		}
 	}
-	return &delivery{part, time.Now(), records, min(size, mostBytes)}, nil
+	return &delivery{part, time.Now(), c.records, min(c.bytes, mostBytes)}, nil
+}
+
+func (c *encoder) addWrite(w *feed.Write) (err error) {
+	r := c.newRecord(w, firstKey(w), 0)
+	start := len(c.text)
+	if c.text, err = w.AppendLine(c.text, c.Quoted); err != nil {
+		return err
+	}
+	r.Value = c.text[start : len(c.text)-1]
+	c.add(r, func() []byte { return c.shortLine(*w) })
+	return nil
+}
+
+func firstKey(w *feed.Write) []byte {
+	switch {
+	case len(w.Keys) > 0:
+		return w.Keys[0]
+	case len(w.Steps) > 0:
+		return w.Steps[0].Key
+	}
+	return nil
+}
+
+// addEvents numbers all of a write's events, so that an event's id does not depend on the filter.
+func (c *encoder) addEvents(w *feed.Write) (err error) {
+	number := 0
+	for event, step := range w.AllEvents() {
+		if number++; !c.Query.MatchEvent(event) {
+			continue
+		}
+		r := c.newRecord(w, event.Key, number)
+		start := len(c.text)
+		if c.text, err = w.AppendEvent(c.text, event, step, c.Quoted); err != nil {
+			return err
+		}
+		r.Value = c.text[start:]
+		c.add(r, func() []byte {
+			short, _ := w.AppendEvent(nil, &feed.Event{Key: event.Key, Name: event.Name}, step, false) // which has no value to fail on
+			return noteOmitted(short, "value")
+		})
+	}
+	return nil
+}
+
+// newRecord returns one that lacks only its value. A write's events are numbered from 1, and 0 stands for the write itself.
+func (c *encoder) newRecord(w *feed.Write, key []byte, event int) kgo.Record {
+	id := len(c.text)
+	c.text = strconv.AppendUint(append(append(c.text, c.history...), ':'), w.Index, 10)
+	if event > 0 {
+		c.text = strconv.AppendInt(append(c.text, ':'), int64(event), 10)
+	}
+	order := len(c.text)
+	c.text = fmt.Appendf(c.text, "%020d:%020d", w.Time.UnixNano(), w.Index)
+	if event > 0 {
+		c.text = fmt.Appendf(c.text, ":%010d", event)
+	}
+	c.headers = append(c.headers, kgo.RecordHeader{Key: "id", Value: c.text[id:order]}, kgo.RecordHeader{Key: "order", Value: c.text[order:]})
+	return kgo.Record{Topic: c.Topic, Key: key, Headers: c.headers[len(c.headers)-2:], Timestamp: w.Time}
+}
+
+// add asks for the short form only of a value that must go in pieces.
+func (c *encoder) add(r kgo.Record, short func() []byte) {
+	if c.bytes += int64(len(r.Value)); len(r.Value) <= mostLineBytes {
+		c.records = append(c.records, r)
+		return
+	}
+	c.records, c.text = appendPieces(c.records, r, short()), c.text[len(c.text):]
+	c.Log.Warn("a write is too large for Kafka, so it goes in pieces", "id", header(&r, "id"))
 }
 
 // appendPieces adds records that each have the short line as their value, and a piece of the whole one in a header.
@@ -86,17 +151,27 @@ func (e *Exporter) shortLine(w feed.Write) (line []byte) {
 	var omitted []string
 	for _, field := range []struct {
 		name string
+		has  bool
 		omit func()
 	}{
-		{"args", func() { w.Args = feed.Value{} }},
-		{"reply", func() { w.Reply = feed.Value{} }},
-		{"keys", func() { w.Keys = nil }},
+		{"steps", len(w.Steps) > 0, func() { w.Steps = nil }},
+		{"events", len(w.Events) > 0, func() { w.Events = nil }},
+		{"args", true, func() { w.Args = feed.Value{} }},
+		{"reply", true, func() { w.Reply = feed.Value{} }},
+		{"keys", true, func() { w.Keys = nil }},
 	} {
+		if !field.has {
+			continue
+		}
 		field.omit()
 		omitted = append(omitted, field.name)
 		if line, _ = w.AppendLine(line[:0], e.Quoted); len(line) <= pieceBytes { // the whole line had no error
 			break
 		}
 	}
-	return fmt.Appendf(bytes.TrimSuffix(line, []byte("}\n")), `,"omitted":["%s"]}`, strings.Join(omitted, `","`))
+	return noteOmitted(bytes.TrimSpace(line), omitted...)
+}
+
+func noteOmitted(object []byte, fields ...string) []byte {
+	return fmt.Appendf(object[:len(object)-1], `,"omitted":["%s"]}`, strings.Join(fields, `","`))
 }

@@ -120,12 +120,12 @@ func feedRequest(u *url.URL) (*api.FeedRequest, *api.Refusal) {
 		return nil, refuse(api.CodeBadRequest, "after and until are whole numbers, as in /v1/feed?after=81")
 	}
 	for name := range query {
-		if !slices.Contains([]string{"after", "until", "history", "method", "key", "integers"}, name) {
-			return nil, refuse(api.CodeBadRequest, "the feed has no parameter %q: it takes after, until, history, method, key and integers", name)
+		if !slices.Contains([]string{"after", "until", "history", "method", "key", "event", "integers"}, name) {
+			return nil, refuse(api.CodeBadRequest, "the feed has no parameter %q: it takes after, until, history, method, key, event and integers", name)
 		}
 	}
 	quoted, refusal := wantsQuoted(u)
-	request := &api.FeedRequest{Until: until, History: query.Get("history"), Methods: query["method"], IntegersAsStrings: quoted}
+	request := &api.FeedRequest{Until: until, History: query.Get("history"), Methods: query["method"], Events: query["event"], IntegersAsStrings: quoted}
 	if query.Has("after") {
 		request.After = &after
 	}
@@ -177,68 +177,5 @@ func (s *service) Feed(request *api.FeedRequest, stream grpc.ServerStreamingServ
 		}
 		return grpcError(refusal)
 	}
-	return err
-}
-
-// parts sends the feed over gRPC. Sending encodes a part at once, so its writes are used again.
-type parts struct {
-	backend   Backend
-	stream    grpc.ServerStreamingServer[api.FeedPart]
-	request   *api.FeedRequest
-	herald    herald
-	part      api.FeedPart
-	bytes     int
-	described uint32 // the last version that the reader was told of
-	json      []byte
-}
-
-var feedOutcomes = map[feed.Outcome]api.Outcome{
-	feed.OK: api.Outcome_OUTCOME_OK, feed.Declined: api.Outcome_OUTCOME_DECLINED, feed.Failed: api.Outcome_OUTCOME_FAILED,
-}
-
-func (p *parts) Add(w *feed.Write) (_ int, err error) {
-	const writeBytes = 128 // what a write takes beside the fields of any length
-	n := len(p.part.Writes)
-	p.part.Writes = slices.Grow(p.part.Writes, 1)[:n+1]
-	if p.part.Writes[n] == nil {
-		p.part.Writes[n] = new(api.Write)
-	}
-	to := p.part.Writes[n]
-	to.Index, to.Version, to.Time, to.Caller, to.Method = w.Index, w.Version, w.Time.UnixNano(), text(w.Caller), w.Method
-	to.Keys, to.Outcome, to.Reason = append(to.Keys[:0], w.Keys...), feedOutcomes[w.Outcome], text(w.Reason)
-	if p.request.Json {
-		to.Arguments = nil
-		if to.ArgumentsJson, err = p.asJSON(w.Args); err != nil {
-			to.ArgumentsJson, to.Arguments = "{}", w.Args.Wire // as in its line
-		}
-		to.ReplyJson, err = p.asJSON(w.Reply)
-	} else if to.Arguments, to.Reply = w.Args.Wire, w.Reply.Wire; w.Version != p.described {
-		p.describe(w.Version)
-	}
-	p.bytes += writeBytes + len(to.Arguments) + len(to.Reply) + len(to.ArgumentsJson) + len(to.ReplyJson)
-	return p.bytes, err
-}
-
-func (p *parts) asJSON(v feed.Value) (_ string, err error) {
-	p.json, err = v.AppendJSON(p.json[:0], p.request.IntegersAsStrings)
-	return string(p.json), err
-}
-
-func (p *parts) describe(version uint32) {
-	if p.described = version; p.part.Descriptions == nil {
-		p.part.Descriptions = map[uint32][]byte{}
-	}
-	p.part.Descriptions[version] = p.backend.Catalog().Versions[version-1].Description.Bytes()
-	p.bytes += len(p.part.Descriptions[version])
-}
-
-func (p *parts) Send(m feed.Mark) error {
-	p.part.Through, p.part.History, p.part.Time = m.Through, m.History, p.backend.Now().UnixNano()
-	p.part.Voters = cmp.Or(p.herald.tell(), p.part.Voters)
-	err := p.stream.Send(&p.part)
-	for _, w := range p.part.Writes {
-		w.ArgumentsJson, w.ReplyJson = "", ""
-	}
-	p.part.Writes, p.part.Descriptions, p.part.Voters, p.bytes = p.part.Writes[:0], nil, "", 0
 	return err
 }

@@ -3,12 +3,14 @@ package readers
 import (
 	"context"
 	"encoding/json"
+	"slices"
 
 	"example.com/rulebook/api/feed"
 	"example.com/rulebook/internal/replica/recent"
 )
 
 // Latest returns the lines of the last few writes that touched a key, up to a released index and oldest first.
+// They lack the steps of other keys, of which a job's lines have hundreds.
 // It searches backwards a block at a time, and the lines are all that there are after the index that it returns.
 func (rs *Readers) Latest(ctx context.Context, key string, through uint64, most int) (lines []json.RawMessage, after uint64) {
 	c := recent.Cursor{Window: rs.replica.Recent(), Filter: feed.Filter{Keys: []string{key}}}
@@ -18,8 +20,9 @@ func (rs *Readers) Latest(ctx context.Context, key string, through uint64, most 
 		start, endTurn := c.Window.BlockBefore(after), rs.takeTurn()
 		c.After = start
 		err := c.Read(after, rs.replica.Catalog(), func(w *feed.Write) bool {
-			found = append(found, *w)
-			found[len(found)-1].Keys = append([][]byte(nil), w.Keys...)
+			own := w.Clone()
+			own.Steps = slices.DeleteFunc(own.Steps, func(s feed.Step) bool { return string(s.Key) != key })
+			found = append(found, own)
 			return true
 		})
 		if endTurn(); err != nil {

@@ -1,4 +1,4 @@
-package export
+package feed
 
 import "testing"
 
@@ -9,7 +9,7 @@ func TestEveryKeyCanBeReadBackExactly(t *testing.T) {
 		"\"é\"\n":  `"key":"\"é\"\n"`,
 		"\xff\x00": `"key":"\ufffd\u0000","key_base64":"/wA="`,
 	} {
-		if got := string(appendKey(nil, []byte(key))); got != want {
+		if got := string(AppendKey(nil, []byte(key))); got != want {
 			t.Errorf("%q became %s, want %s", key, got, want)
 		}
 	}
