@@ -16,7 +16,7 @@ type describer struct {
 	mistake string
 }
 
-// describe returns the module's description, or sets m.mistake.
+// describe returns the module's description, all but its parts and its closing brace, or sets m.mistake.
 func (m *module) describe() string {
 	d := describer{mistake: m.mistake}
 	d.quote(`{"name":`, m.name)
@@ -45,7 +45,7 @@ func (m *module) describe() string {
 		d.message(`,"reply":`, method.reply, "the reply of "+method.name)
 		d.write("}")
 	}
-	d.write("]}")
+	d.write("]")
 	m.mistake = d.mistake
 	return string(d.text)
 }

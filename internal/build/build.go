@@ -66,7 +66,7 @@ func compile(ctx context.Context, t toolchain, folder string) ([]byte, error) {
 	output, err := t.command(ctx, folder, slices.Concat([]string{"build", "-o", module}, flags, trim)...).CombinedOutput()
 	switch {
 	case err == nil:
-		return os.ReadFile(module)
+		return readMarked(module)
 	case ctx.Err() != nil:
 		return nil, fmt.Errorf("building %s: %w", folder, context.Cause(ctx))
 	case errors.Is(err, exec.ErrNotFound):
@@ -78,6 +78,14 @@ func compile(ctx context.Context, t toolchain, folder string) ([]byte, error) {
 	default:
 		return nil, fmt.Errorf("the rules in %s do not build:\n%s", folder, bytes.TrimSpace(output))
 	}
+}
+
+func readMarked(path string) ([]byte, error) {
+	module, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return module, markLevel(module)
 }
 
 // noRules is what the go command says of a wrong folder.

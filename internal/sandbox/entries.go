@@ -52,6 +52,8 @@ var entryCalls = map[string]hostFunc{
 	"get_timer":      {signature("iii", "I"), (*Instance).getTimer},
 	"set_timer":      {signature("iiiI", ""), (*Instance).setTimer},
 	"emit":           {signature("iiii", ""), (*Instance).emit},
+	"sheet_row":      {signature("iii", "i"), (*Instance).sheetRow},
+	"sheet_longest":  {signature("iii", "i"), (*Instance).sheetLongest},
 }
 
 func (in *Instance) getRow(stack []uint64) {
@@ -126,6 +128,7 @@ func (in *Instance) emit(stack []uint64) {
 
 // position checks an argument that names one of so many parts.
 func (in *Instance) position(argument uint64, parts int) int {
+	in.allow(in.program.description != &unstarted, "tables, timers, events and sheets cannot be used while the module starts, as from init")
 	in.allow(low(argument) < uint64(parts), "it used a part that its description does not have")
 	return int(low(argument))
 }

@@ -13,7 +13,7 @@ import (
 var layers = []string{
 	"internal/proof/known",
 	"internal/schema/snake", "sdk", "api/protocol", "api/voters", "api/status", "api/plan", "internal/release", "internal/schema", "api/feed",
-	"internal/sandbox/meter", "internal/sandbox",
+	"internal/sandbox/meter", "internal/sheet", "internal/sandbox",
 	"internal/machine/crew", "internal/machine/pages", "internal/machine/table", "internal/machine/kept", "internal/machine",
 	"internal/rehearsal/past", "internal/rehearsal",
 	"internal/build", "internal/proof/cache", "sdk/sdktest", ".",
