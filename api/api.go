@@ -81,11 +81,22 @@ func (v *Version) Plain() protocol.Version {
 		First: v.FirstIndex, Last: v.LastIndex, ActivatedAt: Time(v.ActivatedAt), By: v.By,
 		Repair: v.Repair, Migrated: v.MigratedIndex, Rehearsal: v.Rehearsal, Why: v.Why, Restores: v.Restores,
 		Probation: protocol.Probation{
-			Verdict: protocol.Verdict(p.GetVerdict()),
-			Terms:   protocol.Terms{Window: p.GetWindow(), Allowed: p.GetAllowed()},
-			Tally:   protocol.Tally{Calls: p.GetCalls(), Failures: p.GetFailures()},
+			Verdict:       protocol.Verdict(p.GetVerdict()),
+			Terms:         protocol.Terms{Window: p.GetWindow(), Allowed: p.GetAllowed()},
+			Tally:         protocol.Tally{Calls: p.GetCalls(), Failures: p.GetFailures()},
+			ExpectedRises: strings.Join(p.GetExpectedRises(), ","),
+			Jump:          p.GetJump().Plain(),
 		},
 	}
+}
+
+// Plain returns the jump as it appears in JSON. It is zero if j is nil.
+func (j *Jump) Plain() protocol.Jump {
+	return protocol.Jump{Method: j.GetMethod(), Outcome: j.GetOutcome(), Before: j.GetBefore().plain(), Now: j.GetNow().plain()}
+}
+
+func (o *OutcomeCounts) plain() protocol.Outcomes {
+	return protocol.Outcomes{Calls: o.GetCalls(), Declined: o.GetDeclined(), Failed: o.GetFailed()}
 }
 
 func (r *Refusal) Error() string { return r.GetMessage() }

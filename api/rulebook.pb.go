@@ -2034,8 +2034,12 @@ type Probation struct {
 	// "running", "passed", "failed", "overruled" or "cut short".
 	Verdict string `protobuf:"bytes,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// At the verdict. While it runs, Status has them.
-	Calls         uint32 `protobuf:"varint,4,opt,name=calls,proto3" json:"calls,omitempty"`
-	Failures      uint32 `protobuf:"varint,5,opt,name=failures,proto3" json:"failures,omitempty"`
+	Calls    uint32 `protobuf:"varint,4,opt,name=calls,proto3" json:"calls,omitempty"`
+	Failures uint32 `protobuf:"varint,5,opt,name=failures,proto3" json:"failures,omitempty"`
+	// The methods whose share of declined or failed calls is meant to rise.
+	ExpectedRises []string `protobuf:"bytes,6,rep,name=expected_rises,json=expectedRises,proto3" json:"expected_rises,omitempty"`
+	// Present if it failed for a jump in another method's share.
+	Jump          *Jump `protobuf:"bytes,7,opt,name=jump,proto3" json:"jump,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2105,6 +2109,151 @@ func (x *Probation) GetFailures() uint32 {
 	return 0
 }
 
+func (x *Probation) GetExpectedRises() []string {
+	if x != nil {
+		return x.ExpectedRises
+	}
+	return nil
+}
+
+func (x *Probation) GetJump() *Jump {
+	if x != nil {
+		return x.Jump
+	}
+	return nil
+}
+
+// Jump is a rise in a method's share of declined or failed calls, against the version before.
+type Jump struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Method string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
+	// "declined" or "failed".
+	Outcome       string         `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Before        *OutcomeCounts `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	Now           *OutcomeCounts `protobuf:"bytes,4,opt,name=now,proto3" json:"now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Jump) Reset() {
+	*x = Jump{}
+	mi := &file_rulebook_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Jump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Jump) ProtoMessage() {}
+
+func (x *Jump) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Jump.ProtoReflect.Descriptor instead.
+func (*Jump) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Jump) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *Jump) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *Jump) GetBefore() *OutcomeCounts {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Jump) GetNow() *OutcomeCounts {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
+// OutcomeCounts counts the calls of a method that ran, and those that were declined or failed.
+type OutcomeCounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         uint32                 `protobuf:"varint,1,opt,name=calls,proto3" json:"calls,omitempty"`
+	Declined      uint32                 `protobuf:"varint,2,opt,name=declined,proto3" json:"declined,omitempty"`
+	Failed        uint32                 `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomeCounts) Reset() {
+	*x = OutcomeCounts{}
+	mi := &file_rulebook_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomeCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomeCounts) ProtoMessage() {}
+
+func (x *OutcomeCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_rulebook_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomeCounts.ProtoReflect.Descriptor instead.
+func (*OutcomeCounts) Descriptor() ([]byte, []int) {
+	return file_rulebook_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *OutcomeCounts) GetCalls() uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *OutcomeCounts) GetDeclined() uint32 {
+	if x != nil {
+		return x.Declined
+	}
+	return 0
+}
+
+func (x *OutcomeCounts) GetFailed() uint32 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2113,7 +2262,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_rulebook_proto_msgTypes[22]
+	mi := &file_rulebook_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2274,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[22]
+	mi := &file_rulebook_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2287,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{22}
+	return file_rulebook_proto_rawDescGZIP(), []int{24}
 }
 
 type StatusReply struct {
@@ -2151,7 +2300,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_rulebook_proto_msgTypes[23]
+	mi := &file_rulebook_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2312,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[23]
+	mi := &file_rulebook_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2325,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{23}
+	return file_rulebook_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StatusReply) GetJson() string {
@@ -2202,7 +2351,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_rulebook_proto_msgTypes[24]
+	mi := &file_rulebook_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2363,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[24]
+	mi := &file_rulebook_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2376,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{24}
+	return file_rulebook_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Chunk) GetModule() string {
@@ -2266,7 +2415,7 @@ type StageReply struct {
 
 func (x *StageReply) Reset() {
 	*x = StageReply{}
-	mi := &file_rulebook_proto_msgTypes[25]
+	mi := &file_rulebook_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2427,7 @@ func (x *StageReply) String() string {
 func (*StageReply) ProtoMessage() {}
 
 func (x *StageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[25]
+	mi := &file_rulebook_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2440,7 @@ func (x *StageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReply.ProtoReflect.Descriptor instead.
 func (*StageReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{25}
+	return file_rulebook_proto_rawDescGZIP(), []int{27}
 }
 
 type ProgressRequest struct {
@@ -2304,7 +2453,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_rulebook_proto_msgTypes[26]
+	mi := &file_rulebook_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2465,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[26]
+	mi := &file_rulebook_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2478,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{26}
+	return file_rulebook_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProgressRequest) GetModule() string {
@@ -2356,7 +2505,7 @@ type ProgressReply struct {
 
 func (x *ProgressReply) Reset() {
 	*x = ProgressReply{}
-	mi := &file_rulebook_proto_msgTypes[27]
+	mi := &file_rulebook_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2517,7 @@ func (x *ProgressReply) String() string {
 func (*ProgressReply) ProtoMessage() {}
 
 func (x *ProgressReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[27]
+	mi := &file_rulebook_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2530,7 @@ func (x *ProgressReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReply.ProtoReflect.Descriptor instead.
 func (*ProgressReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{27}
+	return file_rulebook_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ProgressReply) GetActive() *Version {
@@ -2446,7 +2595,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_rulebook_proto_msgTypes[28]
+	mi := &file_rulebook_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2607,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[28]
+	mi := &file_rulebook_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2620,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{28}
+	return file_rulebook_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Schedule) GetAt() int64 {
@@ -2550,7 +2699,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_rulebook_proto_msgTypes[29]
+	mi := &file_rulebook_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2711,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[29]
+	mi := &file_rulebook_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2724,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{29}
+	return file_rulebook_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Staged) GetSize() uint32 {
@@ -2623,7 +2772,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2784,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[30]
+	mi := &file_rulebook_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2797,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{30}
+	return file_rulebook_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Vote) GetReplica() string {
@@ -2708,7 +2857,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2869,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[31]
+	mi := &file_rulebook_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2882,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{31}
+	return file_rulebook_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Migration) GetVersion() uint32 {
@@ -2818,7 +2967,7 @@ type Activation struct {
 	Deadline int64  `protobuf:"fixed64,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// What came of the rehearsal, for the list of versions. 512 bytes are kept.
 	Rehearsal string `protobuf:"bytes,6,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
-	// Its window and allowed. Absent, they are 10,000 and 100. A window of 0 means no probation.
+	// Its window, allowed and expected_rises. Absent, they are 10,000, 100 and none. A window of 0 means no probation.
 	Probation *Probation `protobuf:"bytes,7,opt,name=probation,proto3" json:"probation,omitempty"`
 	// If not 0, it is only scheduled: commands logged from this time on run the new version.
 	At int64 `protobuf:"fixed64,8,opt,name=at,proto3" json:"at,omitempty"`
@@ -2830,7 +2979,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2991,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[32]
+	mi := &file_rulebook_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3004,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{32}
+	return file_rulebook_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Activation) GetModule() string {
@@ -2934,7 +3083,7 @@ type Activated struct {
 
 func (x *Activated) Reset() {
 	*x = Activated{}
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3095,7 @@ func (x *Activated) String() string {
 func (*Activated) ProtoMessage() {}
 
 func (x *Activated) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[33]
+	mi := &file_rulebook_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3108,7 @@ func (x *Activated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activated.ProtoReflect.Descriptor instead.
 func (*Activated) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{33}
+	return file_rulebook_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Activated) GetIndex() uint64 {
@@ -2996,7 +3145,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3157,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[34]
+	mi := &file_rulebook_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3170,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{34}
+	return file_rulebook_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RollbackRequest) GetReplaces() uint32 {
@@ -3057,7 +3206,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3218,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[35]
+	mi := &file_rulebook_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3231,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{35}
+	return file_rulebook_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SteerRequest) GetAction() Action {
@@ -3115,7 +3264,7 @@ type SteerReply struct {
 
 func (x *SteerReply) Reset() {
 	*x = SteerReply{}
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3276,7 @@ func (x *SteerReply) String() string {
 func (*SteerReply) ProtoMessage() {}
 
 func (x *SteerReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[36]
+	mi := &file_rulebook_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3289,7 @@ func (x *SteerReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerReply.ProtoReflect.Descriptor instead.
 func (*SteerReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{36}
+	return file_rulebook_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SteerReply) GetIndex() uint64 {
@@ -3158,7 +3307,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3319,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[37]
+	mi := &file_rulebook_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3332,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{37}
+	return file_rulebook_proto_rawDescGZIP(), []int{39}
 }
 
 type ListReply struct {
@@ -3196,7 +3345,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3357,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[38]
+	mi := &file_rulebook_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3370,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{38}
+	return file_rulebook_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListReply) GetJson() string {
@@ -3247,7 +3396,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3408,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[39]
+	mi := &file_rulebook_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3421,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{39}
+	return file_rulebook_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *JobRequest) GetName() string {
@@ -3323,7 +3472,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3484,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[40]
+	mi := &file_rulebook_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3497,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{40}
+	return file_rulebook_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DropRequest) GetTable() string {
@@ -3384,7 +3533,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3545,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[41]
+	mi := &file_rulebook_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3558,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{41}
+	return file_rulebook_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RevokeRequest) GetName() string {
@@ -3443,7 +3592,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3604,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[42]
+	mi := &file_rulebook_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3617,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{42}
+	return file_rulebook_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RevokeReply) GetIndex() uint64 {
@@ -3491,7 +3640,7 @@ type SetRelaysRequest struct {
 
 func (x *SetRelaysRequest) Reset() {
 	*x = SetRelaysRequest{}
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3652,7 @@ func (x *SetRelaysRequest) String() string {
 func (*SetRelaysRequest) ProtoMessage() {}
 
 func (x *SetRelaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[43]
+	mi := &file_rulebook_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3665,7 @@ func (x *SetRelaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRelaysRequest.ProtoReflect.Descriptor instead.
 func (*SetRelaysRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{43}
+	return file_rulebook_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetRelaysRequest) GetCalls() []string {
@@ -3550,7 +3699,7 @@ type SetRelaysReply struct {
 
 func (x *SetRelaysReply) Reset() {
 	*x = SetRelaysReply{}
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3711,7 @@ func (x *SetRelaysReply) String() string {
 func (*SetRelaysReply) ProtoMessage() {}
 
 func (x *SetRelaysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[44]
+	mi := &file_rulebook_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3724,7 @@ func (x *SetRelaysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRelaysReply.ProtoReflect.Descriptor instead.
 func (*SetRelaysReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{44}
+	return file_rulebook_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetRelaysReply) GetIndex() uint64 {
@@ -3598,7 +3747,7 @@ type SetPatienceRequest struct {
 
 func (x *SetPatienceRequest) Reset() {
 	*x = SetPatienceRequest{}
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3759,7 @@ func (x *SetPatienceRequest) String() string {
 func (*SetPatienceRequest) ProtoMessage() {}
 
 func (x *SetPatienceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[45]
+	mi := &file_rulebook_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3772,7 @@ func (x *SetPatienceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPatienceRequest.ProtoReflect.Descriptor instead.
 func (*SetPatienceRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{45}
+	return file_rulebook_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetPatienceRequest) GetPatience() string {
@@ -3657,7 +3806,7 @@ type SetPatienceReply struct {
 
 func (x *SetPatienceReply) Reset() {
 	*x = SetPatienceReply{}
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3818,7 @@ func (x *SetPatienceReply) String() string {
 func (*SetPatienceReply) ProtoMessage() {}
 
 func (x *SetPatienceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[46]
+	mi := &file_rulebook_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3831,7 @@ func (x *SetPatienceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPatienceReply.ProtoReflect.Descriptor instead.
 func (*SetPatienceReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{46}
+	return file_rulebook_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetPatienceReply) GetIndex() uint64 {
@@ -3707,7 +3856,7 @@ type SetQuotasRequest struct {
 
 func (x *SetQuotasRequest) Reset() {
 	*x = SetQuotasRequest{}
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3868,7 @@ func (x *SetQuotasRequest) String() string {
 func (*SetQuotasRequest) ProtoMessage() {}
 
 func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[47]
+	mi := &file_rulebook_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3881,7 @@ func (x *SetQuotasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotasRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{47}
+	return file_rulebook_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetQuotasRequest) GetRecordBytes() int64 {
@@ -3781,7 +3930,7 @@ type SetQuotasReply struct {
 
 func (x *SetQuotasReply) Reset() {
 	*x = SetQuotasReply{}
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3793,7 +3942,7 @@ func (x *SetQuotasReply) String() string {
 func (*SetQuotasReply) ProtoMessage() {}
 
 func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[48]
+	mi := &file_rulebook_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3806,7 +3955,7 @@ func (x *SetQuotasReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotasReply.ProtoReflect.Descriptor instead.
 func (*SetQuotasReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{48}
+	return file_rulebook_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetQuotasReply) GetIndex() uint64 {
@@ -3835,7 +3984,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +3996,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[49]
+	mi := &file_rulebook_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +4009,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{49}
+	return file_rulebook_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RaiseLevelRequest) GetLevel() uint32 {
@@ -3893,7 +4042,7 @@ type RaiseLevelReply struct {
 
 func (x *RaiseLevelReply) Reset() {
 	*x = RaiseLevelReply{}
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +4054,7 @@ func (x *RaiseLevelReply) String() string {
 func (*RaiseLevelReply) ProtoMessage() {}
 
 func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[50]
+	mi := &file_rulebook_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +4067,7 @@ func (x *RaiseLevelReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelReply.ProtoReflect.Descriptor instead.
 func (*RaiseLevelReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{50}
+	return file_rulebook_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RaiseLevelReply) GetIndex() uint64 {
@@ -3949,7 +4098,7 @@ type ChangeVotersRequest struct {
 
 func (x *ChangeVotersRequest) Reset() {
 	*x = ChangeVotersRequest{}
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4110,7 @@ func (x *ChangeVotersRequest) String() string {
 func (*ChangeVotersRequest) ProtoMessage() {}
 
 func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[51]
+	mi := &file_rulebook_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4123,7 @@ func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVotersRequest.ProtoReflect.Descriptor instead.
 func (*ChangeVotersRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{51}
+	return file_rulebook_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ChangeVotersRequest) GetStep() string {
@@ -4043,7 +4192,7 @@ type ChangeVotersReply struct {
 
 func (x *ChangeVotersReply) Reset() {
 	*x = ChangeVotersReply{}
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4204,7 @@ func (x *ChangeVotersReply) String() string {
 func (*ChangeVotersReply) ProtoMessage() {}
 
 func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[52]
+	mi := &file_rulebook_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4217,7 @@ func (x *ChangeVotersReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVotersReply.ProtoReflect.Descriptor instead.
 func (*ChangeVotersReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{52}
+	return file_rulebook_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ChangeVotersReply) GetJson() string {
@@ -4088,7 +4237,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4100,7 +4249,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[53]
+	mi := &file_rulebook_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4113,7 +4262,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{53}
+	return file_rulebook_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DownloadRequest) GetVersion() uint32 {
@@ -4156,7 +4305,7 @@ type Direction struct {
 
 func (x *Direction) Reset() {
 	*x = Direction{}
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4168,7 +4317,7 @@ func (x *Direction) String() string {
 func (*Direction) ProtoMessage() {}
 
 func (x *Direction) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[54]
+	mi := &file_rulebook_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4181,7 +4330,7 @@ func (x *Direction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Direction.ProtoReflect.Descriptor instead.
 func (*Direction) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{54}
+	return file_rulebook_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Direction) GetCue() []byte {
@@ -4272,7 +4421,7 @@ type RehearsalReport struct {
 
 func (x *RehearsalReport) Reset() {
 	*x = RehearsalReport{}
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4284,7 +4433,7 @@ func (x *RehearsalReport) String() string {
 func (*RehearsalReport) ProtoMessage() {}
 
 func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[55]
+	mi := &file_rulebook_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4297,7 +4446,7 @@ func (x *RehearsalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearsalReport.ProtoReflect.Descriptor instead.
 func (*RehearsalReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{55}
+	return file_rulebook_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RehearsalReport) GetIndex() uint64 {
@@ -4345,7 +4494,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4357,7 +4506,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[56]
+	mi := &file_rulebook_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4370,7 +4519,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{56}
+	return file_rulebook_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Plan) GetJson() string {
@@ -4389,7 +4538,7 @@ type CueRequest struct {
 
 func (x *CueRequest) Reset() {
 	*x = CueRequest{}
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4401,7 +4550,7 @@ func (x *CueRequest) String() string {
 func (*CueRequest) ProtoMessage() {}
 
 func (x *CueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[57]
+	mi := &file_rulebook_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4414,7 +4563,7 @@ func (x *CueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueRequest.ProtoReflect.Descriptor instead.
 func (*CueRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{57}
+	return file_rulebook_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CueRequest) GetCue() []byte {
@@ -4432,7 +4581,7 @@ type CueReply struct {
 
 func (x *CueReply) Reset() {
 	*x = CueReply{}
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4593,7 @@ func (x *CueReply) String() string {
 func (*CueReply) ProtoMessage() {}
 
 func (x *CueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[58]
+	mi := &file_rulebook_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4606,7 @@ func (x *CueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueReply.ProtoReflect.Descriptor instead.
 func (*CueReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{58}
+	return file_rulebook_proto_rawDescGZIP(), []int{60}
 }
 
 type PostPlanReply struct {
@@ -4468,7 +4617,7 @@ type PostPlanReply struct {
 
 func (x *PostPlanReply) Reset() {
 	*x = PostPlanReply{}
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4629,7 @@ func (x *PostPlanReply) String() string {
 func (*PostPlanReply) ProtoMessage() {}
 
 func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[59]
+	mi := &file_rulebook_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4642,7 @@ func (x *PostPlanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostPlanReply.ProtoReflect.Descriptor instead.
 func (*PostPlanReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{59}
+	return file_rulebook_proto_rawDescGZIP(), []int{61}
 }
 
 type BackupRequest struct {
@@ -4506,7 +4655,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4518,7 +4667,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[60]
+	mi := &file_rulebook_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4531,7 +4680,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{60}
+	return file_rulebook_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *BackupRequest) GetAsItIs() bool {
@@ -4551,7 +4700,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4563,7 +4712,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[61]
+	mi := &file_rulebook_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4576,7 +4725,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{61}
+	return file_rulebook_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -4598,7 +4747,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4610,7 +4759,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[62]
+	mi := &file_rulebook_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4623,7 +4772,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{62}
+	return file_rulebook_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *VouchRequest) GetAcceptLoss() bool {
@@ -4648,7 +4797,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4660,7 +4809,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[63]
+	mi := &file_rulebook_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4673,7 +4822,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{63}
+	return file_rulebook_proto_rawDescGZIP(), []int{65}
 }
 
 type ResolveRequest struct {
@@ -4686,7 +4835,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4698,7 +4847,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[64]
+	mi := &file_rulebook_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4711,7 +4860,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{64}
+	return file_rulebook_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ResolveRequest) GetAcceptLoss() bool {
@@ -4729,7 +4878,7 @@ type ResolveReply struct {
 
 func (x *ResolveReply) Reset() {
 	*x = ResolveReply{}
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4741,7 +4890,7 @@ func (x *ResolveReply) String() string {
 func (*ResolveReply) ProtoMessage() {}
 
 func (x *ResolveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[65]
+	mi := &file_rulebook_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4754,7 +4903,7 @@ func (x *ResolveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveReply.ProtoReflect.Descriptor instead.
 func (*ResolveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{65}
+	return file_rulebook_proto_rawDescGZIP(), []int{67}
 }
 
 // LogPosition names a batch, which is one Raft entry.
@@ -4768,7 +4917,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4780,7 +4929,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[66]
+	mi := &file_rulebook_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4793,7 +4942,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{66}
+	return file_rulebook_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -4822,7 +4971,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4834,7 +4983,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[67]
+	mi := &file_rulebook_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4847,7 +4996,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{67}
+	return file_rulebook_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -4879,7 +5028,7 @@ type LogPart struct {
 
 func (x *LogPart) Reset() {
 	*x = LogPart{}
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4891,7 +5040,7 @@ func (x *LogPart) String() string {
 func (*LogPart) ProtoMessage() {}
 
 func (x *LogPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[68]
+	mi := &file_rulebook_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4904,7 +5053,7 @@ func (x *LogPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
 func (*LogPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{68}
+	return file_rulebook_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *LogPart) GetBase() uint64 {
@@ -4953,7 +5102,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4965,7 +5114,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[69]
+	mi := &file_rulebook_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4978,7 +5127,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{69}
+	return file_rulebook_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LogBatch) GetPosition() *LogPosition {
@@ -5005,7 +5154,7 @@ type ReleasedRequest struct {
 
 func (x *ReleasedRequest) Reset() {
 	*x = ReleasedRequest{}
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5017,7 +5166,7 @@ func (x *ReleasedRequest) String() string {
 func (*ReleasedRequest) ProtoMessage() {}
 
 func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[70]
+	mi := &file_rulebook_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,7 +5179,7 @@ func (x *ReleasedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedRequest.ProtoReflect.Descriptor instead.
 func (*ReleasedRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{70}
+	return file_rulebook_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ReleasedRequest) GetAfter() *LogPosition {
@@ -5068,7 +5217,7 @@ type ReleasedLog struct {
 
 func (x *ReleasedLog) Reset() {
 	*x = ReleasedLog{}
-	mi := &file_rulebook_proto_msgTypes[71]
+	mi := &file_rulebook_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5080,7 +5229,7 @@ func (x *ReleasedLog) String() string {
 func (*ReleasedLog) ProtoMessage() {}
 
 func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[71]
+	mi := &file_rulebook_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5093,7 +5242,7 @@ func (x *ReleasedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedLog.ProtoReflect.Descriptor instead.
 func (*ReleasedLog) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{71}
+	return file_rulebook_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ReleasedLog) GetCluster() string {
@@ -5215,7 +5364,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_rulebook_proto_msgTypes[72]
+	mi := &file_rulebook_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5227,7 +5376,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[72]
+	mi := &file_rulebook_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5240,7 +5389,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{72}
+	return file_rulebook_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ArchiveReport) GetName() string {
@@ -5308,7 +5457,7 @@ type RetireArchiveRequest struct {
 
 func (x *RetireArchiveRequest) Reset() {
 	*x = RetireArchiveRequest{}
-	mi := &file_rulebook_proto_msgTypes[73]
+	mi := &file_rulebook_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5320,7 +5469,7 @@ func (x *RetireArchiveRequest) String() string {
 func (*RetireArchiveRequest) ProtoMessage() {}
 
 func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[73]
+	mi := &file_rulebook_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5333,7 +5482,7 @@ func (x *RetireArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RetireArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{73}
+	return file_rulebook_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RetireArchiveRequest) GetName() string {
@@ -5353,7 +5502,7 @@ type RetireArchiveReply struct {
 
 func (x *RetireArchiveReply) Reset() {
 	*x = RetireArchiveReply{}
-	mi := &file_rulebook_proto_msgTypes[74]
+	mi := &file_rulebook_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5365,7 +5514,7 @@ func (x *RetireArchiveReply) String() string {
 func (*RetireArchiveReply) ProtoMessage() {}
 
 func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[74]
+	mi := &file_rulebook_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5378,7 +5527,7 @@ func (x *RetireArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireArchiveReply.ProtoReflect.Descriptor instead.
 func (*RetireArchiveReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{74}
+	return file_rulebook_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *RetireArchiveReply) GetKnown() bool {
@@ -5403,7 +5552,7 @@ type BootstrapPart struct {
 
 func (x *BootstrapPart) Reset() {
 	*x = BootstrapPart{}
-	mi := &file_rulebook_proto_msgTypes[75]
+	mi := &file_rulebook_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5415,7 +5564,7 @@ func (x *BootstrapPart) String() string {
 func (*BootstrapPart) ProtoMessage() {}
 
 func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[75]
+	mi := &file_rulebook_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5428,7 +5577,7 @@ func (x *BootstrapPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPart.ProtoReflect.Descriptor instead.
 func (*BootstrapPart) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{75}
+	return file_rulebook_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *BootstrapPart) GetVolume() string {
@@ -5460,7 +5609,7 @@ type BootstrapReply struct {
 
 func (x *BootstrapReply) Reset() {
 	*x = BootstrapReply{}
-	mi := &file_rulebook_proto_msgTypes[76]
+	mi := &file_rulebook_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5472,7 +5621,7 @@ func (x *BootstrapReply) String() string {
 func (*BootstrapReply) ProtoMessage() {}
 
 func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[76]
+	mi := &file_rulebook_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5485,7 +5634,7 @@ func (x *BootstrapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReply.ProtoReflect.Descriptor instead.
 func (*BootstrapReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{76}
+	return file_rulebook_proto_rawDescGZIP(), []int{78}
 }
 
 type RejoinRequest struct {
@@ -5496,7 +5645,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_rulebook_proto_msgTypes[77]
+	mi := &file_rulebook_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5508,7 +5657,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[77]
+	mi := &file_rulebook_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5521,7 +5670,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{77}
+	return file_rulebook_proto_rawDescGZIP(), []int{79}
 }
 
 type RejoinReply struct {
@@ -5534,7 +5683,7 @@ type RejoinReply struct {
 
 func (x *RejoinReply) Reset() {
 	*x = RejoinReply{}
-	mi := &file_rulebook_proto_msgTypes[78]
+	mi := &file_rulebook_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5546,7 +5695,7 @@ func (x *RejoinReply) String() string {
 func (*RejoinReply) ProtoMessage() {}
 
 func (x *RejoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rulebook_proto_msgTypes[78]
+	mi := &file_rulebook_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5559,7 +5708,7 @@ func (x *RejoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReply.ProtoReflect.Descriptor instead.
 func (*RejoinReply) Descriptor() ([]byte, []int) {
-	return file_rulebook_proto_rawDescGZIP(), []int{78}
+	return file_rulebook_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RejoinReply) GetFolder() string {
@@ -5746,13 +5895,24 @@ const file_rulebook_proto_rawDesc = "" +
 	"\x03why\x18\x0e \x01(\tR\x03why\x12\x1a\n" +
 	"\brestores\x18\x0f \x01(\rR\brestores\x124\n" +
 	"\tprobation\x18\x10 \x01(\v2\x16.rulebook.v1.ProbationR\tprobation\x12\x18\n" +
-	"\arequest\x18\x11 \x01(\fR\arequest\"\x89\x01\n" +
+	"\arequest\x18\x11 \x01(\fR\arequest\"\xd7\x01\n" +
 	"\tProbation\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\rR\x06window\x12\x18\n" +
 	"\aallowed\x18\x02 \x01(\rR\aallowed\x12\x18\n" +
 	"\averdict\x18\x03 \x01(\tR\averdict\x12\x14\n" +
 	"\x05calls\x18\x04 \x01(\rR\x05calls\x12\x1a\n" +
-	"\bfailures\x18\x05 \x01(\rR\bfailures\"\x0f\n" +
+	"\bfailures\x18\x05 \x01(\rR\bfailures\x12%\n" +
+	"\x0eexpected_rises\x18\x06 \x03(\tR\rexpectedRises\x12%\n" +
+	"\x04jump\x18\a \x01(\v2\x11.rulebook.v1.JumpR\x04jump\"\x9a\x01\n" +
+	"\x04Jump\x12\x16\n" +
+	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
+	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x122\n" +
+	"\x06before\x18\x03 \x01(\v2\x1a.rulebook.v1.OutcomeCountsR\x06before\x12,\n" +
+	"\x03now\x18\x04 \x01(\v2\x1a.rulebook.v1.OutcomeCountsR\x03now\"Y\n" +
+	"\rOutcomeCounts\x12\x14\n" +
+	"\x05calls\x18\x01 \x01(\rR\x05calls\x12\x1a\n" +
+	"\bdeclined\x18\x02 \x01(\rR\bdeclined\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\rR\x06failed\"\x0f\n" +
 	"\rStatusRequest\"!\n" +
 	"\vStatusReply\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\tR\x04json\"_\n" +
@@ -6060,7 +6220,7 @@ func file_rulebook_proto_rawDescGZIP() []byte {
 }
 
 var file_rulebook_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_rulebook_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_rulebook_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: rulebook.v1.Outcome
 	(Action)(0),                  // 1: rulebook.v1.Action
@@ -6086,80 +6246,82 @@ var file_rulebook_proto_goTypes = []any{
 	(*VersionList)(nil),          // 21: rulebook.v1.VersionList
 	(*Version)(nil),              // 22: rulebook.v1.Version
 	(*Probation)(nil),            // 23: rulebook.v1.Probation
-	(*StatusRequest)(nil),        // 24: rulebook.v1.StatusRequest
-	(*StatusReply)(nil),          // 25: rulebook.v1.StatusReply
-	(*Chunk)(nil),                // 26: rulebook.v1.Chunk
-	(*StageReply)(nil),           // 27: rulebook.v1.StageReply
-	(*ProgressRequest)(nil),      // 28: rulebook.v1.ProgressRequest
-	(*ProgressReply)(nil),        // 29: rulebook.v1.ProgressReply
-	(*Schedule)(nil),             // 30: rulebook.v1.Schedule
-	(*Staged)(nil),               // 31: rulebook.v1.Staged
-	(*Vote)(nil),                 // 32: rulebook.v1.Vote
-	(*Migration)(nil),            // 33: rulebook.v1.Migration
-	(*Activation)(nil),           // 34: rulebook.v1.Activation
-	(*Activated)(nil),            // 35: rulebook.v1.Activated
-	(*RollbackRequest)(nil),      // 36: rulebook.v1.RollbackRequest
-	(*SteerRequest)(nil),         // 37: rulebook.v1.SteerRequest
-	(*SteerReply)(nil),           // 38: rulebook.v1.SteerReply
-	(*ListRequest)(nil),          // 39: rulebook.v1.ListRequest
-	(*ListReply)(nil),            // 40: rulebook.v1.ListReply
-	(*JobRequest)(nil),           // 41: rulebook.v1.JobRequest
-	(*DropRequest)(nil),          // 42: rulebook.v1.DropRequest
-	(*RevokeRequest)(nil),        // 43: rulebook.v1.RevokeRequest
-	(*RevokeReply)(nil),          // 44: rulebook.v1.RevokeReply
-	(*SetRelaysRequest)(nil),     // 45: rulebook.v1.SetRelaysRequest
-	(*SetRelaysReply)(nil),       // 46: rulebook.v1.SetRelaysReply
-	(*SetPatienceRequest)(nil),   // 47: rulebook.v1.SetPatienceRequest
-	(*SetPatienceReply)(nil),     // 48: rulebook.v1.SetPatienceReply
-	(*SetQuotasRequest)(nil),     // 49: rulebook.v1.SetQuotasRequest
-	(*SetQuotasReply)(nil),       // 50: rulebook.v1.SetQuotasReply
-	(*RaiseLevelRequest)(nil),    // 51: rulebook.v1.RaiseLevelRequest
-	(*RaiseLevelReply)(nil),      // 52: rulebook.v1.RaiseLevelReply
-	(*ChangeVotersRequest)(nil),  // 53: rulebook.v1.ChangeVotersRequest
-	(*ChangeVotersReply)(nil),    // 54: rulebook.v1.ChangeVotersReply
-	(*DownloadRequest)(nil),      // 55: rulebook.v1.DownloadRequest
-	(*Direction)(nil),            // 56: rulebook.v1.Direction
-	(*RehearsalReport)(nil),      // 57: rulebook.v1.RehearsalReport
-	(*Plan)(nil),                 // 58: rulebook.v1.Plan
-	(*CueRequest)(nil),           // 59: rulebook.v1.CueRequest
-	(*CueReply)(nil),             // 60: rulebook.v1.CueReply
-	(*PostPlanReply)(nil),        // 61: rulebook.v1.PostPlanReply
-	(*BackupRequest)(nil),        // 62: rulebook.v1.BackupRequest
-	(*BackupPart)(nil),           // 63: rulebook.v1.BackupPart
-	(*VouchRequest)(nil),         // 64: rulebook.v1.VouchRequest
-	(*VouchReply)(nil),           // 65: rulebook.v1.VouchReply
-	(*ResolveRequest)(nil),       // 66: rulebook.v1.ResolveRequest
-	(*ResolveReply)(nil),         // 67: rulebook.v1.ResolveReply
-	(*LogPosition)(nil),          // 68: rulebook.v1.LogPosition
-	(*LogRequest)(nil),           // 69: rulebook.v1.LogRequest
-	(*LogPart)(nil),              // 70: rulebook.v1.LogPart
-	(*LogBatch)(nil),             // 71: rulebook.v1.LogBatch
-	(*ReleasedRequest)(nil),      // 72: rulebook.v1.ReleasedRequest
-	(*ReleasedLog)(nil),          // 73: rulebook.v1.ReleasedLog
-	(*ArchiveReport)(nil),        // 74: rulebook.v1.ArchiveReport
-	(*RetireArchiveRequest)(nil), // 75: rulebook.v1.RetireArchiveRequest
-	(*RetireArchiveReply)(nil),   // 76: rulebook.v1.RetireArchiveReply
-	(*BootstrapPart)(nil),        // 77: rulebook.v1.BootstrapPart
-	(*BootstrapReply)(nil),       // 78: rulebook.v1.BootstrapReply
-	(*RejoinRequest)(nil),        // 79: rulebook.v1.RejoinRequest
-	(*RejoinReply)(nil),          // 80: rulebook.v1.RejoinReply
-	nil,                          // 81: rulebook.v1.Answers.DescriptionsEntry
-	nil,                          // 82: rulebook.v1.Answers.DeflatedDescriptionsEntry
-	nil,                          // 83: rulebook.v1.FeedPart.DescriptionsEntry
-	nil,                          // 84: rulebook.v1.ReleasedLog.MarksEntry
+	(*Jump)(nil),                 // 24: rulebook.v1.Jump
+	(*OutcomeCounts)(nil),        // 25: rulebook.v1.OutcomeCounts
+	(*StatusRequest)(nil),        // 26: rulebook.v1.StatusRequest
+	(*StatusReply)(nil),          // 27: rulebook.v1.StatusReply
+	(*Chunk)(nil),                // 28: rulebook.v1.Chunk
+	(*StageReply)(nil),           // 29: rulebook.v1.StageReply
+	(*ProgressRequest)(nil),      // 30: rulebook.v1.ProgressRequest
+	(*ProgressReply)(nil),        // 31: rulebook.v1.ProgressReply
+	(*Schedule)(nil),             // 32: rulebook.v1.Schedule
+	(*Staged)(nil),               // 33: rulebook.v1.Staged
+	(*Vote)(nil),                 // 34: rulebook.v1.Vote
+	(*Migration)(nil),            // 35: rulebook.v1.Migration
+	(*Activation)(nil),           // 36: rulebook.v1.Activation
+	(*Activated)(nil),            // 37: rulebook.v1.Activated
+	(*RollbackRequest)(nil),      // 38: rulebook.v1.RollbackRequest
+	(*SteerRequest)(nil),         // 39: rulebook.v1.SteerRequest
+	(*SteerReply)(nil),           // 40: rulebook.v1.SteerReply
+	(*ListRequest)(nil),          // 41: rulebook.v1.ListRequest
+	(*ListReply)(nil),            // 42: rulebook.v1.ListReply
+	(*JobRequest)(nil),           // 43: rulebook.v1.JobRequest
+	(*DropRequest)(nil),          // 44: rulebook.v1.DropRequest
+	(*RevokeRequest)(nil),        // 45: rulebook.v1.RevokeRequest
+	(*RevokeReply)(nil),          // 46: rulebook.v1.RevokeReply
+	(*SetRelaysRequest)(nil),     // 47: rulebook.v1.SetRelaysRequest
+	(*SetRelaysReply)(nil),       // 48: rulebook.v1.SetRelaysReply
+	(*SetPatienceRequest)(nil),   // 49: rulebook.v1.SetPatienceRequest
+	(*SetPatienceReply)(nil),     // 50: rulebook.v1.SetPatienceReply
+	(*SetQuotasRequest)(nil),     // 51: rulebook.v1.SetQuotasRequest
+	(*SetQuotasReply)(nil),       // 52: rulebook.v1.SetQuotasReply
+	(*RaiseLevelRequest)(nil),    // 53: rulebook.v1.RaiseLevelRequest
+	(*RaiseLevelReply)(nil),      // 54: rulebook.v1.RaiseLevelReply
+	(*ChangeVotersRequest)(nil),  // 55: rulebook.v1.ChangeVotersRequest
+	(*ChangeVotersReply)(nil),    // 56: rulebook.v1.ChangeVotersReply
+	(*DownloadRequest)(nil),      // 57: rulebook.v1.DownloadRequest
+	(*Direction)(nil),            // 58: rulebook.v1.Direction
+	(*RehearsalReport)(nil),      // 59: rulebook.v1.RehearsalReport
+	(*Plan)(nil),                 // 60: rulebook.v1.Plan
+	(*CueRequest)(nil),           // 61: rulebook.v1.CueRequest
+	(*CueReply)(nil),             // 62: rulebook.v1.CueReply
+	(*PostPlanReply)(nil),        // 63: rulebook.v1.PostPlanReply
+	(*BackupRequest)(nil),        // 64: rulebook.v1.BackupRequest
+	(*BackupPart)(nil),           // 65: rulebook.v1.BackupPart
+	(*VouchRequest)(nil),         // 66: rulebook.v1.VouchRequest
+	(*VouchReply)(nil),           // 67: rulebook.v1.VouchReply
+	(*ResolveRequest)(nil),       // 68: rulebook.v1.ResolveRequest
+	(*ResolveReply)(nil),         // 69: rulebook.v1.ResolveReply
+	(*LogPosition)(nil),          // 70: rulebook.v1.LogPosition
+	(*LogRequest)(nil),           // 71: rulebook.v1.LogRequest
+	(*LogPart)(nil),              // 72: rulebook.v1.LogPart
+	(*LogBatch)(nil),             // 73: rulebook.v1.LogBatch
+	(*ReleasedRequest)(nil),      // 74: rulebook.v1.ReleasedRequest
+	(*ReleasedLog)(nil),          // 75: rulebook.v1.ReleasedLog
+	(*ArchiveReport)(nil),        // 76: rulebook.v1.ArchiveReport
+	(*RetireArchiveRequest)(nil), // 77: rulebook.v1.RetireArchiveRequest
+	(*RetireArchiveReply)(nil),   // 78: rulebook.v1.RetireArchiveReply
+	(*BootstrapPart)(nil),        // 79: rulebook.v1.BootstrapPart
+	(*BootstrapReply)(nil),       // 80: rulebook.v1.BootstrapReply
+	(*RejoinRequest)(nil),        // 81: rulebook.v1.RejoinRequest
+	(*RejoinReply)(nil),          // 82: rulebook.v1.RejoinReply
+	nil,                          // 83: rulebook.v1.Answers.DescriptionsEntry
+	nil,                          // 84: rulebook.v1.Answers.DeflatedDescriptionsEntry
+	nil,                          // 85: rulebook.v1.FeedPart.DescriptionsEntry
+	nil,                          // 86: rulebook.v1.ReleasedLog.MarksEntry
 }
 var file_rulebook_proto_depIdxs = []int32{
 	0,  // 0: rulebook.v1.Answer.outcome:type_name -> rulebook.v1.Outcome
 	4,  // 1: rulebook.v1.Answer.refusal:type_name -> rulebook.v1.Refusal
 	2,  // 2: rulebook.v1.Commands.commands:type_name -> rulebook.v1.Command
 	3,  // 3: rulebook.v1.Answers.answers:type_name -> rulebook.v1.Answer
-	81, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
-	82, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
+	83, // 4: rulebook.v1.Answers.descriptions:type_name -> rulebook.v1.Answers.DescriptionsEntry
+	84, // 5: rulebook.v1.Answers.deflated_descriptions:type_name -> rulebook.v1.Answers.DeflatedDescriptionsEntry
 	7,  // 6: rulebook.v1.Answers.pulse:type_name -> rulebook.v1.Pulse
 	3,  // 7: rulebook.v1.Answers.pong:type_name -> rulebook.v1.Answer
 	4,  // 8: rulebook.v1.Answers.end:type_name -> rulebook.v1.Refusal
 	14, // 9: rulebook.v1.FeedPart.writes:type_name -> rulebook.v1.Write
-	83, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
+	85, // 10: rulebook.v1.FeedPart.descriptions:type_name -> rulebook.v1.FeedPart.DescriptionsEntry
 	0,  // 11: rulebook.v1.Write.outcome:type_name -> rulebook.v1.Outcome
 	15, // 12: rulebook.v1.Write.events:type_name -> rulebook.v1.Event
 	16, // 13: rulebook.v1.Write.steps:type_name -> rulebook.v1.EntryStep
@@ -6168,104 +6330,107 @@ var file_rulebook_proto_depIdxs = []int32{
 	19, // 16: rulebook.v1.Description.methods:type_name -> rulebook.v1.Method
 	22, // 17: rulebook.v1.VersionList.versions:type_name -> rulebook.v1.Version
 	23, // 18: rulebook.v1.Version.probation:type_name -> rulebook.v1.Probation
-	22, // 19: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
-	31, // 20: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
-	33, // 21: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
-	30, // 22: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
-	22, // 23: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
-	32, // 24: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
-	23, // 25: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
-	1,  // 26: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
-	58, // 27: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
-	68, // 28: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
-	68, // 29: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
-	71, // 30: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
-	68, // 31: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
-	68, // 32: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
-	68, // 33: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
-	71, // 34: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
-	84, // 35: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
-	2,  // 36: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
-	5,  // 37: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
-	8,  // 38: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
-	10, // 39: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
-	12, // 40: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
-	17, // 41: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
-	20, // 42: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
-	24, // 43: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
-	26, // 44: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
-	28, // 45: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
-	34, // 46: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
-	36, // 47: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
-	37, // 48: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
-	49, // 49: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
-	51, // 50: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
-	53, // 51: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
-	47, // 52: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
-	55, // 53: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
-	39, // 54: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
-	39, // 55: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
-	39, // 56: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
-	39, // 57: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
-	41, // 58: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
-	42, // 59: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
-	43, // 60: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
-	45, // 61: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
-	56, // 62: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
-	59, // 63: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
-	58, // 64: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
-	72, // 65: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
-	74, // 66: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
-	75, // 67: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
-	62, // 68: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
-	64, // 69: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
-	66, // 70: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
-	69, // 71: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
-	79, // 72: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
-	77, // 73: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
-	3,  // 74: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
-	6,  // 75: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
-	9,  // 76: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
-	11, // 77: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
-	13, // 78: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
-	18, // 79: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
-	21, // 80: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
-	25, // 81: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
-	27, // 82: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
-	29, // 83: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
-	35, // 84: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
-	35, // 85: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
-	38, // 86: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
-	50, // 87: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
-	52, // 88: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
-	54, // 89: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
-	48, // 90: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
-	26, // 91: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
-	40, // 92: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
-	40, // 93: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
-	40, // 94: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
-	40, // 95: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
-	38, // 96: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
-	38, // 97: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
-	44, // 98: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
-	46, // 99: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
-	57, // 100: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
-	60, // 101: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
-	61, // 102: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
-	73, // 103: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
-	73, // 104: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
-	76, // 105: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
-	63, // 106: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
-	65, // 107: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
-	67, // 108: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
-	70, // 109: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
-	80, // 110: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
-	78, // 111: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
-	74, // [74:112] is the sub-list for method output_type
-	36, // [36:74] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 19: rulebook.v1.Probation.jump:type_name -> rulebook.v1.Jump
+	25, // 20: rulebook.v1.Jump.before:type_name -> rulebook.v1.OutcomeCounts
+	25, // 21: rulebook.v1.Jump.now:type_name -> rulebook.v1.OutcomeCounts
+	22, // 22: rulebook.v1.ProgressReply.active:type_name -> rulebook.v1.Version
+	33, // 23: rulebook.v1.ProgressReply.staged:type_name -> rulebook.v1.Staged
+	35, // 24: rulebook.v1.ProgressReply.migration:type_name -> rulebook.v1.Migration
+	32, // 25: rulebook.v1.ProgressReply.schedule:type_name -> rulebook.v1.Schedule
+	22, // 26: rulebook.v1.ProgressReply.fallback:type_name -> rulebook.v1.Version
+	34, // 27: rulebook.v1.Staged.votes:type_name -> rulebook.v1.Vote
+	23, // 28: rulebook.v1.Activation.probation:type_name -> rulebook.v1.Probation
+	1,  // 29: rulebook.v1.SteerRequest.action:type_name -> rulebook.v1.Action
+	60, // 30: rulebook.v1.RehearsalReport.plan:type_name -> rulebook.v1.Plan
+	70, // 31: rulebook.v1.LogRequest.through:type_name -> rulebook.v1.LogPosition
+	70, // 32: rulebook.v1.LogPart.last:type_name -> rulebook.v1.LogPosition
+	73, // 33: rulebook.v1.LogPart.batches:type_name -> rulebook.v1.LogBatch
+	70, // 34: rulebook.v1.LogBatch.position:type_name -> rulebook.v1.LogPosition
+	70, // 35: rulebook.v1.ReleasedRequest.after:type_name -> rulebook.v1.LogPosition
+	70, // 36: rulebook.v1.ReleasedLog.snapshot:type_name -> rulebook.v1.LogPosition
+	73, // 37: rulebook.v1.ReleasedLog.batches:type_name -> rulebook.v1.LogBatch
+	86, // 38: rulebook.v1.ReleasedLog.marks:type_name -> rulebook.v1.ReleasedLog.MarksEntry
+	2,  // 39: rulebook.v1.Rulebook.Call:input_type -> rulebook.v1.Command
+	5,  // 40: rulebook.v1.Rulebook.Stream:input_type -> rulebook.v1.Commands
+	8,  // 41: rulebook.v1.Rulebook.Position:input_type -> rulebook.v1.PositionRequest
+	10, // 42: rulebook.v1.Rulebook.Ping:input_type -> rulebook.v1.PingRequest
+	12, // 43: rulebook.v1.Rulebook.Feed:input_type -> rulebook.v1.FeedRequest
+	17, // 44: rulebook.v1.Rulebook.Describe:input_type -> rulebook.v1.DescribeRequest
+	20, // 45: rulebook.v1.Rulebook.Versions:input_type -> rulebook.v1.VersionsRequest
+	26, // 46: rulebook.v1.Rulebook.Status:input_type -> rulebook.v1.StatusRequest
+	28, // 47: rulebook.v1.Rulebook.Stage:input_type -> rulebook.v1.Chunk
+	30, // 48: rulebook.v1.Rulebook.Progress:input_type -> rulebook.v1.ProgressRequest
+	36, // 49: rulebook.v1.Rulebook.Activate:input_type -> rulebook.v1.Activation
+	38, // 50: rulebook.v1.Rulebook.Rollback:input_type -> rulebook.v1.RollbackRequest
+	39, // 51: rulebook.v1.Rulebook.Steer:input_type -> rulebook.v1.SteerRequest
+	51, // 52: rulebook.v1.Rulebook.SetQuotas:input_type -> rulebook.v1.SetQuotasRequest
+	53, // 53: rulebook.v1.Rulebook.RaiseLevel:input_type -> rulebook.v1.RaiseLevelRequest
+	55, // 54: rulebook.v1.Rulebook.ChangeVoters:input_type -> rulebook.v1.ChangeVotersRequest
+	49, // 55: rulebook.v1.Rulebook.SetPatience:input_type -> rulebook.v1.SetPatienceRequest
+	57, // 56: rulebook.v1.Rulebook.Download:input_type -> rulebook.v1.DownloadRequest
+	41, // 57: rulebook.v1.Rulebook.Tables:input_type -> rulebook.v1.ListRequest
+	41, // 58: rulebook.v1.Rulebook.Timers:input_type -> rulebook.v1.ListRequest
+	41, // 59: rulebook.v1.Rulebook.StuckTimers:input_type -> rulebook.v1.ListRequest
+	41, // 60: rulebook.v1.Rulebook.Jobs:input_type -> rulebook.v1.ListRequest
+	43, // 61: rulebook.v1.Rulebook.StartJob:input_type -> rulebook.v1.JobRequest
+	44, // 62: rulebook.v1.Rulebook.DropTable:input_type -> rulebook.v1.DropRequest
+	45, // 63: rulebook.v1.Rulebook.Revoke:input_type -> rulebook.v1.RevokeRequest
+	47, // 64: rulebook.v1.Rulebook.SetRelays:input_type -> rulebook.v1.SetRelaysRequest
+	58, // 65: rulebook.v1.Rulebook.Rehearse:input_type -> rulebook.v1.Direction
+	61, // 66: rulebook.v1.Rulebook.Cue:input_type -> rulebook.v1.CueRequest
+	60, // 67: rulebook.v1.Rulebook.PostPlan:input_type -> rulebook.v1.Plan
+	74, // 68: rulebook.v1.Rulebook.ReadReleased:input_type -> rulebook.v1.ReleasedRequest
+	76, // 69: rulebook.v1.Rulebook.ReportArchive:input_type -> rulebook.v1.ArchiveReport
+	77, // 70: rulebook.v1.Rulebook.RetireArchive:input_type -> rulebook.v1.RetireArchiveRequest
+	64, // 71: rulebook.v1.Rulebook.Backup:input_type -> rulebook.v1.BackupRequest
+	66, // 72: rulebook.v1.Rulebook.Vouch:input_type -> rulebook.v1.VouchRequest
+	68, // 73: rulebook.v1.Rulebook.Resolve:input_type -> rulebook.v1.ResolveRequest
+	71, // 74: rulebook.v1.Rulebook.ReadLog:input_type -> rulebook.v1.LogRequest
+	81, // 75: rulebook.v1.Rulebook.Rejoin:input_type -> rulebook.v1.RejoinRequest
+	79, // 76: rulebook.v1.Rulebook.Bootstrap:input_type -> rulebook.v1.BootstrapPart
+	3,  // 77: rulebook.v1.Rulebook.Call:output_type -> rulebook.v1.Answer
+	6,  // 78: rulebook.v1.Rulebook.Stream:output_type -> rulebook.v1.Answers
+	9,  // 79: rulebook.v1.Rulebook.Position:output_type -> rulebook.v1.PositionReply
+	11, // 80: rulebook.v1.Rulebook.Ping:output_type -> rulebook.v1.PingReply
+	13, // 81: rulebook.v1.Rulebook.Feed:output_type -> rulebook.v1.FeedPart
+	18, // 82: rulebook.v1.Rulebook.Describe:output_type -> rulebook.v1.Description
+	21, // 83: rulebook.v1.Rulebook.Versions:output_type -> rulebook.v1.VersionList
+	27, // 84: rulebook.v1.Rulebook.Status:output_type -> rulebook.v1.StatusReply
+	29, // 85: rulebook.v1.Rulebook.Stage:output_type -> rulebook.v1.StageReply
+	31, // 86: rulebook.v1.Rulebook.Progress:output_type -> rulebook.v1.ProgressReply
+	37, // 87: rulebook.v1.Rulebook.Activate:output_type -> rulebook.v1.Activated
+	37, // 88: rulebook.v1.Rulebook.Rollback:output_type -> rulebook.v1.Activated
+	40, // 89: rulebook.v1.Rulebook.Steer:output_type -> rulebook.v1.SteerReply
+	52, // 90: rulebook.v1.Rulebook.SetQuotas:output_type -> rulebook.v1.SetQuotasReply
+	54, // 91: rulebook.v1.Rulebook.RaiseLevel:output_type -> rulebook.v1.RaiseLevelReply
+	56, // 92: rulebook.v1.Rulebook.ChangeVoters:output_type -> rulebook.v1.ChangeVotersReply
+	50, // 93: rulebook.v1.Rulebook.SetPatience:output_type -> rulebook.v1.SetPatienceReply
+	28, // 94: rulebook.v1.Rulebook.Download:output_type -> rulebook.v1.Chunk
+	42, // 95: rulebook.v1.Rulebook.Tables:output_type -> rulebook.v1.ListReply
+	42, // 96: rulebook.v1.Rulebook.Timers:output_type -> rulebook.v1.ListReply
+	42, // 97: rulebook.v1.Rulebook.StuckTimers:output_type -> rulebook.v1.ListReply
+	42, // 98: rulebook.v1.Rulebook.Jobs:output_type -> rulebook.v1.ListReply
+	40, // 99: rulebook.v1.Rulebook.StartJob:output_type -> rulebook.v1.SteerReply
+	40, // 100: rulebook.v1.Rulebook.DropTable:output_type -> rulebook.v1.SteerReply
+	46, // 101: rulebook.v1.Rulebook.Revoke:output_type -> rulebook.v1.RevokeReply
+	48, // 102: rulebook.v1.Rulebook.SetRelays:output_type -> rulebook.v1.SetRelaysReply
+	59, // 103: rulebook.v1.Rulebook.Rehearse:output_type -> rulebook.v1.RehearsalReport
+	62, // 104: rulebook.v1.Rulebook.Cue:output_type -> rulebook.v1.CueReply
+	63, // 105: rulebook.v1.Rulebook.PostPlan:output_type -> rulebook.v1.PostPlanReply
+	75, // 106: rulebook.v1.Rulebook.ReadReleased:output_type -> rulebook.v1.ReleasedLog
+	75, // 107: rulebook.v1.Rulebook.ReportArchive:output_type -> rulebook.v1.ReleasedLog
+	78, // 108: rulebook.v1.Rulebook.RetireArchive:output_type -> rulebook.v1.RetireArchiveReply
+	65, // 109: rulebook.v1.Rulebook.Backup:output_type -> rulebook.v1.BackupPart
+	67, // 110: rulebook.v1.Rulebook.Vouch:output_type -> rulebook.v1.VouchReply
+	69, // 111: rulebook.v1.Rulebook.Resolve:output_type -> rulebook.v1.ResolveReply
+	72, // 112: rulebook.v1.Rulebook.ReadLog:output_type -> rulebook.v1.LogPart
+	82, // 113: rulebook.v1.Rulebook.Rejoin:output_type -> rulebook.v1.RejoinReply
+	80, // 114: rulebook.v1.Rulebook.Bootstrap:output_type -> rulebook.v1.BootstrapReply
+	77, // [77:115] is the sub-list for method output_type
+	39, // [39:77] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_rulebook_proto_init() }
@@ -6280,7 +6445,7 @@ func file_rulebook_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rulebook_proto_rawDesc), len(file_rulebook_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   83,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

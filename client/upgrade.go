@@ -40,6 +40,9 @@ type UpgradeOptions struct {
 	Rehearsal string
 	// Probation replaces the usual terms, by which 100 of the first 10,000 calls may fail.
 	Probation *Terms
+	// ExpectRise names methods that are meant to decline or fail more calls than before. From format level 4 on,
+	// a jump in any other method's share of those fails the probation. See docs/after-an-upgrade.md.
+	ExpectRise []string
 	// At, unless zero, only schedules the activation, for this time on the cluster's clock.
 	// If the time passes before the module is compiled, the upgrade fails with time_passed.
 	At time.Time
@@ -218,9 +221,8 @@ func (u *upgrade) activate(ctx context.Context) error {
 		Module: u.Module, Replaces: u.options.Replaces, Repair: u.options.Repair, Rehearsal: u.options.Rehearsal,
 		At: nanoseconds(u.options.At),
 	}
-	if terms := u.options.Probation; terms != nil {
-		activation.Probation = &api.Probation{Window: terms.Window, Allowed: terms.Allowed}
-	}
+	terms := cmp.Or(u.options.Probation, &protocol.UsualTerms)
+	activation.Probation = &api.Probation{Window: terms.Window, Allowed: terms.Allowed, ExpectedRises: u.options.ExpectRise}
 	err := u.client.decide(ctx, &activation.Id, &activation.Deadline, func(ctx context.Context, rpc api.RulebookClient) error {
 		u.attempts[string(activation.Id)] = true
 		activated, err := rpc.Activate(ctx, activation)

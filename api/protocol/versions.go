@@ -51,6 +51,11 @@ type Terms struct {
 // UsualTerms allow 1% of 10,000 calls to fail. The machine never assumes them: a command names its own.
 var UsualTerms = Terms{Window: 10_000, Allowed: 100}
 
+// Lenient reports whether the terms allow a greater share of calls to fail than the usual ones.
+func (t Terms) Lenient() bool {
+	return uint64(t.Allowed)*uint64(UsualTerms.Window) > uint64(UsualTerms.Allowed)*uint64(t.Window)
+}
+
 // Tally counts the calls that have run in a probation, and those of them that failed.
 type Tally struct {
 	Calls    uint32 `json:"calls"`
@@ -74,6 +79,9 @@ type Probation struct {
 	Verdict Verdict `json:"verdict"`
 	Terms
 	Tally // in a list of versions, zero until the verdict
+	// ExpectedRises names the methods in which the operator announced more declined or failed calls, with commas between them.
+	ExpectedRises string `json:"expected_rises,omitempty"`
+	Jump          Jump   `json:"jump,omitzero"` // if that is why it failed
 }
 
 // NoWayBack says that the active version could not return after an upgrade, and why. Such an upgrade can have no probation.

@@ -110,6 +110,12 @@ func notesOn(v client.Version) (notes []string) {
 	default:
 		notes = append(notes, fmt.Sprintf("probation: %s, with %s in %s", p.Verdict, counted(uint64(p.Failures), "failure"), counted(uint64(p.Calls), "call")))
 	}
+	if jump := v.Probation.Jump; jump.Method != "" {
+		notes = append(notes, "probation: it "+jump.String())
+	}
+	if methods := v.Probation.ExpectedRises; methods != "" {
+		notes = append(notes, "probation: a rise was expected in "+methods)
+	}
 	return notes
 }
 

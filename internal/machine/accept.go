@@ -110,7 +110,7 @@ func (m *Machine) acceptCall(e *execution) error {
 			m.options.OnFailure(m.index+1, f.method, f.reason, f.printed)
 		}
 	}
-	if err := m.watch(e.outcome); err != nil {
+	if err := m.watch(e); err != nil {
 		return err
 	}
 	m.table.Accept(e.accesses, &m.undo.records)

@@ -18,6 +18,7 @@ func (m *Machine) activate(c *Command) error {
 		// One that was scheduled before the failure still comes, since nobody meant it as the cure.
 		m.refuse(protocol.RepairNeeded, "the rules of version %d failed their probation, and their conversion would go on under the new ones; upgrade with a repair, or first accept it by resuming the sweep", m.upgrades.migration.Version)
 	case !m.probationCanAct(c, d):
+	case !m.risesFit(c, d):
 	case (c.At == 0 || release.NoScheduleBehindMigration.At(m.upgrades.level)) && !m.turnHasCome(d):
 		// Nothing says that the migration ends before a schedule is due, and no later one can get in its way.
 	case c.At != 0:
@@ -201,7 +202,7 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 		Request: c.ID, By: clip(c.By, byBytes), Rehearsal: clip(c.Rehearsal, rehearsalBytes),
 	}
 	if c.Probation.Window > 0 {
-		next.Probation = protocol.Probation{Verdict: protocol.ProbationRunning, Terms: c.Probation}
+		next.Probation = protocol.Probation{Verdict: protocol.ProbationRunning, Terms: c.Probation, ExpectedRises: c.Rises.Expected}
 	}
 	switch {
 	case c.Repair:
@@ -225,7 +226,9 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 	if u.schedule != nil && u.schedule.Module == c.Module {
 		u.schedule = nil
 	}
+	trials := m.trialsFor(c, d)
 	m.succeed(&u, next, mod, last)
+	m.methods = trials
 	m.publish(u)
 }
 
@@ -237,5 +240,6 @@ func (m *Machine) succeed(u *upgrades, next Version, mod module, last uint64) {
 	if old.Last = last; old.Probation.Verdict == protocol.ProbationRunning {
 		old.Probation.Verdict, old.Probation.Tally, m.tally = protocol.ProbationCutShort, m.tally, protocol.Tally{}
 	}
+	m.methods = methodCounts{}
 	u.setVersions(versions, append(slices.Clip(u.modules), mod))
 }

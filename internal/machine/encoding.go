@@ -41,6 +41,7 @@ func (u *upgrades) encodeVersions(e *encoder) {
 		e.string(string(v.Probation.Verdict))
 		e.terms(v.Probation.Terms)
 		e.tally(v.Probation.Tally)
+		e.comparison(&v.Probation, u.level)
 	}
 }
 
@@ -112,6 +113,7 @@ func (u *upgrades) decodeVersions(d *decoder, b blobs) error {
 			Probation:   protocol.Probation{Verdict: protocol.Verdict(d.string()), Terms: d.terms(), Tally: d.tally()},
 			Description: descriptions[mod.description.sum],
 		}
+		d.comparison(&v.Probation, u.level)
 		d.require(v.Restores < v.Number)
 		if v.Description == nil {
 			var err error
@@ -154,7 +156,7 @@ func (u *upgrades) encodeWork(e *encoder) {
 		u.migration.encode(e)
 	}
 	if e.flag(u.schedule != nil); u.schedule != nil {
-		u.schedule.encode(e)
+		u.schedule.encode(e, u.level)
 	}
 }
 
@@ -188,11 +190,11 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
 		d.require(!u.migration.repairNeeded || release.DroppedRepairHolds.At(u.level))
 	}
 	if d.flag() {
-		u.schedule = decodeSchedule(d)
+		u.schedule = decodeSchedule(d, u.level)
 	}
 }
 
-func (s *Schedule) encode(e *encoder) {
+func (s *Schedule) encode(e *encoder, level int) {
 	e.int64(s.At)
 	e.hash(s.Module)
 	e.string(s.Name)
@@ -205,13 +207,20 @@ func (s *Schedule) encode(e *encoder) {
 	e.string(s.Rehearsal)
 	e.terms(s.Probation)
 	e.string(s.Lapsed)
+	if release.ProbationComparesMethods.At(level) {
+		e.rises(s.Rises)
+	}
 }
 
-func decodeSchedule(d *decoder) *Schedule {
-	return &Schedule{
+func decodeSchedule(d *decoder, level int) *Schedule {
+	s := &Schedule{
 		At: d.int64(), Module: d.hash(), Name: d.string(), Label: d.string(), Layout: d.uint32(), Replaces: d.uint32(), Repair: d.flag(),
 		Request: d.id(), By: d.string(), Rehearsal: d.string(), Probation: d.terms(), Lapsed: d.string(),
 	}
+	if release.ProbationComparesMethods.At(level) {
+		s.Rises = d.rises()
+	}
+	return s
 }
 
 func (s *staged) encode(e *encoder) {

@@ -24,6 +24,7 @@ func (m *Machine) raiseLevel(level int) error {
 			return fmt.Errorf("it raises the cluster to %w", err)
 		}
 		u.level = level
+		u.setVersions(u.versions, u.modules) // whose encoding depends on the level
 		m.publish(u)
 	}
 	return nil

@@ -21,6 +21,7 @@ type Schedule struct {
 	Repair        bool
 	By, Rehearsal string
 	Probation     protocol.Terms
+	Rises         Rises
 
 	// Lapsed is the reason for which it was refused when due, or protocol.Revoked if its sender was. It then stays only to be seen.
 	Lapsed string
@@ -94,7 +95,7 @@ func (m *Machine) schedule(c *Command, d *schema.Description) {
 	}
 	u.schedule = &Schedule{
 		At: c.At, Module: c.Module, Name: d.Name, Label: d.Label, Layout: d.Layout, Request: c.ID, Replaces: c.Replaces, Repair: c.Repair,
-		By: clip(c.By, byBytes), Rehearsal: clip(c.Rehearsal, rehearsalBytes), Probation: c.Probation,
+		By: clip(c.By, byBytes), Rehearsal: clip(c.Rehearsal, rehearsalBytes), Probation: c.Probation, Rises: c.Rises,
 	}
 	m.publish(u)
 }
@@ -139,7 +140,7 @@ func (m *Machine) applyOnSchedule(d *draft) error {
 // keepSchedule judges the schedule again, and activates it or lets it lapse.
 func (m *Machine) keepSchedule() error {
 	s := m.upgrades.schedule
-	c := &Command{ID: s.Request, Module: s.Module, Replaces: s.Replaces, Repair: s.Repair, By: s.By, Rehearsal: s.Rehearsal, Probation: s.Probation}
+	c := &Command{ID: s.Request, Module: s.Module, Replaces: s.Replaces, Repair: s.Repair, By: s.By, Rehearsal: s.Rehearsal, Probation: s.Probation, Rises: s.Rises}
 	if m.upgrades.migration == nil && release.LateRepairUpgrades.At(m.upgrades.level) {
 		c.Repair = false // Nothing is left to convert, and its rules are still wanted.
 	}

@@ -87,6 +87,8 @@ const (
 const (
 	// ProbationNeedsAWayBack refuses a probation for rules that keep the layout and make a method read-only, since it could undo nothing.
 	ProbationNeedsAWayBack Behaviour = 4
+	// ProbationComparesMethods counts how each method's calls end, and fails a probation if a share of declined or failed ones jumps.
+	ProbationComparesMethods Behaviour = 4
 )
 
 // Level 4: quotas.

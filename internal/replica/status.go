@@ -157,6 +157,9 @@ const returnAlarmFor = time.Hour
 
 func probationAlarm(c *machine.Catalog, now time.Time) string {
 	failed := func(v *machine.Version) string {
+		if jump := v.Probation.Jump; jump.Method != "" {
+			return fmt.Sprintf("version %d %v", v.Number, jump)
+		}
 		return fmt.Sprintf("version %d failed %d of its first %d calls", v.Number, v.Probation.Failures, v.Probation.Calls)
 	}
 	switch v := c.Active(); {

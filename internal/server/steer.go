@@ -2,10 +2,12 @@ package server
 
 import (
 	"context"
+	"strings"
 
 	"example.com/rulebook/api"
 	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/release"
 )
 
 // downloadBytes of a module go in one reply.
@@ -39,6 +41,9 @@ func (s *service) Activate(ctx context.Context, a *api.Activation) (*api.Activat
 	}
 	if p := a.Probation; p != nil {
 		command.Probation = protocol.Terms{Window: p.Window, Allowed: p.Allowed}
+	}
+	if c := s.backend.Catalog(); c != nil && release.ProbationComparesMethods.At(c.Level) {
+		command.Rises = machine.UsualRises(command.Probation, a.Probation.GetExpectedRises())
 	}
 	receipt, refusal := s.decide(ctx, command, a.Id, a.Deadline)
 	if refusal != nil {
@@ -92,7 +97,18 @@ func probationOf(p protocol.Probation) *api.Probation {
 	if p.Verdict == "" {
 		return nil
 	}
-	return &api.Probation{Verdict: string(p.Verdict), Window: p.Window, Allowed: p.Allowed, Calls: p.Calls, Failures: p.Failures}
+	out := &api.Probation{Verdict: string(p.Verdict), Window: p.Window, Allowed: p.Allowed, Calls: p.Calls, Failures: p.Failures}
+	if p.ExpectedRises != "" {
+		out.ExpectedRises = strings.Split(p.ExpectedRises, ",")
+	}
+	if j := p.Jump; j.Method != "" {
+		out.Jump = &api.Jump{Method: j.Method, Outcome: j.Outcome, Before: outcomesOf(j.Before), Now: outcomesOf(j.Now)}
+	}
+	return out
+}
+
+func outcomesOf(o protocol.Outcomes) *api.OutcomeCounts {
+	return &api.OutcomeCounts{Calls: o.Calls, Declined: o.Declined, Failed: o.Failed}
 }
 
 func scheduleOf(s *machine.Schedule) *api.Schedule {

@@ -1,0 +1,102 @@
+package machine
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/outcomes"
+	"example.com/rulebook/internal/release"
+)
+
+func onProbation(expected string) Command {
+	return Command{Probation: protocol.Terms{Window: 150, Allowed: 100}, Rises: Rises{outcomes.Usual, expected}}
+}
+
+// addNothing orders calls that the variant "whole" takes, and that any fee has declined.
+func (a *author) addNothing(n int, by string) {
+	c := call(a.t, a.m, "add", `{"key": "empty"}`)
+	c.By = by
+	for range n {
+		a.apply(c)
+	}
+}
+
+func (a *author) expectVerdict(number uint32, verdict protocol.Verdict, jump protocol.Jump) {
+	a.t.Helper()
+	if p := a.m.Catalog().Versions[number-1].Probation; p.Verdict != verdict || p.Jump != jump {
+		a.t.Fatalf("the probation of version %d is %#v, want %s with %#v", number, p, verdict, jump)
+	}
+}
+
+func composeJumps(t *testing.T, seed uint64) []moment {
+	a := &author{Rand: rand.New(rand.NewPCG(seed, 5)), t: t, m: start(t, genesis(t, seed), Options{})}
+	defer a.m.Close()
+	a.history = []moment{{after: observe(a.m)}}
+	a.addNothing(5, "shop") // which are not counted
+	a.apply(Command{Kind: RaiseLevel, Level: release.Highest})
+	jump := protocol.Jump{Method: "add", Outcome: "declined", Before: protocol.Outcomes{Calls: 100}, Now: protocol.Outcomes{Calls: 81, Declined: 81}}
+
+	a.addNothing(100, "shop")
+	a.activate("fee", onProbation("")) // in which add has another position
+	a.addNothing(80, "shop")
+	a.expectVerdict(2, protocol.ProbationRunning, protocol.Jump{})
+	a.addNothing(101, "shop")
+	a.expectVerdict(2, protocol.ProbationFailed, jump)
+
+	scheduled := onProbation("move")
+	scheduled.At = a.now + 30*24*3600*second
+	a.activate("dearer", scheduled)
+	a.now = scheduled.At
+	a.addNothing(181, "shop")
+	a.expectVerdict(4, protocol.ProbationFailed, jump)
+
+	a.activate("dearer", onProbation("add,move"))
+	a.addNothing(150, "shop")
+	a.expectVerdict(6, protocol.ProbationPassed, protocol.Jump{})
+
+	a.apply(Command{Kind: Rollback, Replaces: 6})
+	a.addNothing(100, "shop")
+	a.activate("dearer", onProbation(""))
+	a.addNothing(150, "mallory")
+	a.expectVerdict(8, protocol.ProbationPassed, protocol.Jump{})
+	return a.history
+}
+
+func TestAJumpIsTheSameHoweverItIsRun(t *testing.T) {
+	t.Parallel()
+	history := composeJumps(t, 0)
+	replayAstray(t, history, 0)
+
+	options := Options{Loader: new(loader), Workers: 4, Grain: 1}
+	m := start(t, genesis(t, 0), options)
+	replayBatches(t, m, history, len(history))
+	for m.Rewind(0); m.Index() < uint64(len(history)-1); {
+		replayBatches(t, m, history, 61)
+		saved := save(t, m.Snapshot())
+		m.Close()
+		m = restore(t, saved, options)
+	}
+	m.Close()
+}
+
+func TestTheCountsOfMethodsAreInTheDigest(t *testing.T) {
+	m := startAt(t, release.Highest)
+	apply(t, m, call(t, m, "add", `{"key": "a"}`))
+	before := m.Digest()
+	m.methods.recent[0].Declined++
+	if m.Digest() == before {
+		t.Error("another count left the same digest")
+	}
+}
+
+func TestRisesAreChecked(t *testing.T) {
+	for level, want := range map[int]string{3: protocol.WrongLevel, 4: protocol.UnknownMethod} {
+		a := &author{Rand: rand.New(rand.NewPCG(1, 1)), t: t, m: startAt(t, level)}
+		a.activate("dearer", onProbation("add,mvoe"))
+		if got := a.history[len(a.history)-1].receipt; !strings.Contains(got, want) || a.m.Catalog().Active().Number != 1 {
+			t.Errorf("at level %d the activation came to %s, want %s", level, got, want)
+		}
+	}
+}

@@ -1,0 +1,145 @@
+// Package outcomes counts how each method's calls end, and finds a jump in the share that a new version declines or fails.
+//
+// The counts are replicated state. So they are integers, they depend only on the order
+// of the calls, and a change to any constant here but Usual needs a new format level.
+package outcomes
+
+import "example.com/rulebook/api/protocol"
+
+// Whole is a share of 100%.
+const Whole = 10_000
+
+// Limits say how far a method's shares may rise, in parts of Whole. A limit of Whole is never passed.
+type Limits struct {
+	// Declined is the part of the way from the earlier share to 100% that the share of declined calls may go.
+	Declined uint32
+	// Failed is the share of calls that may fail, unless twice the earlier share is more.
+	Failed uint32
+}
+
+// Usual are the limits that TestTheUsualLimitsOnTheWorkloads measures. The machine never assumes them: a command names its own.
+var Usual = Limits{Declined: 9000, Failed: 20}
+
+const (
+	// remembered is the number of a method's calls at which its counts are halved, so that old calls fade.
+	remembered = 1 << 16
+	// leastBefore is the number of calls that a method needs under the version before, to be compared at all.
+	leastBefore = 100
+	// So many calls beyond a limit are put down to chance.
+	spareDeclines, spareFailures = 8, 10
+	// The calls that remain without one caller need only bear out what all of them have shown.
+	spareOfTheRest = 2
+	// unseenFailures are added to those of the version before, which may have been lucky in few calls.
+	unseenFailures = 3
+)
+
+// Caller is a hash of the name that sent a call. It is never 0.
+type Caller uint32
+
+// Recent is how one method's latest calls ended, under one version.
+type Recent struct {
+	protocol.Outcomes
+	// Leader and Lead are a Boyer-Moore majority vote among the calls that ended ok. The leader has sent at least Lead of them.
+	Leader Caller
+	Lead   uint32
+}
+
+// Count adds one call.
+func (r *Recent) Count(by Caller, call protocol.Outcomes) {
+	r.Outcomes = r.Plus(call)
+	switch {
+	case call.OK() == 0:
+	case r.Leader == by || r.Lead == 0:
+		r.Leader = by
+		r.Lead++
+	default:
+		r.Lead--
+	}
+	if r.Calls >= remembered {
+		r.Outcomes = protocol.Outcomes{Calls: r.Calls / 2, Declined: r.Declined / 2, Failed: r.Failed / 2}
+		r.Lead /= 2
+	}
+}
+
+// Trial returns the start of the method's trial under the next version.
+func (r *Recent) Trial() Trial {
+	if r.Calls < leastBefore {
+		return Trial{}
+	}
+	t := Trial{Before: r.Outcomes}
+	if r.Lead > r.OK()/4 {
+		t.Main = r.Leader
+	}
+	return t
+}
+
+// Trial compares one method's calls under a version on probation with those under the version before. The zero Trial finds no jump.
+//
+// Anyone can have calls declined, by naming accounts that do not exist. So a jump counts only if it remains when any one
+// caller is left out. The method's main caller is never left out, since a gateway may be the only caller that there is.
+type Trial struct {
+	Before, Now protocol.Outcomes
+	Main        Caller // it sent over a quarter of the calls that ended ok before; 0 if none stood out
+	Others      [8]Group
+}
+
+// Group holds all the calls of its first caller. Once every group has one, later callers share them.
+type Group struct {
+	First Caller
+	protocol.Outcomes
+}
+
+// Count adds one call. It returns protocol.JumpDeclined or protocol.JumpFailed if that call makes a jump, and otherwise "".
+func (t *Trial) Count(by Caller, call protocol.Outcomes, l Limits) string {
+	if t.Before.Calls == 0 {
+		return ""
+	}
+	t.Now = t.Now.Plus(call)
+	if by != t.Main {
+		g := t.groupOf(by)
+		g.Outcomes = g.Plus(call)
+	}
+	switch {
+	case call.Declined > 0 && t.withoutAnyOne(l, excessDeclines, spareDeclines):
+		return protocol.JumpDeclined
+	case call.Failed > 0 && t.withoutAnyOne(l, excessFailures, spareFailures):
+		return protocol.JumpFailed
+	}
+	return ""
+}
+
+func (t *Trial) groupOf(by Caller) *Group {
+	for i := range t.Others {
+		if g := &t.Others[i]; g.First == by || g.First == 0 {
+			g.First = by
+			return g
+		}
+	}
+	return &t.Others[by%Caller(len(t.Others))]
+}
+
+// withoutAnyOne reports whether a limit is passed by all the calls, and also without each group in turn.
+func (t *Trial) withoutAnyOne(l Limits, excess func(l Limits, before, now protocol.Outcomes) int64, spare int64) bool {
+	if excess(l, t.Before, t.Now) <= spare {
+		return false
+	}
+	for _, g := range t.Others {
+		if excess(l, t.Before, t.Now.Minus(g.Outcomes)) <= spareOfTheRest {
+			return false
+		}
+	}
+	return true
+}
+
+func excessDeclines(l Limits, before, now protocol.Outcomes) int64 {
+	share := shareOf(before.Declined, before.Calls)
+	share += (Whole - share) * int64(l.Declined) / Whole
+	return int64(now.Declined) - share*int64(now.Calls)/Whole
+}
+
+func excessFailures(l Limits, before, now protocol.Outcomes) int64 {
+	share := max(int64(l.Failed), 2*shareOf(before.Failed+unseenFailures, before.Calls))
+	return int64(now.Failed) - share*int64(now.Calls)/Whole
+}
+
+func shareOf(some, all uint32) int64 { return int64(some) * Whole / int64(all) }
