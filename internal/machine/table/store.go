@@ -1,12 +1,17 @@
 package table
 
-import "example.com/rulebook/internal/machine/pages"
+import (
+	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/pages"
+)
 
 // A workspace is what one goroutine needs to store records.
 type workspace struct {
 	scratch []byte // a record that is not in one piece
 	cell    []byte // being made
 	stock   pages.Stock
+	entry   entry.Entry // being read
+	census  Census      // of what it has stored, less what that replaced
 }
 
 // store writes a body, or removes its key, given what that adds to the sum. It leaves the
@@ -21,12 +26,19 @@ func (t *Table) store(w *writer, hash uint32, b body, exists bool, gain Sum) boo
 		t.splitBy(w, p)
 	}
 	p.sum = p.sum.Plus(gain)
+	var old, next body
 	if existed {
-		_, old := peek(t.pool, p.Slots[pos])
-		p.live -= uint32(cellSize(old.size()))
+		_, header := peek(t.pool, p.Slots[pos])
+		if p.live -= uint32(cellSize(header.size())); header.headed() {
+			old = read(t.pool, p.Slots[pos], &w.scratch)
+		}
 	}
 	if exists {
 		p.live += uint32(cellSize(len(b)))
+		next = b
+	}
+	if old != nil || next.headed() {
+		t.note(w, hash, old, next)
 	}
 	switch {
 	case exists && existed:
