@@ -58,6 +58,7 @@ const (
 	BadArguments  = "bad_arguments"
 	TooLarge      = "too_large"    // the arguments, or a staged module
 	RecordStuck   = "record_stuck" // retryable, after a repair
+	CatchingUp    = "catching_up"  // retryable: a key has more overdue timers than one call may run
 	StateFull     = "state_full"   // retryable, after deletes
 	Skipped       = "skipped"      // its arguments are too bulky to run, and its sequence goes on without it
 	KeyCollides   = "key_collides" // too many stored keys hash like a new one
@@ -68,8 +69,16 @@ const (
 	BadKey         = "bad_key" // empty, or too long
 	RecordTooLarge = "record_too_large"
 	ReplyTooLarge  = "reply_too_large"
+	NoParentRow    = "no_parent_row" // it left a list or a timer on a key that lacks the row which owns it
 	TooManyRecords = "too_many_records"
 	TooManyEvents  = "too_many_events"
+)
+
+// Reasons for refusing a job, the dropping of kept rows, and a wake.
+const (
+	UnknownJob   = "unknown_job"
+	UnknownTable = "unknown_table"
+	TimersPaused = "timers_paused" // retryable
 )
 
 // Reasons for refusing a step of an upgrade.

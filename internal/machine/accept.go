@@ -106,15 +106,18 @@ func (m *Machine) accept(d *draft) error {
 
 func (m *Machine) acceptCall(e *execution) error {
 	if e.reports {
-		for _, f := range e.failures {
-			m.options.OnFailure(m.index+1, f.method, f.reason, f.printed)
-		}
+		m.reportFailures(e.failures)
 	}
-	if err := m.watch(e); err != nil {
-		return err
+	if !e.wake { // or the pace of wakes would decide a probation
+		if err := m.watch(e); err != nil {
+			return err
+		}
 	}
 	m.table.Accept(e.accesses, &m.undo.records)
 	m.dropStuck(e.accesses)
+	if e.jobFailures > 0 {
+		m.countJobFailures(e.jobFailures)
+	}
 	if m.upgrades.migration != nil && m.unconverted() == 0 {
 		m.endMigration()
 	}

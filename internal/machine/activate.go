@@ -14,7 +14,7 @@ func (m *Machine) activate(c *Command) error {
 	d, err := m.judge(c)
 	switch {
 	case d == nil:
-	case !c.Repair && d.Layout == m.upgrades.layout() && m.Catalog().ConversionIsSuspect():
+	case !c.Repair && m.keepsLayouts(d) && m.Catalog().ConversionIsSuspect():
 		// One that was scheduled before the failure still comes, since nobody meant it as the cure.
 		m.refuse(protocol.RepairNeeded, "the rules of version %d failed their probation, and their conversion would go on under the new ones; upgrade with a repair, or first accept it by resuming the sweep", m.upgrades.migration.Version)
 	case !m.probationCanAct(c, d):
@@ -47,7 +47,7 @@ func (m *Machine) judge(c *Command) (*schema.Description, error) {
 	if err != nil {
 		return nil, fmt.Errorf("this host cannot run version %d: %w", c.Replaces+1, err)
 	}
-	if d := program.Description(); m.nameFits(d) && (c.Repair || m.hasConversion()) && m.layoutFits(d, c.Repair) && m.argumentsFit(d) {
+	if d := program.Description(); m.nameFits(d) && (c.Repair || m.hasConversion()) && m.layoutFits(d, c.Repair) && m.partsFit(c, d) && m.argumentsFit(d) {
 		return d, nil
 	}
 	return nil, nil
@@ -107,7 +107,9 @@ func (m *Machine) nameFits(d *schema.Description) bool {
 
 func (m *Machine) hasConversion() bool {
 	c := m.Catalog()
-	if c.RepairNeeded {
+	if c.RepairNeeded && c.Migration.Kind == RunningJob {
+		m.refuse(protocol.RepairNeeded, "%s, so the job has no code; upgrade with a repair, and then resume the sweep", c.DroppedRepair())
+	} else if c.RepairNeeded {
 		m.refuse(protocol.RepairNeeded, "%s, so the migration has no conversion; choose one by upgrading with a repair, and then resume the sweep", c.DroppedRepair())
 	}
 	return !c.RepairNeeded
@@ -116,7 +118,7 @@ func (m *Machine) hasConversion() bool {
 func (m *Machine) layoutFits(d *schema.Description, repair bool) bool {
 	active, g := m.upgrades.active().Description, m.upgrades.migration
 	switch {
-	case repair && g == nil:
+	case repair && !m.Catalog().Repairable():
 		m.refuse(protocol.NothingToRepair, "no migration is running, so there is no conversion to repair; upgrade without a repair")
 		return false
 	case repair && d.Layout != active.Layout:
@@ -132,7 +134,7 @@ func (m *Machine) layoutFits(d *schema.Description, repair bool) bool {
 		m.refuse(protocol.RecordChanged, "the record type changes within layout %d: %v; raise the layout and add a conversion", d.Layout, err)
 		return false
 	}
-	return !repair || m.converts(d, m.upgrades.versions[g.Version-1].Description.Previous)
+	return !repair || g == nil || g.From == g.To || m.converts(d, m.upgrades.versions[g.Version-1].Description.Previous)
 }
 
 func (m *Machine) converts(d *schema.Description, old *schema.Type) bool {
@@ -166,7 +168,7 @@ func (m *Machine) argumentsFit(d *schema.Description) bool {
 // probationCanAct refuses rules that keep the layout, and so seem safe to try, if the active ones could never return.
 func (m *Machine) probationCanAct(c *Command, d *schema.Description) bool {
 	active := m.upgrades.active()
-	if !release.ProbationNeedsAWayBack.At(m.upgrades.level) || c.Probation.Window == 0 || d.Layout != active.Description.Layout {
+	if !release.ProbationNeedsAWayBack.At(m.upgrades.level) || c.Probation.Window == 0 || !m.keepsLayouts(d) {
 		return true
 	}
 	err := schema.KeepsArguments(d, active.Description)
@@ -178,17 +180,10 @@ func (m *Machine) probationCanAct(c *Command, d *schema.Description) bool {
 
 // turnHasCome is checked last, so that nobody waits for a turn that ends in a refusal.
 func (m *Machine) turnHasCome(d *schema.Description) bool {
-	g := m.upgrades.migration
-	switch {
-	case g == nil || d.Layout == g.To:
+	if m.upgrades.migration == nil || m.keepsLayouts(d) {
 		return true
-	case g.Paused:
-		m.refuseForNow(protocol.MigrationRunning, "the migration to layout %d is paused; resume it first", g.To)
-	case g.Swept:
-		m.refuseForNow(protocol.MigrationRunning, "%d records are stuck on their way to layout %d; repair that conversion first", g.Stuck, g.To)
-	default:
-		m.refuseForNow(protocol.MigrationRunning, "the migration to layout %d is still running; try again when it has ended", g.To)
 	}
+	m.refuseBehindPass()
 	return false
 }
 
@@ -204,20 +199,7 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 	if c.Probation.Window > 0 {
 		next.Probation = protocol.Probation{Verdict: protocol.ProbationRunning, Terms: c.Probation, ExpectedRises: c.Rises.Expected}
 	}
-	switch {
-	case c.Repair:
-		// The new conversion sees the old time, like the records converted before it.
-		g := u.migration
-		u.migration = &migration{Migration: Migration{
-			Version: next.Number, From: g.From, To: g.To, StartedAt: g.StartedAt, Total: g.Total, Left: m.unconverted(), Paused: g.Paused && release.RepairKeepsPause.At(u.level),
-		}}
-	case d.Layout == u.layout():
-	case m.table.Len() == 0:
-		next.MigratedAt = last
-	default:
-		total := m.table.Len()
-		u.migration = &migration{Migration: Migration{Version: next.Number, From: u.layout(), To: d.Layout, StartedAt: m.time, Total: total, Left: total}}
-	}
+	m.planPass(&u, &next, c.KeepOld, last)
 	mod, ok := u.retained(c.Module)
 	if !ok {
 		mod = module{s.code, newBlob(d.Bytes())}
@@ -229,6 +211,9 @@ func (m *Machine) addVersion(c *Command, d *schema.Description, why protocol.Why
 	trials := m.trialsFor(c, d)
 	m.succeed(&u, next, mod, last)
 	m.methods = trials
+	if g := u.migration; g != m.upgrades.migration {
+		g.findKept(u.registry)
+	}
 	m.publish(u)
 }
 
@@ -242,4 +227,9 @@ func (m *Machine) succeed(u *upgrades, next Version, mod module, last uint64) {
 	}
 	m.methods = methodCounts{}
 	u.setVersions(versions, append(slices.Clip(u.modules), mod))
+	if s := m.upgrades.schedule; next.Why == protocol.BySchedule && !s.late {
+		u.enroll(s.At)
+	} else {
+		u.enroll(m.time + 1) // calls may have run the timers that are due by now
+	}
 }

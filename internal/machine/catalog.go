@@ -8,6 +8,8 @@ import (
 
 // Catalog describes the versions, the staged modules and the migration. It is immutable.
 type Catalog struct {
+	*Registry
+
 	Versions  []Version // oldest first; the last is active
 	Staged    []Staged  // oldest first
 	Migration *Migration
@@ -27,7 +29,8 @@ type Catalog struct {
 	// another repair comes, the migration stays paused, and nothing may convert a record.
 	RepairNeeded bool
 
-	modules []module // of the versions
+	modules  []module // of the versions
+	upgrades *upgrades
 }
 
 // Module returns the module of a version, or nil if it is damaged. The caller must not change it.
@@ -96,17 +99,33 @@ func (v Vote) Cast() bool { return v != Vote{} }
 // MaxStuckKeys bounds the keys that a Migration lists.
 const MaxStuckKeys = 1000
 
-// Migration is a change of layout that has records left to convert.
+// A PassKind says what a pass does to each entry.
+type PassKind uint8
+
+// The kinds.
+const (
+	Converting PassKind = iota // changes the layouts of some tables
+	RunningJob                 // runs the last of the registry's Jobs
+	Dropping                   // removes the rows of a kept table
+)
+
+// Migration is the running pass: one step that every entry takes, and that some have yet to. One runs at a time.
 type Migration struct {
-	Version   uint32 // whose conversion runs: the one that changed the layout, or its latest repair
-	From, To  uint32 // layouts
-	StartedAt int64  // the time that conversions see
-	Total     uint64 // records at the start
-	Left      uint64 // records in the old layout at the last sweep step, the stuck ones included
+	Kind      PassKind
+	Version   uint32 // whose code runs: the one that began the pass, or its latest repair
+	From, To  uint32 // layouts of the table "record"; equal unless the pass converts it
+	StartedAt int64  // the time that its steps see
+	Total     uint64 // entries at the start
+	Left      uint64 // entries that awaited it at the last sweep step, the stuck ones included
 	Stuck     uint64 // records whose conversion failed
 	StuckKeys []string
 	Swept     bool // only stuck records are left, so more sweep steps would do nothing
 	Paused    bool // sweep steps do nothing, until it is resumed
+
+	Tables  []uint8 // the ids of those that it converts
+	KeepOld bool    // an entry with no room for its old rows is stuck; after a repair without this, it goes on without them
+	Dropped uint8   // the id of the table that it removes
+	Failed  uint64  // rows for which its job has failed
 }
 
 // Checkpoint is the digest as it was after the command at Index.
@@ -119,8 +138,9 @@ type Checkpoint struct {
 type Usage struct {
 	Layout  uint32 // the active one
 	Records uint64 // in all
-	// Unconverted of the records are still in the layout before, the stuck ones included.
+	// Unconverted of the records await the running pass, the stuck ones included. They are in the layout before, unless the pass KeepsLayout.
 	Unconverted      uint64
+	KeepsLayout      bool
 	Bytes            uint64 // of keys and records
 	Receipts         uint64
 	ReceiptBytes     uint64         // in all
@@ -130,6 +150,9 @@ type Usage struct {
 
 // Layouts counts the records by layout.
 func (u Usage) Layouts() map[uint32]uint64 {
+	if u.KeepsLayout {
+		return map[uint32]uint64{u.Layout: u.Records}
+	}
 	counts := map[uint32]uint64{u.Layout: u.Records - u.Unconverted}
 	if u.Unconverted > 0 {
 		counts[u.Layout-1] = u.Unconverted

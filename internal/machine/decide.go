@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"example.com/rulebook/api/protocol"
 	"example.com/rulebook/internal/machine/kept"
 )
 
@@ -45,10 +44,12 @@ func (w *worker) carryOut(d *draft, s standpoint) error {
 	switch {
 	case d.Kind == Ping:
 		return nil
-	case d.Kind != Call:
+	case !d.Kind.drafted():
 		return w.m.administer(d)
 	case w.upgrades.catalog.Holds(d.time):
-		d.receipt.refuseForNow(protocol.NotReady, "a scheduled upgrade is due, and waits for voters to compile its module; try again shortly")
+		d.receipt.refuseHeld()
+		return nil
+	case d.Kind == Wake && w.upgrades.refuseWake(&d.receipt):
 		return nil
 	}
 	if err := s.call(d); err != nil {
@@ -56,14 +57,27 @@ func (w *worker) carryOut(d *draft, s standpoint) error {
 	}
 	r := &d.receipt
 	r.Outcome, r.Reason, r.Detail, r.Retryable, r.Reply = d.outcome, d.reason, d.detail, d.retryable, d.reply
-	d.called = true
+	d.called, d.logs = true, len(d.log) > 0
 	return nil
 }
 
 // administer carries out a command that is neither a call nor a ping. Those change the machine directly, and answer in m.receipt.
 func (m *Machine) administer(d *draft) (err error) {
 	m.receipt = d.receipt
-	switch c := &m.block.other; d.Kind {
+	before := m.upgrades
+	if m.noteLateSchedule(); m.levelAllows(&m.block.other) {
+		err = m.obey(&m.block.other, d)
+	}
+	if err != nil {
+		m.upgrades = before
+	}
+	d.receipt = m.receipt
+	m.workers[0].upgrades = m.upgrades // its receipt is kept at the level that it leaves
+	return err
+}
+
+func (m *Machine) obey(c *Command, d *draft) (err error) {
+	switch c.Kind {
 	case Stage:
 		m.stage(c)
 	case Ready:
@@ -91,10 +105,15 @@ func (m *Machine) administer(d *draft) (err error) {
 	case SetPatience:
 		m.setPatience(c.Patience)
 	case Sweep:
-		err = m.sweep(c.Records)
+		d.log, err = m.sweep(c.Records)
+		d.logs = len(d.log) > 0
+	case Job:
+		m.startJob(c)
+	case DropTable:
+		m.dropTable(c.Name)
+	case PauseTimers, ResumeTimers:
+		m.pauseTimers(c.Kind == PauseTimers)
 	}
-	d.receipt = m.receipt
-	m.workers[0].upgrades = m.upgrades // its receipt is kept at the level that it leaves
 	return err
 }
 

@@ -42,6 +42,7 @@ type decision struct {
 	admitted bool // the receipts of its class had room
 	class    kept.Class
 	called   bool // the execution counts
+	logs     bool // its log does, and is not empty
 	keeps    bool // the entry does
 	advances bool // the sequence does
 	entry    kept.Entry
@@ -72,6 +73,9 @@ func (w *worker) link(d *draft) {
 	b = binary.LittleEndian.AppendUint32(b, r.Version)
 	b = binary.LittleEndian.AppendUint32(b, uint32(len(r.Reason)))
 	b = append(b, byte(r.Outcome), flag(r.Retryable))
+	if d.logs {
+		b = table.Hash(d.log, w.seed).Append(b)
+	}
 	w.buf = append(append(b, r.Reason...), r.Reply...)
 	d.link = w.recorder.Hold(w.buf)
 	if len(r.Reply) > 0 {

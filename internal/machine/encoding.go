@@ -158,6 +158,7 @@ func (u *upgrades) encodeWork(e *encoder) {
 	if e.flag(u.schedule != nil); u.schedule != nil {
 		u.schedule.encode(e, u.level)
 	}
+	u.encodeSteps(e)
 }
 
 func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
@@ -186,12 +187,13 @@ func (u *upgrades) decodeWork(d *decoder, b blobs, founders int) {
 	}
 	if d.flag() {
 		u.migration = decodeMigration(d)
-		d.require(u.migration.Version > 1 && int(u.migration.Version) <= len(u.versions))
+		d.require(u.migration.Version > 0 && int(u.migration.Version) <= len(u.versions))
 		d.require(!u.migration.repairNeeded || release.DroppedRepairHolds.At(u.level))
 	}
 	if d.flag() {
 		u.schedule = decodeSchedule(d, u.level)
 	}
+	u.decodeSteps(d)
 }
 
 func (s *Schedule) encode(e *encoder, level int) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/pages"
 	"example.com/rulebook/internal/machine/table"
 )
@@ -44,6 +45,9 @@ func (r *Run) Answer(i int) *Receipt { return cmp.Or(r.drafts[i].recalled, r.Rec
 // Written is like the machine's, for the ith command.
 func (r *Run) Written(i int) (Written, bool) { return r.drafts[i].written() }
 
+// Log is like the machine's, for the ith command.
+func (r *Run) Log(i int) entry.Log { return r.drafts[i].logged() }
+
 // Written is what a receipt does not say of a write that ran.
 type Written struct {
 	Method   int // its position in the description of the receipt's version
@@ -55,6 +59,10 @@ type Written struct {
 // has just run. It reports false for a read, a resend or a refusal. The result is valid until Emit returns.
 func (m *Machine) Written() (Written, bool) { return m.latest().written() }
 
+// Log returns the steps and events that the command whose receipt Emit is hearing has stored. A read, a refused call,
+// a wake and a sweep step may have some too, and a resend has none. The result is valid until Emit returns.
+func (m *Machine) Log() entry.Log { return m.latest().logged() }
+
 // Recalled returns the first answer, if Emit is hearing the refusal of a copy of a sequence's call and
 // the machine remembers that answer. Otherwise it returns nil. The result is valid until Emit returns.
 func (m *Machine) Recalled() *Receipt { return m.latest().recalled }
@@ -65,7 +73,14 @@ func (m *Machine) Idle() []int { return m.idle }
 func (m *Machine) latest() *draft { return &m.block.drafts[m.index-m.block.after-1] }
 
 // ran reports whether a method of the rules ran to its end.
-func (d *draft) ran() bool { return d.called && d.outcome != Refused }
+func (d *draft) ran() bool { return d.called && d.outcome != Refused && !d.wake }
+
+func (d *draft) logged() entry.Log {
+	if !d.logs {
+		return nil
+	}
+	return d.log
+}
 
 func (d *draft) written() (Written, bool) {
 	if !d.ran() || d.readOnly {

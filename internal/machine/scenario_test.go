@@ -395,7 +395,8 @@ func (s *story) show(what string) {
 		}
 		s.say("%d staged", len(c.Staged))
 	case "migration":
-		s.say("%s", strings.TrimPrefix(fmt.Sprintf("%+v", c.Migration), "&"))
+		usual := strings.NewReplacer("&{Kind:0 ", "{", " Tables:[0] KeepOld:false Dropped:0 Failed:0", "") // a conversion of the records alone
+		s.say("%s", usual.Replace(fmt.Sprintf("%+v", c.Migration)))
 	case "usage":
 		u := s.m.Usage()
 		s.say("records=%v bytes=%d receipts=%d", u.Layouts(), u.Bytes, u.Receipts)

@@ -19,12 +19,17 @@ type Schedule struct {
 	Request       ID
 	Replaces      uint32
 	Repair        bool
+	KeepOld       bool
 	By, Rehearsal string
 	Probation     protocol.Terms
 	Rises         Rises
 
 	// Lapsed is the reason for which it was refused when due, or protocol.Revoked if its sender was. It then stays only to be seen.
 	Lapsed string
+
+	// These are from level 4 on.
+	converts bool // it changes the layout of some table
+	late     bool // calls may have run since its time, so it owns only the timers that are due after it is activated
 }
 
 // Pending reports whether s is still to be judged. It may be nil.
@@ -97,7 +102,23 @@ func (m *Machine) schedule(c *Command, d *schema.Description) {
 		At: c.At, Module: c.Module, Name: d.Name, Label: d.Label, Layout: d.Layout, Request: c.ID, Replaces: c.Replaces, Repair: c.Repair,
 		By: clip(c.By, byBytes), Rehearsal: clip(c.Rehearsal, rehearsalBytes), Probation: c.Probation, Rises: c.Rises,
 	}
+	u.schedule.KeepOld, u.schedule.converts = c.KeepOld, release.Entries.At(u.level) && !m.keepsLayouts(d)
 	m.publish(u)
+}
+
+func (r *Receipt) refuseHeld() {
+	r.refuseForNow(protocol.NotReady, "a scheduled upgrade is due, and waits for voters to compile its module; try again shortly")
+}
+
+// noteLateSchedule notes that a hold has ended while its schedule still waits. Until the votes or the voters
+// change, the hold stays ended and the schedule cannot fall due. So it is enough to look before they may.
+func (m *Machine) noteLateSchedule() {
+	u, c := *m.upgrades, m.Catalog()
+	if s := u.schedule; s.Pending() && !s.late && m.time >= s.At && !c.Holds(m.time) && !c.Due(m.time) && release.Entries.At(u.level) {
+		late := *s
+		late.late, u.schedule = true, &late
+		m.publish(u)
+	}
 }
 
 func rfc3339(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
@@ -140,8 +161,8 @@ func (m *Machine) applyOnSchedule(d *draft) error {
 // keepSchedule judges the schedule again, and activates it or lets it lapse.
 func (m *Machine) keepSchedule() error {
 	s := m.upgrades.schedule
-	c := &Command{ID: s.Request, Module: s.Module, Replaces: s.Replaces, Repair: s.Repair, By: s.By, Rehearsal: s.Rehearsal, Probation: s.Probation, Rises: s.Rises}
-	if m.upgrades.migration == nil && release.LateRepairUpgrades.At(m.upgrades.level) {
+	c := &Command{ID: s.Request, Module: s.Module, Replaces: s.Replaces, Repair: s.Repair, By: s.By, Rehearsal: s.Rehearsal, Probation: s.Probation, Rises: s.Rises, KeepOld: s.KeepOld}
+	if !m.Catalog().Repairable() && release.LateRepairUpgrades.At(m.upgrades.level) {
 		c.Repair = false // Nothing is left to convert, and its rules are still wanted.
 	}
 	d, err := m.judge(c)

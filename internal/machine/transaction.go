@@ -2,45 +2,52 @@ package machine
 
 import (
 	"bytes"
-	"fmt"
 	"math"
+	"slices"
 
 	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/release"
 )
 
-// limitError stops rules that go beyond a limit.
-type limitError struct{ reason, detail string }
-
-func (e *limitError) Error() string { return e.detail }
-
-func beyond(reason, format string, args ...any) error {
-	return &limitError{reason, fmt.Sprintf(format, args...)}
+// A store is where a transaction reads its entries, and writes them in the end. See table.Recorder.
+type store interface {
+	Get(key []byte) (stored table.Record, found bool, number int)
+	Put(number int, value []byte, layout uint32)
+	Delete(number int)
 }
 
-// transaction is the records as one call sees them. Its writes wait here until
+// transaction is the entries as one call sees them. Its writes wait here until
 // the call has succeeded, so a call that has not leaves no trace.
 type transaction struct {
 	*execution
+	host
 	worker  *worker
+	store   store
 	method  []byte
+	time    int64
 	touched []touched
-	byKey   map[string]int // positions of the touched records after the first few
-	arena   []byte         // their keys and values
+	byKey   map[string]int // positions of the touched entries after the first few
+	encoded []byte
+	stored  entry.Log // of the steps that were, and the call's events
 	// These are in bytes of Limits.StateBytes.
-	growth, converted int64 // by the call's own writes, and by conversions
-	added             int   // records that it has made, less those that it has deleted
+	growth, converted int64 // by the call's own writes, and by steps
+	added             int   // entries that it has made, less those that it has deleted
 }
 
-// touched is a record, or the lack of one, as the call has left it so far.
+// touched is an entry, which may be empty, as the call has left it so far.
 type touched struct {
-	key, value     []byte
-	found, written bool
-	converted      bool
-	grown          int64       // by that
-	conversion     []byte      // the record in the active layout, before the call wrote it
-	access         int         // the recorder's number for it
-	stuck          *stuckError // if its conversion failed, and the call has not written it
+	working
+	key    []byte
+	access int   // the store's number for it
+	size   int64 // before the call wrote it
+
+	// These are what its steps made of it. They count only if it has changed.
+	settlement
+	settled table.Record // without a key if they left it empty
+	grown   int64
+	log     entry.Log
 }
 
 // noRoom is what a call needs if it adds no bytes. It runs however full the state is.
@@ -49,29 +56,34 @@ const noRoom = math.MinInt64
 // fewRecords are quicker to search than to look up.
 const fewRecords = 8
 
-func (tx *transaction) reset(w *worker, o *order, e *execution) {
+func (tx *transaction) reset(w *worker, s store, o *order, e *execution) {
 	*e = execution{needs: noRoom}
-	*tx = transaction{execution: e, worker: w, method: o.method, touched: tx.touched[:0], arena: tx.arena[:0]}
+	w.begin(w.upgrades)
+	tx.execution, tx.worker, tx.store, tx.method = e, w, s, o.method
+	tx.touched, tx.byKey, tx.growth, tx.converted, tx.added = tx.touched[:0], nil, 0, 0, 0
+	tx.upgrades, tx.entries, tx.held = w.upgrades, tx, &w.held
+	tx.bind(w.upgrades.active().Number)
+	tx.time = o.time
 }
 
-// touch returns the position of a key's record. Every key counts against the limit,
-// whether or not its record needs converting, so that no call can tell where the sweep is.
-func (tx *transaction) touch(key []byte) (int, error) {
+// touch returns a key's entry. Every key counts against the limit,
+// whether or not it has steps to run, so that no call can tell where the background is.
+func (tx *transaction) touch(key []byte) (*touched, error) {
 	for i := range min(len(tx.touched), fewRecords) {
 		if bytes.Equal(tx.touched[i].key, key) {
-			return i, nil
+			return &tx.touched[i], nil
 		}
 	}
 	if i, ok := tx.byKey[string(key)]; ok {
-		return i, nil
+		return &tx.touched[i], nil
 	}
 	i := len(tx.touched)
-	if most := tx.worker.upgrades.limits.Touches; int64(i) == most {
-		return 0, beyond(protocol.TooManyRecords, "one command may touch at most %d records", most)
+	if most := tx.upgrades.limits.Touches; int64(i) == most {
+		return nil, beyond(protocol.TooManyRecords, "one command may touch at most %d records", most)
 	}
-	r, err := tx.read(key)
-	if err != nil {
-		return 0, err
+	r := tx.spare()
+	if err := tx.read(key, r); err != nil {
+		return nil, err
 	}
 	if i == fewRecords {
 		tx.byKey = map[string]int{}
@@ -79,95 +91,112 @@ func (tx *transaction) touch(key []byte) (int, error) {
 	if tx.byKey != nil {
 		tx.byKey[string(key)] = i
 	}
-	tx.touched = append(tx.touched, r)
-	return i, nil
-}
-
-// read returns a record in the active layout, converting it first if need be.
-func (tx *transaction) read(key []byte) (touched, error) {
-	w := tx.worker
-	record, found, access := w.recorder.Get(key)
-	r := touched{key: tx.hold(key), value: record.Value, found: found, access: access}
-	if g := w.upgrades.migration; !found || g == nil || record.Layout == g.To {
-		return r, nil
-	}
-	c, err := w.conversion(record)
-	if err != nil {
-		return r, err
-	}
-	if stuck, ok := c.Stuck.(*stuckError); ok {
-		r.stuck = stuck
-		return r, nil
-	}
-	r.grown = int64(len(c.Value) - len(r.value))
-	tx.converted += r.grown
-	r.value = tx.hold(c.Value)
-	r.converted, r.conversion = true, r.value
+	tx.touched = tx.touched[:i+1]
 	return r, nil
 }
 
-// refuseStuck ends a call that needs a stuck record.
-func (tx *transaction) refuseStuck(stuck *stuckError) error {
-	tx.worker.report(stuck.method(), stuck.reason, stuck.printed)
-	return stuck
+// spare returns the place after the touched entries, with the memory that an earlier call left there.
+func (tx *transaction) spare() *touched {
+	n := len(tx.touched)
+	tx.touched = slices.Grow(tx.touched, 1)
+	return &tx.touched[:n+1][n]
 }
 
-// Get implements sandbox.Records.
-func (tx *transaction) Get(key []byte) ([]byte, bool, error) {
-	i, err := tx.touch(key)
-	if err != nil {
-		return nil, false, err
+// read sets r to a key's entry, settled.
+func (tx *transaction) read(key []byte, r *touched) (err error) {
+	w := tx.worker
+	stored, found, access := tx.store.Get(key)
+	r.key, r.access, r.written = tx.hold(key), access, false
+	if !found {
+		r.Reset()
+		r.size, r.settlement = 0, settlement{}
+		return nil
 	}
-	if stuck := tx.touched[i].stuck; stuck != nil {
-		return nil, false, tx.refuseStuck(stuck)
-	}
-	return tx.touched[i].value, tx.touched[i].found, nil
-}
-
-// Put implements sandbox.Records.
-func (tx *transaction) Put(key, value []byte) error {
-	limits := &tx.worker.upgrades.limits
-	if len(key) == 0 || int64(len(key)) > limits.KeyBytes {
-		return beyond(protocol.BadKey, "a key has %d bytes, and must have 1 to %d", len(key), limits.KeyBytes)
-	}
-	if int64(len(value)) > limits.RecordBytes {
-		return beyond(protocol.RecordTooLarge, "record %q has %d bytes, and the limit is %d", key, len(value), limits.RecordBytes)
-	}
-	return tx.write(key, value, true)
-}
-
-// Delete implements sandbox.Records.
-func (tx *transaction) Delete(key []byte) error { return tx.write(key, nil, false) }
-
-func (tx *transaction) write(key, value []byte, present bool) error {
-	i, err := tx.touch(key)
-	if err != nil || !present && !tx.touched[i].found {
+	logged := len(w.log)
+	r.size = quotaBytes(key, len(stored.Value))
+	if r.settlement, err = w.settle(&r.Entry, stored, tx.upgrades.now(tx.time)); err != nil || !r.changed {
 		return err
 	}
-	r := &tx.touched[i]
-	// From level 3 on, a call may replace or delete a stuck record that it has not read. It would have done the same to a converted one.
-	if r.stuck != nil && !release.ReplaceableStuckRecords.At(tx.worker.upgrades.level) {
-		return tx.refuseStuck(r.stuck)
+	r.settled, r.log = table.Record{}, w.log[logged:]
+	if !r.Empty() {
+		layout, value := r.Encode(r.stamp, &tx.encoded)
+		if !r.Plain() {
+			value = tx.hold(value)
+		}
+		r.settled = table.Record{Key: r.key, Value: value, Layout: layout}
 	}
-	tx.added += int(flag(present)) - int(flag(r.found))
-	tx.growth -= r.size()
-	r.value, r.found, r.written, r.stuck = tx.hold(value), present, true, nil
-	tx.growth += r.size()
+	r.grown = r.quotaBytes() - r.size
+	r.size += r.grown
+	tx.converted += r.grown
 	return nil
 }
 
-// size returns what the record counts against Limits.StateBytes.
-func (r *touched) size() int64 {
-	if !r.found {
+// quotaBytes returns what a stored entry counts against Limits.StateBytes.
+func quotaBytes(key []byte, valueBytes int) int64 { return int64(len(key)+valueBytes) + recordOverhead }
+
+func (r *touched) quotaBytes() int64 {
+	if r.Empty() {
 		return 0
 	}
-	return int64(len(r.key)+len(r.value)) + recordOverhead
+	return quotaBytes(r.key, r.Size())
 }
 
-// hold returns a copy of b that lasts until the next reset.
-func (tx *transaction) hold(b []byte) []byte {
-	tx.arena = append(tx.arena, b...)
-	return tx.arena[len(tx.arena)-len(b):]
+// open ends a call that needs an entry with steps still outstanding.
+func (tx *transaction) open(key []byte, blind bool) (*working, error) {
+	r, err := tx.touch(key)
+	if err != nil {
+		return nil, err
+	}
+	if stuck, ok := r.stopped.(*stuckError); ok {
+		// From level 3 on, a call may replace or delete a record that cannot be converted, if it has not read it, and the key has nothing else.
+		if blind && stuck.step == conversion && r.Plain() && release.ReplaceableStuckRecords.At(tx.upgrades.level) {
+			r.stopped = nil
+		} else {
+			tx.worker.report(stuck.method(), stuck.reason, stuck.printed)
+		}
+	}
+	return &r.working, r.stopped
+}
+
+// Put, PutRow and Emit check what only a call can get wrong: the key of a step is one that is stored.
+func (tx *transaction) Put(key, value []byte) error { return tx.PutRow(key, entry.Records, value) }
+
+func (tx *transaction) PutRow(key []byte, table int, value []byte) error {
+	if err := tx.checkKey(key); err != nil {
+		return err
+	}
+	if most := tx.upgrades.limits.RecordBytes; int64(len(value)) > most {
+		return beyond(protocol.RecordTooLarge, "record %q has %d bytes, and the limit is %d", key, len(value), most)
+	}
+	return tx.host.PutRow(key, table, value)
+}
+
+func (tx *transaction) Emit(key []byte, event int, value []byte) error {
+	if err := tx.checkKey(key); err != nil {
+		return err
+	}
+	return tx.host.Emit(key, event, value)
+}
+
+func (tx *transaction) checkKey(key []byte) error {
+	if most := tx.upgrades.limits.KeyBytes; len(key) == 0 || int64(len(key)) > most {
+		return beyond(protocol.BadKey, "a key has %d bytes, and must have 1 to %d", len(key), most)
+	}
+	return nil
+}
+
+// weigh adds up what the call has written. It says why that cannot be stored, or returns nil.
+func (tx *transaction) weigh() *limitError {
+	for i := range tx.touched {
+		if r := &tx.touched[i]; r.written {
+			if flaw := tx.flaw(&r.Entry); flaw != nil {
+				return flaw
+			}
+			tx.growth += r.quotaBytes() - r.size
+			tx.added += int(flag(!r.Empty())) - int(flag(r.size > 0))
+		}
+	}
+	return nil
 }
 
 // roomNeeded returns how much the state must have left for the call's writes to be kept.
@@ -175,59 +204,85 @@ func (tx *transaction) roomNeeded() int64 {
 	if tx.growth <= 0 {
 		return noRoom
 	}
-	return tx.growth + tx.converted + tx.worker.upgrades.withheld(tx.added > 0)
+	return tx.growth + tx.converted + tx.upgrades.withheld(tx.added > 0)
 }
 
-// fitConversions drops the call's conversions if they would overdraw the quota too far. It refuses the call if its writes need those.
-func (tx *transaction) fitConversions(room int64) {
-	if tx.conversionsFit(room) {
+// fitSteps drops the results of steps if they would overdraw the quota too far. It refuses the command if its writes need those.
+func (tx *transaction) fitSteps(room int64) {
+	if tx.stepsFit(room) {
 		return
 	}
-	tx.dropConversions(func(r *touched) bool { return !r.written || tx.outcome != OK })
-	if tx.conversionsFit(room) {
+	tx.dropSteps(func(r *touched) bool { return !r.written || tx.outcome != OK })
+	if !tx.wake && tx.stepsFit(room) {
 		return
 	}
 	*tx.execution = execution{}
-	tx.refuseForNow(protocol.StateFull, "%s", tx.worker.upgrades.whyOverdrawn())
-	tx.dropConversions(func(*touched) bool { return true })
+	tx.refuseForNow(protocol.StateFull, "%s", tx.upgrades.whyOverdrawn())
+	tx.dropSteps(func(*touched) bool { return true })
 }
 
-func (tx *transaction) conversionsFit(room int64) bool {
+func (tx *transaction) stepsFit(room int64) bool {
 	growth := tx.converted
 	if tx.outcome == OK {
 		growth += min(tx.growth, 0) // so that deletes go on
 	}
-	needs := tx.worker.upgrades.roomToConvert(growth, tx.worker.upgrades.ceiling.Records)
+	needs := tx.upgrades.roomToConvert(growth, tx.upgrades.ceiling.Records)
 	if needs <= room {
 		tx.needs = max(tx.needs, needs)
 	}
 	return needs <= room
 }
 
-func (tx *transaction) dropConversions(drops func(*touched) bool) {
+func (tx *transaction) dropSteps(drops func(*touched) bool) {
 	for i := range tx.touched {
-		if r := &tx.touched[i]; r.converted && drops(r) {
-			r.converted, tx.converted = false, tx.converted-r.grown
+		if r := &tx.touched[i]; r.changed && drops(r) {
+			r.changed, tx.converted = false, tx.converted-r.grown
 		}
 	}
 }
 
-// end records the call's writes if it succeeded. Its conversions stay whatever became of it, if they fit, since no command can tell.
+// end stores the call's writes and events if it succeeded. Its steps stay whatever became of it, if they fit, since no command can tell.
 func (tx *transaction) end(inTurn bool) {
 	w := tx.worker
+	tx.stored = tx.stored[:0]
 	for i := range tx.touched {
-		switch r := &tx.touched[i]; {
-		case !r.written || tx.outcome != OK:
-			if r.converted {
-				w.recorder.Put(r.access, r.conversion, w.upgrades.layout())
-			}
-		case !r.found:
-			w.recorder.Delete(r.access)
-		case inTurn: // a fault in an optimistic execution might be thrown away
-			w.recorder.Put(r.access, w.m.faults.tamper(r.value), w.upgrades.layout())
-		default:
-			w.recorder.Put(r.access, r.value, w.upgrades.layout())
+		r := &tx.touched[i]
+		if r.changed {
+			tx.stored = append(tx.stored, r.log...)
+			tx.jobFailures += int32(flag(r.jobFailed))
+		}
+		switch {
+		case r.written && tx.outcome == OK:
+			tx.storeWritten(r, inTurn)
+		case r.changed:
+			storeSettled(tx.store, r.access, r.settled)
 		}
 	}
-	tx.accesses = w.recorder.End()
+	if tx.outcome == OK {
+		tx.stored.AddEvents(tx.events)
+	}
+	for _, f := range w.failures {
+		w.report(f.method, f.reason, f.printed)
+	}
+}
+
+func (tx *transaction) storeWritten(r *touched, inTurn bool) {
+	if r.Empty() {
+		tx.store.Delete(r.access)
+		return
+	}
+	layout, value := r.Encode(tx.upgrades.registry.Stamp, &tx.encoded)
+	if inTurn { // a fault in an optimistic execution might be thrown away
+		value = tx.worker.m.faults.tamper(value)
+	}
+	tx.store.Put(r.access, value, layout)
+}
+
+// storeSettled stores what steps have made of an entry, which has no key if they left it empty.
+func storeSettled(s store, number int, settled table.Record) {
+	if settled.Key == nil {
+		s.Delete(number)
+	} else {
+		s.Put(number, settled.Value, settled.Layout)
+	}
 }

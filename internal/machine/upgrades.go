@@ -30,6 +30,7 @@ type upgrades struct {
 	modules     []module  // of the versions
 	versionsSum table.Sum // kept apart, so that only a change of versions hashes them
 	staged      []staged  // oldest first
+	registry    *Registry
 	migration   *migration
 	schedule    *Schedule
 	revoked     revocations
@@ -79,7 +80,7 @@ func (m *Machine) publish(u upgrades) {
 	u.sum, m.buf = table.Hash(e, m.seed), e
 	u.catalog = &Catalog{
 		Level: u.level, Voters: u.voters, Versions: u.versions, Schedule: u.schedule, Revoked: u.revoked.byName, Relays: u.relays.list,
-		Limits: u.limits, Ceiling: u.ceiling, NeverVoted: u.neverVoted, Patience: u.patience, modules: u.modules,
+		Limits: u.limits, Ceiling: u.ceiling, NeverVoted: u.neverVoted, Patience: u.patience, modules: u.modules, Registry: u.registry, upgrades: &u,
 	}
 	for i := range u.staged {
 		u.catalog.Staged = append(u.catalog.Staged, u.staged[i].Staged)

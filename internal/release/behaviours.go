@@ -83,6 +83,12 @@ const (
 	RemovedLearnersKnown Behaviour = 4
 )
 
+// Level 4: entries.
+const (
+	// Entries lets a key own rows of several tables, kept rows and timers, and adds jobs, wakes and events.
+	Entries Behaviour = 4
+)
+
 // Level 4: upgrades.
 const (
 	// ProbationNeedsAWayBack refuses a probation for rules that keep the layout and make a method read-only, since it could undo nothing.

@@ -278,7 +278,7 @@ func (tr *trial) pass(r Record) Passed {
 	if c.Stuck == nil {
 		tr.model[string(r.Key)] = Record{r.Key, c.Value, 2}
 	}
-	return Passed{len(r.Key) + len(r.Value), c.Fuel, c.Stuck}
+	return Passed{Bytes: len(r.Key) + len(r.Value), Fuel: c.Fuel, Stuck: c.Stuck}
 }
 
 // stumble takes a step that meets trouble, unless all is prepared, and so changes nothing.

@@ -1,0 +1,167 @@
+package machine
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/sandbox"
+)
+
+// limitError stops rules that go beyond a limit.
+type limitError struct{ reason, detail string }
+
+func (e *limitError) Error() string { return e.detail }
+
+func beyond(reason, format string, args ...any) *limitError {
+	return &limitError{reason, fmt.Sprintf(format, args...)}
+}
+
+// working is an entry that a call or a step has in hand.
+type working struct {
+	entry.Entry
+	written bool
+}
+
+// A host implements sandbox.Entries, for calls and steps alike. It turns the positions in one version's description into ids.
+type host struct {
+	entries interface {
+		// open returns the entry under a key, which may be empty. It is blind if the record is replaced or deleted.
+		open(key []byte, blind bool) (*working, error)
+	}
+	upgrades   *upgrades
+	version    uint32
+	binding    *binding
+	converting []uint8 // the tables that a conversion may not use
+	held       *[]byte
+	events     entry.Events
+}
+
+// bind begins a call or a step under a version.
+func (h *host) bind(version uint32) {
+	h.version, h.binding = version, h.upgrades.registry.bindings[version-1]
+	h.converting, h.events = nil, h.events[:0]
+}
+
+// hold returns a copy of b that lasts until the next command begins.
+func (h *host) hold(b []byte) []byte {
+	*h.held = append(*h.held, b...)
+	return (*h.held)[len(*h.held)-len(b):]
+}
+
+// openFor opens an entry in order to use one of its tables, and returns that table's id too.
+func (h *host) openFor(key []byte, table int, replaces bool) (*working, uint8, error) {
+	id := h.binding.tables[table]
+	if slices.Contains(h.converting, id) {
+		detail := "a conversion may not use table " + h.upgrades.registry.Tables[id].Name + ", which the same version converts"
+		return nil, id, &sandbox.Failure{Code: sandbox.NotAllowed, Detail: detail}
+	}
+	e, err := h.entries.open(key, replaces && id == entry.Records)
+	return e, id, err
+}
+
+func (h *host) Get(key []byte) ([]byte, bool, error) { return h.Row(key, entry.Records) }
+
+func (h *host) Put(key, value []byte) error { return h.PutRow(key, entry.Records, value) }
+
+func (h *host) Delete(key []byte) error { return h.DeleteRow(key, entry.Records) }
+
+func (h *host) Row(key []byte, table int) ([]byte, bool, error) {
+	e, id, err := h.openFor(key, table, false)
+	if err != nil {
+		return nil, false, err
+	}
+	value, found := e.Row(id)
+	return value, found, nil
+}
+
+func (h *host) PutRow(key []byte, table int, value []byte) error {
+	e, id, err := h.openFor(key, table, true)
+	if err != nil {
+		return err
+	}
+	e.PutRow(id, h.hold(value))
+	e.written = true
+	return nil
+}
+
+// DeleteRow also deletes the row's lists, kept rows and timers, whether or not this version knows of them.
+func (h *host) DeleteRow(key []byte, table int) error {
+	e, id, err := h.openFor(key, table, true)
+	if err != nil {
+		return err
+	}
+	if _, found := e.Row(id); found {
+		r := h.upgrades.registry
+		e.Rows = slices.DeleteFunc(e.Rows, func(row entry.Row) bool { return row.Table == id || r.Tables[row.Table].Owner == id })
+		e.Timers = slices.DeleteFunc(e.Timers, func(t entry.Timer) bool { return r.Timers[t.ID].Owner == id })
+		e.written = true
+	}
+	return nil
+}
+
+func (h *host) KeptRow(key []byte, former int) ([]byte, bool, error) {
+	e, err := h.entries.open(key, false)
+	id := h.binding.formers[former]
+	if err != nil || id < 0 {
+		return nil, false, err
+	}
+	value, found := e.Row(uint8(id))
+	return value, found, nil
+}
+
+func (h *host) Due(key []byte, timer int) (int64, error) {
+	e, err := h.entries.open(key, false)
+	if err != nil {
+		return 0, err
+	}
+	return e.Timer(h.binding.timers[timer]).Due, nil
+}
+
+func (h *host) SetTimer(key []byte, timer int, at int64) error {
+	e, err := h.entries.open(key, false)
+	if err != nil {
+		return err
+	}
+	t := entry.Timer{ID: h.binding.timers[timer], Due: at}
+	if at < h.upgrades.registry.starts[h.version-1] {
+		t.After = h.version - 1 // A retry sees an old time, and what it sets must not go back to an old version.
+	}
+	e.written = e.written || at != 0 || e.Timer(t.ID).Due != 0
+	e.Entry.SetTimer(t)
+	return nil
+}
+
+// Emit opens the entry, so that the event comes after those of the key's outstanding steps.
+func (h *host) Emit(key []byte, event int, value []byte) error {
+	if _, err := h.entries.open(key, false); err != nil {
+		return err
+	}
+	h.events.Add(entry.Event{Key: key, Position: event, Value: value})
+	return nil
+}
+
+// flaw says why an entry cannot be stored as a call or a step has left it, or returns nil.
+func (h *host) flaw(e *entry.Entry) *limitError {
+	r, most := h.upgrades.registry, h.upgrades.limits.RecordBytes
+	if size := e.Bound(); int64(size) > most {
+		return beyond(protocol.RecordTooLarge, "the key would hold %d bytes, and the limit is %d", size, most)
+	}
+	if e.Plain() {
+		return nil
+	}
+	for _, row := range e.Rows {
+		t := &r.Tables[row.Table]
+		if _, found := e.Row(t.Owner); !found {
+			return beyond(protocol.NoParentRow, "list %v belongs to a row of table %s, and the key has none; put that row too", t, r.Tables[t.Owner].Name)
+		}
+	}
+	for _, timer := range e.Timers {
+		t := &r.Timers[timer.ID]
+		if _, found := e.Row(t.Owner); !found {
+			return beyond(protocol.NoParentRow, "timer %s belongs to a row of table %s, and the key has none; put that row too", t.Name, r.Tables[t.Owner].Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,151 @@
+package machine
+
+import (
+	"slices"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/schema"
+)
+
+// This file has what an activation makes of tables, timers and jobs. Each check refuses the command if it fails.
+
+func (m *Machine) keepsLayouts(d *schema.Description) bool {
+	return len(m.upgrades.registry.Converts(d)) == 0
+}
+
+// Repairable reports whether any step may be outstanding, whose code a repair would replace.
+func (c *Catalog) Repairable() bool { return c.Migration != nil || len(c.Timers) > 0 }
+
+var tableFaults = map[schema.TableFault]string{
+	schema.WrongLayout: protocol.WrongLayout, schema.RowChanged: protocol.RecordChanged, schema.MissingConversion: protocol.MissingConversion,
+}
+
+// partsFit checks all that layoutFits leaves, which has judged the records.
+func (m *Machine) partsFit(c *Command, d *schema.Description) bool {
+	u := m.upgrades
+	if d.HasParts() && !release.Entries.At(u.level) {
+		m.refuse(protocol.WrongLevel, "the module needs format level %d, and the cluster is at level %d; raise it first with `rulebook level --raise %[1]d`", release.Entries, u.level)
+		return false
+	}
+	for i := range d.Tables {
+		if id := u.registry.findTable(d.Tables[i].Name); id >= 0 && !m.tableFollows(&d.Tables[i], u.registry.Tables[id].declared) {
+			return false
+		}
+	}
+	for _, v := range u.versions {
+		if err := schema.KeepsParts(v.Description, d); err != nil {
+			m.refuse(protocol.RecordChanged, "%v", err)
+			return false
+		}
+	}
+	return (!c.Repair || m.repairFits(d)) && m.registryHasRoom(c, d)
+}
+
+func (m *Machine) tableFollows(t, stored *schema.Table) bool {
+	_, err := t.Follows(stored)
+	if err != nil {
+		m.refuse(tableFaults[err.Fault], "%v", err)
+	}
+	return err == nil
+}
+
+// repairFits checks that a repair can take over the running pass.
+func (m *Machine) repairFits(d *schema.Description) bool {
+	r, g := m.upgrades.registry, m.upgrades.migration
+	if ids := r.Converts(d); len(ids) > 0 {
+		t := &r.Tables[ids[0]]
+		m.refuse(protocol.WrongLayout, "a repair keeps layout %d of table %s, and the module raises it", t.Layout, t.Name)
+		return false
+	}
+	if g == nil {
+		return true
+	}
+	began := m.upgrades.versions[g.began-1].Description
+	if g.Kind == RunningJob {
+		return m.jobFits(r.lastJob().Name, began, d)
+	}
+	for _, id := range g.Tables {
+		was, _ := began.Table(r.Tables[id].Name)
+		old := began.Tables[was]
+		old.Layout, old.Row = old.Layout-1, old.Previous
+		is, found := d.Table(old.Name)
+		if !found {
+			m.refuse(protocol.MissingConversion, "the migration converts table %s, and the module lacks it", old.Name)
+			return false
+		}
+		if !m.tableFollows(&d.Tables[is], &old) {
+			return false
+		}
+	}
+	return true
+}
+
+// jobFits checks that a repair takes the running job's arguments and table, unless it lacks the job, and so stops it.
+func (m *Machine) jobFits(name string, began, d *schema.Description) bool {
+	was, _ := began.Job(name)
+	is, found := d.Job(name)
+	fits := !found || d.Jobs[is].Table == began.Jobs[was].Table && schema.SameRecord(began.Jobs[was].Args, d.Jobs[is].Args) == nil
+	if !fits {
+		m.refuse(protocol.ArgumentsChanged, "job %s is running, so a repair must keep its table and the type of its arguments, or leave the job out to stop it", name)
+	}
+	return fits
+}
+
+func (m *Machine) registryHasRoom(c *Command, d *schema.Description) bool {
+	u := *m.upgrades
+	next := Version{Number: u.active().Number + 1, Repair: c.Repair, Description: d}
+	m.planPass(&u, &next, c.KeepOld, 0)
+	u.versions = append(slices.Clip(u.versions), next)
+	u.setRegistry(*u.registry)
+	err := u.registry.check()
+	if err != nil {
+		m.refuse(protocol.TooLarge, "%v", err)
+	}
+	return err == nil
+}
+
+// planPass begins the migration that a version needs, or hands the running pass to a repair, before the version is appended to u.
+func (m *Machine) planPass(u *upgrades, next *Version, keepOld bool, last uint64) {
+	r, d := *u.registry, next.Description
+	var g migration
+	switch tables := r.Converts(d); {
+	case next.Repair && u.migration != nil:
+		g = m.repairedPass(&r, next)
+	case len(tables) == 0:
+		return
+	case m.table.Len() == 0:
+		next.MigratedAt = last
+		return
+	default:
+		total := m.table.Len()
+		g.Migration = Migration{Version: next.Number, From: u.layout(), To: d.Layout, StartedAt: m.time, Total: total, Left: total, Tables: tables}
+		g.began = next.Number
+		r.restamps += uint32(flag(g.From == g.To))
+	}
+	if g.KeepOld = keepOld; keepOld {
+		for _, id := range g.Tables {
+			position, _ := d.Table(r.Tables[id].Name)
+			r.keep(r.Tables[id].Name, d.Tables[position].Layout-1)
+		}
+	}
+	u.migration, u.registry = &g, &r
+}
+
+// repairedPass returns the running pass as a repair takes it over. Its sweep starts again, to retry the stuck entries.
+// The new code sees the old time, like the entries that were passed before it.
+func (m *Machine) repairedPass(r *Registry, repair *Version) migration {
+	g := *m.upgrades.migration
+	g.Left, g.Stuck, g.StuckKeys, g.Swept = m.unconverted(), 0, nil, false
+	g.Paused, g.cursor, g.repairNeeded = g.Paused && release.RepairKeepsPause.At(m.upgrades.level), "", false
+	if g.Kind != Dropping {
+		g.Version = repair.Number
+	}
+	if g.Kind == RunningJob {
+		if _, found := repair.Description.Job(r.lastJob().Name); !found {
+			r.Jobs = slices.Clone(r.Jobs)
+			r.lastJob().Stopped = true
+		}
+	}
+	return g
+}

@@ -1,0 +1,230 @@
+package machine
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/release"
+	"example.com/rulebook/internal/schema"
+)
+
+// A Registry says what the entries hold, and which steps are outstanding for them. It is immutable.
+// An id is never used for another table or timer, so rows outlast the versions that lack their table.
+type Registry struct {
+	Tables       []Table  // by id; the first holds the records
+	Timers       []Timer  // by id
+	Jobs         []JobRun // oldest first; only the last can be running
+	TimersPaused bool     // wakes are refused; calls still run the timers of the keys that they touch
+	// Stamp is that of an entry which has been through every pass. While one runs, the rest have the stamp before.
+	// It starts as the records' layout, and stays so while every pass converts the records.
+	Stamp uint32
+	// Converted is the latest version that changed a table's layout, or 0.
+	Converted uint32
+
+	starts        []int64 // for each version, the first due time that it owns; 0 for one from below level 4
+	restamps      uint32  // passes that have left the records' layout as it was
+	repair        uint32  // the latest version that is a repair; it runs the timers that were outstanding then
+	repairDropped bool    // it was rolled back, so nothing may run those
+
+	bindings []*binding // of each version
+	sum      table.Sum
+}
+
+// A Table is one that some version has had, in its latest layout, or else the old rows of one that an upgrade kept.
+type Table struct {
+	Name    string
+	Layout  uint32
+	Row     *schema.Type
+	List    bool
+	Owner   uint8 // the table whose row it is deleted with, or else its own id
+	Kept    bool
+	Dropped bool // its rows are gone, or the running pass is removing them
+
+	declared *schema.Table // by the latest version that had it in this layout
+}
+
+// String returns the name that operators know it by, such as sim, or record@1 if it is Kept.
+func (t *Table) String() string {
+	if t.Kept {
+		return schema.Former{Name: t.Name, Layout: t.Layout}.String()
+	}
+	return t.Name
+}
+
+// A Timer is one that some version has had.
+type Timer struct {
+	Name  string
+	Owner uint8 // the table whose row it is deleted with
+}
+
+// A binding has the id for each position in one description.
+type binding struct {
+	tables, timers []uint8
+	formers        []int // -1 for one that was never kept
+}
+
+// mostIDs is how many tables, and how many timers, a cluster can ever have.
+const mostIDs = math.MaxUint8
+
+// mostStamp leaves room for any number of passes below entry.Headed.
+const mostStamp = 1 << 30
+
+// plain reports whether no entry can have a header. Then a layout may be any number.
+func (r *Registry) plain() bool { return len(r.Tables) == 1 && len(r.Timers) == 0 }
+
+// check says why entries could not be stored under r.
+func (r *Registry) check() error {
+	switch {
+	case len(r.Tables) > mostIDs || len(r.Timers) > mostIDs:
+		return fmt.Errorf("the cluster would have had %d tables, kept ones included, and %d timers, and the limit for each is %d", len(r.Tables), len(r.Timers), mostIDs)
+	case !r.plain() && r.Stamp > mostStamp:
+		return fmt.Errorf("the records have layout %d, and tables, timers and kept rows need one of at most %d", r.Tables[entry.Records].Layout, mostStamp)
+	}
+	return nil
+}
+
+// findTable returns a table's id, or -1.
+func (r *Registry) findTable(name string) int {
+	return slices.IndexFunc(r.Tables, func(t Table) bool { return !t.Kept && t.Name == name })
+}
+
+// findKept returns the id under which a table's rows of some layout are kept, or -1.
+func (r *Registry) findKept(name string, layout uint32) int {
+	return slices.IndexFunc(r.Tables, func(t Table) bool { return t.Kept && t.Layout == layout && t.Name == name })
+}
+
+// Converts returns the ids of the tables whose layouts some rules would change.
+func (r *Registry) Converts(d *schema.Description) (ids []uint8) {
+	for _, t := range d.Tables {
+		if id := r.findTable(t.Name); id >= 0 && r.Tables[id].Layout != t.Layout {
+			ids = append(ids, uint8(id))
+		}
+	}
+	return ids
+}
+
+// keep adds a table for the rows of another in some layout, unless there is one.
+func (r *Registry) keep(name string, layout uint32) {
+	if r.findKept(name, layout) < 0 {
+		r.Tables = append(slices.Clip(r.Tables), Table{Name: name, Layout: layout, Kept: true})
+	}
+}
+
+// owner returns the version that was, or is to be, active when a timer is due.
+func (r *Registry) owner(due int64) uint32 {
+	n := len(r.starts)
+	if r.starts[n-1] > due {
+		n = sort.Search(n, func(i int) bool { return r.starts[i] > due })
+	}
+	return uint32(n)
+}
+
+// VersionFor returns the version that is next to run a timer. If the timer waits, that version may be yet to come.
+func (r *Registry) VersionFor(t entry.Timer) uint32 { return max(r.owner(t.Due), t.After+1, r.repair) }
+
+// awaitsRepair reports whether a timer has no code to trust: a repair replaced its own, and was rolled back.
+// One that has been tried never holds up its key.
+func (r *Registry) awaitsRepair(t entry.Timer) bool {
+	return r.repairDropped && t.After == 0 && r.owner(t.Due) < r.repair
+}
+
+// setRegistry completes r from the versions, and makes it u's. All but what encodeRegistry writes is derived here,
+// so below level 4, which stores no registry, a restored machine has the same one as a machine that never stopped.
+func (u *upgrades) setRegistry(r Registry) {
+	r.Tables, r.Timers, r.Converted, r.bindings = slices.Clone(r.Tables), nil, 0, nil
+	for i := range r.Tables {
+		r.Tables[i].declared = nil
+	}
+	for i := range u.versions {
+		r.bindings = append(r.bindings, r.bind(&u.versions[i]))
+	}
+	r.starts = append(make([]int64, len(u.versions)-len(r.starts)), r.starts...)
+	r.Stamp = u.layout() + r.restamps
+	var e encoder
+	r.encode(&e)
+	r.sum = table.Hash(e, 0)
+	u.registry = &r
+}
+
+// bind registers what a version declares.
+func (r *Registry) bind(v *Version) *binding {
+	d, b := v.Description, new(binding)
+	for _, t := range d.Tables {
+		if r.findTable(t.Name) < 0 {
+			r.Tables = append(r.Tables, Table{Name: t.Name})
+		}
+		b.tables = append(b.tables, uint8(r.findTable(t.Name)))
+	}
+	for i, id := range b.tables {
+		t := &d.Tables[i]
+		if before := r.Tables[id].declared; before != nil && before.Layout != t.Layout {
+			r.Converted = v.Number
+		}
+		next := Table{Name: t.Name, Layout: t.Layout, Row: t.Row, Owner: id, declared: t}
+		if t.Parent != "" {
+			next.List, next.Owner = true, uint8(r.findTable(t.Parent))
+		}
+		r.Tables[id] = next
+		if kept := r.findKept(t.Name, t.Layout); kept >= 0 {
+			next.Kept, next.Dropped = true, r.Tables[kept].Dropped
+			r.Tables[kept] = next
+		}
+	}
+	for _, t := range d.Timers {
+		timer := Timer{t.Name, uint8(r.findTable(t.Table))}
+		if !slices.Contains(r.Timers, timer) {
+			r.Timers = append(r.Timers, timer)
+		}
+		b.timers = append(b.timers, uint8(slices.Index(r.Timers, timer)))
+	}
+	for _, f := range d.Formers {
+		b.formers = append(b.formers, r.findKept(f.Name, f.Layout))
+	}
+	return b
+}
+
+// enroll brings the registry up to date with a version that has just been appended, and owns the timers due from start on.
+func (u *upgrades) enroll(start int64) {
+	r, v := *u.registry, u.active()
+	if release.Entries.At(u.level) {
+		r.starts = append(slices.Clip(r.starts), start)
+		if v.Repair {
+			r.repair, r.repairDropped = v.Number, false
+		} else if v.Restores != 0 && v.Restores < r.repair {
+			r.repairDropped = true
+		}
+	}
+	u.setRegistry(r)
+}
+
+// Decode sets e to a stored entry, whose memory its rows share.
+func (r *Registry) Decode(e *entry.Entry, stored table.Record) error {
+	if r.plain() {
+		return e.Decode(0, stored.Value)
+	}
+	if err := e.Decode(stored.Layout, stored.Value); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(e.Rows, func(row entry.Row) bool { return int(row.Table) >= len(r.Tables) }) ||
+		slices.ContainsFunc(e.Timers, func(t entry.Timer) bool { return int(t.ID) >= len(r.Timers) }) {
+		return entry.ErrDamaged
+	}
+	return nil
+}
+
+// TableIn returns a table as it is in a stored entry, given that entry's layout number. It differs from Tables[id]
+// if the running migration has yet to convert the entry.
+func (c *Catalog) TableIn(layout uint32, id uint8) Table {
+	t := c.Tables[id]
+	if !c.upgrades.awaitsPass(layout) || !slices.Contains(c.Migration.Tables, id) {
+		return t
+	}
+	d := c.Versions[c.Converted-1].Description
+	position, _ := d.Table(t.Name)
+	t.Layout, t.Row = t.Layout-1, d.Tables[position].Previous
+	return t
+}

@@ -1,0 +1,346 @@
+package machine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/machine/table"
+	"example.com/rulebook/internal/sandbox"
+)
+
+// A step is a timer, a job or a conversion, run on one entry. To settle an entry is to run its outstanding steps, in order.
+// Calls, wakes, the sweep and copies for inspection all do that here, and nowhere else.
+//
+// Why each step runs once, and no call that runs can tell who ran it:
+//
+//  1. A step is a pure function of its entry, its code and its time. It can reach no other key.
+//  2. Each step has an instant, which gives its code, its time and its place among the others. An instant follows from
+//     the entry and from commands that were logged before the step was due, and never from when it is run.
+//  3. A call's instant is the active version and its logged time, so those of calls only rise. Every step that comes to be
+//     later has a later instant: a timer is set in the future, a retry belongs to a later version, and a new version or pass
+//     comes after the timers that are due by then. A schedule takes effect at its set time only if no call has run since.
+//  4. A call settles an entry up to its own instant before it sees any of it. So it sees the same steps in the same
+//     order, however many of them had been run before.
+//  5. A step is marked as done in the entry that it writes: its timer is unset, or the stamp rises. It is published in the
+//     log of the command that stores that entry. If the entry is not stored, nothing is published, and the step runs again.
+//
+// A repair is the one exception, by design: it moves the steps that are outstanding to its own version.
+
+// An instant is a place in the order of an entry's steps and calls.
+type instant struct {
+	version uint32
+	time    int64
+}
+
+func (m instant) before(other instant) bool {
+	return m.version < other.version || m.version == other.version && m.time < other.time
+}
+
+// now is the instant of a call.
+func (u *upgrades) now(time int64) instant { return instant{uint32(len(u.versions)), time} }
+
+// passStart is the last instant before the running pass.
+func (u *upgrades) passStart() instant {
+	g := u.migration
+	if g.Kind == Converting {
+		return instant{g.began - 1, math.MaxInt64}
+	}
+	return instant{max(g.began, u.registry.repair), g.StartedAt}
+}
+
+// awaitsPass reports whether the running pass has yet to reach an entry, given its layout number.
+func (u *upgrades) awaitsPass(layout uint32) bool {
+	return u.migration != nil && entry.Stamp(layout) != entry.Stamp(u.registry.Stamp)
+}
+
+// These bound the steps of one call, or of one entry in a sweep. Changing them changes results.
+const (
+	catchUpFuel    = 16_000_000
+	leastTimerFuel = 4000
+	logByteFuel    = 64
+)
+
+// errCatchingUp says that an entry has more steps outstanding than one command may run.
+var errCatchingUp = errors.New("a key has more overdue timers than one call may run; some have now run, so try again")
+
+// A settler runs steps. It changes only itself, and the entries that it is given.
+type settler struct {
+	machine *Machine // only to load modules
+
+	// A step may run in the middle of a call, so it never uses that call's instance.
+	converter runner    // for the running pass
+	timers    [3]runner // the one used last comes first
+
+	step step
+	held []byte // the rows that have been written
+
+	// These are for the sweep.
+	swept   entry.Entry
+	encoded []byte
+
+	// These add up from begin on.
+	log         entry.Log
+	failures    []failure
+	fuel, spent int64 // burned, and counted against catchUpFuel
+}
+
+// A step is the entry as the step in hand sees it. It works on a copy, so one that fails leaves no trace.
+type step struct {
+	host
+	copy working
+}
+
+func (s *step) open([]byte, bool) (*working, error) { return &s.copy, nil } // the sandbox has checked the key
+
+// A settlement is what became of an entry.
+type settlement struct {
+	stamp     uint32
+	changed   bool
+	jobFailed bool
+	stopped   error // a *stuckError or errCatchingUp, if steps are still outstanding
+}
+
+// begin begins a command, and forgets the rows that the last one wrote.
+func (s *settler) begin(u *upgrades) {
+	s.step.upgrades, s.step.entries, s.step.held = u, &s.step, &s.held
+	s.held, s.log, s.failures, s.fuel, s.spent = s.held[:0], s.log[:0], nil, 0, 0
+}
+
+// settle sets e to a stored entry, after the running pass and the timers up to an instant. An error is the host's trouble.
+func (s *settler) settle(e *entry.Entry, stored table.Record, until instant) (done settlement, err error) {
+	u := s.step.upgrades
+	if err := u.registry.Decode(e, stored); err != nil {
+		return done, fmt.Errorf("record %q: %w: %w", stored.Key, sandbox.ErrDamagedRecord, err)
+	}
+	done.stamp = u.registry.Stamp
+	if u.awaitsPass(stored.Layout) {
+		done.stamp--
+		if err := s.runTimers(stored.Key, e, u.passStart(), &done); err != nil || done.stopped != nil {
+			return done, err
+		}
+		if err := s.runPass(stored.Key, e, &done); err != nil || done.stopped != nil {
+			return done, err
+		}
+		done.stamp, done.changed = u.registry.Stamp, true
+	}
+	if len(e.Timers) > 0 {
+		err = s.runTimers(stored.Key, e, until, &done)
+	}
+	return done, err
+}
+
+// nextTimer returns the timer of an entry that comes first, unless that is after an instant. Of those that tie, it is the one with the lowest id.
+func (r *Registry) nextTimer(e *entry.Entry, until instant) (next entry.Timer, first instant, found bool) {
+	for _, t := range e.Timers {
+		at := instant{r.VersionFor(t), t.Due}
+		if !until.before(at) && (!found || at.before(first)) {
+			next, first, found = t, at, true
+		}
+	}
+	return next, first, found
+}
+
+func (s *settler) runTimers(key []byte, e *entry.Entry, until instant, done *settlement) error {
+	for r := s.step.upgrades.registry; done.stopped == nil; {
+		switch t, at, found := r.nextTimer(e, until); {
+		case !found:
+			return nil
+		case r.awaitsRepair(t):
+			done.stopped = &stuckError{key: string(key), step: "timer " + r.Timers[t.ID].Name, reason: protocol.RepairNeeded}
+		case s.spent >= catchUpFuel:
+			done.stopped = errCatchingUp
+		default:
+			if err := s.runTimer(key, e, t, at.version); err != nil {
+				return fmt.Errorf("running timer %s of %q: %w", r.Timers[t.ID].Name, key, err)
+			}
+			done.changed = true
+		}
+	}
+	return nil
+}
+
+// runTimer runs a timer under a version. If it fails, or the version lacks it, it waits for the next.
+func (s *settler) runTimer(key []byte, e *entry.Entry, t entry.Timer, version uint32) error {
+	u := s.step.upgrades
+	position := slices.Index(u.registry.bindings[version-1].timers, t.ID)
+	if position < 0 {
+		e.SetTimer(entry.Timer{ID: t.ID, Due: t.Due, After: version})
+		return nil
+	}
+	r := s.timerRunner(u.versions[version-1].Module)
+	if err := s.beginStep(r, e, version); err != nil {
+		return err
+	}
+	s.step.copy.SetTimer(entry.Timer{ID: t.ID})
+	result, err := r.instance.RunTimer(position, key, t.Due, &s.step)
+	if err != nil {
+		r.close()
+		return err
+	}
+	s.spent += max(result.Fuel, leastTimerFuel)
+	if !s.endStep(e, &result, entry.Step{Kind: entry.TimerStep, Key: key, Version: version, Position: position, Time: t.Due}) {
+		e.SetTimer(entry.Timer{ID: t.ID, Due: t.Due, After: version, Failed: true})
+	}
+	return nil
+}
+
+// timerRunner returns the runner for a module, which may be yet to open. It closes the one that has been idle longest if need be.
+func (s *settler) timerRunner(module protocol.Hash) *runner {
+	i := slices.IndexFunc(s.timers[:], func(r runner) bool { return r.module == module })
+	if i < 0 {
+		i = len(s.timers) - 1
+		s.timers[i].close()
+	}
+	for ; i > 0; i-- {
+		s.timers[i-1], s.timers[i] = s.timers[i], s.timers[i-1]
+	}
+	return &s.timers[0]
+}
+
+// beginStep readies a runner and a copy of an entry for a version's code.
+func (s *settler) beginStep(r *runner, e *entry.Entry, version uint32) error {
+	s.step.bind(version)
+	s.step.copy.Set(e)
+	return r.open(s.machine, s.step.upgrades, version)
+}
+
+// endStep logs a timer or a job, and keeps its writes and events if it succeeded. It reports whether it did.
+func (s *settler) endStep(e *entry.Entry, result *sandbox.Result, ran entry.Step) bool {
+	s.fuel += result.Fuel
+	if s.judge(result); result.Outcome == sandbox.OK {
+		e.Set(&s.step.copy.Entry)
+		ran.Events = s.step.events
+	} else {
+		ran.Reason = []byte(result.Reason)
+		name := ran.Name(s.step.upgrades.versions[ran.Version-1].Description)
+		s.failures = append(s.failures, failure{fmt.Sprintf("%s of %q", name, ran.Key), result.Reason, bytes.Clone(result.Printed)})
+	}
+	s.note(&ran)
+	return result.Outcome == sandbox.OK
+}
+
+// judge fails a step whose entry cannot be stored.
+func (s *settler) judge(result *sandbox.Result) {
+	if result.Outcome != sandbox.OK {
+		return
+	}
+	if flaw := s.step.flaw(&s.step.copy.Entry); flaw != nil {
+		result.Outcome, result.Reason, result.Printed = sandbox.Failed, flaw.reason, []byte(flaw.detail)
+	}
+}
+
+func (s *settler) note(ran *entry.Step) {
+	before := len(s.log)
+	s.log.Add(ran)
+	s.spent += logByteFuel * int64(len(s.log)-before)
+}
+
+// runPass takes an entry through the running pass, or stops it there.
+func (s *settler) runPass(key []byte, e *entry.Entry, done *settlement) (err error) {
+	switch g := s.step.upgrades.migration; {
+	case s.spent >= catchUpFuel:
+		done.stopped = errCatchingUp
+	case g.Kind == Dropping:
+		e.DeleteRow(g.Dropped)
+	case g.Kind == RunningJob:
+		err = s.runJob(key, e, done)
+	default:
+		err = s.convert(key, e, done)
+	}
+	if err != nil {
+		s.converter.close()
+	}
+	return err
+}
+
+// runJob skips an entry that has no row for the job, or for which the job fails.
+func (s *settler) runJob(key []byte, e *entry.Entry, done *settlement) error {
+	u := s.step.upgrades
+	g, job := u.migration, u.registry.lastJob()
+	switch _, found := e.Row(job.Table); {
+	case !found:
+		return nil
+	case g.repairNeeded:
+		done.stopped = &stuckError{key: string(key), step: "job " + job.Name, reason: protocol.RepairNeeded}
+		return nil
+	case job.Stopped:
+		return nil
+	}
+	if err := s.beginStep(&s.converter, e, g.Version); err != nil {
+		return err
+	}
+	position, _ := u.versions[g.Version-1].Description.Job(job.Name)
+	result, err := s.converter.instance.RunJob(position, key, job.Args, g.StartedAt, &s.step)
+	if errors.Is(err, sandbox.ErrBadArguments) {
+		result = sandbox.Result{Outcome: sandbox.Failed, Reason: protocol.BadArguments, Printed: []byte(err.Error())}
+	} else if err != nil {
+		return fmt.Errorf("running job %s on %q: %w", job.Name, key, err)
+	}
+	done.jobFailed = !s.endStep(e, &result, entry.Step{Kind: entry.JobStep, Key: key, Version: g.Version, Position: position, Time: g.StartedAt})
+	return nil
+}
+
+// convert converts all of an entry's rows whose layouts change, or none.
+func (s *settler) convert(key []byte, e *entry.Entry, done *settlement) error {
+	u := s.step.upgrades
+	g := u.migration
+	if !slices.ContainsFunc(e.Rows, func(r entry.Row) bool { return slices.Contains(g.Tables, r.Table) }) {
+		return nil
+	}
+	if g.repairNeeded {
+		done.stopped = g.stuck(key, protocol.RepairNeeded, nil)
+		return nil
+	}
+	if err := s.beginStep(&s.converter, e, g.Version); err != nil {
+		return err
+	}
+	logged := len(s.log)
+	result, err := s.convertRows(key)
+	if err != nil {
+		return fmt.Errorf("converting record %q: %w", key, err)
+	}
+	if s.judge(&result); result.Outcome != sandbox.OK {
+		s.log, done.stopped = s.log[:logged], g.stuck(key, result.Reason, bytes.Clone(result.Printed))
+		return nil
+	}
+	e.Set(&s.step.copy.Entry)
+	return nil
+}
+
+// convertRows converts the step's copy, up to the first row that fails.
+func (s *settler) convertRows(key []byte) (result sandbox.Result, err error) {
+	u, e := s.step.upgrades, &s.step.copy.Entry
+	g := u.migration
+	for i, kept := range g.kept {
+		if old, found := e.Row(g.Tables[i]); found {
+			e.PutRow(kept, old)
+		}
+	}
+	s.step.converting = g.Tables
+	for position, id := range s.step.binding.tables {
+		old, found := e.Row(id)
+		if !found || !slices.Contains(g.Tables, id) {
+			continue
+		}
+		result, err = s.converter.instance.ConvertRow(position, key, old, g.StartedAt, &s.step)
+		if s.fuel += result.Fuel; err != nil || result.Outcome != sandbox.OK {
+			return result, err
+		}
+		e.PutRow(id, s.step.hold(result.Reply))
+		if len(s.step.events) > 0 {
+			s.note(&entry.Step{Kind: entry.ConversionStep, Key: key, Version: g.Version, Position: position, Time: g.StartedAt, Events: s.step.events})
+			s.step.events = s.step.events[:0]
+		}
+	}
+	if len(g.kept) > 0 && !g.KeepOld && int64(e.Bound()) > u.limits.RecordBytes {
+		for _, kept := range g.kept {
+			e.DeleteRow(kept)
+		}
+	}
+	return result, nil
+}
