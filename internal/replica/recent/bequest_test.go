@@ -31,7 +31,7 @@ func TestABequestIsWholeOrUnused(t *testing.T) {
 		execute := func(w *Window, after uint64) {
 			for _, next := range run[after:] {
 				if next != nil {
-					w.add(&next.Receipt, &next.Written)
+					w.add(&next.Receipt, &next.Written, nil)
 				}
 			}
 			w.Publish(head)

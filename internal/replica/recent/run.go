@@ -19,7 +19,9 @@ func Prepare(run *machine.Run) {
 	c, b := context{vague: true}, run.Prepared
 	for i := range run.Len() {
 		if ran, ok := run.Written(i); ok {
-			b = c.append(b, run.Receipt(i), &ran)
+			b = c.append(b, run.Receipt(i), &ran, run.Log(i))
+		} else if log := run.Log(i); len(log) > 0 {
+			b = c.append(b, stepsOnly(run.Receipt(i)), &ran, log)
 		}
 		if len(b) > mostRunBytes {
 			return
@@ -35,7 +37,9 @@ func (w *Window) Hear(run *machine.Run) {
 	}
 	for i := range run.Len() {
 		if ran, ok := run.Written(i); ok {
-			w.add(run.Receipt(i), &ran)
+			w.add(run.Receipt(i), &ran, run.Log(i))
+		} else if log := run.Log(i); len(log) > 0 {
+			w.add(stepsOnly(run.Receipt(i)), &ran, log)
 		}
 	}
 }

@@ -16,9 +16,9 @@ func TestARunThatBeginsABlockHidesNoPublishedIndex(t *testing.T) {
 	defer w.Close()
 	const released = 10 // the commands after the first are reads
 	first, next := invent(records, 1, 0, blockBytes-1000), invent(records, released+2, 0, 2000)
-	w.add(&first.Receipt, &first.Written)
+	w.add(&first.Receipt, &first.Written, nil)
 	w.Publish(released)
-	run := (&context{vague: true}).append(nil, &next.Receipt, &next.Written)
+	run := (&context{vague: true}).append(nil, &next.Receipt, &next.Written, nil)
 	w.addPrepared(binary.LittleEndian.AppendUint64(run, next.Index))
 
 	c := Cursor{Window: w}

@@ -21,7 +21,7 @@ func TestASpoiltBlockIsNeverRead(t *testing.T) {
 		defer w.Close()
 		for index := range uint64(head) {
 			next := invent(records, index+1, 0, 100)
-			w.add(&next.Receipt, &next.Written)
+			w.add(&next.Receipt, &next.Written, nil)
 		}
 		w.Publish(head)
 		memory := w.open

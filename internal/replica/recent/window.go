@@ -24,6 +24,7 @@ import (
 	"sync"
 
 	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/pages"
 	"example.com/rulebook/internal/replica/wire"
 )
@@ -68,11 +69,11 @@ func (b *block) footprint() int { return (b.bytes + pages.Size - 1) / pages.Size
 // New returns an empty window of so many bytes, which it takes as they are needed.
 func New(size int) *Window { return &Window{size: size, pool: pages.NewPool()} }
 
-func (w *Window) add(r *machine.Receipt, ran *machine.Written) {
+func (w *Window) add(r *machine.Receipt, ran *machine.Written, log entry.Log) {
 	if r.Index <= w.heard {
 		return
 	}
-	if w.open = w.last.append(w.open, r, ran); len(w.open) >= blockBytes {
+	if w.open = w.last.append(w.open, r, ran, log); len(w.open) >= blockBytes {
 		w.seal()
 	}
 }

@@ -86,7 +86,7 @@ func TestAReaderGetsEveryReleasedWriteOrIsToldOfTheHole(t *testing.T) {
 					if draw%5 == 0 {
 						next = nil // a read
 					} else {
-						w.add(&next.Receipt, &next.Written)
+						w.add(&next.Receipt, &next.Written, nil)
 					}
 					if head > released {
 						truth[head] = next
@@ -167,7 +167,7 @@ func TestAReaderThatIsOvertakenNeverSeesReusedMemory(t *testing.T) {
 	})
 	for index := uint64(1); index <= last; index++ {
 		next := invent(records, index, 0, 300)
-		w.add(&next.Receipt, &next.Written)
+		w.add(&next.Receipt, &next.Written, nil)
 		w.Publish(index)
 		released.Store(index)
 	}
@@ -182,7 +182,7 @@ func BenchmarkHear(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		next.Index++
-		if w.add(&next.Receipt, &next.Written); next.Index%100 == 0 {
+		if w.add(&next.Receipt, &next.Written, nil); next.Index%100 == 0 {
 			w.Publish(next.Index)
 		}
 	}
