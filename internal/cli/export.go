@@ -24,7 +24,7 @@ type exportCommand struct {
 }
 
 func (*exportCommand) Help() string {
-	return `It writes every record as of one index, as lines of {"key", "record"} in no particular order, and prints the exact totals that the rules declare. All records are in the active layout, even during a migration. The file gets its name only once the state's digest has been recomputed from them.
+	return `It writes every record as of one index, as lines of {"key", "record"} in no particular order, and prints the exact totals that the rules declare. A key's other rows and its timers are under "tables" and "timers". Each line is as a call would see it: in the active layout, and after every timer and job that is due. The file gets its name only once the state's digest has been recomputed from them.
 
 From a live cluster it holds every command answered so far, and the cluster keeps serving. From a cluster or a backup the records stream through, while an archive's state takes as much memory here as in a replica.
 
@@ -43,9 +43,13 @@ func (c *exportCommand) Run(ctx context.Context, out *output) error {
 		return fmt.Errorf("%s exists, and an export replaces nothing: choose another name", c.File)
 	}
 	report := exportReport{File: c.File}
+	var instant int64
+	if c.UntilTime != nil {
+		instant = c.UntilTime.UnixNano()
+	}
 	err := c.withState(ctx, out, func(state io.Reader) error {
 		return writeWhole(c.File, func(f *os.File) (err error) {
-			if report.Summary, err = export.Write(ctx, f, state, export.CompressionOf(c.File)); err == nil {
+			if report.Summary, err = export.Write(ctx, f, state, instant, export.CompressionOf(c.File)); err == nil {
 				report.Size, err = f.Seek(0, io.SeekCurrent)
 			}
 			return err
@@ -103,6 +107,15 @@ func (r *exportReport) show(w io.Writer) {
 		r.File, count(uint64(r.Size)), counted(r.Records, "record"), r.Layout, count(r.Index), r.Time.Format(time.RFC3339Nano))
 	if r.Converted > 0 {
 		fmt.Fprintf(w, "A migration is under way, so %s of them were converted here.\n", count(r.Converted))
+	}
+	if r.Steps > 0 {
+		fmt.Fprintf(w, "Timers or a job were still due, so copies were taken through %s here.\n", counted(r.Steps, "step"))
+	}
+	if len(r.Rows) > 0 {
+		fmt.Fprintln(w, "\nTABLE\tKEYS")
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Rows)) {
+		fmt.Fprintf(w, "%s\t%s\n", name, count(r.Rows[name]))
 	}
 	if len(r.Totals) > 0 {
 		fmt.Fprintln(w, "\nTOTAL\tAMOUNT")

@@ -1,14 +1,13 @@
-// Package export writes every record of a snapshot as a line of JSON, and adds up the rules' totals.
+// Package export writes every entry of a snapshot as a line of JSON, and adds up the rules' totals.
 //
-// The snapshot streams through, so the memory needed does not grow with the records. Those that a
-// migration has not reached are converted on the way, by the module and with the time that the cluster
-// will use, so each line shows what a command would see. The snapshot's digest is recomputed from the very
+// The snapshot streams through, so the memory needed does not grow with the records. A copy of each entry is settled on
+// the way: its outstanding conversion, job and timers run, by the modules and with the times that the cluster
+// will use. So each line shows what a call would see. The snapshot's digest is recomputed from the very
 // bytes that were exported.
 package export
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"math/big"
 	"sync"
@@ -34,8 +33,11 @@ type Summary struct {
 	Layout  uint32          `json:"layout"`
 	Digest  protocol.Digest `json:"digest"`
 
-	Records   uint64 `json:"records"`
-	Converted uint64 `json:"converted"` // of those, on the way
+	Records   uint64 `json:"records"`         // one for each key, and so for each line
+	Converted uint64 `json:"converted"`       // of those, on the way
+	Steps     uint64 `json:"steps,omitempty"` // timers and jobs that were run on the way
+	// Rows counts the keys that have a row in each table, unless the records are the only one.
+	Rows map[string]uint64 `json:"rows,omitempty"`
 	// Totals are the sums that the rules declare, by name. They cannot overflow.
 	Totals map[string]*big.Int `json:"totals"`
 	// Uncounted records are missing from the totals, since the rules failed to convert or to count them.
@@ -44,22 +46,21 @@ type Summary struct {
 }
 
 // Write reads a state, as machine.Snapshot writes it, and writes its records to w in no particular order.
+// Timers run up to the state's logged time, or up to an instant if that is later. No command may lie between the two.
 // After an error, what w has received is of no use.
-func Write(ctx context.Context, w io.Writer, state io.Reader, compression Compression) (*Summary, error) {
+func Write(ctx context.Context, w io.Writer, state io.Reader, instant int64, compression Compression) (*Summary, error) {
 	listing, err := machine.OpenListing(state)
 	if err != nil {
 		return nil, err
 	}
 	defer listing.Close()
-	rules, err := loadRules(listing.Catalog)
-	if err != nil {
-		return nil, err
-	}
-	defer rules.close()
+	loader := &programs{byHash: map[protocol.Hash]*sandbox.Program{}}
+	defer loader.close()
+	instant = max(instant, listing.Time)
 	active := listing.Catalog.Active()
 	summary := &Summary{
 		Index: listing.Index, Time: time.Unix(0, listing.Time).UTC(), Version: active.Number, Layout: active.Description.Layout,
-		Digest: listing.Digest, Totals: map[string]*big.Int{},
+		Digest: listing.Digest, Rows: map[string]uint64{}, Totals: map[string]*big.Int{},
 	}
 	for _, name := range active.Description.Totals {
 		summary.Totals[name] = new(big.Int)
@@ -70,13 +71,13 @@ func Write(ctx context.Context, w io.Writer, state io.Reader, compression Compre
 	var mu sync.Mutex // for w and summary
 	for range size.Cores() {
 		group.Go(func() error {
-			writer, err := newWriter(rules, compression)
+			writer, err := newWriter(listing.Catalog, loader, instant, compression)
 			if err != nil {
 				return err
 			}
 			defer writer.close()
 			for records := range work {
-				text, err := writer.lines(records)
+				text, err := writer.lines(ctx, records)
 				if err == nil {
 					mu.Lock()
 					writer.addTo(summary)
@@ -102,43 +103,4 @@ func Write(ctx context.Context, w io.Writer, state io.Reader, compression Compre
 		})
 	})
 	return summary, group.Wait()
-}
-
-// rules are the compiled modules that an export runs.
-type rules struct {
-	*machine.Catalog
-	active    *sandbox.Program
-	converter *sandbox.Program // nil without a migration, and often the active one
-}
-
-func loadRules(c *machine.Catalog) (*rules, error) {
-	load := func(version uint32) (*sandbox.Program, error) {
-		program, err := sandbox.Load(c.Module(version), sandbox.Options{Screened: true, Workers: size.Cores()})
-		if err != nil {
-			return nil, fmt.Errorf("this host cannot run version %d: %w", version, err)
-		}
-		return program, nil
-	}
-	active, err := load(c.Active().Number)
-	if err != nil {
-		return nil, err
-	}
-	r := &rules{Catalog: c, active: active}
-	switch {
-	case c.Migration == nil:
-	case c.Migration.Version == c.Active().Number:
-		r.converter = active
-	default:
-		if r.converter, err = load(c.Migration.Version); err != nil {
-			active.Close()
-			return nil, err
-		}
-	}
-	return r, nil
-}
-
-func (r *rules) close() {
-	if r.active.Close(); r.converter != nil && r.converter != r.active {
-		r.converter.Close()
-	}
 }

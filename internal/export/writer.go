@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"math/big"
@@ -11,10 +12,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"example.com/rulebook/api/feed"
-	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/machine/entry"
 	"example.com/rulebook/internal/machine/table"
 	"example.com/rulebook/internal/sandbox"
-	"example.com/rulebook/internal/schema"
 )
 
 // Compression is the suffix of a file's name. Any but these two means none.
@@ -34,26 +35,36 @@ type compressor interface {
 	Reset(io.Writer)
 }
 
-// A writer turns records into lines, on one goroutine.
+// A writer turns stored entries into lines, on one goroutine.
 type writer struct {
-	rules              *rules
-	counter, converter *sandbox.Instance
-	record             *schema.Record
-	compressor         compressor // or nil
+	catalog    *machine.Catalog
+	printer    *machine.Printer
+	settler    *machine.Settler
+	instant    int64
+	counter    *sandbox.Instance
+	compressor compressor // or nil
 
 	// These are of the latest records.
 	text   []byte
 	packed bytes.Buffer
 	tally  Summary
+	rows   []uint64 // by table
 	totals []big.Int
 
 	shares []int64
 	share  big.Int
 }
 
-func newWriter(r *rules, compression Compression) (w *writer, err error) {
-	d := r.active.Description()
-	w = &writer{rules: r, record: schema.NewRecord(d.Record), shares: make([]int64, len(d.Totals))}
+func newWriter(c *machine.Catalog, loader machine.Loader, instant int64, compression Compression) (*writer, error) {
+	active := c.Active()
+	program, err := loader.Load(active.Module, c.Module(active.Number))
+	if err != nil {
+		return nil, fmt.Errorf("this host cannot run version %d: %w", active.Number, err)
+	}
+	w := &writer{
+		catalog: c, printer: machine.NewPrinter(c), settler: machine.NewSettler(c, loader), instant: instant,
+		shares: make([]int64, len(active.Description.Totals)),
+	}
 	switch compression {
 	case Gzip:
 		w.compressor, err = gzip.NewWriterLevel(nil, 2)
@@ -61,27 +72,22 @@ func newWriter(r *rules, compression Compression) (w *writer, err error) {
 		w.compressor, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	}
 	if err == nil {
-		w.counter, err = r.active.InstanceAt(r.Level)
-	}
-	if err == nil && r.converter != nil {
-		if w.converter, err = r.converter.InstanceAt(r.Level); err != nil {
-			w.close()
-		}
+		w.counter, err = program.InstanceAt(c.Level)
 	}
 	return w, err
 }
 
 func (w *writer) close() {
-	if w.counter.Close(); w.converter != nil {
-		w.converter.Close()
-	}
+	w.counter.Close()
+	w.settler.Close()
 }
 
 // lines returns the next part of the file, which is valid until the next call.
-func (w *writer) lines(records []table.Record) ([]byte, error) {
-	w.text, w.tally, w.totals = w.text[:0], Summary{Records: uint64(len(records))}, make([]big.Int, len(w.shares))
+func (w *writer) lines(ctx context.Context, records []table.Record) ([]byte, error) {
+	w.text, w.tally, w.totals = w.text[:0], Summary{}, make([]big.Int, len(w.shares))
+	w.rows = make([]uint64, len(w.catalog.Tables))
 	for _, r := range records {
-		if err := w.line(r); err != nil {
+		if err := w.line(ctx, r); err != nil {
 			return nil, fmt.Errorf("record %q: %w", r.Key, err)
 		}
 	}
@@ -97,43 +103,65 @@ func (w *writer) lines(records []table.Record) ([]byte, error) {
 	return w.packed.Bytes(), err
 }
 
-func (w *writer) line(r table.Record) (err error) {
+func (w *writer) line(ctx context.Context, r table.Record) error {
+	settled, err := w.settle(ctx, r)
+	if err != nil || settled.Entry.Empty() {
+		return err
+	}
+	w.tally.Records++
+	for _, row := range settled.Entry.Rows {
+		w.rows[row.Table]++
+	}
 	w.text = feed.AppendKey(append(w.text, '{'), r.Key)
-	if g := w.rules.Migration; g != nil && r.Layout == g.From {
-		if w.rules.RepairNeeded {
-			return w.stuck(r, protocol.RepairNeeded)
-		}
-		result, err := w.converter.Convert(r.Key, r.Value, g.StartedAt)
-		switch {
-		case err != nil:
-			return err
-		case result.Outcome != sandbox.OK:
-			return w.stuck(r, result.Reason)
-		case int64(len(result.Reply)) > w.rules.Limits.RecordBytes:
-			return w.stuck(r, protocol.RecordTooLarge)
-		}
-		r.Value = result.Reply
+	if settled.Stuck != nil {
+		return w.stuck(&settled)
+	}
+	if w.converts(r, &settled) {
 		w.tally.Converted++
 	}
-	if w.text, err = w.record.AppendJSON(append(w.text, `,"record":`...), r.Value); err != nil {
+	if w.text, err = w.printer.AppendEntry(w.text, settled.Entry, settled.Record.Layout); err != nil {
 		return err
 	}
 	w.text = append(w.text, "}\n"...)
-	return w.count(r)
+	return w.count(r, settled.Entry)
 }
 
-// stuck ends the line of a record that has no form in the active layout. Its old form goes under
-// another name, so that no reader takes one for the other.
-func (w *writer) stuck(r table.Record, reason string) (err error) {
-	w.leaveOut(r)
-	w.text = fmt.Appendf(w.text, `,"record":null,"stuck":{"reason":%q,"layout":%d,"record":`, reason, r.Layout)
-	w.text, err = schema.NewRecord(w.rules.converter.Description().Previous).AppendJSON(w.text, r.Value)
+// settle runs all that is due, even if the cluster would take many commands for it.
+func (w *writer) settle(ctx context.Context, r table.Record) (machine.Settled, error) {
+	for {
+		settled, err := w.settler.Settle(r, w.instant)
+		for step := range settled.Log.Steps() {
+			if step.Kind != entry.ConversionStep {
+				w.tally.Steps++
+			}
+		}
+		if err != nil || !settled.CatchingUp {
+			return settled, err
+		}
+		if ctx.Err() != nil {
+			return settled, context.Cause(ctx)
+		}
+		r.Layout, r.Value = settled.Record.Layout, bytes.Clone(settled.Record.Value)
+	}
+}
+
+func (w *writer) converts(stored table.Record, settled *machine.Settled) bool {
+	g := w.catalog.Migration
+	return g != nil && g.Kind == machine.Converting && entry.Stamp(stored.Layout) != entry.Stamp(settled.Record.Layout)
+}
+
+// stuck ends the line of an entry whose steps await a repair. What it holds meanwhile goes under
+// another name, so that no reader takes that for what a call would see.
+func (w *writer) stuck(s *machine.Settled) (err error) {
+	w.leaveOut(s.Record)
+	w.text = fmt.Appendf(w.text, `,"record":null,"stuck":{"reason":%q,"layout":%d`, s.Stuck.Reason, w.catalog.TableIn(s.Record.Layout, entry.Records).Layout)
+	w.text, err = w.printer.AppendEntry(w.text, s.Entry, s.Record.Layout)
 	w.text = append(w.text, "}}\n"...)
 	return err
 }
 
-func (w *writer) count(r table.Record) error {
-	result, err := w.counter.Shares(w.shares, r.Value)
+func (w *writer) count(r table.Record, e *entry.Entry) error {
+	result, err := w.catalog.Shares(w.shares, w.counter, w.catalog.Active().Description, e)
 	if err != nil || result.Outcome != sandbox.OK {
 		w.leaveOut(r)
 		return err
@@ -155,7 +183,13 @@ func (w *writer) addTo(s *Summary) {
 	s.Records, s.Converted, s.Uncounted = s.Records+w.tally.Records, s.Converted+w.tally.Converted, s.Uncounted+w.tally.Uncounted
 	s.UncountedKeys = append(s.UncountedKeys, w.tally.UncountedKeys...)
 	s.UncountedKeys = s.UncountedKeys[:min(len(s.UncountedKeys), mostExamples)]
-	for i, name := range w.rules.active.Description().Totals {
+	s.Steps += w.tally.Steps
+	for id, rows := range w.rows {
+		if rows > 0 && len(w.rows) > 1 {
+			s.Rows[w.catalog.Tables[id].String()] += rows
+		}
+	}
+	for i, name := range w.catalog.Active().Description.Totals {
 		s.Totals[name].Add(s.Totals[name], &w.totals[i])
 	}
 }
