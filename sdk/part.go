@@ -29,6 +29,7 @@ const recordTable = "record"
 // A part is any Part, with its type parameters erased.
 type part struct {
 	number    uint32 // 1 more than its position among the module's parts of its kind; 0 until that is known
+	stored    bool   // it has a number, and is a table or a list
 	kind      kind
 	name, doc string
 	layout    uint32       // 0 for the records, whose layout is the module's
@@ -42,7 +43,7 @@ var earlyRecords []*part
 
 // declareAll is the end of Register.
 func (m *module) declareAll(parts []Part) {
-	records := &part{number: 1, name: recordTable, value: m.record}
+	records := &part{number: 1, stored: true, name: recordTable, value: m.record}
 	if m.convert != nil {
 		records.step = action{previous: m.previous, run: m.convertRecord}
 	}
@@ -76,7 +77,7 @@ func (m *module) add(p *part) *part {
 	}
 	if !m.find(p) {
 		m.parts[p.kind] = append(m.parts[p.kind], p)
-		p.number = uint32(len(m.parts[p.kind]))
+		p.setNumber(uint32(len(m.parts[p.kind])))
 	}
 	return m.parts[p.kind][p.number-1]
 }
@@ -85,12 +86,14 @@ func (m *module) add(p *part) *part {
 func (m *module) find(p *part) (found bool) {
 	for _, other := range m.parts[p.kind] {
 		if p.same(other) {
-			p.number = other.number
+			p.setNumber(other.number)
 			return true
 		}
 	}
 	return false
 }
+
+func (p *part) setNumber(number uint32) { p.number, p.stored = number, p.kind == tableKind }
 
 func (p *part) same(other *part) bool {
 	if p == nil || other == nil {

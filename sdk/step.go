@@ -47,7 +47,7 @@ func (t Table[T]) Timer(name string) Timer {
 func (t Timer) Set(e Entry, at int64) { setTimer(e.key, t.part.position(), at) }
 
 // Due returns the time that the timer is set to, or 0.
-func (t Timer) Due(e Reader) int64 { return getTimer(keyOf(e), t.part.position()) }
+func (t Timer) Due(e Reader) int64 { return getTimer(seenOf(e).key, t.part.position()) }
 
 // Runs gives the timer its function. That runs once for each time that comes due, and before any later call sees the entry.
 // To repeat, it sets the timer again. If it panics or meets a limit, it changes nothing.

@@ -37,16 +37,12 @@ func (s Seen) Now() int64 { return s.now }
 
 func (s Seen) seen() Seen { return s }
 
-// keyOf is e.Key(), without moving every Reader to the heap.
-func keyOf(e Reader) string {
-	switch e := e.(type) {
-	case Entry:
-		return e.key
-	case Seen:
-		return e.key
+// seenOf is e.seen(), without moving every Reader to the heap. Only Seen has that method, and it keeps nothing.
+func seenOf(e Reader) Seen {
+	if seen, ok := e.(Seen); ok {
+		return seen
 	}
-	hidden := (*Reader)(unsafe.Add(nil, uintptr(unsafe.Pointer(&e)))) // Only Seen has that method, and it keeps nothing.
-	return (*hidden).seen().key
+	return (*(*Reader)(unsafe.Add(nil, uintptr(unsafe.Pointer(&e))))).seen()
 }
 
 // A Table has at most one row of type T for each key. It is a [Part].
@@ -76,12 +72,17 @@ func Former[Old any](name string, layout uint32) Table[Old] {
 // Get returns a copy of the entry's row, or an empty row and false if there is none.
 // Changes to the copy count only once it is passed to [Table.Put].
 func (t Table[T]) Get(e Reader) (row *T, found bool) {
-	at, found := t.part.get(keyOf(e))
+	at, found := located(t.part.get(e))
 	return (*T)(at), found
 }
 
 // Put stores the entry's row, as it is now.
-func (t Table[T]) Put(e Entry, row *T) { t.part.put(e.key, unsafe.Pointer(row)) }
+func (t Table[T]) Put(e Entry, row *T) {
+	if row == nil {
+		panic("sdk: Put of a nil row; use Delete to remove one")
+	}
+	putRow(e.key, t.part.writable(), unsafe.Pointer(row))
+}
 
 // Delete removes the entry's row, if there is one. The row's timers, lists and kept rows go with it.
 func (t Table[T]) Delete(e Entry) { deleteRow(e.key, t.part.writable()) }
@@ -89,26 +90,30 @@ func (t Table[T]) Delete(e Entry) { deleteRow(e.key, t.part.writable()) }
 func (t Table[T]) declare(m *module) { m.add(t.part) }
 func (t Table[T]) rowsOf(*T) *part   { return t.part }
 
-func (p *part) get(key string) (row unsafe.Pointer, found bool) {
+func (p *part) get(e Reader) (answer uint32) {
+	entry, ok := e.(Entry)
+	if !ok {
+		entry.Seen = seenOf(e)
+	}
 	position := p.position()
 	if p.kind == formerKind {
-		return located(getKept(key, position))
+		return getKept(entry.key, position)
 	}
-	return located(getRow(key, position))
+	return getRow(entry.key, position)
 }
 
-func (p *part) put(key string, row unsafe.Pointer) {
-	if row == nil {
-		panic("sdk: Put of a nil row; use Delete to remove one")
+// writable is position, for a table that is to be changed.
+func (p *part) writable() uint32 {
+	if p == nil || !p.stored {
+		p.checkWritable()
 	}
-	putRow(key, p.writable(), row)
+	return p.number - 1
 }
 
-func (p *part) writable() (position uint32) {
-	if position = p.position(); p.kind == formerKind {
+func (p *part) checkWritable() {
+	if p.position(); !p.stored {
 		panic("sdk: " + p.title() + " can only be read")
 	}
-	return position
 }
 
 // located takes apart the host's answer to a look-up.
@@ -137,7 +142,7 @@ func NewList[T, P any](parent Table[P], name string, layout uint32, keep int) Li
 
 // All returns a copy of the entry's rows, oldest first.
 func (l List[T]) All(e Reader) []T {
-	at, _ := l.part.get(keyOf(e))
+	at, _ := located(l.part.get(e))
 	return (*listRow[T])(at).Rows
 }
 
@@ -158,7 +163,7 @@ func (l List[T]) Set(e Entry, rows []T) {
 	if l.keep > 0 && len(rows) > l.keep {
 		rows = rows[len(rows)-l.keep:]
 	}
-	l.part.put(e.key, unsafe.Pointer(&listRow[T]{rows}))
+	putRow(e.key, l.part.position(), unsafe.Pointer(&listRow[T]{rows}))
 }
 
 func (l List[T]) declare(m *module) { m.add(l.part) }

@@ -18,6 +18,7 @@ import (
 type buildCommand struct {
 	Rules  string `arg:"" help:"A Go package folder, or a .wasm file to check."`
 	Output string `short:"o" placeholder:"FILE" help:"Where to write the module (default NAME-LABEL.wasm)."`
+	sheetFiles
 }
 
 func (*buildCommand) Help() string {
@@ -27,7 +28,7 @@ func (*buildCommand) Help() string {
 }
 
 func (c *buildCommand) Run(ctx context.Context, out *output) error {
-	module, err := buildRules(ctx, out, c.Rules)
+	module, err := c.buildRules(ctx, out, c.Rules)
 	if err != nil {
 		return err
 	}
@@ -46,10 +47,20 @@ func (c *buildCommand) Run(ctx context.Context, out *output) error {
 	})
 }
 
-// buildRules returns the module for rules, and warns of any pitfalls in their source.
-func buildRules(ctx context.Context, out *output, rules string) ([]byte, error) {
+// buildRules returns the module for rules, with its sheets, and warns of any pitfalls in their source.
+func (sheets *sheetFiles) buildRules(ctx context.Context, out *output, rules string) ([]byte, error) {
 	out.warn(build.Warnings(build.Sources(ctx, rules)))
-	return build.Module(ctx, rules)
+	module, err := build.Module(ctx, rules)
+	if err != nil || !sheets.concern(module) {
+		return module, err
+	}
+	d, err := describeModule(module)
+	if err != nil {
+		return nil, err
+	}
+	module, warnings, err := sheets.fill(module, d, nil)
+	out.warn(warnings)
+	return module, err
 }
 
 func writeModule(path string, module []byte) error {

@@ -32,6 +32,7 @@ type devCommand struct {
 	Replicas     int           `placeholder:"N" help:"How many replicas there are (default 3, or as before). A cluster that has another number gains or loses voters as it runs."`
 	Port         int           `placeholder:"P" help:"The first client port (default 7100, or as before). All ports lie below P+100."`
 	RestartAfter time.Duration `default:"5s" placeholder:"TIME" help:"How long a replica that dies stays down (default ${default})."`
+	sheetFiles
 	cutoff
 }
 
@@ -49,6 +50,9 @@ Other commands find a cluster in .rulebook by themselves, when they are run besi
 func (c *devCommand) Run(ctx context.Context, out *output) error {
 	if c.chosen() && c.Restore == "" {
 		return errors.New("an index, a time or a version to go back to needs an archive: name one with --restore")
+	}
+	if len(c.Sheets) > 0 && c.Rules == "" {
+		return errors.New("--sheet goes with --rules: change the sheets of a running cluster with `rulebook upgrade --sheet`")
 	}
 	dir, err := openFolder(c.Dir)
 	if err != nil {
@@ -87,7 +91,7 @@ func (c *devCommand) create(ctx context.Context, out *output, dir *folder) (clus
 		if c.Restore != "" {
 			_, err = c.restore(ctx, out, c.Restore, draft, file, nil)
 		} else {
-			err = createDisks(ctx, out, draft, file, c.Rules, firstQuotas(size.Memory(), len(replicas)).Limits())
+			err = c.createDisks(ctx, out, draft, file, c.Rules, firstQuotas(size.Memory(), len(replicas)).Limits())
 		}
 		if err != nil {
 			return err

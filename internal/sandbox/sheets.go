@@ -5,16 +5,21 @@ import "example.com/rulebook/internal/sheet"
 // probeFuel is for each length of key that a look-up in a sheet tries.
 const probeFuel = 100
 
-// Sheets returns the module's sheets, in the order of its description.
-func (p *Program) Sheets() []*sheet.Sheet { return p.sheets }
-
-// openSheets ignores the sections of a module of host level 1, as that level does.
-func (p *Program) openSheets(wasm []byte) (err error) {
-	if p.hostLevel < 2 {
-		return nil
+// Sheet returns the module's sheet of some name, or nil.
+func (p *Program) Sheet(name string) *sheet.Sheet {
+	if i, ok := p.description.Sheet(name); ok {
+		return p.sheets[i]
 	}
-	if p.sheets, err = sheet.All(wasm, p.description); err != nil {
+	return nil
+}
+
+func (p *Program) openSheets(wasm []byte) error {
+	set, err := sheet.In(wasm, p.description)
+	if err != nil {
 		return refusef("%v", err)
+	}
+	for _, declared := range p.description.Sheets {
+		p.sheets = append(p.sheets, set[declared.Name])
 	}
 	return nil
 }

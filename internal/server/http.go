@@ -40,6 +40,7 @@ func (s *Server) newHTTP() *http.Server {
 	mux.Handle("GET /v1/status", endpoint(func(r *http.Request) (any, *api.Refusal) { return s.statusFor(connOfRequest(r)), nil }))
 	mux.HandleFunc("GET /v1/feed", s.getFeed)
 	mux.Handle("GET /v1/record", endpoint(s.getRecord))
+	mux.Handle("GET /v1/sheets/{name}", s.sheetHandler())
 	mux.Handle("GET /v1/vitals", newTurns().takeForCallers(s.getVitals))
 	mux.Handle("GET /v1/survey", surveys.take(s.getSurvey))
 	for _, path := range monitorPaths {

@@ -22,6 +22,7 @@ const (
 	handlerCost = 50 * time.Microsecond  // a request that needs one
 	requestCost = 500 * time.Microsecond // a request that is no call, or a call that is refused for good
 	surveyCost  = 5 * time.Millisecond   // one that asks other replicas, or searches the latest writes
+	sheetCost   = 50 * time.Millisecond  // one that writes out a sheet
 	// mostSaved is what a name that has been quiet may spend at once. A debt beyond mostOwed is forgiven.
 	mostSaved, mostOwed = time.Second, time.Second
 	// longestTurn is how long a request may wait for its turn.
@@ -42,6 +43,8 @@ func costOf(path string) time.Duration {
 		return 0
 	case path == "/v1/survey", path == "/v1/rehearsal", path == "/v1/record":
 		return surveyCost
+	case strings.HasPrefix(path, "/v1/sheets/"):
+		return sheetCost
 	}
 	return requestCost
 }

@@ -1,7 +1,7 @@
 // Package sheet owns the tables of constants that lie in a module beside its code, and their CSV form.
 //
 // A sheet is a custom section, so a new one makes a new module, and that is an ordinary version. Its bytes follow from its
-// rows alone, and come from strangers: [Open] checks all of them, so that a look-up cannot fail.
+// rows alone, and come from strangers: [In] checks all of them, so that a look-up cannot fail.
 package sheet
 
 import (
@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"iter"
 	"math/bits"
 
 	"example.com/rulebook/internal/schema"
@@ -21,17 +20,19 @@ const (
 	MaxRows     = 1_000_000
 	MaxKeyBytes = 255
 	MaxRowBytes = 4 << 10
+	MaxBytes    = 64 << 20 // of all a module's sheets, before they are compressed
 )
 
 // A Sheet never changes, and is safe for concurrent use.
 //
-// Its section is a series of pieces, each a varint length and that many bytes: the row type as text, the
+// Its content is a series of pieces, each a varint length and that many bytes: the row type as text, the
 // heading of the key's column, and then a key and a packed value for each row, in the order of the keys.
 type Sheet struct {
 	Row       *schema.Type
 	KeyColumn string
 
-	section, rows []byte
+	content, rows []byte
+	section       []byte // that it came from, if any
 	count         int
 
 	// The index has open addressing. A slot holds the high half of a key's hash, and 1 more than its offset in rows.
@@ -42,11 +43,6 @@ type Sheet struct {
 
 // defaultKeyColumn heads a sheet that has had no file.
 const defaultKeyColumn = "key"
-
-// Empty returns a sheet without rows.
-func Empty(row *schema.Type) *Sheet {
-	return &Sheet{Row: row, KeyColumn: defaultKeyColumn, section: begin(row, defaultKeyColumn), slots: []uint64{0}, seed: maphash.MakeSeed()}
-}
 
 func begin(row *schema.Type, keyColumn string) []byte {
 	return appendPiece(appendPiece(nil, row.String()), keyColumn)
@@ -67,9 +63,9 @@ func cutPiece(b []byte) (piece, rest []byte) {
 
 var errMalformed = errors.New("its section is malformed")
 
-// Open checks a section, and indexes it. The sheet keeps the bytes.
-func Open(section []byte, row *schema.Type) (*Sheet, error) {
-	typeText, rest := cutPiece(section)
+// open checks a sheet's content, and indexes it. The sheet keeps the bytes.
+func open(content []byte, row *schema.Type) (*Sheet, error) {
+	typeText, rest := cutPiece(content)
 	keyColumn, rows := cutPiece(rest)
 	switch {
 	case keyColumn == nil || len(keyColumn) > MaxKeyBytes:
@@ -77,7 +73,7 @@ func Open(section []byte, row *schema.Type) (*Sheet, error) {
 	case string(typeText) != row.String():
 		return nil, fmt.Errorf("its rows are %.200q, and the rules need %v", typeText, row)
 	}
-	s := &Sheet{Row: row, KeyColumn: string(keyColumn), section: section, rows: rows, seed: maphash.MakeSeed()}
+	s := &Sheet{Row: row, KeyColumn: string(keyColumn), content: content, rows: rows, seed: maphash.MakeSeed()}
 	if err := s.check(); err != nil {
 		return nil, err
 	}
@@ -128,8 +124,16 @@ func (s *Sheet) index() {
 	}
 }
 
-// Len returns the number of rows.
-func (s *Sheet) Len() int { return s.count }
+// Len returns the number of rows. A nil sheet has none.
+func (s *Sheet) Len() int {
+	if s == nil {
+		return 0
+	}
+	return s.count
+}
+
+// KeyAmong reports whether any of some headings is that of the key's column.
+func (s *Sheet) KeyAmong(headings []string) bool { return findHeading(headings, s.KeyColumn) >= 0 }
 
 // Get returns the packed row with this key.
 func (s *Sheet) Get(key []byte) (value []byte, found bool) {
@@ -159,17 +163,4 @@ func (s *Sheet) Longest(key []byte) (value []byte, found bool, tried int) {
 		}
 	}
 	return value, found, tried
-}
-
-// all yields each key and its packed row, in order.
-func (s *Sheet) all() iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		var key, value []byte
-		for rest := s.rows; len(rest) > 0; {
-			key, rest = cutPiece(rest)
-			if value, rest = cutPiece(rest); !yield(key, value) {
-				return
-			}
-		}
-	}
 }

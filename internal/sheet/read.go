@@ -1,0 +1,162 @@
+package sheet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"example.com/rulebook/internal/schema"
+)
+
+// A line is a row of a file.
+type line struct {
+	number int
+	key    string
+	cells  []string
+	value  []byte
+}
+
+// Read makes a sheet from the text of a CSV file, and returns the headings of the columns that it left out.
+// docs/sheets.md says which forms it takes. It guesses at none: an error names the row and the cause.
+func Read(file []byte, row *schema.Type) (s *Sheet, unused []string, err error) {
+	h, err := findHeader(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(file)), row)
+	if err != nil {
+		return nil, nil, err
+	}
+	keyColumn := h.headings[h.key]
+	if len(keyColumn) > MaxKeyBytes {
+		return nil, nil, fmt.Errorf("row %d: the first heading takes over %d bytes", h.number, MaxKeyBytes)
+	}
+	lines, err := h.readLines()
+	if err == nil {
+		err = h.packLines(lines, row)
+	}
+	if err == nil {
+		err = sortLines(lines)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	content := begin(row, plainHeading(keyColumn))
+	for _, l := range lines {
+		content = appendPiece(appendPiece(content, l.key), l.value)
+	}
+	s, err = open(content, row)
+	return s, h.unused(), err
+}
+
+// plainHeading keeps the spelling of a heading out of the sheet's bytes.
+func plainHeading(heading string) string {
+	return strings.Join(strings.Fields(strings.ToLower(heading)), "_")
+}
+
+func (h *header) readLines() (lines []line, err error) {
+	for {
+		cells, err := h.next()
+		switch {
+		case err == io.EOF:
+			return lines, checkFooter(lines)
+		case err != nil:
+			return nil, err
+		case len(lines) == MaxRows:
+			return nil, fmt.Errorf("row %d: a sheet has at most %d rows", h.number, MaxRows)
+		}
+		if err := h.checkCells(cells); err != nil {
+			return nil, fmt.Errorf("row %d: %w", h.number, err)
+		}
+		lines = append(lines, line{number: h.number, key: cells[h.key], cells: cells})
+	}
+}
+
+var roundedKey = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
+
+func (h *header) checkCells(cells []string) error {
+	for i, cell := range cells {
+		if cell != "" && cellAt(h.headings, i) == "" {
+			return fmt.Errorf("column %d holds %.40q, and has no heading; give it one, or put quotes around a cell that holds a %q", i+1, cell, h.Comma)
+		}
+	}
+	switch key := cellAt(cells, h.key); {
+	case key == "":
+		return errors.New("its key is empty")
+	case len(key) > MaxKeyBytes:
+		return fmt.Errorf("its key takes %d bytes, and the limit is %d", len(key), MaxKeyBytes)
+	case slices.Equal(cells, h.headings):
+		return errors.New("it repeats the header; remove it")
+	case strings.Contains(key, "+") && roundedKey.MatchString(key):
+		return fmt.Errorf("its key is %q, so a spreadsheet has rounded it; format the column as text, and enter it again", key)
+	}
+	return nil
+}
+
+func cellAt(cells []string, column int) string {
+	if column >= len(cells) {
+		return ""
+	}
+	return cells[column]
+}
+
+// checkFooter refuses a last row that sums up the others.
+func checkFooter(lines []line) error {
+	if len(lines) == 0 || namesSum(lines[0].key) {
+		return nil
+	}
+	if last := lines[len(lines)-1]; namesSum(last.key) {
+		return fmt.Errorf("row %d: %q looks like a sum of the rows above it; remove it, or move it up if it is a key", last.number, last.key)
+	}
+	return nil
+}
+
+func namesSum(key string) bool {
+	return slices.Contains([]string{"total", "totals", "grandtotal", "sum"}, fold(strings.TrimSuffix(key, ":")))
+}
+
+func (h *header) packLines(lines []line, row *schema.Type) (err error) {
+	cells, texts, mark := newCells(row), make([]string, len(row.Fields)), h.decimalMark(lines, row)
+	var value []byte
+	for i := range lines {
+		l := &lines[i]
+		for field, column := range h.columns {
+			texts[field] = cellAt(l.cells, column)
+		}
+		if value, err = cells.pack(value[:0], texts, mark); err != nil {
+			return fmt.Errorf("row %d: %w", l.number, err)
+		}
+		l.value, l.cells = slices.Clone(value), nil
+	}
+	return nil
+}
+
+// decimalMark returns the one that the file's clear fractions have, or else the one that goes with its separator. It is 0 if there is no telling.
+func (h *header) decimalMark(lines []line, row *schema.Type) (mark rune) {
+	for field, column := range h.columns {
+		if row.Fields[field].Type.Kind != schema.Float64 {
+			continue
+		}
+		for _, l := range lines {
+			n, ok := splitNumber(cellAt(l.cells, column))
+			switch {
+			case !ok || n.mark == 0 || n.doubtful:
+			case mark != 0 && mark != n.mark:
+				return 0
+			default:
+				mark = n.mark
+			}
+		}
+	}
+	return cmp.Or(mark, map[rune]rune{',': '.', ';': ','}[h.Comma])
+}
+
+func sortLines(lines []line) error {
+	slices.SortFunc(lines, func(a, b line) int { return cmp.Or(strings.Compare(a.key, b.key), a.number-b.number) })
+	for i := 1; i < len(lines); i++ {
+		if first, second := lines[i-1], lines[i]; first.key == second.key {
+			return fmt.Errorf("row %d: the key %q is repeated from row %d; keep one of them", second.number, second.key, first.number)
+		}
+	}
+	return nil
+}
