@@ -72,8 +72,8 @@ func Former[Old any](name string, layout uint32) Table[Old] {
 // Get returns a copy of the entry's row, or an empty row and false if there is none.
 // Changes to the copy count only once it is passed to [Table.Put].
 func (t Table[T]) Get(e Reader) (row *T, found bool) {
-	at, found := located(t.part.get(e))
-	return (*T)(at), found
+	answer := t.part.get(e)
+	return (*T)(unsafe.Add(nil, answer&^1)), answer&1 == 1 // as located does, which would keep Get from being inlined
 }
 
 // Put stores the entry's row, as it is now.
