@@ -241,6 +241,12 @@ var everyKind = []Command{
 	{Kind: Sweep, Records: 500},
 	{Kind: Call, ID: ID{1}, By: "shop", Method: "add", Args: []byte{1, 2}},
 	{Kind: Revoke, By: "dana", Name: "shop"},
+	{Kind: Wake, Key: []byte("a")},
+	{Kind: Job, By: "dana", JobID: "outage-7", Name: "goodwill", Args: []byte{1, 2}},
+	{Kind: Activate, Module: protocol.Hash{5}, Replaces: 1, KeepOld: true},
+	{Kind: DropTable, Name: "record@1"},
+	{Kind: PauseTimers},
+	{Kind: ResumeTimers},
 }
 
 func TestCommandsRoundTrip(t *testing.T) {

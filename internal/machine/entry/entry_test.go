@@ -1,0 +1,71 @@
+package entry
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+)
+
+func TestAnEntryHasOneEncoding(t *testing.T) {
+	var e, back Entry
+	var buf []byte
+	e.PutRow(Records, []byte("row"))
+	if layout, value := e.Encode(7, &buf); layout != 7 || string(value) != "row" {
+		t.Errorf("a lone record is stored as %q in layout %d", value, layout)
+	}
+	e.PutRow(3, []byte("x"))
+	e.PutRow(2, []byte{})
+	e.SetTimer(Timer{ID: 5, Due: 1, After: 9, Failed: true})
+	e.SetTimer(Timer{ID: 4, Due: 2})
+	layout, value := e.Encode(7, &buf)
+	const want = "02" + "040200000000000000" + "0501000000000000800900000001" + "000300726f77" + "020000" + "03010078"
+	if got := fmt.Sprintf("%x", value); got != want || layout != 7|Headed || e.Size() != len(value) || e.Bound() != len(value)+waitBytes {
+		t.Errorf("it is stored as %s in layout %x, with a size of %d and a bound of %d", got, layout, e.Size(), e.Bound())
+	}
+	if err := back.Decode(layout, value); err != nil || !reflect.DeepEqual(back, e) {
+		t.Errorf("it decodes as %+v, %v", back, err)
+	}
+	if due, after := Next(layout, value); due != 2 || after != 9 {
+		t.Errorf("Next = %d, %d", due, after)
+	}
+	if due, after := Next(7, value); due != Never || after != math.MaxUint32 {
+		t.Errorf("without a header, Next = %d, %d", due, after)
+	}
+	if err := back.Decode(layout, value[:len(value)-1]); err != ErrDamaged {
+		t.Errorf("cut short, it decodes with %v", err)
+	}
+}
+
+func TestALogKeepsStepsApartFromTheCall(t *testing.T) {
+	var own, its Events
+	own.Add(Event{[]byte("a"), 1, []byte("own")})
+	its.Add(Event{[]byte("b"), 2, []byte("its")})
+	step := Step{TimerStep, []byte("b"), 300, 4, 1e18, []byte{}, its}
+	var l Log
+	l.Add(&step)
+	l.AddEvents(own)
+	if steps := slices.Collect(l.Steps()); !reflect.DeepEqual(steps, []Step{step}) {
+		t.Errorf("the steps are %+v", steps)
+	}
+	if events := slices.Collect(l.Events().All()); !reflect.DeepEqual(events, []Event{{[]byte("a"), 1, []byte("own")}}) {
+		t.Errorf("the events are %+v", events)
+	}
+}
+
+// Memory may be spoilt, and a replica must live to find that out.
+func FuzzDamageNeverPanics(f *testing.F) {
+	f.Add([]byte{2, 4, 2, 0, 0, 0, 0, 0, 0, 0x80, 1})
+	f.Add(bytes.Repeat([]byte{0xff}, 20))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var e Entry
+		if Next(Headed, b); e.Decode(Headed, b) == nil && e.Size() > len(b) {
+			t.Errorf("%d bytes decode to %d", len(b), e.Size())
+		}
+		for s := range Log(b).Steps() {
+			_ = slices.Collect(s.Events.All())
+		}
+	})
+}

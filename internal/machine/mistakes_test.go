@@ -1,0 +1,39 @@
+package machine
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+// A mistake replaces text that stands once in a file of this package.
+type mistake struct{ name, file, old, new string }
+
+// mistakes are what TestSettlingNeverAlwaysOrAtRandomChangesNothing must catch. A test behind the tag mutants plants them.
+var mistakes = []mistake{
+	{"the active version", "settle.go", "s.runTimer(key, e, t, at.version)", "s.runTimer(key, e, t, max(at.version, until.version))"},
+	{"the firing time", "settle.go", "next, first, found = t, at, true", "next, first, found = t, at, true\nnext.Due = max(t.Due, min(until.time, t.Due+5e9))"},
+	{"the time of activation", "activate.go", "u.enroll(s.At)", "u.enroll(m.time)"},
+	{"a version before the timers of its time", "activate.go", "u.enroll(m.time + 1)", "u.enroll(m.time)"},
+	{"a conversion before earlier timers", "settle.go", "instant{g.began - 1, math.MaxInt64}", "instant{0, math.MaxInt64}"},
+	{"a job before the timers of its time", "settle.go", "u.registry.repair), g.StartedAt}", "u.registry.repair), g.StartedAt - 1}"},
+	{"a retry that goes back to an old version", "host.go", "t.After = h.version - 1", "t.After = 0"},
+	{"steps that go with a decline", "transaction.go", "case r.changed:", "case r.changed && tx.outcome == OK:"},
+	{"events that outlast a decline", "transaction.go", "if tx.outcome == OK {\n\t\ttx.stored", "if tx.outcome != Failed {\n\t\ttx.stored"},
+	{"the events of a failed conversion", "settle.go", "s.log[:logged]", "s.log[:max(logged, len(s.log))]"},
+	{"a sweep that loses what the table leaves", "sweep.go", "if r.key != nil {", "if r.key != nil && r.stopped == nil {"},
+}
+
+func (m mistake) plant(t *testing.T) string {
+	text, err := os.ReadFile(m.file)
+	if n := strings.Count(string(text), m.old); err != nil || n != 1 {
+		t.Fatalf("%s has %q %d times, so the mistake %q cannot be planted: %v", m.file, m.old, n, m.name, err)
+	}
+	return strings.Replace(string(text), m.old, m.new, 1)
+}
+
+func TestEveryMistakeCanBePlanted(t *testing.T) {
+	for _, m := range mistakes {
+		m.plant(t)
+	}
+}

@@ -1,0 +1,220 @@
+// Steps is the bank of ../rules with a part of every kind. The tests build it once, and choose a variant by writing
+// its name over the padding below. A name is a letter for the price, the layouts of the records and of the SIMs, and some options:
+//
+//	x  the timers and the job panic for an account with the note "bad", and the conversion for one with "stuck"
+//	t  it lacks the timer tick
+//	j  it lacks the job
+//	s  it lacks the SIMs
+//	w  the SIMs have another type
+//	v  the job has other arguments
+//	p  the conversion puts a SIM, and spoils the note
+//	m  the conversion mends the note, from the kept row of layout 1
+package main
+
+import (
+	"errors"
+	"strings"
+
+	"example.com/rulebook/sdk"
+)
+
+var variant = "variant=________________"
+
+const second = 1e9
+
+type (
+	Account struct {
+		Balance int64
+		Note    string
+	}
+	SIM   struct{ Serial int64 }
+	Line  struct{ Balance int64 }
+	Bonus struct{ Amount int64 }
+	Noted struct {
+		What    string
+		At      int64
+		Balance int64
+	}
+	// Args has times in seconds. For a timer, 0 leaves it, and -1 cancels it.
+	Args struct {
+		Key, Other, Note   string
+		Amount, Tick, Once int64
+	}
+	Whole struct {
+		Balance                 int64
+		Note                    string
+		Tick, Once, Serial, Was int64
+		Lines                   int64
+	}
+)
+
+func name() string { return strings.TrimRight(variant[len("variant="):], "_") }
+
+func has(option string) bool { return strings.Contains(name()[3:], option) }
+
+var (
+	accounts = sdk.Records[Account]()
+	before   = sdk.Former[Account]("record", 1)
+	sims     = sdk.NewTable[SIM]("sim", uint32(name()[2]-'0'))
+	lines    = sdk.NewList[Line](accounts, "lines", 1, 3)
+	tick     = accounts.Timer("tick")
+	once     = accounts.Timer("once")
+	noted    = sdk.NewEvent[Noted]("noted")
+
+	price, layout = int64(name()[0]-'a') + 1, uint32(name()[1] - '0')
+)
+
+// add writes and emits before it looks at the note, so that a failure has something to lose.
+func add(e sdk.Entry, what string, amount int64) (goesOn bool) {
+	a, _ := accounts.Get(e)
+	a.Balance += amount
+	if a.Note == "swell" {
+		a.Note = strings.Repeat("x", 500)
+	}
+	accounts.Put(e, a)
+	noted.Emit(e, &Noted{what, e.Now() / second, a.Balance})
+	if a.Note == "bad" && has("x") {
+		panic("bad " + what)
+	}
+	if a.Note == "leave" {
+		accounts.Delete(e)
+	}
+	return a.Note != "leave"
+}
+
+func runTick(e sdk.Entry) {
+	if add(e, "tick", -price) {
+		lines.Append(e, &Line{price})
+		tick.Set(e, e.Now()+10*second)
+	}
+}
+
+func runBonus(e sdk.Entry, b Bonus) {
+	if add(e, "bonus", b.Amount*price) && b.Amount%2 == 1 {
+		once.Set(e, e.Now()+b.Amount*second)
+	}
+}
+
+func convert(e sdk.Entry, a *Account) Account {
+	a.Balance = a.Balance * 10 % 1_000_003
+	switch {
+	case a.Note == "loud":
+		noted.Emit(e, &Noted{"convert", e.Now() / second, a.Balance})
+		once.Set(e, e.Now()+5*second)
+	case a.Note == "stuck" && has("x"):
+		noted.Emit(e, &Noted{})
+		panic("stuck")
+	}
+	if has("p") {
+		sims.Put(e, &SIM{int64(len(a.Note))})
+		a.Note = "spoilt"
+	}
+	if was, kept := before.Get(e); kept && has("m") {
+		a.Note = was.Note
+	}
+	return *a
+}
+
+func look(view sdk.View[Account], c Args) (w Whole, _ error) {
+	e := view.At(c.Key)
+	a, _ := accounts.Get(e)
+	w = Whole{Balance: a.Balance, Note: a.Note, Once: once.Due(e) / second, Lines: int64(len(lines.All(e)))}
+	if !has("t") {
+		w.Tick = tick.Due(e) / second
+	}
+	if !has("s") && !has("w") {
+		sim, _ := sims.Get(e)
+		w.Serial = sim.Serial
+	}
+	if layout > 1 {
+		was, _ := before.Get(e)
+		w.Was = was.Balance
+	}
+	return w, nil
+}
+
+func arm(tx sdk.Tx[Account], c Args) (struct{}, error) {
+	if c.Tick != 0 && !has("t") {
+		tick.Set(tx.At(c.Key), max(c.Tick, 0)*second)
+	}
+	if c.Once != 0 {
+		once.Set(tx.At(c.Key), max(c.Once, 0)*second)
+	}
+	return struct{}{}, nil
+}
+
+func open(tx sdk.Tx[Account], c Args) (struct{}, error) {
+	tx.Get(c.Key)
+	arm(tx, c) // before there is a row
+	tx.Put(c.Key, &Account{c.Amount, c.Note})
+	return struct{}{}, nil
+}
+
+// pay pays into one account, or into two.
+func pay(tx sdk.Tx[Account], c Args) (last Line, _ error) {
+	for _, key := range []string{c.Key, c.Other} {
+		a, found := tx.Get(key)
+		if !found {
+			continue
+		}
+		a.Balance += c.Amount
+		tx.Put(key, a)
+		noted.Emit(tx.At(key), &Noted{"pay", tx.Now() / second, a.Balance})
+		last.Balance = a.Balance
+	}
+	switch c.Note {
+	case "decline":
+		return last, errors.New("declined")
+	case "panic":
+		panic("asked to")
+	}
+	return last, nil
+}
+
+func link(tx sdk.Tx[Account], c Args) (struct{}, error) {
+	if c.Amount == 0 {
+		sims.Delete(tx.At(c.Key))
+	} else {
+		sims.Put(tx.At(c.Key), &SIM{c.Amount})
+	}
+	return struct{}{}, nil
+}
+
+func parts() []sdk.Part {
+	all := []sdk.Part{lines, noted}
+	if !has("t") {
+		all = append(all, tick.Runs(runTick))
+	}
+	all = append(all, once.Runs(func(e sdk.Entry) { add(e, "once", 100*price) }))
+	if layout > 1 {
+		all = append(all, before, sdk.Convert(accounts, convert))
+	}
+	switch {
+	case has("w"):
+		all = append(all, sdk.NewTable[Line]("sim", 1))
+	case has("s"):
+	case name()[2] == '1':
+		all = append(all, sims)
+	default:
+		all = append(all, sdk.Convert(sims, func(_ sdk.Entry, old *SIM) SIM { return SIM{old.Serial + 1000} }))
+	}
+	if has("v") {
+		all = append(all, sdk.Job(accounts, "bonus", "", func(sdk.Entry, Line) {}))
+	} else if !has("j") {
+		all = append(all, sdk.Job(accounts, "bonus", "", runBonus))
+	}
+	return all
+}
+
+func init() {
+	sdk.Register(sdk.Rules[Account]{Name: "bank", Label: name(), Layout: layout, Parts: parts(), Methods: []sdk.Method[Account]{
+		sdk.Read("look", "", look), sdk.Write("open", "", open), sdk.Write("arm", "", arm), sdk.Write("pay", "", pay), sdk.Write("link", "", link),
+		sdk.Write("close", "", func(tx sdk.Tx[Account], c Args) (struct{}, error) {
+			tx.Get(c.Key)
+			tx.Delete(c.Key)
+			return struct{}{}, nil
+		}),
+	}})
+}
+
+func main() {}
