@@ -17,6 +17,7 @@ type Answer struct {
 	Version uint32
 	Fuel    int64 // of the 1,000,000 that a command may burn
 	Reply   Value
+	Events  []Event // that the call itself emitted
 }
 
 // OK requires that the command succeeded, with the given reply unless that is nil.
@@ -55,7 +56,7 @@ type Record struct {
 	Layout uint32
 }
 
-// A Value is a reply or a record.
+// A Value is a reply, a row or an event.
 type Value struct {
 	t    testing.TB
 	typ  *schema.Type

@@ -1,9 +1,7 @@
 package sdktest
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -34,7 +32,7 @@ func (b *Book) costs(v *machine.Version, caller, method string, args []byte) (st
 
 	costs := map[string]int64{}
 	position := slices.IndexFunc(v.Description.Methods, func(m schema.Method) bool { return m.Name == method })
-	records := scratch{b.machine, v.Description.Layout, map[string]written{}}
+	records := scratch{b, v.Description, map[place]written{}, map[place]int64{}}
 	_, err = instance.Profile(position, []byte(caller), args, b.now.UnixNano(), records, func(stack []string, fuel int64) { costs[blame(stack)] += fuel })
 	if err != nil || len(costs) == 0 {
 		return "", err
@@ -62,37 +60,4 @@ func blame(stack []string) string {
 		return path.Base(name)
 	}
 	return "Go's runtime, as when rules sleep, or reading the arguments"
-}
-
-// A scratch is a book's records, as a call that must change none of them sees them.
-type scratch struct {
-	machine *machine.Machine
-	layout  uint32
-	writes  map[string]written
-}
-
-type written struct {
-	value []byte
-	found bool
-}
-
-func (s scratch) Get(key []byte) ([]byte, bool, error) {
-	if w, ok := s.writes[string(key)]; ok {
-		return w.value, w.found, nil
-	}
-	value, layout, found := s.machine.Peek(key)
-	if found && layout != s.layout {
-		return nil, false, errors.New("a record has yet to be converted")
-	}
-	return value, found, nil
-}
-
-func (s scratch) Put(key, value []byte) error {
-	s.writes[string(key)] = written{bytes.Clone(value), true}
-	return nil
-}
-
-func (s scratch) Delete(key []byte) error {
-	s.writes[string(key)] = written{}
-	return nil
 }

@@ -35,10 +35,15 @@ func (b *Book) build(rules string) []byte {
 		return built{module, build.Warnings(sources)}, err
 	})
 	b.must(err)
-	for _, warning := range result.warnings {
+	b.warn(result.warnings)
+	return result.module
+}
+
+func (b *Book) warn(warnings []string) {
+	b.t.Helper()
+	for _, warning := range warnings {
 		b.t.Log("warning:", warning)
 	}
-	return result.module
 }
 
 type loader struct{}

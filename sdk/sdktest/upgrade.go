@@ -1,0 +1,131 @@
+package sdktest
+
+import (
+	"slices"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/build"
+	"example.com/rulebook/internal/machine"
+	"example.com/rulebook/internal/sheet"
+)
+
+// An Option stands for a flag of `rulebook upgrade`.
+type Option func(*options)
+
+type options struct {
+	sheets  build.Sheets
+	keepOld bool
+}
+
+// Sheet gives a sheet the rows of a CSV file. Without it, an upgrade carries the active rows over.
+func Sheet(name, file string) Option {
+	return func(o *options) { o.sheets.Files[name] = file }
+}
+
+// KeepOld keeps the rows that an upgrade converts, for sdk.Former.
+func KeepOld() Option {
+	return func(o *options) { o.keepOld = true }
+}
+
+func gather(given []Option) options {
+	o := options{sheets: build.Sheets{Files: map[string]string{}}}
+	for _, option := range given {
+		option(&o)
+	}
+	return o
+}
+
+// Upgrade activates rules and converts every record. It fails the test if the upgrade is refused,
+// or if a record is left stuck. Empty rules stand for the active ones, to change only a [Sheet].
+func (b *Book) Upgrade(rules string, options ...Option) {
+	b.t.Helper()
+	b.must(b.Activate(rules, options...))
+	if stuck := b.Sweep(); len(stuck) > 0 {
+		b.t.Fatalf("the records %q are stuck:\n%s", stuck, b.printed)
+	}
+}
+
+// Activate makes rules the next version, or returns the reason why a cluster would refuse them.
+// Records keep their layout until a command or a timer touches them, or until [Book.Sweep].
+func (b *Book) Activate(rules string, options ...Option) error {
+	b.t.Helper()
+	return b.activate(rules, gather(options), false)
+}
+
+// Repair is [Book.Activate] for rules that replace the code of all outstanding conversions, jobs and timers.
+func (b *Book) Repair(rules string, options ...Option) error {
+	b.t.Helper()
+	return b.activate(rules, gather(options), true)
+}
+
+// Rollback brings back the previous rules, or returns the reason why a cluster would not.
+func (b *Book) Rollback() error {
+	b.t.Helper()
+	defer b.wake()
+	return b.order(machine.Command{Kind: machine.Rollback, Replaces: b.machine.Catalog().Active().Number})
+}
+
+// Sweep takes the entries that no command has touched through the running migration or job. It returns the keys of those that are stuck.
+func (b *Book) Sweep() (stuck []string) {
+	b.t.Helper()
+	b.printed = nil
+	for b.machine.Catalog().Sweeping() {
+		b.apply(machine.Command{Kind: machine.Sweep})
+	}
+	b.wake()
+	migration := b.machine.Catalog().Migration
+	if migration == nil {
+		return nil
+	}
+	if migration.Paused {
+		b.t.Fatalf("the sweep is paused, as after a repair is rolled back: repair it again")
+	}
+	return slices.Sorted(slices.Values(migration.StuckKeys))
+}
+
+// Drop removes the rows that [KeepOld] kept in a table such as record@1.
+func (b *Book) Drop(table string) {
+	b.t.Helper()
+	b.must(b.order(machine.Command{Kind: machine.DropTable, Name: table}))
+	b.Sweep()
+}
+
+func (b *Book) activate(rules string, o options, repair bool) (err error) {
+	b.t.Helper()
+	active := b.machine.Catalog().Active()
+	module := b.machine.Module(active.Module)
+	o.sheets.Replaced, err = sheet.In(module, active.Description)
+	b.must(err)
+	if rules != "" {
+		module = b.build(rules)
+	}
+	if module, err = b.fill(module, o.sheets); err != nil {
+		return err
+	}
+	var commands []machine.Command
+	hash := protocol.HashOf(module)
+	for chunk := range slices.Chunk(module, protocol.ChunkSize) {
+		offset := uint32(len(commands) * protocol.ChunkSize)
+		commands = append(commands, machine.Command{Kind: machine.Stage, Module: hash, Size: uint32(len(module)), Offset: offset, Chunk: chunk})
+	}
+	commands = append(commands,
+		machine.Command{Kind: machine.Ready, Module: hash, Voter: 1},
+		machine.Command{Kind: machine.Activate, Module: hash, Replaces: active.Number, Repair: repair, KeepOld: o.keepOld})
+	if g := b.machine.Catalog().Migration; repair && g != nil && g.Paused {
+		commands = append(commands, machine.Command{Kind: machine.Resume})
+	}
+	defer b.wake() // A new version tries the failed timers again.
+	return b.order(commands...)
+}
+
+// fill checks a module, and gives it its sheets.
+func (b *Book) fill(module []byte, sheets build.Sheets) ([]byte, error) {
+	b.t.Helper()
+	program, err := loader{}.Load(protocol.HashOf(module), module)
+	if err != nil {
+		return nil, err
+	}
+	module, warnings, err := sheets.Fill(module, program.Description())
+	b.warn(warnings)
+	return module, err
+}
