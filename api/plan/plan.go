@@ -187,6 +187,18 @@ type Writes struct {
 	MoreFields int     `json:"more_fields,omitempty"`
 	// Examples are of records that only one version has, or can read.
 	Examples []Mishap `json:"examples"`
+	// Totals are all that both versions declare.
+	Totals []Effect `json:"totals"`
+	// Seconds is the logged time from the first call that was compared to the last.
+	Seconds float64 `json:"seconds"`
+}
+
+// Effect is how far all the compared calls move a total, under the active rules and under the next.
+type Effect struct {
+	Name   string   `json:"name"`
+	Old    *big.Int `json:"old"`
+	New    *big.Int `json:"new"`
+	Change *big.Int `json:"change"` // New less Old: what a new price would have brought in, or cost
 }
 
 // Flow is how far some calls move a total, under the active rules and under the next.

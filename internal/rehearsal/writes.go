@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -51,8 +52,24 @@ func (j *job) compareWrites(stretch *past.Stretch, calls []past.Call) error {
 		}
 	}
 	s.found.Fields, s.found.MoreFields = s.fields.report(s.tallies)
+	s.found.Totals = effects(s.totals, j.plan.Commands.Flows())
+	s.found.Seconds = time.Duration(calls[max(s.found.Compared-1, 0)].Time - calls[0].Time).Seconds()
 	j.plan.Commands.Writes = &s.found
 	return nil
+}
+
+// effects lists every total, even one that no call moves.
+func effects(totals []string, flows []plan.Flow) []plan.Effect {
+	all := []plan.Effect{}
+	for _, name := range totals {
+		e := plan.Effect{Name: name, Old: new(big.Int), New: new(big.Int)}
+		if i := slices.IndexFunc(flows, func(f plan.Flow) bool { return f.Name == name }); i >= 0 {
+			e.Old, e.New = flows[i].Old, flows[i].New
+		}
+		e.Change = new(big.Int).Sub(e.New, e.Old)
+		all = append(all, e)
+	}
+	return all
 }
 
 // writesDigest sums up what the lockstep found. It is apart from the other digest, which release 1.2.0 must match.
