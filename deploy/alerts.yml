@@ -65,6 +65,19 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The rules fail over 1% of calls. The logs show what they printed. See `rulebook rollback`."}
 
+      - alert: RulebookDeclinesJumped
+        # A probation sees only a version's first calls, and only a great rise. This sees a lesser or later one, whatever its cause.
+        expr: >
+          sum by (method, version) (rate(rulebook_method_calls_total{outcome="declined"}[2m]))
+          / sum by (method, version) (rate(rulebook_method_calls_total[2m]))
+          > on (method) group_left ()
+          0.2 + sum by (method) (rate(rulebook_method_calls_total{outcome="declined"}[1h] offset 10m))
+          / sum by (method) (rate(rulebook_method_calls_total[1h] offset 10m))
+          and sum by (method, version) (increase(rulebook_method_calls_total[2m])) >= 100
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Version {{ $labels.version }} declines {{ $value | humanizePercentage }} of the calls of {{ $labels.method }}, far more than in the hour before. `rulebook status` compares the versions."}
+
       - alert: RulebookSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(rulebook_wait_seconds_bucket[1m]))) > 0.05
         for: 5m

@@ -45,6 +45,22 @@ tests:
           - {labels: '{alertname="RulebookRulesFailing"}', value: 1}
           - {labels: '{alertname="RulebookRefusingCalls"}', value: 1}
 
+  - name: a new version declines half of the charges, and as many purchases as ever
+    interval: 1m
+    input_series:
+      - {series: 'rulebook_serving{instance="a1"}', values: 1x40}
+      - {series: 'rulebook_method_calls_total{method="charge", version="1", outcome="ok"}', values: 0+950x30}
+      - {series: 'rulebook_method_calls_total{method="charge", version="1", outcome="declined"}', values: 0+50x30}
+      - {series: 'rulebook_method_calls_total{method="charge", version="2", outcome="ok"}', values: _x30 0+500x10}
+      - {series: 'rulebook_method_calls_total{method="charge", version="2", outcome="declined"}', values: _x30 0+500x10}
+      - {series: 'rulebook_method_calls_total{method="buy", version="1", outcome="declined"}', values: 0+500x30}
+      - {series: 'rulebook_method_calls_total{method="buy", version="2", outcome="declined"}', values: _x30 0+500x10}
+    promql_expr_test:
+      - {eval_time: 29m, expr: 'ALERTS', exp_samples: []}
+      - eval_time: 36m
+        expr: count by (alertname, method, version) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="RulebookDeclinesJumped", method="charge", version="2"}', value: 1}]
+
   - name: a quota fills, and is raised
     interval: 1m
     input_series:

@@ -100,6 +100,8 @@ type Status struct {
 	// Probation is the active version's, while it runs or if it has failed.
 	Probation *protocol.Probation `json:"probation"`
 	Schedule  *Schedule           `json:"schedule"`
+	// Methods counts the answers of the latest four versions that this replica has given since it started.
+	Methods []MethodCalls `json:"methods,omitempty"`
 
 	Feed Feed `json:"feed"`
 	// Archives are those that an archiver has reported on, and no operator has retired.

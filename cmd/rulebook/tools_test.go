@@ -26,7 +26,7 @@ var screenshots = flag.String("screenshots", "", "a folder in which to keep pict
 
 // TestTools runs the stories that need more than Go. .ci/run installs what they need.
 func TestTools(t *testing.T) {
-	browsing := map[string]func(*testscript.TestScript, bool, []string){"browse": browse, "sees": sees, "click": click, "type": typeIn, "screenshot": screenshot}
+	browsing := map[string]func(*testscript.TestScript, bool, []string){"browse": browse, "sees": sees, "uncut": uncut, "click": click, "type": typeIn, "screenshot": screenshot}
 	story.Run(t, testscript.Params{Dir: "testdata/tools", Cmds: browsing, Setup: func(env *testscript.Env) error {
 		env.Values[browserKey{}] = new(browser)
 		return nil
@@ -92,6 +92,16 @@ func (b *browser) text(ts *testscript.TestScript, selector string) string {
 // sees SELECTOR PATTERN waits until the words in some elements match.
 func sees(ts *testscript.TestScript, _ bool, args []string) {
 	story.Eventually(ts, args[1], func() string { return browserOf(ts).text(ts, args[0]) })
+}
+
+// uncut SELECTOR fails if some element is too narrow for its contents.
+func uncut(ts *testscript.TestScript, _ bool, args []string) {
+	cut, err := chromedp.Run(browserOf(ts).tab, chromedp.Evaluate[[]string](
+		fmt.Sprintf(`[...document.querySelectorAll(%q)].filter((e) => e.scrollWidth > e.clientWidth).map((e) => e.innerText)`, args[0])))
+	ts.Check(err)
+	if len(cut) > 0 {
+		ts.Fatalf("the page cuts off %q", cut)
+	}
 }
 
 // click SELECTOR clicks.

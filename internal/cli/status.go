@@ -127,6 +127,7 @@ func (r roster) show(w io.Writer) {
 	}
 	r.showLearners(w)
 	r.showObservers(w)
+	r.showDeclines(w)
 	notes := slices.Concat(
 		r.differences("History", func(s *client.Status) string { return s.History }),
 		r.differences("Release", func(s *client.Status) string { return s.Release }),

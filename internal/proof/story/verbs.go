@@ -223,12 +223,14 @@ func fill(ts *testscript.TestScript, _ bool, _ []string) {
 	}
 }
 
-// repeat N METHOD calls a method N times, with no arguments.
+// repeat N METHOD [JSON] calls a method N times, with no arguments.
+// Each # in the arguments becomes the number of the call, from 1.
 func repeat(ts *testscript.TestScript, _ bool, args []string) {
 	n, err := strconv.Atoi(args[0])
 	ts.Check(err)
-	for range n {
-		response, err := http.Post("http://"+ts.Getenv("RULEBOOK_ADDR")+"/v1/call/"+args[1], "", nil)
+	for i := range n {
+		body := strings.ReplaceAll(strings.Join(args[2:], " "), "#", strconv.Itoa(i+1))
+		response, err := http.Post("http://"+ts.Getenv("RULEBOOK_ADDR")+"/v1/call/"+args[1], "", strings.NewReader(body))
 		ts.Check(err)
 		response.Body.Close()
 		if response.StatusCode != http.StatusOK {

@@ -49,12 +49,14 @@ type Member struct {
 type Second struct {
 	At       int64   `json:"at"`
 	Answered uint64  `json:"answered"`
-	Failed   uint64  `json:"failed"` // of those answered
+	Failed   uint64  `json:"failed"`   // of those answered
+	Declined uint64  `json:"declined"` // likewise
 	Refused  uint64  `json:"refused"`
 	P50      float64 `json:"p50_ms"`
 	P99      float64 `json:"p99_ms"`
 
 	Failures []traffic.Failures `json:"failures,omitempty"`
+	Declines []traffic.Declines `json:"declines,omitempty"`
 }
 
 // Surveyor asks the other replicas on behalf of one.
@@ -177,7 +179,7 @@ func summarise(sums map[int64]*traffic.Second) []Second {
 	for _, at := range slices.Sorted(maps.Keys(sums)) {
 		s := sums[at]
 		ms := func(p float64) float64 { return float64(s.Waits.Percentile(p).Microseconds()) / 1000 }
-		seconds = append(seconds, Second{at, s.Waits.Calls(), s.Failed, s.Refused, ms(50), ms(99), s.Failures})
+		seconds = append(seconds, Second{at, s.Waits.Calls(), s.Failed, s.Declined, s.Refused, ms(50), ms(99), s.Failures, s.Declines})
 	}
 	return seconds
 }

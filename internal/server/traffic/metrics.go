@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"maps"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -14,6 +15,7 @@ var (
 	commandsMetric = prometheus.NewDesc("rulebook_commands_total", "The calls that this replica answered.", []string{"outcome"}, nil)
 	refusalsMetric = prometheus.NewDesc("rulebook_refusals_total", "The calls that got no answer here.", []string{"code"}, nil)
 	failuresMetric = prometheus.NewDesc("rulebook_failures_total", "The calls answered here that trapped or met a limit.", []string{"method", "reason"}, nil)
+	methodsMetric  = prometheus.NewDesc("rulebook_method_calls_total", "The calls answered here by the latest four versions.", []string{"method", "version", "outcome"}, nil)
 	waitMetric     = prometheus.NewDesc("rulebook_wait_seconds", "From a call's arrival here until its answer leaves.", nil, nil)
 )
 
@@ -21,6 +23,7 @@ var (
 func (m *Meter) Describe(out chan<- *prometheus.Desc) {
 	prometheus.DescribeByCollect(m, out)
 	out <- failuresMetric
+	out <- methodsMetric
 }
 
 // Collect is part of prometheus.Collector.
@@ -42,6 +45,12 @@ func (m *Meter) Collect(out chan<- prometheus.Metric) {
 	}
 	for cause, n := range failures {
 		out <- prometheus.MustNewConstMetric(failuresMetric, prometheus.CounterValue, float64(n), cause.Method, cause.Reason)
+	}
+	for _, c := range m.Methods() {
+		version := strconv.FormatUint(uint64(c.Version), 10)
+		for outcome, n := range [...]uint64{machine.OK: c.Calls - c.Declined - c.Failed, machine.Declined: c.Declined, machine.Failed: c.Failed} {
+			out <- prometheus.MustNewConstMetric(methodsMetric, prometheus.CounterValue, float64(n), c.Method, version, machine.Outcome(outcome).String())
+		}
 	}
 	buckets, below := map[float64]uint64{}, uint64(0)
 	for i, bound := range bounds {

@@ -20,9 +20,10 @@ const Remembered = 600
 // Call is how one call ended.
 type Call struct {
 	Outcome machine.Outcome
+	Version uint32 // that answered
 	Refusal string // its code, if the call got no answer
 	Wait    time.Duration
-	Cause   // if it failed
+	Cause   // whose reason counts only if it failed
 }
 
 // Cause is where and why a call failed. The reason is one of a few fixed codes.
@@ -37,7 +38,7 @@ type Failures struct {
 	Calls uint64 `json:"calls"`
 }
 
-// mostCauses is how many one second lists. Its count of failures has the rest too.
+// mostCauses is how many one second lists. Its counts of failures and declines have the rest too.
 const mostCauses = 8
 
 // Second is the calls that ended in one second of the cluster's time.
@@ -47,6 +48,8 @@ type Second struct {
 	Failed   uint64     `json:"failed,omitempty"`
 	Refused  uint64     `json:"refused,omitempty"`
 	Failures []Failures `json:"failures,omitempty"`
+	Declined uint64     `json:"declined,omitempty"`
+	Declines []Declines `json:"declines,omitempty"`
 }
 
 // Add counts another replica's calls too.
@@ -57,6 +60,10 @@ func (s *Second) Add(other *Second) {
 	s.Failed, s.Refused = s.Failed+other.Failed, s.Refused+other.Refused
 	for _, f := range other.Failures {
 		s.addFailures(f)
+	}
+	s.Declined += other.Declined
+	for _, d := range other.Declines {
+		s.addDeclines(d)
 	}
 }
 
@@ -77,6 +84,7 @@ type Meter struct {
 	outcomes [machine.Failed + 1]uint64
 	refusals map[string]uint64
 	failures map[Cause]uint64
+	byMethod byMethod
 
 	// At the last LatestWait.
 	callsBefore  uint64
@@ -93,7 +101,8 @@ func (m *Meter) Count(now time.Time, calls ...Call) {
 		*second = Second{At: at}
 	}
 	var waited time.Duration
-	for _, c := range calls {
+	for i := range calls {
+		c := &calls[i]
 		if c.Refusal != "" {
 			if m.refusals == nil {
 				m.refusals = map[string]uint64{}
@@ -106,6 +115,11 @@ func (m *Meter) Count(now time.Time, calls ...Call) {
 		m.waits[bucket]++
 		second.Waits[bucket]++
 		waited += c.Wait
+		m.byMethod.count(c)
+		if c.Outcome == machine.Declined {
+			second.Declined++
+			second.addDeclines(Declines{c.Method, c.Version, 1})
+		}
 		if m.outcomes[c.Outcome]++; c.Outcome == machine.Failed {
 			if m.failures == nil {
 				m.failures = map[Cause]uint64{}
@@ -133,7 +147,7 @@ func (m *Meter) Since(at int64) (seconds []Second) {
 	defer m.mu.Unlock()
 	for i := range m.seconds {
 		if s := m.seconds[i]; s.At >= max(at, 1) {
-			s.Failures = slices.Clone(s.Failures)
+			s.Failures, s.Declines = slices.Clone(s.Failures), slices.Clone(s.Declines)
 			seconds = append(seconds, s)
 		}
 	}

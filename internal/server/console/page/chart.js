@@ -4,11 +4,17 @@ import { brief, clock, count, h, show, svg, wait } from "./dom.js";
 
 const left = 48;
 
+function declinesIn(second) {
+  const most = (second?.declines ?? []).toSorted((a, b) => b.calls - a.calls).slice(0, 2);
+  return most.length > 0 && ` (${most.map((d) => `${count(d.calls)} ${d.method} in version ${d.version}`).join(", ")})`;
+}
+
 const charts = {
   rate: {
     label: "Calls a second", top: 20, bottom: 6, least: 10, tick: brief, exact: count,
     lines: [
       { name: "answered", tone: "rate", filled: true, of: (s) => s?.answered ?? 0 },
+      { name: "declined", tone: "plain", rare: true, of: (s) => s?.declined ?? 0, detail: declinesIn },
       { name: "failed", tone: "warn", rare: true, of: (s) => s?.failed ?? 0 },
       { name: "refused", tone: "bad", rare: true, of: (s) => s?.refused ?? 0 },
     ],
@@ -61,7 +67,8 @@ export function drawCharts(view) {
       pointed !== null && upright("line.cursor", times[pointed]),
     ));
     show(`${id}-legend`,
-      lines.map(({ name, tone, values }) => h(`span.dot.${tone}`, name, values[pointed] != null && ` ${chart.exact(values[pointed])}`)),
+      lines.map(({ name, tone, values, detail }) => h(`span.dot.${tone}`, name,
+        values[pointed] != null && [` ${chart.exact(values[pointed])}`, detail?.(view.seconds.get(times[pointed]))])),
       pointed !== null && h("span", `at ${clock(times[pointed])}`));
   }
 }

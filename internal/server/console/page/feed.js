@@ -1,12 +1,27 @@
-// Shows the calls that failed, who follows the feed and how far behind, and one record with its latest writes.
+// Shows the calls that were declined or failed, who follows the feed and how far behind, and one record with its latest writes.
 
-import { count, date, faint, h, heading, pill, prose, sentence, show, some, table, toned, wait } from "./dom.js";
+import { count, date, faint, h, heading, percent, pill, prose, sentence, show, some, table, toned, wait } from "./dom.js";
 
 const mostRows = 12;
 const lateReader = 1; // seconds
 const lateArchive = 10;
 
 const rest = (list) => list.length > mostRows && h("p.faint.remark", `and ${count(list.length - mostRows)} more`);
+
+// showDeclines lists every version of each method that has had a call declined. Those that the newest version declines most come first.
+export function showDeclines(members) {
+  const total = (list, field) => list.reduce((sum, m) => sum + m[field], 0);
+  const counts = members.flatMap((m) => m.status?.methods ?? []);
+  const sums = [...Map.groupBy(counts, (m) => `${m.method} ${m.version}`).values()]
+    .map((same) => ({ ...same[0], calls: total(same, "calls"), declined: total(same, "declined") }))
+    .sort((a, b) => b.version - a.version || b.declined - a.declined);
+  const rows = [...Map.groupBy(sums, (m) => m.method).values()].filter((versions) => total(versions, "declined") > 0).flat()
+    .map((m) => [h("code", m.method), `${m.version}`, `${count(m.declined)} of ${count(m.calls)}`, percent(m.declined / m.calls)]);
+  show("declines",
+    heading("Declines", faint("since each replica started")),
+    rows.length ? table(["Method", "Version", "Calls", "Share"], rows.slice(0, mostRows)) : h("p.faint", "No call has been declined."),
+    rest(rows));
+}
 
 export function showFailures({ seconds, end, span }) {
   const shown = [...seconds.values()].filter((s) => s.at > end - span);
@@ -49,10 +64,16 @@ const exact = (_, value, context) => (Number.isInteger(value) && !Number.isSafeI
 const compact = (value) => h("code", { title: JSON.stringify(value) }, JSON.stringify(value));
 const outcomeTones = { ok: "good", declined: "warn", failed: "bad" };
 
+// A long value, such as a list, gets a whole row.
+function field(name, value) {
+  const wide = JSON.stringify(value).length > 40;
+  return h(wide ? "div.wide" : "div", h("dt.faint", name), h("dd", compact(value)));
+}
+
 function found({ key, index, layout, record, writes, writes_after: after }) {
   return [
     h("p.remark", h("b", key), faint(record ? ` in layout ${layout}, as of index ${count(index)}` : ` has no record, as of index ${count(index)}`)),
-    record && h("dl.fields", Object.entries(record).map(([name, value]) => h("div", h("dt.faint", name), h("dd", compact(value))))),
+    record && h("dl.fields", Object.entries(record).map(([name, value]) => field(name, value))),
     writes.length > 0 && h("div.writes", table(["Index", "Time, UTC", "Caller", "Method", "Arguments", "Outcome", "Reply"], writes.toReversed().map((w) => [
       count(w.index), date(w.time), w.caller, h("code", w.method), compact(w.args), pill(outcomeTones[w.outcome], w.reason || w.outcome), compact(w.reply),
     ]))),

@@ -2,7 +2,7 @@
 
 import { drawCharts } from "./chart.js";
 import { bar, bytes, clock, count, h, pill, row, seconds, show, toned, wait } from "./dom.js";
-import { lookUp, showFailures, showReaders } from "./feed.js";
+import { lookUp, showDeclines, showFailures, showReaders } from "./feed.js";
 import { leadOf, notice, showNotices, showSites, showVerdict } from "./replicas.js";
 import { showRehearsal, showUpgrade, showVersions } from "./upgrades.js";
 
@@ -66,9 +66,9 @@ function showFigures(lead, last) {
   const records = Object.values(lead.layouts ?? {}).reduce((a, b) => a + b, 0);
   const figures = [
     ["Rules", active ? `${active.name} ${active.label}` : "–", lead.version ? `version ${lead.version}${active ? `, layout ${active.layout}` : ""}` : "not loaded"],
-    ["Calls a second", count(last?.answered ?? 0), `${count(last?.failed ?? 0)} failed, ${count(last?.refused ?? 0)} refused`],
+    ["Calls a second", count(last?.answered ?? 0), `${count(last?.declined ?? 0)} declined, ${count(last?.failed ?? 0)} failed, ${count(last?.refused ?? 0)} refused`],
     ["Wait, p99", last?.answered ? wait(last.p99_ms) : "–", last?.answered ? `median ${wait(last.p50_ms)}` : "no calls"],
-    ["Records", count(records), bytes(lead.bytes)],
+    ["Records", count(records), bytes(lead.quotas?.find((q) => q.name === "records")?.used_bytes ?? 0)],
     ["Index", count(lead.index), lead.leader ? `${lead.leader} leads term ${lead.term}` : `no leader in term ${lead.term}`],
   ];
   show("figures", figures.map(([name, value, note]) => h("div", h("dt.faint", name), h("dd.value", value), h("dd.faint", note))));
@@ -101,6 +101,7 @@ async function refresh() {
   showUpgrade(lead, followMigration(lead, now));
   showRehearsal(plan);
   showSites(members, lead, last?.answered ?? 0);
+  showDeclines(members);
   showFailures(view);
   showReaders(members);
   showVersions(history.versions);

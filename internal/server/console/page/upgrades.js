@@ -28,12 +28,17 @@ function migrating(m, pace) {
       m.stuck ? toned("warn", `${count(m.stuck)} stuck`) : !m.paused && pace > 0 && faint(`about ${span(left / pace)} left`)));
 }
 
+function jumped({ method, outcome, before, now }) {
+  return row(h("code", method), toned("bad", `${percent(now[outcome] / now.calls)} ${outcome}, against ${percent(before[outcome] / before.calls)} before`));
+}
+
 function onProbation(p, version) {
   const failed = p.verdict === "failed";
   return h("div.part",
     row(h("b", `Version ${version} ${failed ? "failed its" : "is on"} probation`)),
     bar(failed ? "bad" : "rate", Math.min(p.calls / p.window, 1)),
-    row(`${count(p.calls)} of ${some(p.window, "call")}`, toned(p.failures ? "warn" : "plain", `${count(p.failures)} failed, ${count(p.allowed)} allowed`)));
+    row(`${count(p.calls)} of ${some(p.window, "call")}`, toned(p.failures ? "warn" : "plain", `${count(p.failures)} failed, ${count(p.allowed)} allowed`)),
+    p.jump && jumped(p.jump));
 }
 
 function scheduled(s) {
@@ -52,6 +57,8 @@ function total(t) {
   if (!t.compared && !whole) return toned("warn", "not compared");
   return [toned(whole ? "good" : "plain", `${whole ? "✓ " : ""}unchanged`), faint(` in ${among}`)];
 }
+
+const effect = ({ change }) => (change ? toned("warn", `${count(Math.abs(change))} ${change > 0 ? "higher" : "lower"}`) : "the same");
 
 // field shows what a conversion does to one. Its examples are spelled out if it is emptied, and otherwise in a tooltip.
 function field(f) {
@@ -101,6 +108,7 @@ export function showRehearsal(plan) {
     differing.slice(0, mostMethods).map((m) => h("div.row.within.faint", h("code", m.name), h("span", `${count(m.differ)} of ${count(m.calls)}`))),
     commands.replayed > 0 && row("New failures", failures ? toned("warn", count(failures)) : "none"),
     commands.writes?.compared > 0 && row("Calls that write differently", `${count(commands.writes.differ)} of ${count(commands.writes.compared)}`),
+    (commands.writes?.totals ?? []).map((t) => row(`Total ${t.name} after the calls`, effect(t))),
     row("Rehearsed on", [(plan.replicas ?? []).map((r) => r.name).join(", "), !agree && toned("bad", ", which disagree")]),
     blocks.map((block) => h("p.remark.toned.bad", sentence(block.message))),
     (plan.warnings ?? []).map((warning) => h("p.remark.toned.warn", sentence(warning))));
