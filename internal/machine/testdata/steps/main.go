@@ -134,6 +134,7 @@ func look(view sdk.View[Account], c Args) (w Whole, _ error) {
 }
 
 func arm(tx sdk.Tx[Account], c Args) (struct{}, error) {
+	tx.Get(c.Key)
 	if c.Tick != 0 && !has("t") {
 		tick.Set(tx.At(c.Key), max(c.Tick, 0)*second)
 	}
@@ -144,7 +145,6 @@ func arm(tx sdk.Tx[Account], c Args) (struct{}, error) {
 }
 
 func open(tx sdk.Tx[Account], c Args) (struct{}, error) {
-	tx.Get(c.Key)
 	arm(tx, c) // before there is a row
 	tx.Put(c.Key, &Account{c.Amount, c.Note})
 	return struct{}{}, nil
