@@ -8,7 +8,7 @@ import (
 
 // Why a block's results are those of one command at a time:
 //
-//  1. Only accept changes the state for a call or a ping, and it takes the drafts in order, on one goroutine.
+//  1. Only accept changes the state for a call, a wake or a ping, and it takes the drafts in order, on one goroutine.
 //     So when it comes to a draft, the state is what the commands before it have left.
 //  2. A draft is a pure function of its command, the block's upgrades and its standpoint's answers. A block ends as soon
 //     as another version is active or due, and no other change that a call can make to the upgrades alters a draft.

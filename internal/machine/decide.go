@@ -20,7 +20,7 @@ type standpoint interface {
 	call(d *draft) error
 }
 
-// decide makes up a parsed draft. It changes no state, unless the command is neither a call nor a ping.
+// decide makes up a parsed draft. It changes no state, unless the command is of a kind that is not drafted.
 // Such a one is decided only in its turn. An error is the host's trouble.
 func (w *worker) decide(d *draft, s standpoint) (err error) {
 	u := w.upgrades
@@ -61,7 +61,7 @@ func (w *worker) carryOut(d *draft, s standpoint) error {
 	return nil
 }
 
-// administer carries out a command that is neither a call nor a ping. Those change the machine directly, and answer in m.receipt.
+// administer carries out a command that is not a call, a wake or a ping. Those change the machine directly, and answer in m.receipt.
 func (m *Machine) administer(d *draft) (err error) {
 	m.receipt = d.receipt
 	before := m.upgrades

@@ -77,13 +77,16 @@ func (h *host) Row(key []byte, table int) ([]byte, bool, error) {
 }
 
 func (h *host) PutRow(key []byte, table int, value []byte) error {
-	e, id, err := h.openFor(key, table, true)
-	if err != nil {
-		return err
+	e, _, err := h.openFor(key, table, true)
+	if err == nil {
+		h.put(e, table, value)
 	}
-	e.PutRow(id, h.hold(value))
+	return err
+}
+
+func (h *host) put(e *working, table int, value []byte) {
+	e.PutRow(h.binding.tables[table], h.hold(value))
 	e.written = true
-	return nil
 }
 
 // DeleteRow also deletes the row's lists, kept rows and timers, whether or not this version knows of them.

@@ -158,6 +158,16 @@ func (tx *transaction) open(key []byte, blind bool) (*working, error) {
 	return &r.working, r.stopped
 }
 
+// Get is the host's, by a shorter way.
+func (tx *transaction) Get(key []byte) ([]byte, bool, error) {
+	e, err := tx.open(key, false)
+	if err != nil {
+		return nil, false, err
+	}
+	value, found := e.Row(entry.Records)
+	return value, found, nil
+}
+
 // Put, PutRow and Emit check what only a call can get wrong: the key of a step is one that is stored.
 func (tx *transaction) Put(key, value []byte) error { return tx.PutRow(key, entry.Records, value) }
 
@@ -168,7 +178,11 @@ func (tx *transaction) PutRow(key []byte, table int, value []byte) error {
 	if most := tx.upgrades.limits.RecordBytes; int64(len(value)) > most {
 		return beyond(protocol.RecordTooLarge, "record %q has %d bytes, and the limit is %d", key, len(value), most)
 	}
-	return tx.host.PutRow(key, table, value)
+	e, err := tx.open(key, table == entry.Records)
+	if err == nil {
+		tx.put(e, table, value)
+	}
+	return err
 }
 
 func (tx *transaction) Emit(key []byte, event int, value []byte) error {

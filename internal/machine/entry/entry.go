@@ -224,6 +224,8 @@ func (e *Entry) Row(table uint8) (value []byte, found bool) {
 func (e *Entry) PutRow(table uint8, value []byte) {
 	if i, found := e.findRow(table); found {
 		e.Rows[i].Value = value
+	} else if i == len(e.Rows) {
+		e.Rows = append(e.Rows, Row{table, value})
 	} else {
 		e.Rows = slices.Insert(e.Rows, i, Row{table, value})
 	}

@@ -1,0 +1,119 @@
+package machine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/rulebook/api/protocol"
+	"example.com/rulebook/internal/machine/entry"
+	"example.com/rulebook/internal/sandbox"
+)
+
+// This file has the step that each kind of pass takes on one entry. settle.go says when.
+
+// runPass takes an entry through the running pass, or stops it there.
+func (s *settler) runPass(key []byte, e *entry.Entry, done *settlement) (err error) {
+	switch g := s.step.upgrades.migration; {
+	case s.spent >= catchUpFuel:
+		done.stopped = errCatchingUp
+	case g.Kind == Dropping:
+		e.DeleteRow(g.Dropped)
+	case g.Kind == RunningJob:
+		err = s.runJob(key, e, done)
+	default:
+		err = s.convert(key, e, done)
+	}
+	if err != nil {
+		s.converter.close()
+	}
+	return err
+}
+
+// runJob skips an entry that has no row for the job, or for which the job fails.
+func (s *settler) runJob(key []byte, e *entry.Entry, done *settlement) error {
+	u := s.step.upgrades
+	g, job := u.migration, u.registry.lastJob()
+	switch _, found := e.Row(job.Table); {
+	case !found:
+		return nil
+	case g.repairNeeded:
+		done.stopped = &stuckError{key: string(key), step: "job " + job.Name, reason: protocol.RepairNeeded}
+		return nil
+	case job.Stopped:
+		return nil
+	}
+	if err := s.beginStep(&s.converter, e, g.Version); err != nil {
+		return err
+	}
+	position, _ := u.versions[g.Version-1].Description.Job(job.Name)
+	result, err := s.converter.instance.RunJob(position, key, job.Args, g.StartedAt, &s.step)
+	if errors.Is(err, sandbox.ErrBadArguments) {
+		result = sandbox.Result{Outcome: sandbox.Failed, Reason: protocol.BadArguments, Printed: []byte(err.Error())}
+	} else if err != nil {
+		return fmt.Errorf("running job %s on %q: %w", job.Name, key, err)
+	}
+	done.jobFailed = !s.endStep(e, &result, entry.Step{Kind: entry.JobStep, Key: key, Version: g.Version, Position: position, Time: g.StartedAt})
+	return nil
+}
+
+// convert converts all of an entry's rows whose layouts change, or none.
+func (s *settler) convert(key []byte, e *entry.Entry, done *settlement) error {
+	u := s.step.upgrades
+	g := u.migration
+	if !slices.ContainsFunc(e.Rows, func(r entry.Row) bool { return slices.Contains(g.Tables, r.Table) }) {
+		return nil
+	}
+	if g.repairNeeded {
+		done.stopped = g.stuck(key, protocol.RepairNeeded, nil)
+		return nil
+	}
+	if err := s.beginStep(&s.converter, e, g.Version); err != nil {
+		return err
+	}
+	logged := len(s.log)
+	result, err := s.convertRows(key)
+	if err != nil {
+		return fmt.Errorf("converting record %q: %w", key, err)
+	}
+	if s.judge(&result); result.Outcome != sandbox.OK {
+		s.log, done.stopped = s.log[:logged], g.stuck(key, result.Reason, bytes.Clone(result.Printed))
+		return nil
+	}
+	e.Set(&s.step.copy.Entry)
+	return nil
+}
+
+// convertRows converts the step's copy, up to the first row that fails.
+func (s *settler) convertRows(key []byte) (result sandbox.Result, err error) {
+	u, e := s.step.upgrades, &s.step.copy.Entry
+	g := u.migration
+	for i, kept := range g.kept {
+		if old, found := e.Row(g.Tables[i]); found {
+			e.PutRow(kept, old)
+		}
+	}
+	s.step.converting = g.Tables
+	for position, id := range s.step.binding.tables {
+		old, found := e.Row(id)
+		if !found || !slices.Contains(g.Tables, id) {
+			continue
+		}
+		result, err = s.converter.instance.ConvertRow(position, key, old, g.StartedAt, &s.step)
+		if s.fuel += result.Fuel; err != nil || result.Outcome != sandbox.OK {
+			return result, err
+		}
+		e.PutRow(id, s.step.hold(result.Reply))
+		if len(s.step.events) > 0 {
+			s.note(&entry.Step{Kind: entry.ConversionStep, Key: key, Version: g.Version, Position: position, Time: g.StartedAt, Events: s.step.events})
+			s.step.events = s.step.events[:0]
+		}
+	}
+	if len(g.kept) > 0 && !g.KeepOld && int64(e.Bound()) > u.limits.RecordBytes {
+		for _, kept := range g.kept {
+			e.DeleteRow(kept)
+		}
+	}
+	return result, nil
+}
