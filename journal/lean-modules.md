@@ -10,7 +10,7 @@ A compiler of our own had halved the guest's time, but it would have been the se
 Go's compiler lets every function be left and resumed anywhere, keeps the stack pointer in a global, and links a runtime that is larger than the rules. We had [declined to cut any of that](guest-speed.md), since a host cannot prove it unused.
 
 But every call starts from a clean image, so a call can begin again. That turns each proof into a guess. [The lean form](../internal/sandbox/meter/lean.go) has only the paths to an ordinary return, and *quits* wherever it would leave them.
-The host then runs the whole module, and answers from [a tape](../internal/sandbox/lean.go) the steps that the records have already seen. Fuel comes from the whole module's charges, so nothing replicated changes, and modules that 1.2.0 built gain as much as new ones.
+The host then runs the whole module, and answers from [a tape](../internal/sandbox/tape.go) the steps that the records have already seen. Fuel comes from the whole module's charges, so nothing replicated changes, and modules that 1.2.0 built gain as much as new ones.
 
 The whole module is still needed to start the rules, and for the first panic. The interpreter does both, until the node has compiled it: at the first quit, or after about a minute.
 

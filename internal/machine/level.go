@@ -3,6 +3,7 @@ package machine
 import (
 	"bufio"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,11 +24,19 @@ func (m *Machine) raiseLevel(level int) error {
 		if err := release.Check(level); err != nil {
 			return fmt.Errorf("it raises the cluster to %w", err)
 		}
-		u.level = level
+		if u.level = level; release.RaiseForgetsRefusals.At(level) {
+			u.staged = slices.DeleteFunc(slices.Clone(u.staged), u.unaccepted)
+		}
 		u.setVersions(u.versions, u.modules) // whose encoding depends on the level
 		m.publish(u)
 	}
 	return nil
+}
+
+// unaccepted reports whether no voter is ready for a staged module. The old level may be why, so it had better be uploaded and judged afresh.
+func (u *upgrades) unaccepted(s staged) bool {
+	scheduled := u.schedule.Pending() && u.schedule.Module == s.Module
+	return s.Complete && !scheduled && !slices.ContainsFunc(s.Votes, func(v Vote) bool { return v.Ready })
 }
 
 // A snapshot's first line names its level, so that any binary can tell whether it may read on.

@@ -73,6 +73,8 @@ const (
 	EngineDetours Behaviour = 4
 	// HostLevel2 lets a module with tables, timers, jobs, events or sheets become a version.
 	HostLevel2 Behaviour = 4
+	// RaiseForgetsRefusals has a raise of the level unstage the modules that no voter is ready for.
+	RaiseForgetsRefusals Behaviour = 4
 )
 
 // Level 4: voters.
