@@ -75,6 +75,9 @@ func (m *module) add(p *part) *part {
 	if p.made().owner != nil && m.add(p.owner).kind == formerKind {
 		m.refuse(p.title() + " belongs to " + p.owner.title() + ", which can only be read")
 	}
+	if p.isRecords() {
+		p.search()
+	}
 	if !m.find(p) {
 		m.parts[p.kind] = append(m.parts[p.kind], p)
 		p.setNumber(uint32(len(m.parts[p.kind])))
@@ -117,12 +120,14 @@ func (p *part) search() {
 	case registered.find(p):
 	case p.kind == timerKind:
 		panic("sdk: " + p.title() + " has no function: add its Runs(...) to Rules.Parts")
-	case p.kind == tableKind && p.name == recordTable && p.layout == 0:
+	case p.isRecords():
 		panic("sdk: Records was given the type " + p.value.String() + ", and the rules' records are " + registered.record.String())
 	default:
 		panic("sdk: " + p.title() + " is not in Rules.Parts: add it there")
 	}
 }
+
+func (p *part) isRecords() bool { return p.kind == tableKind && p.name == recordTable && p.layout == 0 }
 
 // made returns p, unless it is that of a zero value.
 func (p *part) made() *part {

@@ -43,6 +43,9 @@ type None struct{}
 func get[R any](sdk.View[R], None) (None, error) { return None{}, nil }
 func register[R any](more ...sdk.Method[R]) {
 	sdk.Register(sdk.Rules[R]{Name: "test", Layout: 1, Methods: append(more, sdk.Read("get", "Says \"hi\".\n", get[R]))})
+}
+func registerParts(parts ...sdk.Part) {
+	sdk.Register(sdk.Rules[None]{Name: "test", Layout: 1, Methods: []sdk.Method[None]{sdk.Read("get", "", get[None])}, Parts: parts})
 }`
 
 func TestTheDescription(t *testing.T) {
@@ -113,6 +116,12 @@ func TestMistakesAreRefusedInPlainWords(t *testing.T) {
 			"the arguments of n must be a struct, not int"},
 		{"a duplicate method", `func init() { register(sdk.Read("get", "", get[None])) }`, `two methods are named "get"`},
 		{"no function", `func init() { register(sdk.Write[None, None, None]("n", "", nil)) }`, `method "n" has no function`},
+		{"two tables of one name", `func init() { registerParts(sdk.NewTable[None]("sim", 1), sdk.NewTable[struct{ N int }]("sim", 1)) }`, `two tables are named "sim"`},
+		{"two functions for a timer", `func init() { t, f := sdk.Records[None]().Timer("t"), func(sdk.Entry) {}; registerParts(t.Runs(f), t.Runs(f)) }`,
+			`timer "t" is in the rules twice`},
+		{"a bare event", `func init() { registerParts(sdk.NewEvent[int]("low")) }`, `the value of event "low" must be a struct, not int`},
+		{"other records", `type R struct{}; func init() { registerParts(sdk.Records[R]()) }`, "Records was given the type main.R, and the rules' records are main.None"},
+		{"a sheet in init", `func init() { s := sdk.NewSheet[None]("s"); registerParts(s); s.Get("k") }`, "cannot be used while the module starts, as from init"},
 		{"no Register", ``, "the rules never call sdk.Register"},
 		{"two Registers", `func init() { register[None](); register[None]() }`, "sdk.Register was called twice"},
 		{"a panic in init", `func init() { panic("no prices") }`, "panic: no prices"},
