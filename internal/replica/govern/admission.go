@@ -15,6 +15,10 @@ const (
 	burst = 4000
 	// windows is how many of them may be unanswered in all. The rest of that is the leader's queue.
 	windows = 3
+	// overloadWait is about how long those take, with the usual distances.
+	overloadWait = 300 * time.Millisecond
+	// mostHandicap bounds what a voter that has fallen behind adds to its clients' limit, since they should rather leave it.
+	mostHandicap = 2
 	// fewest may be unanswered even in an overload, so that a slow moment does not turn away a few dozen callers.
 	fewest = 256
 	// overloadTicks is how long an overload lasts after a queue last stood at the leader.
@@ -42,9 +46,13 @@ func (v *Voter) wait() float64 { return v.Wait.Seconds() }
 // admit is rules 1 to 3.
 func (c *Cluster) admit(p *Plan, last Plan) {
 	behind := c.setWindow(p)
-	waiting, queued, largest := c.waiting(), 0, 1
+	waiting, queued, largest := 0, 0, 1
+	usualWait := c.usual((*Voter).wait)
 	for i := range c.Voters {
-		queued, largest = max(queued, c.Voters[i].Queued), max(largest, c.Voters[i].Largest)
+		v := &c.Voters[i]
+		waiting += int(float64(v.Waiting) / v.handicap(usualWait))
+		largest = max(largest, int(math.Round(float64(v.Largest)/v.handicap(usualWait))))
+		queued = max(queued, v.Queued)
 	}
 	if p.overload = max(last.overload-1, 0); queued > p.Window/2 {
 		p.overload, waiting = overloadTicks, max(waiting, queued+p.Window)
@@ -69,7 +77,12 @@ func (c *Cluster) admit(p *Plan, last Plan) {
 		// The largest client takes up a rise before the total shows it, which would call for another.
 		p.share = min(p.share, last.share*(1+gain))
 	}
-	p.Limit = int(math.Round(p.share))
+	p.Limit = min(int(math.Round(p.share*c.self().handicap(usualWait))), NoLimit)
+}
+
+// handicap returns how many times as many commands a voter's clients need unanswered in an overload, to be answered as often as the others'.
+func (v *Voter) handicap(usualWait float64) float64 {
+	return clamp(1+(v.wait()-usualWait)/overloadWait.Seconds(), 1, mostHandicap)
 }
 
 // setWindow is rule 1. It returns the voters that have fallen out of the window, and execute as fast as they can.
