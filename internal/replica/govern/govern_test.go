@@ -21,6 +21,7 @@ import (
 //	sweep 30000000                   so many records are being rewritten
 //	steps wait, steps keep-up        timers or a job would run faster, or not
 //	saving 300ms                     a quorum may need so long to save a batch
+//	traffic 150                      from now on, each voter executes so many commands in a tick
 //	wait 50                          ticks pass
 //	a1 plans Limit=12 Pacers=a1,a2   after one more tick, a voter's plan must hold these
 func TestScenarios(t *testing.T) {
@@ -58,7 +59,8 @@ var names = []string{"none", "a1", "a2", "a3", "b1", "b2", "c1", "c2"}
 
 type scenario struct {
 	Cluster
-	plans map[int]Plan
+	plans   map[int]Plan
+	traffic int
 }
 
 func newScenario() *scenario {
@@ -101,6 +103,8 @@ func (s *scenario) do(words []string) (faults []string) {
 		s.Leader = slices.Index(names, words[1])
 	case "steps":
 		s.StepsWait = words[1] == "wait"
+	case "traffic":
+		s.traffic = must(strconv.Atoi(words[1]))
 	case "saving":
 		s.Saving = must(time.ParseDuration(words[1]))
 	case "sweep":
@@ -122,6 +126,7 @@ func (s *scenario) do(words []string) (faults []string) {
 }
 
 func (s *scenario) tick() {
+	s.Executed += uint64(s.traffic)
 	for _, self := range s.Voters {
 		c := s.Cluster
 		c.Voters = []Voter{self}
