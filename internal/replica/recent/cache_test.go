@@ -1,0 +1,3 @@
+package recent_test
+
+import _ "example.com/rulebook/internal/proof/cache"
