@@ -124,7 +124,10 @@ func (c *copies) Get(key []byte) (table.Record, bool, int) {
 	return stored, found, len(c.tx.touched)
 }
 
-func (c *copies) Put(number int, value []byte, layout uint32) { c.add(number, value, layout, true) }
+// Put copies the value, since the transaction encodes its next entry in the same memory.
+func (c *copies) Put(number int, value []byte, layout uint32) {
+	c.add(number, c.tx.hold(value), layout, true)
+}
 
 func (c *copies) Delete(number int) { c.add(number, nil, 0, false) }
 
